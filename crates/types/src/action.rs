@@ -1,0 +1,198 @@
+//! What a sender can ask the venue to do.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use serde::{Deserialize, Serialize};
+
+use crate::venue::{Budgets, MarketSpec};
+use crate::{AccountId, HolderId, Key, MarketId, Money, Price, PublicKey, SenderId, Size, UnixMillis};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Side {
+    Buy,
+    Sell,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum TimeInForce {
+    GoodTillCancelled,
+    PostOnly,
+    ImmediateOrCancel,
+    FillOrKill,
+    /// Immediate-or-cancel, with `price` read as the most slippage from the mark, in basis points.
+    Market,
+}
+
+/// What happens when an order would trade with a resting order of the same account.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum SelfTrade {
+    #[default]
+    CancelResting,
+    CancelIncoming,
+    CancelBoth,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Order {
+    pub account: AccountId,
+    pub market: MarketId,
+    pub side: Side,
+    pub time_in_force: TimeInForce,
+    pub reduce_only: bool,
+    pub self_trade: SelfTrade,
+    pub price: Price,
+    pub size: Size,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Action {
+    Place(Order),
+    /// Cancels the sender's order with this key, even one that has not arrived yet.
+    Cancel {
+        order: Key,
+    },
+    /// Cancels `old` and places `order` under this message's key.
+    Replace {
+        old: Key,
+        order: Order,
+    },
+    /// Cancels the sender's own orders with smaller keys, narrowed by account and market. With an
+    /// `account` that the sender owns, it also covers that account's agents, or only `agent`.
+    CancelAll {
+        account: Option<AccountId>,
+        market: Option<MarketId>,
+        agent: Option<SenderId>,
+    },
+    /// Cancels all of the sender's orders once the venue's clock passes `at`. `None` disarms it.
+    DeadMan {
+        at: Option<UnixMillis>,
+    },
+    /// Lets `agent` trade `account` from the next block on. No `markets` means all of them.
+    Grant {
+        account: AccountId,
+        agent: SenderId,
+        markets: Vec<MarketId>,
+        expires: Option<UnixMillis>,
+    },
+    Revoke {
+        account: AccountId,
+        agent: SenderId,
+    },
+    /// Registers an agent key that draws on the sender's own share.
+    MintAgent {
+        public_key: PublicKey,
+    },
+    Withdraw {
+        account: AccountId,
+        amount: Money,
+    },
+    /// Oracle only.
+    Prices(Vec<(MarketId, Price)>),
+    /// Operator only.
+    Operate(Box<Operation>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Operation {
+    /// Registers a sender as a holder of its own.
+    Onboard {
+        public_key: PublicKey,
+        weight: u32,
+    },
+    OpenAccount {
+        owner: SenderId,
+        deposit: Money,
+    },
+    Deposit {
+        account: AccountId,
+        amount: Money,
+    },
+    FundInsurance {
+        amount: Money,
+    },
+    ListMarket(MarketSpec),
+    Halt {
+        market: MarketId,
+    },
+    Resume {
+        market: MarketId,
+    },
+    SetWeight {
+        holder: HolderId,
+        weight: u32,
+    },
+    SetCapacity {
+        per_second: u32,
+    },
+    SetBudgets(Budgets),
+}
+
+/// A traffic type with a guaranteed part of capacity.
+#[derive(
+    Clone,
+    Copy,
+    Debug,
+    PartialEq,
+    Eq,
+    PartialOrd,
+    Ord,
+    Hash,
+    BorshSerialize,
+    BorshDeserialize,
+    Serialize,
+    Deserialize,
+)]
+#[serde(rename_all = "lowercase")]
+pub enum Class {
+    Exit,
+    Cancel,
+    Make,
+    Take,
+}
+
+impl Class {
+    pub const ALL: [Self; 4] = [Self::Exit, Self::Cancel, Self::Make, Self::Take];
+
+    pub fn name(self) -> &'static str {
+        ["exit", "cancel", "make", "take"][self as usize]
+    }
+}
+
+impl Action {
+    /// The budget that this action draws on. Oracle and operator actions draw on none.
+    #[inline]
+    pub fn class(&self) -> Option<Class> {
+        match self {
+            Self::Revoke { .. } | Self::CancelAll { .. } | Self::DeadMan { .. } => Some(Class::Exit),
+            Self::Cancel { .. } => Some(Class::Cancel),
+            Self::Place(order) | Self::Replace { order, .. } => {
+                Some(if order.time_in_force == TimeInForce::PostOnly { Class::Make } else { Class::Take })
+            }
+            Self::Grant { .. } | Self::MintAgent { .. } | Self::Withdraw { .. } => Some(Class::Take),
+            Self::Prices(_) | Self::Operate(_) => None,
+        }
+    }
+
+    /// Tells a retry from a key that was reused for other content.
+    #[inline]
+    pub fn fingerprint(&self) -> Fingerprint {
+        let mut short = [0; 64];
+        let mut unused = &mut short[..];
+        let hash = match self.serialize(&mut unused).map(|()| unused.len()) {
+            Ok(unused) => xxhash_rust::xxh3::xxh3_64(&short[..short.len() - unused]),
+            Err(_) => xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(self)),
+        };
+        Fingerprint(hash as u32)
+    }
+}
+
+/// The low 32 bits of the XXH3 hash of an action's encoding.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct Fingerprint(pub u32);
+
+/// An authenticated message.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Entry {
+    pub sender: SenderId,
+    pub key: Key,
+    pub action: Action,
+}

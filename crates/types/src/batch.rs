@@ -1,0 +1,99 @@
+//! Batches, and the lanes that chain them.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::{Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
+
+/// Each worker writes two lanes, so that no cancel waits behind orders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub enum LaneKind {
+    /// Exits, cancels, oracle prices and operator actions.
+    Cancels,
+    Orders,
+}
+
+impl LaneKind {
+    pub const ALL: [Self; 2] = [Self::Cancels, Self::Orders];
+
+    pub fn of(class: Option<Class>) -> Self {
+        match class {
+            Some(Class::Make | Class::Take) => Self::Orders,
+            Some(Class::Exit | Class::Cancel) | None => Self::Cancels,
+        }
+    }
+}
+
+/// A hash chain of batches. A worker opens new lanes each time that it starts.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+pub struct LaneId {
+    pub shard: Shard,
+    pub replica: ReplicaId,
+    pub kind: LaneKind,
+    pub incarnation: Incarnation,
+}
+
+impl LaneId {
+    /// The place of this lane's worker in a cut.
+    pub fn worker_index(self) -> usize {
+        usize::from(self.shard.0) * REPLICAS + self.replica.index()
+    }
+}
+
+/// A batch's place in its lane, from 1, and the first 64 bits of its BLAKE3 hash. The hash guards
+/// against damage and mix-ups; replicas do not lie.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Tip {
+    pub seq: u64,
+    pub digest: u64,
+}
+
+/// An entry, and the gateway that waits for its outcome.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Routed {
+    pub gateway: GatewayId,
+    pub entry: Entry,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Batch {
+    pub lane: LaneId,
+    pub tip: Tip,
+    /// The digest of the batch before.
+    pub parent: u64,
+    /// All that reached this worker's healthy gateways before they published this block is in this
+    /// batch or an earlier one. `None` if the worker has no gateway.
+    pub mark: Option<Height>,
+    /// [`Routed`] entries laid end to end.
+    pub body: Bytes,
+}
+
+impl Batch {
+    /// The batch that follows `previous` in `lane`.
+    pub fn new(lane: LaneId, previous: Tip, mark: Option<Height>, body: Bytes) -> Self {
+        let tip = Tip { seq: previous.seq + 1, digest: 0 };
+        let mut batch = Self { lane, tip, parent: previous.digest, mark, body };
+        batch.tip.digest = batch.hash();
+        batch
+    }
+
+    /// Whether the content matches the digest.
+    pub fn is_intact(&self) -> bool {
+        self.hash() == self.tip.digest
+    }
+
+    pub fn entries(&self) -> impl Iterator<Item = io::Result<Routed>> {
+        codec::sequence(&self.body)
+    }
+
+    fn hash(&self) -> u64 {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(&self.body);
+        (self.lane, self.tip.seq, self.parent, self.mark)
+            .serialize(&mut hasher)
+            .expect("hashing cannot fail");
+        u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))
+    }
+}

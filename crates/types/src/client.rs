@@ -1,0 +1,193 @@
+//! The binary client protocol: over TLS, frames of a little-endian `u32` length and one value.
+//!
+//! The gateway speaks first, with [`Reply::Hello`]. Any number of senders may then log in on the one
+//! connection, each by signing [`login_message`].
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::block::{Block, BlockHeader, Record};
+use crate::query::{Answer, BookView, Query, QueryError};
+use crate::venue::Identity;
+use crate::{
+    AccountId, Entry, GatewayId, Height, Key, MarketId, Outcome, Price, PublicKey, Refusal, SenderId, Side,
+    Size, UnixMillis, codec,
+};
+
+pub const PROTOCOL_VERSION: u16 = 1;
+/// The longest frame that a client may send.
+pub const MAX_REQUEST_BYTES: usize = 16 * 1024;
+
+/// What a sender signs with Ed25519 to log in.
+pub fn login_message(challenge: &[u8; 32]) -> Vec<u8> {
+    [b"tidewater login v1".as_slice(), challenge].concat()
+}
+
+/// Appends one frame to `buffer`.
+#[inline]
+pub fn append_frame<T: BorshSerialize>(buffer: &mut Vec<u8>, value: &T) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; 4]);
+    codec::append(buffer, value);
+    let length = (buffer.len() - start - 4) as u32;
+    buffer[start..start + 4].copy_from_slice(&length.to_le_bytes());
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a frame of {length} bytes is over the limit of {limit}")]
+pub struct FrameTooLong {
+    pub length: usize,
+    pub limit: usize,
+}
+
+/// Takes the first frame off `bytes` and returns its content, or `None` if it is not all there yet.
+#[inline]
+pub fn split_frame<'a>(bytes: &mut &'a [u8], limit: usize) -> Result<Option<&'a [u8]>, FrameTooLong> {
+    let Some((length, rest)) = bytes.split_first_chunk() else { return Ok(None) };
+    let length = u32::from_le_bytes(*length) as usize;
+    if length > limit {
+        return Err(FrameTooLong { length, limit });
+    }
+    let Some((frame, rest)) = rest.split_at_checked(length) else { return Ok(None) };
+    *bytes = rest;
+    Ok(Some(frame))
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Request {
+    Login {
+        version: u16,
+        public_key: PublicKey,
+        signature: [u8; 64],
+    },
+    /// One copy of a key. Its replies carry `id`, which the client chooses.
+    Submit {
+        id: u32,
+        entry: Entry,
+    },
+    Query {
+        id: u32,
+        asker: SenderId,
+        query: Query,
+    },
+    /// Streams `topic` from block `from`, or from now. To resume, pass the last height received plus 1.
+    Subscribe {
+        id: u32,
+        asker: SenderId,
+        topic: Topic,
+        from: Option<Height>,
+    },
+    Unsubscribe {
+        id: u32,
+    },
+    Ping {
+        id: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Reply {
+    Hello {
+        version: u16,
+        gateway: GatewayId,
+        challenge: [u8; 32],
+        time: UnixMillis,
+        height: Height,
+    },
+    LoggedIn {
+        public_key: PublicKey,
+        identity: Identity,
+    },
+    LoginFailed {
+        public_key: PublicKey,
+        reason: String,
+    },
+    /// About the copy `id`, which arrived when the gateway had published block `arrived`. A copy gets
+    /// at most one `Ack`, and then exactly one other verdict.
+    Copy {
+        id: u32,
+        arrived: Height,
+        verdict: Verdict,
+    },
+    Answer {
+        id: u32,
+        answer: Answer,
+    },
+    /// All that block `height` holds for the subscription `id`.
+    Feed {
+        id: u32,
+        height: Height,
+        update: Update,
+    },
+    /// The subscription is over. Resume it from `next`.
+    FeedEnded {
+        id: u32,
+        next: Height,
+        reason: QueryError,
+    },
+    Pong {
+        id: u32,
+        time: UnixMillis,
+        height: Height,
+    },
+    /// The gateway is closing the connection.
+    Goodbye {
+        reason: String,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Verdict {
+    /// The message is in a committed batch on the disks of four replicas.
+    Ack,
+    /// It implies the ack. `duplicate` says that this copy was answered without using share.
+    Outcome {
+        outcome: Outcome,
+        duplicate: bool,
+    },
+    Refused(Refusal),
+    /// The gateway passed this copy on and then lost touch. It may still run.
+    InDoubt,
+    /// The key's deadline has passed. It never ran and never will.
+    Expired,
+    /// The key was used for other content, which stands.
+    KeyReused,
+    /// The key is older than the history that the venue keeps. This copy did not run.
+    TooOld,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Topic {
+    /// Every block's header, as the gateway publishes it.
+    Headers,
+    /// Operator only: every whole block.
+    Blocks,
+    /// A snapshot, unless resuming, and then changed levels.
+    Book(MarketId),
+    Trades(MarketId),
+    /// The account's orders and fills, without the other side's names.
+    Account(AccountId),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Update {
+    /// `source` names the executor or follower that made it.
+    Header {
+        source: crate::NodeId,
+        header: BlockHeader,
+    },
+    Block {
+        source: crate::NodeId,
+        block: Block,
+    },
+    BookSnapshot(BookView),
+    /// The new size at each changed price.
+    Levels(Vec<(Side, Price, u64)>),
+    /// The taker's side, the price and the size.
+    Trades(Vec<(Side, Price, Size)>),
+    Account(Vec<Record>),
+}
+
+/// A fresh key from the system clock. Keys made by one process rise strictly.
+pub fn fresh_key() -> Key {
+    Key(uuid::Uuid::now_v7().into_bytes())
+}

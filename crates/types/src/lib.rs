@@ -1,0 +1,24 @@
+//! The vocabulary of Tidewater: ids, what clients send and get back, and what nodes tell each other.
+//!
+//! Every type here is encoded with [Borsh](https://borsh.io): little-endian integers of fixed width,
+//! one tag byte for an enum in order of declaration, and a `u32` length before a sequence.
+
+pub mod action;
+pub mod batch;
+pub mod block;
+pub mod client;
+pub mod codec;
+pub mod dag;
+pub mod disk;
+pub mod ids;
+pub mod key;
+pub mod machine;
+pub mod outcome;
+pub mod peer;
+pub mod query;
+pub mod venue;
+
+pub use action::{Action, Class, Entry, Order, Side, TimeInForce};
+pub use ids::*;
+pub use key::Key;
+pub use outcome::{Effect, Fate, Outcome, Refusal, Rejection};

@@ -1,0 +1,114 @@
+//! The shape of every role: a state machine that knows no socket, clock or thread. The real runtime
+//! and the simulator drive the same machines.
+
+use serde::{Deserialize, Serialize};
+
+use crate::peer::{Message, ToExecutor, ToGateway, ToPrimary, ToWorker};
+use crate::{Class, HolderId, Micros, NodeId, UnixMillis};
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Now {
+    /// Never goes back within one run of a process.
+    pub mono_us: Micros,
+    /// May be wrong by any amount.
+    pub wall_ms: UnixMillis,
+}
+
+pub trait Machine {
+    fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox);
+
+    /// A link came up or went down, whichever end dialled. Messages sent while it was down are lost,
+    /// and so may be the last ones before. A link that is cut can stay up and silent.
+    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox);
+
+    /// Called at the start, after each group of inputs and when disk work completes. Returns the
+    /// latest monotonic time at which it must be called again.
+    fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt>;
+
+    fn status(&self, now: Now) -> Status;
+}
+
+/// The node cannot safely go on. The process says why and exits.
+#[derive(Debug, thiserror::Error)]
+pub enum Halt {
+    #[error("the disk failed: {0}")]
+    Disk(#[from] std::io::Error),
+    #[error("{0}")]
+    Unsafe(String),
+}
+
+#[derive(Debug)]
+pub enum Command {
+    Send(NodeId, Message),
+    /// Sends one encoding to several peers.
+    Multicast(Vec<NodeId>, Message),
+    /// Keeps a link to this peer up from now on. Only one end of a pair dials.
+    Dial(NodeId),
+    HangUp(NodeId),
+}
+
+#[derive(Debug, Default)]
+pub struct Outbox(pub Vec<Command>);
+
+impl Outbox {
+    pub fn send(&mut self, to: NodeId, message: impl Into<Message>) {
+        self.0.push(Command::Send(to, message.into()));
+    }
+
+    pub fn multicast(&mut self, to: impl IntoIterator<Item = NodeId>, message: impl Into<Message>) {
+        self.0.push(Command::Multicast(to.into_iter().collect(), message.into()));
+    }
+
+    pub fn dial(&mut self, peer: NodeId) {
+        self.0.push(Command::Dial(peer));
+    }
+
+    pub fn hang_up(&mut self, peer: NodeId) {
+        self.0.push(Command::HangUp(peer));
+    }
+}
+
+macro_rules! into_message {
+    ($($variant:ident($inner:ty)),*) => {$(
+        impl From<$inner> for Message {
+            fn from(message: $inner) -> Self {
+                Self::$variant(message)
+            }
+        }
+    )*};
+}
+
+into_message!(Primary(ToPrimary), Worker(ToWorker), Executor(ToExecutor), Gateway(ToGateway));
+
+/// What a node shows its operator.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Status {
+    /// What keeps the node from being ready, if anything.
+    pub waiting_for: Option<String>,
+    pub metrics: Vec<Metric>,
+    /// A worker's busiest holders. They stay out of the metrics, which have no label per holder.
+    pub holders: Vec<HolderLoad>,
+}
+
+/// A counter if its name ends in `_total`, otherwise a gauge.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Metric {
+    pub name: String,
+    pub labels: Vec<(String, String)>,
+    pub value: f64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HolderLoad {
+    pub holder: HolderId,
+    pub class: Class,
+    pub offered_per_s: f64,
+    pub share_per_s: f64,
+}
+
+impl Status {
+    pub fn add(&mut self, name: &str, labels: &[(&str, &str)], value: f64) {
+        let labels = labels.iter().map(|&(name, value)| (name.to_owned(), value.to_owned())).collect();
+        self.metrics.push(Metric { name: name.to_owned(), labels, value });
+    }
+}

@@ -1,0 +1,240 @@
+//! What nodes send each other, grouped by the role that receives it.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::batch::{Batch, LaneId, LaneKind, Tip};
+use crate::block::{Block, BlockHeader};
+use crate::dag::{Anchor, Vertex};
+use crate::query::{Answer, Query, QueryError};
+use crate::venue::{Identity, Policy};
+use crate::{
+    Class, Digest, Entry, Fate, Height, HolderId, Incarnation, Key, Micros, PublicKey, REPLICAS, SenderId,
+    Shard, UnixMillis,
+};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Message {
+    Primary(ToPrimary),
+    Worker(ToWorker),
+    Executor(ToExecutor),
+    Gateway(ToGateway),
+}
+
+impl Message {
+    /// Bulk messages travel on a link's second connection, so that nothing urgent waits behind them.
+    /// Order holds within each connection only.
+    pub fn is_bulk(&self) -> bool {
+        match self {
+            Self::Worker(ToWorker::Batch { batch, .. }) => batch.lane.kind == LaneKind::Orders,
+            Self::Primary(ToPrimary::Anchors { .. })
+            | Self::Worker(ToWorker::Fetched { .. })
+            | Self::Executor(ToExecutor::Fetched { .. })
+            | Self::Gateway(ToGateway::Block(_) | ToGateway::BlocksEnded { .. } | ToGateway::Answer { .. }) => {
+                true
+            }
+            _ => false,
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToPrimary {
+    Vertex(Box<Vertex>),
+    /// From a primary that lacks the anchors after this index.
+    NeedAnchors {
+        after: u64,
+    },
+    /// A run of the sender's chain, from the index asked for or from the oldest that it keeps.
+    Anchors {
+        term: crate::dag::Term,
+        committed: u64,
+        anchors: Vec<Arc<Anchor>>,
+    },
+    /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them.
+    Receipts {
+        incarnation: Incarnation,
+        lanes: Vec<Receipt>,
+    },
+    /// From a worker, to pass on to the replica's other workers.
+    Demand(Bytes),
+    /// From the executor: send [`ToExecutor::Committed`] for every anchor after this index.
+    Follow {
+        after: u64,
+    },
+    /// From the executor, after each block and each stored snapshot.
+    Executed {
+        index: u64,
+        height: Height,
+        header: Digest,
+        snapshot: u64,
+    },
+}
+
+/// A worker has synced all of `lane` up to `tip`, whose batch has this `mark`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub lane: LaneId,
+    pub tip: Tip,
+    pub mark: Option<Height>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToWorker {
+    /// From a gateway. `mark` says: all that reached me before I published this block has now been
+    /// sent. `None` says that the gateway has moved to another worker.
+    Submit { copies: Vec<Submission>, mark: Option<Height> },
+    /// From a gateway.
+    AskShare { id: u64, holder: HolderId },
+    /// From the batch's author, as it is made.
+    Batch { batch: Batch },
+    /// From the same shard on another replica: what its holders were admitted and refused.
+    Usage(Bytes),
+    /// From a worker or an executor: send the batches of `lane` in `from..=to`.
+    Fetch { lane: LaneId, from: u64, to: u64 },
+    /// The start of what a `Fetch` asked for, up to a size limit. Empty if the sender lacks `from`.
+    Fetched { lane: LaneId, batches: Vec<Batch> },
+    /// From an executor: start or stop sending [`ToExecutor::Batches`] for all that arrives from now on.
+    Stream(bool),
+    /// From its executor, when the link comes up and at each change.
+    Policy(Policy),
+    /// From its primary, every few milliseconds.
+    Progress(Box<Progress>),
+    /// From its primary: another shard's [`ToPrimary::Demand`].
+    Demand(Shard, Bytes),
+}
+
+/// One copy on its way to admission. A worker answers it only if it does not enter a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    /// The gateway's name for this copy.
+    pub ticket: u64,
+    pub holder: HolderId,
+    /// Skip the duplicate filter: the copy that the worker saw before has not been committed in time.
+    pub insist: bool,
+    pub entry: Entry,
+}
+
+/// What a primary tells a worker about its shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// The newest committed block.
+    pub height: Height,
+    pub time: UnixMillis,
+    /// How long ago an anchor last committed.
+    pub idle_us: Micros,
+    /// How far execution trails commits on most replicas.
+    pub backlog_us: Micros,
+    /// The replica has caught up.
+    pub active: bool,
+    pub lanes: Vec<LaneProgress>,
+}
+
+/// A lane that the primary's chain names. Any other lane of the same worker is over, or not yet open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneProgress {
+    pub lane: LaneId,
+    /// Snapshots on a quorum cover the lane up to here, so these batches can go.
+    pub floor: Tip,
+    pub committed: u64,
+    /// The furthest that any anchor names.
+    pub named: u64,
+    /// Each replica's newest receipt.
+    pub held: [u64; REPLICAS],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToExecutor {
+    /// From its primary: the next committed anchors, in order and without gaps. `newest` is the index
+    /// of the newest committed anchor, and `active` says that the primary has caught up.
+    Committed {
+        anchors: Vec<Arc<Anchor>>,
+        newest: u64,
+        active: bool,
+    },
+    /// From its primary: it keeps no anchors up to `base`, so fetch a snapshot that covers them.
+    NeedSnapshot {
+        base: u64,
+    },
+    /// From a worker: batches as they arrive, committed or not.
+    Batches(Vec<Batch>),
+    /// As [`ToWorker::Fetched`].
+    Fetched {
+        lane: LaneId,
+        batches: Vec<Batch>,
+    },
+    /// From a gateway: start or stop sending it [`ToGateway::Executed`] with notices. Every gateway
+    /// with a link gets [`ToGateway::Heartbeat`].
+    Attach(bool),
+    Identify(Vec<PublicKey>),
+    /// Answered with [`ToGateway::Fates`].
+    LookUp(Vec<(SenderId, Key)>),
+    Query {
+        id: u64,
+        asker: SenderId,
+        query: Query,
+    },
+    /// Send every whole block from this height on, or stop.
+    StreamBlocks(Option<Height>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToGateway {
+    /// From a worker: copies that entered no batch.
+    Declined(Vec<(u64, Decline)>),
+    /// From a worker, every 10 ms, to each gateway with a link. It is healthy while its lanes keep up.
+    Health {
+        healthy: bool,
+    },
+    Share {
+        id: u64,
+        rates_per_s: [u32; 4],
+    },
+    /// From an executor, after running committed anchors: the fate of each entry that came through
+    /// this gateway, and the block that they sealed, if any.
+    Executed {
+        time: UnixMillis,
+        notices: Vec<Notice>,
+        sealed: Option<BlockHeader>,
+    },
+    /// From an executor, every 10 ms. It is serving once it has caught up.
+    Heartbeat {
+        serving: bool,
+        height: Height,
+        time: UnixMillis,
+    },
+    Identified(Vec<(PublicKey, Option<Identity>)>),
+    Fates(Vec<Notice>),
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+    Block(Block),
+    BlocksEnded {
+        next: Height,
+        reason: QueryError,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Decline {
+    Throttled {
+        class: Class,
+        rate_per_s: u32,
+        retry_after_ms: u32,
+    },
+    /// A batch already holds this key with this content. Look it up.
+    Duplicate,
+    /// This worker cannot get batches committed. Try another.
+    Unavailable,
+}
+
+/// The fate of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notice {
+    pub sender: SenderId,
+    pub key: Key,
+    pub fate: Fate,
+}
