@@ -1,0 +1,132 @@
+//! In-process connections to a gateway. The JSON API runs on async threads, and opens one of these for
+//! each of its sessions. They carry the same [`Request`]s and [`Reply`]s as a socket does, so both
+//! kinds of client meet the same admission and the same limits.
+//!
+//! All connections share one queue to the gateway's thread, and each may have only a window of
+//! requests in it. That bounds the queue, and how long a noisy connection can make a quiet one wait.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
+
+use tidewater_types::PublicKey;
+use tidewater_types::client::{Reply, Request};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+
+/// Requests of one connection that may wait for the gateway's thread.
+pub const REQUEST_WINDOW: usize = 256;
+/// Replies that one connection may leave unread before the gateway closes it.
+pub const MAX_UNREAD_REPLIES: usize = 1 << 16;
+
+/// What the gateway says on one connection: [`Reply::Hello`] first, and nothing after [`Reply::Goodbye`].
+pub type Replies = mpsc::Receiver<Reply>;
+
+/// Makes the two ends. `wake` must make the gateway's thread call [`Port::take`] soon.
+pub fn new(wake: impl Fn() + Send + Sync + 'static) -> (Bridge, Port) {
+    let (sender, receiver) = mpsc::unbounded_channel();
+    let woken = Arc::new(AtomicBool::new(false));
+    let shared =
+        Shared { queue: sender, woken: woken.clone(), wake: Box::new(wake), next_id: AtomicU64::new(0) };
+    (Bridge(Arc::new(shared)), Port { queue: receiver, woken })
+}
+
+/// Names a connection of one bridge. It is never reused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct VirtualId(u64);
+
+/// What happened on a connection. Its events arrive in order.
+#[derive(Debug)]
+pub enum Event {
+    Opened(mpsc::Sender<Reply>),
+    Request(Request),
+    Vouched(PublicKey),
+    Closed,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("the gateway has stopped")]
+pub struct Stopped;
+
+type Queued = (VirtualId, Event, Option<OwnedSemaphorePermit>);
+
+struct Shared {
+    queue: mpsc::UnboundedSender<Queued>,
+    woken: Arc<AtomicBool>,
+    wake: Box<dyn Fn() + Send + Sync>,
+    next_id: AtomicU64,
+}
+
+/// The async end.
+#[derive(Clone)]
+pub struct Bridge(Arc<Shared>);
+
+impl Bridge {
+    /// Opens a connection. It closes when the last clone of its [`Requests`] is dropped.
+    pub fn connect(&self) -> (Requests, Replies) {
+        let id = VirtualId(self.0.next_id.fetch_add(1, Ordering::Relaxed));
+        let (sender, replies) = mpsc::channel(MAX_UNREAD_REPLIES);
+        // If the gateway has stopped, this drops `sender`, and the caller finds `replies` ended.
+        self.push((id, Event::Opened(sender), None)).ok();
+        let window = Arc::new(Semaphore::new(REQUEST_WINDOW));
+        (Requests(Arc::new(Connection { id, bridge: self.clone(), window })), replies)
+    }
+
+    fn push(&self, queued: Queued) -> Result<(), Stopped> {
+        self.0.queue.send(queued).map_err(|_| Stopped)?;
+        if !self.0.woken.swap(true, Ordering::AcqRel) {
+            (self.0.wake)();
+        }
+        Ok(())
+    }
+}
+
+struct Connection {
+    id: VirtualId,
+    bridge: Bridge,
+    window: Arc<Semaphore>,
+}
+
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.bridge.push((self.id, Event::Closed, None)).ok();
+    }
+}
+
+/// The sending half of a connection.
+#[derive(Clone)]
+pub struct Requests(Arc<Connection>);
+
+impl Requests {
+    /// Waits while the connection's window is full.
+    pub async fn send(&self, request: Request) -> Result<(), Stopped> {
+        self.push(Event::Request(request)).await
+    }
+
+    /// Logs in a sender whose signature the caller has checked itself. It is answered as a login is.
+    pub async fn vouch(&self, public_key: PublicKey) -> Result<(), Stopped> {
+        self.push(Event::Vouched(public_key)).await
+    }
+
+    async fn push(&self, event: Event) -> Result<(), Stopped> {
+        let permit = self.0.window.clone().acquire_owned().await.map_err(|_| Stopped)?;
+        self.0.bridge.push((self.0.id, event, Some(permit)))
+    }
+}
+
+/// The end that the gateway's thread holds.
+pub struct Port {
+    queue: mpsc::UnboundedReceiver<Queued>,
+    woken: Arc<AtomicBool>,
+}
+
+impl Port {
+    /// Hands over up to `limit` events without waiting, and says whether more may be left.
+    pub fn take(&mut self, limit: usize, mut handle: impl FnMut(VirtualId, Event)) -> bool {
+        // Cleared before reading, so that an event which this call misses wakes the thread again.
+        self.woken.swap(false, Ordering::AcqRel);
+        for _ in 0..limit {
+            let Ok((id, event, _permit)) = self.queue.try_recv() else { return false };
+            handle(id, event);
+        }
+        true
+    }
+}
