@@ -1,0 +1,62 @@
+//! What a client saw. All times are microseconds on one clock that the whole history shares.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::block::BlockHeader;
+use tidewater_types::client::Verdict;
+use tidewater_types::query::Audit;
+use tidewater_types::{Entry, Fate, GatewayId, Height, Key, Micros, NodeId, SenderId};
+
+/// A copy's place among the [`Event::Sent`] of its stream, from 0.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct CopyId(pub u32);
+
+/// Names one connection within a stream. A sender that connects again uses a new one.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub struct ConnectionId(pub u32);
+
+/// One transmission of a key.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sent {
+    /// When the schedule wanted it sent. A key's latency counts from the earliest of its copies.
+    pub due_us: Micros,
+    /// When it went to the socket.
+    pub sent_us: Micros,
+    pub gateway: GatewayId,
+    pub connection: ConnectionId,
+    /// The newest sealed height that this process had received from that gateway.
+    pub seen: Height,
+    pub entry: Entry,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Event {
+    Sent(Sent),
+    /// A reply to a copy of the same stream.
+    Replied {
+        copy: CopyId,
+        at_us: Micros,
+        arrived: Height,
+        verdict: Verdict,
+    },
+    /// Either end closed the connection before the drain was over, so its copies need no reply.
+    Disconnected {
+        connection: ConnectionId,
+        at_us: Micros,
+    },
+    /// The answer to a look-up.
+    LookedUp {
+        sender: SenderId,
+        key: Key,
+        at_us: Micros,
+        fate: Fate,
+    },
+    /// A header that `source` made. `gateway` published it, if it did not come straight from the source.
+    Header {
+        at_us: Micros,
+        gateway: Option<GatewayId>,
+        source: NodeId,
+        header: BlockHeader,
+    },
+    /// Every account's money. The recorded blocks must reach its height.
+    Audited(Box<Audit>),
+}

@@ -1,0 +1,127 @@
+//! What the checker must be told about a run. Times are on the clock of the events.
+
+use std::path::Path;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::{GatewayId, HolderId, Micros, ReplicaId, SenderId, Shard};
+
+use super::{FACTS_FILE, VERSION, in_file, require_version};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Facts {
+    pub name: String,
+    pub seed: u64,
+    /// The measured time. Keys first due outside it are held to the safety promises only.
+    pub start_us: Micros,
+    pub end_us: Micros,
+    /// Messages admitted per second by the whole venue.
+    pub capacity: u32,
+    /// Each class's guaranteed percentage of capacity: exit, cancel, make, take.
+    pub budgets: [u8; 4],
+    pub topology: String,
+    pub longest_round_trip_us: Micros,
+    pub groups: Vec<Group>,
+    /// Senders that are not listed, such as the operator, are held to the safety promises only.
+    pub senders: Vec<Sender>,
+    /// The holders whose weight is not 1.
+    pub weights: Vec<(HolderId, u32)>,
+    pub gateways: Vec<Gateway>,
+    pub bursts: Vec<Burst>,
+    pub faults: Vec<Fault>,
+    pub resources: Resources,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Group {
+    pub name: String,
+    pub expect: Expect,
+    /// Whether its senders read their sockets.
+    pub reads: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Expect {
+    #[default]
+    Any,
+    /// All of the group's copies count as within their share.
+    Served,
+    /// The run fails if none is throttled.
+    Throttled,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sender {
+    pub id: SenderId,
+    pub holder: HolderId,
+    /// Its place in [`Facts::groups`]. `None` for one that uses a share but is in no group, such as
+    /// an owner that only revokes.
+    pub group: Option<u16>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gateway {
+    pub id: GatewayId,
+    pub region: u8,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Burst {
+    pub start_us: Micros,
+    pub end_us: Micros,
+    /// Whether its mix holds cancels.
+    pub cancels: bool,
+}
+
+/// A fault as it really happened, and the nodes that it killed, froze, slowed or cut off.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Fault {
+    /// For people, such as `kill replica:4`.
+    pub label: String,
+    pub start_us: Micros,
+    /// `None` if it never ended.
+    pub end_us: Option<Micros>,
+    /// Its nodes lost their memory, and must catch up when it ends.
+    pub killed: bool,
+    pub primaries: Vec<ReplicaId>,
+    pub workers: Vec<(ReplicaId, Shard)>,
+    /// The gateways that were not live: down, or unable to reach a quorum.
+    pub gateways: Vec<GatewayId>,
+}
+
+/// Figures that clients cannot see. They pass into the report unchecked.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Resources {
+    pub consensus_message_p50_bytes: u64,
+    pub consensus_message_max_bytes: u64,
+    /// Of the busiest replica, its workers included.
+    pub replica_peak_rss_mb: f64,
+    pub replica_cpu_cores: f64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Versioned<T> {
+    version: u32,
+    #[serde(flatten)]
+    content: T,
+}
+
+impl Facts {
+    /// Writes the facts into a history's folder.
+    pub fn save(&self, folder: &Path) -> io::Result<()> {
+        let path = folder.join(FACTS_FILE);
+        let json = serde_json::to_vec(&Versioned { version: VERSION, content: self })?;
+        fs::write(&path, json).map_err(|error| in_file(&path, error))
+    }
+
+    pub(super) fn load(folder: &Path) -> io::Result<Self> {
+        let path = folder.join(FACTS_FILE);
+        let read = || {
+            let json = fs::read(&path)?;
+            require_version(serde_json::from_slice::<Versioned<()>>(&json)?.version)?;
+            Ok(serde_json::from_slice(&json)?)
+        };
+        read().map_err(|error| in_file(&path, error))
+    }
+}
