@@ -31,7 +31,12 @@ impl Message {
             Self::Worker(ToWorker::Batch { batch, .. }) => batch.lane.kind == LaneKind::Orders,
             Self::Primary(ToPrimary::Anchors { .. })
             | Self::Worker(ToWorker::Fetched { .. })
-            | Self::Executor(ToExecutor::Fetched { .. })
+            | Self::Executor(
+                ToExecutor::Fetched { .. }
+                | ToExecutor::Replay { .. }
+                | ToExecutor::ReplaysEnded
+                | ToExecutor::StateChunk { .. },
+            )
             | Self::Gateway(ToGateway::Block(_) | ToGateway::BlocksEnded { .. } | ToGateway::Answer { .. }) => {
                 true
             }
@@ -178,6 +183,63 @@ pub enum ToExecutor {
     },
     /// Send every whole block from this height on, or stop.
     StreamBlocks(Option<Height>),
+    /// The reader of a stream of blocks or replays is done with all up to this height, so more can come.
+    BlocksTaken(Height),
+    /// From a follower: send a [`ToExecutor::Replay`] for every block from this height on, or stop.
+    StreamReplays(Option<Height>),
+    /// To a follower. `newest` is the sender's own height.
+    Replay {
+        replay: Arc<Replay>,
+        newest: Height,
+    },
+    /// To a follower: the sender no longer keeps the replay that comes next.
+    ReplaysEnded,
+    /// From an executor or a follower that needs a snapshot taken at this anchor or later.
+    NeedState {
+        covering: u64,
+    },
+    StateOffer(StateOffer),
+    /// Asks for one chunk of the offered snapshot.
+    ReadState {
+        index: u64,
+        offset: u64,
+    },
+    /// Empty if the sender no longer has that snapshot.
+    StateChunk {
+        index: u64,
+        offset: u64,
+        bytes: Bytes,
+    },
+}
+
+/// The answer to [`ToExecutor::NeedState`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StateOffer {
+    /// The snapshot taken at the anchor with this index.
+    Ready {
+        index: u64,
+        length: u64,
+    },
+    /// One is being written. Ask again.
+    Soon,
+    Nothing,
+}
+
+/// All that the engine was given for one block, and the header that it made.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Replay {
+    pub steps: Vec<Step>,
+    /// The anchor that sealed the block.
+    pub anchor: Arc<Anchor>,
+    pub header: BlockHeader,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Step {
+    /// An anchor begins, and moves the venue's clock.
+    Advance(UnixMillis),
+    /// The body of a batch.
+    Apply(Bytes),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
