@@ -1,0 +1,196 @@
+//! One connection to one gateway: it matches replies to requests, and retries nothing. When it ends,
+//! everyone who waits on it is woken empty-handed.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+use std::io;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ed25519_dalek::{Signer, SigningKey};
+use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame, login_message};
+use tidewater_types::venue::Identity;
+use tidewater_types::{Height, PublicKey, UnixMillis};
+use tokio::io::AsyncWriteExt;
+use tokio::sync::{Notify, mpsc, oneshot};
+
+use crate::wire::{Reader, Writer};
+
+/// Updates held for a subscriber that is not reading. Past that, it resumes from its cursor.
+const FEED_DEPTH: usize = 1024;
+
+pub struct Connection {
+    challenge: [u8; 32],
+    state: Mutex<State>,
+    unsent: Notify,
+    /// Signalled when the gateway says that it cannot serve.
+    pub unavailable: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    closed: bool,
+    last_id: u32,
+    /// Bounded by the client's windows, since each frame has a caller that waits for its reply.
+    frames: Vec<u8>,
+    calls: HashMap<u32, oneshot::Sender<Reply>>,
+    feeds: HashMap<u32, mpsc::Sender<Reply>>,
+    logins: HashMap<PublicKey, Vec<oneshot::Sender<Result<Identity, String>>>>,
+}
+
+impl State {
+    fn next_id(&mut self) -> u32 {
+        loop {
+            self.last_id = self.last_id.wrapping_add(1);
+            if !self.calls.contains_key(&self.last_id) && !self.feeds.contains_key(&self.last_id) {
+                return self.last_id;
+            }
+        }
+    }
+
+    fn deliver(&mut self, reply: Reply) -> io::Result<()> {
+        match reply {
+            Reply::Copy { verdict: Verdict::Ack, .. } => {}
+            Reply::Copy { id, .. } | Reply::Answer { id, .. } | Reply::Pong { id, .. } => {
+                if let Some(caller) = self.calls.remove(&id) {
+                    caller.send(reply).ok();
+                }
+            }
+            Reply::Feed { id, .. } => {
+                if self.feeds.get(&id).is_some_and(|feed| feed.try_send(reply).is_err()) {
+                    self.unsubscribe(id);
+                }
+            }
+            Reply::FeedEnded { id, .. } => {
+                if let Some(feed) = self.feeds.remove(&id) {
+                    feed.try_send(reply).ok();
+                }
+            }
+            Reply::LoggedIn { public_key, identity } => self.finish_login(public_key, &Ok(identity)),
+            Reply::LoginFailed { public_key, reason } => self.finish_login(public_key, &Err(reason)),
+            Reply::Goodbye { reason } => return Err(io::Error::other(format!("goodbye: {reason}"))),
+            Reply::Hello { .. } => return Err(io::Error::other("the gateway said hello twice")),
+        }
+        Ok(())
+    }
+
+    fn finish_login(&mut self, public_key: PublicKey, result: &Result<Identity, String>) {
+        for caller in self.logins.remove(&public_key).into_iter().flatten() {
+            caller.send(result.clone()).ok();
+        }
+    }
+
+    fn unsubscribe(&mut self, id: u32) {
+        if self.feeds.remove(&id).is_some() {
+            append_frame(&mut self.frames, &Request::Unsubscribe { id });
+        }
+    }
+}
+
+impl Connection {
+    pub fn new(challenge: [u8; 32]) -> Arc<Self> {
+        Arc::new(Self {
+            challenge,
+            state: Mutex::default(),
+            unsent: Notify::new(),
+            unavailable: Notify::new(),
+        })
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().expect("no holder of this lock panics")
+    }
+
+    /// Lets `change` queue frames, unless the connection has ended.
+    fn queue<T>(&self, change: impl FnOnce(&mut State) -> T) -> Option<T> {
+        let mut state = self.state();
+        if state.closed {
+            return None;
+        }
+        let result = change(&mut state);
+        drop(state);
+        self.unsent.notify_one();
+        Some(result)
+    }
+
+    /// Sends a request that has one final reply. `None` means that nothing was sent.
+    pub fn call(&self, request: impl FnOnce(u32) -> Request) -> Option<oneshot::Receiver<Reply>> {
+        self.queue(|state| {
+            let (id, (caller, reply)) = (state.next_id(), oneshot::channel());
+            state.calls.insert(id, caller);
+            append_frame(&mut state.frames, &request(id));
+            reply
+        })
+    }
+
+    /// The gateway's newest block and the venue's time.
+    pub async fn ping(&self) -> Option<(Height, UnixMillis)> {
+        match self.call(|id| Request::Ping { id })?.await {
+            Ok(Reply::Pong { height, time, .. }) => Some((height, time)),
+            _ => None,
+        }
+    }
+
+    pub async fn login(&self, key: &SigningKey) -> Option<Result<Identity, String>> {
+        let public_key = PublicKey(key.verifying_key().to_bytes());
+        let signature = key.sign(&login_message(&self.challenge)).to_bytes();
+        let (caller, reply) = oneshot::channel();
+        self.queue(|state| {
+            state.logins.entry(public_key).or_default().push(caller);
+            let request = Request::Login { version: PROTOCOL_VERSION, public_key, signature };
+            append_frame(&mut state.frames, &request);
+        })?;
+        reply.await.ok()
+    }
+
+    pub fn subscribe(self: &Arc<Self>, request: impl FnOnce(u32) -> Request) -> Option<Feed> {
+        self.queue(|state| {
+            let (id, (feed, replies)) = (state.next_id(), mpsc::channel(FEED_DEPTH));
+            state.feeds.insert(id, feed);
+            append_frame(&mut state.frames, &request(id));
+            Feed { connection: self.clone(), id, replies }
+        })
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.state().closed
+    }
+
+    pub fn close(&self) {
+        *self.state() = State { closed: true, ..State::default() };
+    }
+
+    pub async fn read(&self, mut reader: Reader, silence: Duration) -> io::Result<Infallible> {
+        loop {
+            while let Some(reply) = reader.buffered()? {
+                self.state().deliver(reply)?;
+            }
+            let filled = tokio::time::timeout(silence, reader.fill()).await;
+            filled.map_err(|_| io::Error::other("the gateway went silent"))??;
+        }
+    }
+
+    pub async fn write(&self, mut writer: Writer) -> io::Result<Infallible> {
+        let mut frames = Vec::new();
+        loop {
+            self.unsent.notified().await;
+            std::mem::swap(&mut frames, &mut self.state().frames);
+            writer.write_all(&frames).await?;
+            writer.flush().await?;
+            frames.clear();
+        }
+    }
+}
+
+/// One subscription on one connection. Dropping it unsubscribes.
+pub struct Feed {
+    pub connection: Arc<Connection>,
+    id: u32,
+    pub replies: mpsc::Receiver<Reply>,
+}
+
+impl Drop for Feed {
+    fn drop(&mut self) {
+        self.connection.queue(|state| state.unsubscribe(self.id));
+    }
+}

@@ -1,0 +1,24 @@
+//! The async client of a Tidewater venue, over the binary protocol.
+//!
+//! A [`Client`] keeps one connection up, moving to another gateway when its own fails. Any number of
+//! [`Sender`]s log in on it. Each message is retried under the same key until it has exactly one
+//! fate: an [`Outcome`](tidewater_types::Outcome) or a [`Failure`].
+
+mod backoff;
+mod client;
+mod clock;
+mod connection;
+mod error;
+mod fate;
+mod options;
+mod queries;
+mod sender;
+mod subscription;
+mod wire;
+
+pub use client::Client;
+pub use ed25519_dalek::SigningKey;
+pub use error::{Error, Failure};
+pub use options::{Endpoint, Options};
+pub use sender::{Pending, Sender};
+pub use subscription::Subscription;

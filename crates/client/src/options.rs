@@ -1,0 +1,42 @@
+//! Where a client connects, and how long it keeps trying.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tidewater_types::key::KEY_LIFETIME_MS;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Endpoint {
+    /// The `host:port` of a gateway's binary protocol.
+    pub address: String,
+    /// The name that its certificate must carry.
+    pub server_name: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// Tried in turn, so put the nearest first.
+    pub gateways: Vec<Endpoint>,
+    pub tls: Arc<rustls::ClientConfig>,
+    /// How long connecting, a login, a query, or a look-up after a key's deadline may take.
+    pub patience: Duration,
+    /// How long a message is sent again. Shorten it for orders that are worthless when late.
+    pub retry_for: Duration,
+    /// A gateway that is silent, or shows no new block, for this long is left for the next.
+    pub silence: Duration,
+    /// Messages of one class that may be without a fate. Submitting more waits.
+    pub window: usize,
+}
+
+impl Options {
+    pub fn new(gateways: Vec<Endpoint>, tls: Arc<rustls::ClientConfig>) -> Self {
+        Self {
+            gateways,
+            tls,
+            patience: Duration::from_secs(10),
+            retry_for: Duration::from_millis(KEY_LIFETIME_MS),
+            silence: Duration::from_secs(2),
+            window: 4096,
+        }
+    }
+}

@@ -1,0 +1,106 @@
+//! Questions to the venue, asked again until some gateway answers.
+
+use tidewater_types::block::{Block, BlockHeader, Fill};
+use tidewater_types::client::{Reply, Request};
+use tidewater_types::query::{AccountView, Answer, BookView, MarketView, OpenOrder, Query, QueryError};
+use tidewater_types::venue::Policy;
+use tidewater_types::{AccountId, Class, Fate, Height, Key, MarketId};
+
+use crate::backoff::Backoff;
+use crate::{Error, Sender};
+
+/// Asks a query, and takes the value out of the one kind of answer that fits it.
+macro_rules! ask {
+    ($sender:expr, $query:expr, $answer:pat => $value:expr) => {
+        match $sender.query($query).await? {
+            $answer => Ok($value),
+            _ => Err(Error::WrongAnswer),
+        }
+    };
+}
+
+impl Sender {
+    /// Asks any query. The result is never [`Answer::Error`].
+    pub async fn query(&self, query: Query) -> Result<Answer, Error> {
+        let shared = &self.client().shared;
+        let _room = shared.queries.acquire().await;
+        let asking = async {
+            let mut backoff = Backoff::new();
+            loop {
+                let connection = shared.connection().await;
+                let request = |id| Request::Query { id, asker: self.id(), query: query.clone() };
+                let Some(reply) = connection.call(request) else { continue };
+                match reply.await {
+                    Ok(Reply::Answer { answer: Answer::Error(error), .. }) => match error {
+                        QueryError::Busy => {}
+                        QueryError::Unavailable => connection.unavailable.notify_one(),
+                        _ => return Err(error.into()),
+                    },
+                    Ok(Reply::Answer { answer, .. }) => return Ok(answer),
+                    Ok(_) => return Err(Error::WrongAnswer),
+                    Err(_connection_ended) => {}
+                }
+                backoff.wait().await;
+            }
+        };
+        shared.patiently(asking).await
+    }
+
+    /// What the venue knows of one of this sender's keys.
+    pub async fn fate(&self, key: Key) -> Result<Fate, Error> {
+        ask!(self, Query::Fate { key }, Answer::Fate(fate) => fate)
+    }
+
+    pub async fn markets(&self) -> Result<Vec<MarketView>, Error> {
+        ask!(self, Query::Markets, Answer::Markets(markets) => markets)
+    }
+
+    pub async fn book(&self, market: MarketId, depth: u16) -> Result<BookView, Error> {
+        ask!(self, Query::Book { market, depth }, Answer::Book(book) => book)
+    }
+
+    pub async fn account(&self, account: AccountId) -> Result<AccountView, Error> {
+        ask!(self, Query::Account { account }, Answer::Account(view) => view)
+    }
+
+    /// Every open order of an account. Pages are read one after another, not at one instant.
+    pub async fn open_orders(&self, account: AccountId) -> Result<Vec<OpenOrder>, Error> {
+        let mut all: Vec<OpenOrder> = Vec::new();
+        loop {
+            let query = Query::OpenOrders { account, after: all.last().map(|open| open.order) };
+            let (page, more) = ask!(self, query, Answer::OpenOrders { orders, more } => (orders, more))?;
+            all.extend(page);
+            if !more {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// One page of an account's fills from block `from` on, and the block to ask from next.
+    pub async fn fills(
+        &self,
+        account: AccountId,
+        from: Height,
+    ) -> Result<(Vec<(Height, Fill)>, Height), Error> {
+        ask!(self, Query::Fills { account, from }, Answer::Fills { fills, next } => (fills, next))
+    }
+
+    /// This sender's share in messages a second, in the order of [`Class::ALL`].
+    pub async fn share(&self) -> Result<[u32; Class::ALL.len()], Error> {
+        ask!(self, Query::Share, Answer::Share(rates) => rates)
+    }
+
+    /// A kept block's header, or the newest.
+    pub async fn header(&self, height: Option<Height>) -> Result<BlockHeader, Error> {
+        ask!(self, Query::Header { height }, Answer::Header(header) => header)
+    }
+
+    /// A whole kept block. Operator only.
+    pub async fn block(&self, height: Height) -> Result<Block, Error> {
+        ask!(self, Query::Block { height }, Answer::Block(block) => block)
+    }
+
+    pub async fn policy(&self) -> Result<Policy, Error> {
+        ask!(self, Query::Policy, Answer::Policy(policy) => policy)
+    }
+}

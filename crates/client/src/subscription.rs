@@ -1,0 +1,77 @@
+//! Streams that carry on from their cursor, at any gateway, with no gap or repeat.
+
+use tidewater_types::Height;
+use tidewater_types::client::{Reply, Request, Topic, Update};
+use tidewater_types::query::QueryError;
+
+use crate::backoff::Backoff;
+use crate::connection::Feed;
+use crate::{Error, Sender};
+
+pub struct Subscription {
+    sender: Sender,
+    topic: Topic,
+    /// The first block not delivered yet. `None` while a book waits for its snapshot.
+    cursor: Option<Height>,
+    feed: Option<Feed>,
+    backoff: Backoff,
+}
+
+impl Sender {
+    /// Follows `topic` from block `from`, or from now. A book that starts now begins with a snapshot.
+    pub async fn subscribe(&self, topic: Topic, from: Option<Height>) -> Result<Subscription, Error> {
+        // "Now" is pinned here: a connection may end before the first update tells us where we are.
+        let cursor = match (from, topic) {
+            (Some(_), _) | (None, Topic::Book(_)) => from,
+            (None, _) => Some(Height(self.client().height().await?.0 + 1)),
+        };
+        let mut subscription =
+            Subscription { sender: self.clone(), topic, cursor, feed: None, backoff: Backoff::new() };
+        subscription.feed = self.client().shared.patiently(async { Ok(subscription.open().await) }).await?;
+        Ok(subscription)
+    }
+}
+
+impl Subscription {
+    /// The block to pass as `from` to carry on after what [`Self::next`] has returned.
+    pub fn cursor(&self) -> Option<Height> {
+        self.cursor
+    }
+
+    /// The next block's update. It waits through any outage, and is safe to cancel. A book that has
+    /// fallen behind the kept history starts again with a snapshot; any other topic then fails.
+    pub async fn next(&mut self) -> Result<(Height, Update), Error> {
+        loop {
+            let Some(feed) = &mut self.feed else {
+                self.backoff.wait().await;
+                self.feed = self.open().await;
+                continue;
+            };
+            match feed.replies.recv().await {
+                Some(Reply::Feed { height, update, .. }) => {
+                    self.cursor = Some(Height(height.0 + 1));
+                    self.backoff = Backoff::new();
+                    return Ok((height, update));
+                }
+                Some(Reply::FeedEnded { next, reason, .. }) => match reason {
+                    QueryError::Busy | QueryError::Unavailable => {
+                        self.cursor = self.cursor.map(|cursor| cursor.max(next));
+                        if reason == QueryError::Unavailable {
+                            feed.connection.unavailable.notify_one();
+                        }
+                    }
+                    QueryError::TooOld if matches!(self.topic, Topic::Book(_)) => self.cursor = None,
+                    _ => return Err(reason.into()),
+                },
+                _ => {}
+            }
+            self.feed = None;
+        }
+    }
+
+    async fn open(&self) -> Option<Feed> {
+        let (asker, topic, from) = (self.sender.id(), self.topic, self.cursor);
+        let connection = self.sender.client().shared.connection().await;
+        connection.subscribe(|id| Request::Subscribe { id, asker, topic, from })
+    }
+}
