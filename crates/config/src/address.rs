@@ -1,0 +1,83 @@
+use std::fmt;
+use std::io;
+use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::str::FromStr;
+
+use rustls::pki_types::ServerName;
+use serde::{Deserialize, Serialize};
+
+/// A host name or an IP address, with a port.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Address {
+    host: String,
+    port: u16,
+}
+
+impl Address {
+    pub fn new(host: &str, port: u16) -> Result<Self, String> {
+        if ServerName::try_from(host).is_err() {
+            return Err(format!("{host:?} is neither a host name nor an IP address"));
+        }
+        if port == 0 {
+            return Err("the port must be from 1 to 65535".to_owned());
+        }
+        Ok(Self { host: host.to_owned(), port })
+    }
+
+    pub fn loopback(port: u16) -> Self {
+        Self { host: "127.0.0.1".to_owned(), port }
+    }
+
+    pub fn host(&self) -> &str {
+        &self.host
+    }
+
+    pub fn port(&self) -> u16 {
+        self.port
+    }
+
+    /// Blocks while a host name is looked up.
+    pub fn resolve(&self) -> io::Result<SocketAddr> {
+        let found = (self.host.as_str(), self.port).to_socket_addrs()?.next();
+        found.ok_or_else(|| io::Error::other(format!("{} has no address", self.host)))
+    }
+}
+
+impl FromStr for Address {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let malformed = || format!("{text:?} is not an address like \"10.0.0.1:7000\" or \"[::1]:7000\"");
+        let (host, port) = text.rsplit_once(':').ok_or_else(malformed)?;
+        let host = match host.strip_prefix('[').and_then(|host| host.strip_suffix(']')) {
+            Some(bracketed) => bracketed,
+            None if host.contains(':') => return Err(malformed()),
+            None => host,
+        };
+        Self::new(host, port.parse().map_err(|_| malformed())?)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self.host.parse::<Ipv6Addr>() {
+            Ok(_) => write!(f, "[{}]:{}", self.host, self.port),
+            Err(_) => write!(f, "{}:{}", self.host, self.port),
+        }
+    }
+}
+
+impl TryFrom<String> for Address {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<Address> for String {
+    fn from(address: Address) -> Self {
+        address.to_string()
+    }
+}

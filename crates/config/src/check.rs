@@ -1,0 +1,129 @@
+//! What a cluster file's values must satisfy, beyond their types.
+
+use std::collections::HashMap;
+
+use tidewater_types::{NodeId, REPLICAS};
+
+use crate::{Address, ClusterFile, Mistake};
+
+const MAX_SHARDS: u8 = 64;
+const MAX_REGIONS: usize = 16;
+/// Of gateways, and of followers.
+const MAX_EDGE_NODES: usize = 4096;
+
+pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
+    settings(file.shards, file.pace_us, &file.round_trips_ms)?;
+    Mistake::unless(
+        file.genesis.operator != file.genesis.oracle,
+        "genesis.oracle",
+        "must differ from the operator's key",
+    )?;
+    Mistake::unless(file.history.keep_s >= 30, "history.keep_s", "must be at least 30")?;
+    Mistake::unless(file.history.keep_mb >= 64, "history.keep_mb", "must be at least 64")?;
+    replicas(file)?;
+    gateways(file)?;
+    followers(file)?;
+    addresses(file)
+}
+
+pub(crate) fn settings(shards: u8, pace_us: u64, round_trips_ms: &[Vec<f64>]) -> Result<(), Mistake> {
+    Mistake::unless((1..=MAX_SHARDS).contains(&shards), "shards", format!("must be from 1 to {MAX_SHARDS}"))?;
+    Mistake::unless((100..=50_000).contains(&pace_us), "pace_us", "must be from 100 to 50000")?;
+    let regions = round_trips_ms.len();
+    let problem = format!("must have a row for each region, from 1 to {MAX_REGIONS} of them");
+    Mistake::unless((1..=MAX_REGIONS).contains(&regions), "round_trips_ms", problem)?;
+    for (a, row) in round_trips_ms.iter().enumerate() {
+        let problem = format!("must have a number for each of the {regions} regions");
+        Mistake::unless(row.len() == regions, format!("round_trips_ms[{a}]"), problem)?;
+        for (b, ms) in row.iter().enumerate() {
+            let key = format!("round_trips_ms[{a}][{b}]");
+            Mistake::unless((0.0..=1000.0).contains(ms), &key, "must be from 0 to 1000")?;
+            let problem = format!("must equal round_trips_ms[{b}][{a}]");
+            Mistake::unless(b > a || *ms == round_trips_ms[b][a], key, problem)?;
+        }
+    }
+    Ok(())
+}
+
+pub(crate) fn region(region: u8, round_trips_ms: &[Vec<f64>], key: String) -> Result<(), Mistake> {
+    let regions = round_trips_ms.len();
+    let problem = format!("must be below {regions}, the number of rows in round_trips_ms");
+    Mistake::unless(usize::from(region) < regions, key, problem)
+}
+
+fn replicas(file: &ClusterFile) -> Result<(), Mistake> {
+    let found = file.replicas.len();
+    Mistake::unless(found == REPLICAS, "replica", format!("a venue has {REPLICAS} replicas, not {found}"))?;
+    for (index, replica) in file.replicas.iter().enumerate() {
+        region(replica.region, &file.round_trips_ms, format!("replica[{index}].region"))?;
+        let (found, shards) = (replica.workers.len(), usize::from(file.shards));
+        let problem = format!("there are {found} workers, and `shards` is {shards}");
+        Mistake::unless(found == shards, format!("replica[{index}].worker"), problem)?;
+    }
+    Ok(())
+}
+
+fn gateways(file: &ClusterFile) -> Result<(), Mistake> {
+    Mistake::unless(
+        file.gateways.len() <= MAX_EDGE_NODES,
+        "gateway",
+        format!("the limit is {MAX_EDGE_NODES}"),
+    )?;
+    for (index, gateway) in file.gateways.iter().enumerate() {
+        let problem = format!("must be a replica's number, below {REPLICAS}");
+        Mistake::unless(gateway.home.index() < REPLICAS, format!("gateway[{index}].home"), problem)?;
+        let exists = gateway.follower.is_none_or(|id| usize::from(id.0) < file.followers.len());
+        Mistake::unless(exists, format!("gateway[{index}].follower"), "there is no such follower")?;
+    }
+    Ok(())
+}
+
+fn followers(file: &ClusterFile) -> Result<(), Mistake> {
+    Mistake::unless(
+        file.followers.len() <= MAX_EDGE_NODES,
+        "follower",
+        format!("the limit is {MAX_EDGE_NODES}"),
+    )?;
+    for (index, follower) in file.followers.iter().enumerate() {
+        region(follower.region, &file.round_trips_ms, format!("follower[{index}].region"))?;
+        let key = format!("follower[{index}].upstreams");
+        Mistake::unless(!follower.upstreams.is_empty(), &key, "must name at least one node")?;
+        for (place, upstream) in follower.upstreams.iter().enumerate() {
+            // Feeding only from lower numbers rules out a ring of followers that no replica feeds.
+            let feeds = match upstream.0 {
+                NodeId::Executor(replica) => replica.index() < REPLICAS,
+                NodeId::Follower(other) => usize::from(other.0) < index,
+                _ => false,
+            };
+            Mistake::unless(feeds, format!("{key}[{place}]"), "must be an executor or an earlier follower")?;
+        }
+    }
+    Ok(())
+}
+
+/// No address may be used twice. Admin addresses are left out: each host has its own loopback.
+fn addresses(file: &ClusterFile) -> Result<(), Mistake> {
+    let mut keyed: Vec<(String, &Address)> = Vec::new();
+    for (index, replica) in file.replicas.iter().enumerate() {
+        keyed.push((format!("replica[{index}].primary"), &replica.primary));
+        keyed.push((format!("replica[{index}].executor"), &replica.executor));
+        for (shard, worker) in replica.workers.iter().enumerate() {
+            keyed.push((format!("replica[{index}].worker[{shard}].address"), &worker.address));
+        }
+    }
+    for (index, gateway) in file.gateways.iter().enumerate() {
+        keyed.push((format!("gateway[{index}].clients"), &gateway.clients));
+        keyed.push((format!("gateway[{index}].http"), &gateway.http));
+    }
+    for (index, follower) in file.followers.iter().enumerate() {
+        keyed.push((format!("follower[{index}].address"), &follower.address));
+    }
+
+    let mut users = HashMap::new();
+    for (key, address) in &keyed {
+        if let Some(first) = users.insert(address, key) {
+            return Err(Mistake { key: key.clone(), problem: format!("{address} is also `{first}`") });
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,18 @@
+use std::fmt::Display;
+use std::path::{Path, PathBuf};
+
+/// A file that cannot be used, and why.
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("{}: {problem}", path.display())]
+    File { path: PathBuf, problem: String },
+    #[error("{}:{line}: `{key}`: {problem}", path.display())]
+    Key { path: PathBuf, line: usize, key: String, problem: String },
+}
+
+impl Error {
+    /// For `map_err`: blames the file at `path`.
+    pub(crate) fn at<E: Display>(path: &Path) -> impl Fn(E) -> Self {
+        move |problem| Self::File { path: path.to_owned(), problem: problem.to_string() }
+    }
+}

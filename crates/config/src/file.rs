@@ -1,0 +1,268 @@
+//! The cluster file. Replicas, gateways and followers are numbered from 0 in the order written.
+
+use std::fs;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::venue::{Genesis, Layout};
+use tidewater_types::{Digest, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec};
+
+use crate::{Address, Error, Folder, check, keys, read_toml};
+
+/// The version of the file's format.
+pub const VERSION: u32 = 1;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ClusterFile {
+    /// The folder that the file was read from.
+    #[serde(skip)]
+    pub folder: Folder,
+    pub version: u32,
+    /// Workers per replica.
+    pub shards: u8,
+    #[serde(default = "ClusterFile::default_pace_us")]
+    pub pace_us: Micros,
+    /// Between regions, as `round_trips_ms[a][b]`.
+    pub round_trips_ms: Vec<Vec<f64>>,
+    /// Nodes delay their own traffic by the round trips, and obey a launcher's faults. They must all
+    /// run on one machine.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub emulate: bool,
+    pub genesis: GenesisKeys,
+    #[serde(default)]
+    pub history: History,
+    #[serde(rename = "replica")]
+    pub replicas: Vec<Replica>,
+    #[serde(default, rename = "gateway", skip_serializing_if = "Vec::is_empty")]
+    pub gateways: Vec<Gateway>,
+    #[serde(default, rename = "follower", skip_serializing_if = "Vec::is_empty")]
+    pub followers: Vec<Follower>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct GenesisKeys {
+    #[serde(with = "hex_key")]
+    pub operator: PublicKey,
+    #[serde(with = "hex_key")]
+    pub oracle: PublicKey,
+}
+
+/// How much of the past a node keeps. The oldest blocks go when either limit is passed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct History {
+    pub keep_s: u64,
+    pub keep_mb: u64,
+}
+
+impl Default for History {
+    fn default() -> Self {
+        Self { keep_s: 3600, keep_mb: 4096 }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Replica {
+    pub region: u8,
+    pub primary: Address,
+    pub executor: Address,
+    /// One for the primary and the executor, which share a process.
+    pub admin: Address,
+    #[serde(rename = "worker")]
+    pub workers: Vec<Worker>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Worker {
+    pub address: Address,
+    pub admin: Address,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Gateway {
+    /// The replica that it uses while that one is healthy, and whose region it is in.
+    pub home: ReplicaId,
+    /// For the binary protocol.
+    pub clients: Address,
+    /// For JSON over HTTPS and WebSocket.
+    pub http: Address,
+    pub admin: Address,
+    /// Takes feeds and queries off the replicas.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub follower: Option<FollowerId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Follower {
+    pub region: u8,
+    pub address: Address,
+    pub admin: Address,
+    /// The executors and earlier followers that can feed it, best first.
+    pub upstreams: Vec<NodeName>,
+    /// Keeps the whole history, whatever the limits.
+    #[serde(default)]
+    pub archive: bool,
+}
+
+/// A node as files and commands spell it, such as `worker-3-1`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct NodeName(pub NodeId);
+
+impl ClusterFile {
+    pub const fn default_pace_us() -> Micros {
+        1000
+    }
+
+    pub fn load(path: &Path) -> Result<Self, Error> {
+        let mut file: Self = read_toml(path, VERSION, check::cluster)?;
+        file.folder = Folder::new(path.parent().unwrap_or(Path::new("")));
+        Ok(file)
+    }
+
+    /// Writes `cluster.toml` in `folder`, so that a node that is reading it sees the old or the new.
+    pub fn save(&self, folder: &Folder) -> Result<(), Error> {
+        let path = folder.cluster_file();
+        check::cluster(self).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
+        let text = toml::to_string(self).map_err(Error::at(&path))?;
+        let draft = path.with_extension("draft");
+        fs::create_dir_all(folder.path())
+            .and_then(|()| fs::write(&draft, text))
+            .and_then(|()| fs::rename(&draft, &path))
+            .map_err(Error::at(&path))
+    }
+
+    pub fn layout(&self) -> Layout {
+        let micros = |row: &Vec<f64>| row.iter().map(|ms| (ms * 1000.0).round() as Micros).collect();
+        Layout {
+            shards: self.shards,
+            regions: std::array::from_fn(|index| self.replicas[index].region),
+            round_trips_us: self.round_trips_ms.iter().map(micros).collect(),
+            pace_us: self.pace_us,
+        }
+    }
+
+    pub fn genesis(&self) -> Genesis {
+        Genesis { operator: self.genesis.operator, oracle: self.genesis.oracle }
+    }
+
+    /// A hash of the settings that can never change. Nodes that differ in it must not talk, and a
+    /// data folder is of use only to the venue that wrote it.
+    pub fn venue_id(&self) -> Digest {
+        Digest::of(&codec::encode(&(self.genesis(), self.shards)))
+    }
+
+    pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let shards = self.shards;
+        let replicas = ReplicaId::all().flat_map(move |replica| {
+            let workers = (0..shards).map(move |shard| NodeId::Worker(replica, Shard(shard)));
+            [NodeId::Primary(replica), NodeId::Executor(replica)].into_iter().chain(workers)
+        });
+        let gateways = (0..self.gateways.len() as u16).map(|index| NodeId::Gateway(GatewayId(index)));
+        let followers = (0..self.followers.len() as u16).map(|index| NodeId::Follower(FollowerId(index)));
+        replicas.chain(gateways).chain(followers)
+    }
+
+    /// The nodes that are processes: all but the executors, which run inside their primaries.
+    pub fn processes(&self) -> impl Iterator<Item = NodeId> + use<> {
+        self.nodes().filter(|node| !matches!(node, NodeId::Executor(_)))
+    }
+
+    pub fn contains(&self, node: NodeId) -> bool {
+        self.nodes().any(|other| other == node)
+    }
+
+    /// Where other nodes dial `node`. Nobody dials a gateway.
+    pub fn peer_address(&self, node: NodeId) -> Option<&Address> {
+        match node {
+            NodeId::Primary(replica) => Some(&self.replicas.get(replica.index())?.primary),
+            NodeId::Executor(replica) => Some(&self.replicas.get(replica.index())?.executor),
+            NodeId::Worker(replica, shard) => {
+                Some(&self.replicas.get(replica.index())?.workers.get(usize::from(shard.0))?.address)
+            }
+            NodeId::Gateway(_) => None,
+            NodeId::Follower(id) => Some(&self.followers.get(usize::from(id.0))?.address),
+        }
+    }
+
+    /// Panics unless the file [contains](Self::contains) `node`, as do the other look-ups below.
+    pub fn admin_address(&self, node: NodeId) -> &Address {
+        match node {
+            NodeId::Primary(replica) | NodeId::Executor(replica) => &self.replicas[replica.index()].admin,
+            NodeId::Worker(replica, shard) => {
+                &self.replicas[replica.index()].workers[usize::from(shard.0)].admin
+            }
+            NodeId::Gateway(id) => &self.gateway(id).admin,
+            NodeId::Follower(id) => &self.follower(id).admin,
+        }
+    }
+
+    pub fn gateway(&self, id: GatewayId) -> &Gateway {
+        &self.gateways[usize::from(id.0)]
+    }
+
+    pub fn follower(&self, id: FollowerId) -> &Follower {
+        &self.followers[usize::from(id.0)]
+    }
+
+    pub fn region(&self, node: NodeId) -> u8 {
+        match node {
+            NodeId::Primary(replica) | NodeId::Executor(replica) | NodeId::Worker(replica, _) => {
+                self.replicas[replica.index()].region
+            }
+            NodeId::Gateway(id) => self.replicas[self.gateway(id).home.index()].region,
+            NodeId::Follower(id) => self.follower(id).region,
+        }
+    }
+}
+
+impl std::str::FromStr for NodeName {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let parse = || match *text.split('-').collect::<Vec<_>>() {
+            ["primary", replica] => Some(NodeId::Primary(ReplicaId(replica.parse().ok()?))),
+            ["executor", replica] => Some(NodeId::Executor(ReplicaId(replica.parse().ok()?))),
+            ["worker", replica, shard] => {
+                Some(NodeId::Worker(ReplicaId(replica.parse().ok()?), Shard(shard.parse().ok()?)))
+            }
+            ["gateway", id] => Some(NodeId::Gateway(GatewayId(id.parse().ok()?))),
+            ["follower", id] => Some(NodeId::Follower(FollowerId(id.parse().ok()?))),
+            _ => None,
+        };
+        let names = "primary-0, executor-0, worker-0-1, gateway-0 or follower-0";
+        parse().map(Self).ok_or_else(|| format!("{text:?} is not a name like {names}"))
+    }
+}
+
+impl TryFrom<String> for NodeName {
+    type Error = String;
+
+    fn try_from(text: String) -> Result<Self, String> {
+        text.parse()
+    }
+}
+
+impl From<NodeName> for String {
+    fn from(name: NodeName) -> Self {
+        name.0.to_string()
+    }
+}
+
+mod hex_key {
+    use super::{Deserialize, PublicKey, keys};
+
+    pub fn serialize<S: serde::Serializer>(key: &PublicKey, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(&hex::encode(key.0))
+    }
+
+    pub fn deserialize<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<PublicKey, D::Error> {
+        keys::parse_public(&String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
+    }
+}

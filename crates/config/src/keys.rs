@@ -1,0 +1,58 @@
+//! Senders' Ed25519 keys. A key file holds the 32-byte seed as 64 hex digits.
+
+use std::fs::{self, DirBuilder, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+pub use ed25519_dalek::SigningKey;
+use hex::FromHex;
+use tidewater_types::PublicKey;
+
+use crate::Error;
+
+pub fn generate() -> SigningKey {
+    SigningKey::from_bytes(&rand::random())
+}
+
+pub fn public(key: &SigningKey) -> PublicKey {
+    PublicKey(key.verifying_key().to_bytes())
+}
+
+pub fn parse_public(text: &str) -> Result<PublicKey, String> {
+    let bytes = <[u8; 32]>::from_hex(text).map_err(|_| "a public key is 64 hex digits")?;
+    ed25519_dalek::VerifyingKey::from_bytes(&bytes).map_err(|_| "not an Ed25519 public key")?;
+    Ok(PublicKey(bytes))
+}
+
+pub fn read(path: &Path) -> Result<SigningKey, Error> {
+    let text = fs::read_to_string(path).map_err(Error::at(path))?;
+    let seed = <[u8; 32]>::from_hex(text.trim_start_matches('\u{feff}').trim());
+    let seed = seed.map_err(|_| Error::at(path)("a key file holds 64 hex digits"))?;
+    Ok(SigningKey::from_bytes(&seed))
+}
+
+/// Makes a file that only its owner can read. It never overwrites one.
+pub fn write(path: &Path, key: &SigningKey) -> Result<(), Error> {
+    write_secret(path, &format!("{}\n", hex::encode(key.to_bytes())))
+}
+
+/// Reads the key at `path`, after making one if there is none.
+pub fn read_or_generate(path: &Path) -> Result<SigningKey, Error> {
+    if !path.exists() {
+        write(path, &generate())?;
+    }
+    read(path)
+}
+
+pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), Error> {
+    let write = || {
+        if let Some(parent) = path.parent() {
+            DirBuilder::new().recursive(true).mode(0o700).create(parent)?;
+        }
+        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
+        file.write_all(text.as_bytes())?;
+        file.sync_all()
+    };
+    write().map_err(Error::at(path))
+}

@@ -1,0 +1,18 @@
+//! What a venue is made of: one cluster file that every node reads, and the keys beside it.
+
+mod address;
+mod check;
+mod error;
+mod file;
+mod folder;
+pub mod keys;
+pub mod tls;
+mod toml_file;
+mod topology;
+
+pub use address::Address;
+pub use error::Error;
+pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, History, NodeName, Replica, VERSION, Worker};
+pub use folder::Folder;
+pub use toml_file::{Mistake, read_toml};
+pub use topology::Topology;

@@ -1,0 +1,178 @@
+//! The venue's certificate authority, and TLS 1.3 settings for its nodes and clients.
+//!
+//! A node's certificate carries its name, such as `worker-3-1.tidewater`, and no address, so it stays
+//! good on a new machine. Certificates are valid from 2000 to 9999: a wrong clock must never cut a
+//! replica off.
+
+use std::fs;
+use std::path::Path;
+use std::sync::Arc;
+
+use rcgen::{
+    BasicConstraints, CertificateParams, DistinguishedName, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer,
+    KeyPair, KeyUsagePurpose,
+};
+use rustls::crypto::{CryptoProvider, ring};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::server::danger::ClientCertVerifier;
+use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use tidewater_types::{GatewayId, NodeId};
+
+use crate::keys::write_secret;
+use crate::{ClusterFile, Error, Folder};
+
+/// A name that every gateway's certificate carries, beside the gateway's own host.
+pub const GATEWAY_NAME: &str = "gateway.tidewater";
+
+pub fn node_name(node: NodeId) -> ServerName<'static> {
+    format!("{node}.tidewater").try_into().expect("a node's name is a valid DNS name")
+}
+
+/// Whether a certificate that TLS has already verified was issued to `node`.
+pub fn names_node(certificate: &CertificateDer<'_>, node: NodeId) -> bool {
+    ParsedCertificate::try_from(certificate)
+        .is_ok_and(|parsed| rustls::client::verify_server_name(&parsed, &node_name(node)).is_ok())
+}
+
+/// Issues nodes' certificates.
+pub struct Authority {
+    issuer: Issuer<'static, KeyPair>,
+}
+
+impl Authority {
+    /// Opens the authority in `folder`, after making one if there is none.
+    pub fn open(folder: &Folder) -> Result<Self, Error> {
+        let (certificate_path, key_path) = (folder.ca_certificate(), folder.ca_key());
+        let mut params = params("Tidewater venue authority", Vec::new()).map_err(Error::at(&key_path))?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+
+        if !certificate_path.exists() {
+            let key = KeyPair::generate().map_err(Error::at(&key_path))?;
+            let certificate = params.self_signed(&key).map_err(Error::at(&certificate_path))?;
+            write_secret(&key_path, &key.serialize_pem())?;
+            fs::write(&certificate_path, certificate.pem()).map_err(Error::at(&certificate_path))?;
+        }
+        let pem = fs::read_to_string(&key_path).map_err(Error::at(&key_path))?;
+        let key = KeyPair::from_pem(&pem).map_err(Error::at(&key_path))?;
+        Ok(Self { issuer: Issuer::new(params, key) })
+    }
+
+    /// Writes a key and a certificate for `node` into `folder`, unless it has them already.
+    pub fn issue(&self, cluster: &ClusterFile, node: NodeId, folder: &Folder) -> Result<(), Error> {
+        let (certificate_path, key_path) = (folder.certificate(node), folder.certificate_key(node));
+        if certificate_path.exists() {
+            return Ok(());
+        }
+        let mut names = vec![node_name(node).to_str().into_owned()];
+        if let NodeId::Gateway(id) = node {
+            let gateway = cluster.gateway(id);
+            names.extend([GATEWAY_NAME, gateway.clients.host(), gateway.http.host()].map(str::to_owned));
+            if gateway.http.host() == "127.0.0.1" {
+                names.push("localhost".to_owned());
+            }
+            names.dedup();
+        }
+        let mut params = params(&node.to_string(), names).map_err(Error::at(&certificate_path))?;
+        params.use_authority_key_identifier_extension = true;
+        params.key_usages = vec![KeyUsagePurpose::DigitalSignature];
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+
+        let key = KeyPair::generate().map_err(Error::at(&key_path))?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(Error::at(&certificate_path))?;
+        write_secret(&key_path, &key.serialize_pem())?;
+        fs::write(&certificate_path, certificate.pem()).map_err(Error::at(&certificate_path))
+    }
+}
+
+fn params(common_name: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name = DistinguishedName::new();
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params.not_before = rcgen::date_time_ymd(2000, 1, 1);
+    params.not_after = rcgen::date_time_ymd(9999, 1, 1);
+    Ok(params)
+}
+
+/// For a trading client: trusts the authority in the PEM file `ca`, and nothing else.
+pub fn client_config(ca: &Path) -> Result<Arc<ClientConfig>, Error> {
+    Ok(Arc::new(client_builder(ca)?.with_no_client_auth()))
+}
+
+/// For a gateway's client ports. Clients prove who they are by a signed challenge instead.
+pub fn gateway_config(folder: &Folder, gateway: GatewayId) -> Result<Arc<ServerConfig>, Error> {
+    server_config(folder, NodeId::Gateway(gateway), WebPkiClientVerifier::no_client_auth())
+}
+
+/// For the links that `node` dials.
+pub fn peer_client_config(folder: &Folder, node: NodeId) -> Result<Arc<ClientConfig>, Error> {
+    let (chain, key) = credentials(folder, node)?;
+    let config = client_builder(&folder.ca_certificate())?.with_client_auth_cert(chain, key);
+    Ok(Arc::new(config.map_err(Error::at(&folder.certificate_key(node)))?))
+}
+
+/// For the links that `node` accepts. The other end must show a certificate of the venue.
+pub fn peer_server_config(folder: &Folder, node: NodeId) -> Result<Arc<ServerConfig>, Error> {
+    let ca = folder.ca_certificate();
+    let verifier = WebPkiClientVerifier::builder_with_provider(roots(&ca)?, provider()).build();
+    server_config(folder, node, verifier.map_err(Error::at(&ca))?)
+}
+
+fn client_builder(ca: &Path) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {
+    let builder =
+        ClientConfig::builder_with_provider(provider()).with_protocol_versions(&[&rustls::version::TLS13]);
+    Ok(builder.map_err(Error::at(ca))?.with_root_certificates(roots(ca)?))
+}
+
+fn server_config(
+    folder: &Folder,
+    node: NodeId,
+    verifier: Arc<dyn ClientCertVerifier>,
+) -> Result<Arc<ServerConfig>, Error> {
+    let (chain, key) = credentials(folder, node)?;
+    let mut config = ServerConfig::builder_with_provider(provider())
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .and_then(|builder| builder.with_client_cert_verifier(verifier).with_single_cert(chain, key))
+        .map_err(Error::at(&folder.certificate_key(node)))?;
+    // Connections are long-lived, so resumption would save little and cost memory for each.
+    config.send_tls13_tickets = 0;
+    Ok(Arc::new(config))
+}
+
+/// Puts AES-128 first, which is the cheapest cipher for each byte.
+fn provider() -> Arc<CryptoProvider> {
+    let mut provider = ring::default_provider();
+    provider.cipher_suites.sort_by_key(|&suite| suite != ring::cipher_suite::TLS13_AES_128_GCM_SHA256);
+    Arc::new(provider)
+}
+
+fn roots(ca: &Path) -> Result<Arc<RootCertStore>, Error> {
+    let mut roots = RootCertStore::empty();
+    for certificate in certificates(ca)? {
+        roots.add(certificate).map_err(Error::at(ca))?;
+    }
+    Ok(Arc::new(roots))
+}
+
+fn credentials(
+    folder: &Folder,
+    node: NodeId,
+) -> Result<(Vec<CertificateDer<'static>>, PrivateKeyDer<'static>), Error> {
+    let key_path = folder.certificate_key(node);
+    Ok((
+        certificates(&folder.certificate(node))?,
+        PrivateKeyDer::from_pem_file(&key_path).map_err(Error::at(&key_path))?,
+    ))
+}
+
+fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
+    let found: Vec<_> =
+        CertificateDer::pem_file_iter(path).and_then(Iterator::collect).map_err(Error::at(path))?;
+    if found.is_empty() {
+        return Err(Error::at(path)("it holds no PEM certificate"));
+    }
+    Ok(found)
+}

@@ -1,0 +1,92 @@
+//! Reads a TOML file so that every mistake is reported with its line and key.
+
+use std::fs::File;
+use std::io::Read;
+use std::path::Path;
+
+use serde::de::DeserializeOwned;
+use toml::de::{DeTable, DeValue};
+
+use crate::Error;
+
+const MAX_FILE_BYTES: u64 = 4 << 20;
+
+/// A value that has the right type and makes no sense. `key` is a path like `replica[2].region`.
+#[derive(Debug)]
+pub struct Mistake {
+    pub key: String,
+    pub problem: String,
+}
+
+impl Mistake {
+    /// Fails with `problem` at `key` unless `holds`.
+    pub fn unless(holds: bool, key: impl Into<String>, problem: impl Into<String>) -> Result<(), Self> {
+        if holds { Ok(()) } else { Err(Self { key: key.into(), problem: problem.into() }) }
+    }
+}
+
+/// Reads a file whose `version` key must equal `version`, and lets `check` judge its values.
+pub fn read_toml<T: DeserializeOwned>(
+    path: &Path,
+    version: u32,
+    check: impl FnOnce(&T) -> Result<(), Mistake>,
+) -> Result<T, Error> {
+    let text = read_text(path)?;
+    let blame = |offset: usize, key: &str, problem: &str| Error::Key {
+        path: path.to_owned(),
+        line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),
+        key: key.to_owned(),
+        problem: problem.to_owned(),
+    };
+    let start = |error: &toml::de::Error| error.span().map_or(0, |span| span.start);
+
+    let table = DeTable::parse(&text)
+        .map_err(|error| blame(start(&error), key_on_line(&text, start(&error)), error.message()))?;
+    let root = DeValue::Table(table.get_ref().clone());
+
+    // The version comes first: a newer file's unknown keys would be a misleading complaint.
+    let found = root.get("version").and_then(|value| value.get_ref().as_integer());
+    if found.is_none_or(|found| found.as_str() != version.to_string()) {
+        return Err(blame(
+            locate(&root, "version"),
+            "version",
+            &format!("this build reads version {version}"),
+        ));
+    }
+
+    let value = serde_path_to_error::deserialize(toml::Deserializer::from(table))
+        .map_err(|error| blame(start(error.inner()), &error.path().to_string(), error.inner().message()))?;
+    check(&value).map_err(|mistake| blame(locate(&root, &mistake.key), &mistake.key, &mistake.problem))?;
+    Ok(value)
+}
+
+fn read_text(path: &Path) -> Result<String, Error> {
+    let mut bytes = Vec::new();
+    File::open(path)
+        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
+        .map_err(Error::at(path))?;
+    if bytes.len() as u64 > MAX_FILE_BYTES {
+        return Err(Error::at(path)(format!("the file is over the limit of {MAX_FILE_BYTES} bytes")));
+    }
+    String::from_utf8(bytes).map_err(|_| Error::at(path)("a TOML file must be saved as UTF-8"))
+}
+
+/// The offset of the value at `key`, or of the nearest table around it.
+fn locate(root: &DeValue<'_>, key: &str) -> usize {
+    let (mut value, mut offset) = (root, 0);
+    for step in key.split(['.', '[', ']']).filter(|step| !step.is_empty()) {
+        let Some(next) = step.parse::<usize>().map_or_else(|_| value.get(step), |index| value.get(index))
+        else {
+            break;
+        };
+        (value, offset) = (next.get_ref(), next.span().start);
+    }
+    offset
+}
+
+/// The start of the line at `offset`, which is the best name for a key that did not parse.
+fn key_on_line(text: &str, offset: usize) -> &str {
+    let start = text[..text.floor_char_boundary(offset)].rfind('\n').map_or(0, |newline| newline + 1);
+    let key = text[start..].split(['=', '\n', '\r']).next().unwrap_or_default().trim();
+    &key[..key.floor_char_boundary(40)]
+}
