@@ -1,0 +1,294 @@
+//! What a valid workload file says.
+
+use std::fmt;
+use std::str::FromStr;
+
+use serde::Deserialize;
+use tidewater_config::Topology;
+use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
+
+pub const REGIONS: usize = 3;
+
+#[derive(Clone, Debug)]
+pub struct Workload {
+    pub name: String,
+    pub seed: u64,
+    /// The measured time.
+    pub duration_us: Micros,
+    pub venue: Venue,
+    pub groups: Vec<Group>,
+    /// In order of time, with each repeat as an event of its own.
+    pub events: Vec<Event>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Venue {
+    pub markets: u16,
+    pub accounts: u32,
+    pub market_skew: f64,
+    pub topology: Topology,
+    pub capacity: Option<u32>,
+    pub workers: u8,
+}
+
+#[derive(Clone, Debug)]
+pub struct Group {
+    pub name: String,
+    pub senders: u32,
+    pub role: Role,
+    pub rate_per_s: f64,
+    pub mix: Mix,
+    pub skew: f64,
+    pub accounts_each: u32,
+    pub minted_agents: u32,
+    /// At least 1: a file's 0 is read as every market.
+    pub markets_each: u16,
+    pub resting_each: u32,
+    pub leverage: f64,
+    pub placement: Placement,
+    pub connections_each: u32,
+    pub senders_per_connection: u32,
+    pub api: Api,
+    pub reads: bool,
+    pub feed: bool,
+    pub expect: Expect,
+    pub retry: Option<Retry>,
+    pub weight: u32,
+    /// The worker shard that all of the group's holders belong to.
+    pub shard: Option<Shard>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Agent,
+    Owner,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Api {
+    Binary,
+    WebSocket,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Expect {
+    Any,
+    Served,
+    Throttled,
+}
+
+/// Which gateways a group's senders connect to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placement {
+    /// Each sender has one gateway, and their homes are dealt over the regions.
+    Spread,
+    Region(u8),
+    /// Each sender deals its connections over the regions.
+    Everywhere,
+    /// A gateway beside this replica.
+    Gateway(ReplicaId),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Retry {
+    pub after_us: Micros,
+    /// Copies after the first.
+    pub copies: u8,
+    pub to: RetryTo,
+    pub until: RetryUntil,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RetryTo {
+    Same,
+    Other,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum RetryUntil {
+    Ack,
+    Outcome,
+    Always,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Quote,
+    Limit,
+    Take,
+    Cancel,
+    Replace,
+    Flash,
+    CancelAll,
+    JunkCancel,
+}
+
+impl Kind {
+    pub const NAMED: [(&str, Self); 8] = [
+        ("quote", Self::Quote),
+        ("limit", Self::Limit),
+        ("take", Self::Take),
+        ("cancel", Self::Cancel),
+        ("replace", Self::Replace),
+        ("flash", Self::Flash),
+        ("cancel_all", Self::CancelAll),
+        ("junk_cancel", Self::JunkCancel),
+    ];
+
+    pub fn messages(self) -> u32 {
+        if self == Self::Flash { 2 } else { 1 }
+    }
+}
+
+/// The kinds that a sender draws from, each with its probability.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Mix(pub(crate) Vec<(Kind, f64)>);
+
+impl Mix {
+    /// The kind at `point`, which is uniform in 0..1.
+    pub(crate) fn kind_at(&self, mut point: f64) -> Kind {
+        let ((last, _), others) = self.0.split_last().expect("a mix is never empty");
+        for &(kind, probability) in others {
+            point -= probability;
+            if point < 0.0 {
+                return kind;
+            }
+        }
+        *last
+    }
+
+    pub(crate) fn messages_per_draw(&self) -> f64 {
+        self.0.iter().map(|&(kind, probability)| f64::from(kind.messages()) * probability).sum()
+    }
+
+    pub fn has_cancels(&self) -> bool {
+        self.0.iter().any(|(kind, _)| matches!(kind, Kind::Cancel | Kind::Flash | Kind::JunkCancel))
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Event {
+    pub at_us: Micros,
+    pub happening: Happening,
+}
+
+/// Groups are named by their place in [`Workload::groups`].
+#[derive(Clone, Debug)]
+pub enum Happening {
+    Burst(Burst),
+    PriceJump { percent: f64, markets: u16 },
+    Revoke { group: usize, agents: u32 },
+    Reconnect { group: usize },
+    Fault(Fault),
+}
+
+#[derive(Clone, Debug)]
+pub struct Burst {
+    pub group: usize,
+    pub messages: u32,
+    pub over_us: Micros,
+    pub mix: Mix,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Fault {
+    pub harm: Harm,
+    pub target: Target,
+    /// Only a kill can last for ever.
+    pub lasts_us: Option<Micros>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Harm {
+    Kill(Disk),
+    Pause,
+    Isolate(Direction),
+    Lag { delay_us: Micros },
+}
+
+/// What a killed process finds when it starts again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disk {
+    Kept,
+    Empty,
+    Old,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Direction {
+    Both,
+    Out,
+    In,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    Replica(ReplicaId),
+    Leader,
+    Worker(ReplicaId, Shard),
+    /// A gateway beside this replica.
+    Gateway(ReplicaId),
+    Region(u8),
+    All,
+}
+
+impl FromStr for Target {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let below = |number: &str, limit: usize, what: &str| {
+            let number = number.parse().ok().filter(|&number| usize::from(number) < limit);
+            number.ok_or_else(|| format!("in {text:?}, the {what} must be a number from 0 to {}", limit - 1))
+        };
+        let replica = |number| below(number, REPLICAS, "replica").map(ReplicaId);
+        match text.split_once(':') {
+            None if text == "leader" => Ok(Self::Leader),
+            None if text == "all" => Ok(Self::All),
+            Some(("replica", number)) => replica(number).map(Self::Replica),
+            Some(("gateway", number)) => replica(number).map(Self::Gateway),
+            Some(("region", number)) => below(number, REGIONS, "region").map(Self::Region),
+            Some(("worker", numbers)) if let Some((number, shard)) = numbers.split_once('.') => {
+                Ok(Self::Worker(replica(number)?, Shard(below(shard, 256, "worker")?)))
+            }
+            _ => Err(format!("{text:?} is none of replica:N, leader, worker:N.K, gateway:N, region:N and all")),
+        }
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replica(replica) => write!(f, "replica:{replica}"),
+            Self::Leader => write!(f, "leader"),
+            Self::Worker(replica, shard) => write!(f, "worker:{replica}.{shard}"),
+            Self::Gateway(replica) => write!(f, "gateway:{replica}"),
+            Self::Region(region) => write!(f, "region:{region}"),
+            Self::All => write!(f, "all"),
+        }
+    }
+}
+
+impl Workload {
+    /// Each burst with its start.
+    pub fn bursts(&self) -> impl Iterator<Item = (Micros, &Burst)> {
+        self.events.iter().filter_map(|event| match &event.happening {
+            Happening::Burst(burst) => Some((event.at_us, burst)),
+            _ => None,
+        })
+    }
+
+    /// Each fault with its start.
+    pub fn faults(&self) -> impl Iterator<Item = (Micros, Fault)> {
+        self.events.iter().filter_map(|event| match event.happening {
+            Happening::Fault(fault) => Some((event.at_us, fault)),
+            _ => None,
+        })
+    }
+}
