@@ -15,7 +15,11 @@ pub(crate) fn read(tables: &[Table], workload: &Workload) -> Result<Vec<Event>> 
         let happening = happening(table, workload)?;
         let times = times(table, workload.duration_us)?;
         events.extend(times.into_iter().map(|at_us| (Event { at_us, happening: happening.clone() }, table)));
-        table.ensure(events.len() <= MOST_EVENTS, "times", format!("more than {MOST_EVENTS} events in all"))?;
+        table.ensure(
+            events.len() <= MOST_EVENTS,
+            "times",
+            format!("more than {MOST_EVENTS} events in all"),
+        )?;
     }
     events.sort_by_key(|(event, _)| event.at_us);
     let (events, tables): (Vec<Event>, Vec<Table>) = events.into_iter().unzip();
@@ -24,7 +28,9 @@ pub(crate) fn read(tables: &[Table], workload: &Workload) -> Result<Vec<Event>> 
         return Err(tables[breach.event].error(breach.key, problem));
     }
     if let Some(event) = prices::first_out_of_range(&events, workload.venue.markets) {
-        return Err(tables[event].error("percent", "the jumps take a price below 1% or above 1000 times its first"));
+        return Err(
+            tables[event].error("percent", "the jumps take a price below 1% or above 1000 times its first")
+        );
     }
     Ok(events)
 }
@@ -37,7 +43,8 @@ fn times(table: Table, duration_us: Micros) -> Result<Vec<Micros>> {
     table.ensure(every_us.is_some() || times == 1, "times", "needs `every`")?;
     table.ensure(every_us.is_none() || table.has("times"), "every", "needs `times`")?;
     let at = |repeat| at_us + repeat * every_us.unwrap_or(0);
-    let problem = format!("the last repeat is at {} s, after the run's {seconds} s", at(times - 1) as f64 / 1e6);
+    let problem =
+        format!("the last repeat is at {} s, after the run's {seconds} s", at(times - 1) as f64 / 1e6);
     table.ensure(at(times - 1) <= duration_us, "times", problem)?;
     Ok((0..times).map(at).collect())
 }
@@ -93,7 +100,9 @@ fn happening(table: Table, workload: &Workload) -> Result<Happening> {
         }
         other => Err(table.error(
             "do",
-            format!("{other:?} is none of burst, price_jump, revoke, reconnect, kill, pause, isolate and lag"),
+            format!(
+                "{other:?} is none of burst, price_jump, revoke, reconnect, kill, pause, isolate and lag"
+            ),
         )),
     }
 }

@@ -26,7 +26,9 @@ struct Kill {
 pub(crate) fn first_breach(events: &[Event], workers: u8) -> Option<Breach> {
     let mut down: Vec<Kill> = Vec::new();
     for (event, Event { at_us, happening }) in events.iter().enumerate() {
-        let Happening::Fault(Fault { harm: Harm::Kill(disk), target, lasts_us }) = *happening else { continue };
+        let Happening::Fault(Fault { harm: Harm::Kill(disk), target, lasts_us }) = *happening else {
+            continue;
+        };
         down.retain(|kill| kill.restart_us.is_none_or(|restart_us| restart_us > *at_us));
         let bad_disk = disk != Disk::Kept;
         down.push(Kill { target, bad_disk, restart_us: lasts_us.map(|lasts_us| at_us + lasts_us) });
@@ -43,11 +45,18 @@ pub(crate) fn first_breach(events: &[Event], workers: u8) -> Option<Breach> {
             let bad = replicas_hit(down.iter().filter(|kill| kill.bad_disk), shard);
             let running = REPLICAS - replicas_hit(down.iter(), shard);
             if gone > TOLERATED {
-                return breach("target", format!("{gone} replicas would never come back, which leaves no quorum"));
+                return breach(
+                    "target",
+                    format!("{gone} replicas would never come back, which leaves no quorum"),
+                );
             } else if bad > TOLERATED {
-                return breach(disk_key, format!("{bad} replicas would have bad disks at once; the most is 3"));
+                return breach(
+                    disk_key,
+                    format!("{bad} replicas would have bad disks at once; the most is 3"),
+                );
             } else if bad == TOLERATED && running < QUORUM {
-                let problem = format!("3 replicas would have bad disks while {running} run; the most then is 2");
+                let problem =
+                    format!("3 replicas would have bad disks while {running} run; the most then is 2");
                 return breach(disk_key, problem);
             }
         }

@@ -257,7 +257,9 @@ impl FromStr for Target {
             Some(("worker", numbers)) if let Some((number, shard)) = numbers.split_once('.') => {
                 Ok(Self::Worker(replica(number)?, Shard(below(shard, 256, "worker")?)))
             }
-            _ => Err(format!("{text:?} is none of replica:N, leader, worker:N.K, gateway:N, region:N and all")),
+            _ => {
+                Err(format!("{text:?} is none of replica:N, leader, worker:N.K, gateway:N, region:N and all"))
+            }
         }
     }
 }

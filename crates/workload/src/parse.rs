@@ -45,7 +45,8 @@ impl Workload {
             table.ensure(fresh, "name", format!("another group is already named {:?}", group.name))?;
             accounts_taken += u64::from(group.senders) * u64::from(group.accounts_each);
             let accounts = workload.venue.accounts;
-            let problem = format!("the groups so far need {accounts_taken} accounts; the venue has {accounts}");
+            let problem =
+                format!("the groups so far need {accounts_taken} accounts; the venue has {accounts}");
             table.ensure(accounts_taken <= u64::from(accounts), "senders", problem)?;
             workload.groups.push(group);
         }
@@ -119,7 +120,11 @@ fn group(table: Table, venue: &Venue) -> Result<Group> {
         ("resting_each", group.resting_each.into(), MOST_RESTING, "resting quotes"),
     ] {
         let total = each * u64::from(group.senders);
-        table.ensure(total <= most, key, format!("the group would have {total} {what}; the most is {most}"))?;
+        table.ensure(
+            total <= most,
+            key,
+            format!("the group would have {total} {what}; the most is {most}"),
+        )?;
     }
     Ok(group)
 }

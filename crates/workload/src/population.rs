@@ -42,7 +42,8 @@ struct Tally {
 impl Population {
     pub fn new(workload: Workload) -> Self {
         let skew = workload.venue.market_skew;
-        let market_weights: Vec<f64> = (0..workload.venue.markets).map(|rank| zipf(rank.into(), skew)).collect();
+        let market_weights: Vec<f64> =
+            (0..workload.venue.markets).map(|rank| zipf(rank.into(), skew)).collect();
         let (mut first_sender, mut first_account) = (0, 0);
         let mut groups = Vec::new();
         for group in &workload.groups {
@@ -92,7 +93,8 @@ impl Population {
     pub fn peak_rate_per_s(&self, member: Member) -> f64 {
         let senders = f64::from(self.group(member).senders);
         let bursts = self.workload.bursts().filter(|(_, burst)| burst.group == member.group);
-        let rates = bursts.map(|(_, burst)| f64::from(burst.messages) * 1e6 / burst.over_us.max(10_000) as f64);
+        let rates =
+            bursts.map(|(_, burst)| f64::from(burst.messages) * 1e6 / burst.over_us.max(10_000) as f64);
         self.rate_per_s(member) + rates.fold(0.0, f64::max) / senders
     }
 

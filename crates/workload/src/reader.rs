@@ -71,7 +71,9 @@ impl<'a> Table<'a> {
     pub fn allow_only(&self, known: &[&str]) -> Result<()> {
         let unknown = self.entries.keys().filter(|key| !known.contains(&key.get_ref().as_ref()));
         match unknown.min_by_key(|key| key.span().start) {
-            Some(key) => Err(self.error(key.get_ref(), format!("unknown key; expected {}", known.join(", ")))),
+            Some(key) => {
+                Err(self.error(key.get_ref(), format!("unknown key; expected {}", known.join(", "))))
+            }
             None => Ok(()),
         }
     }

@@ -4,8 +4,8 @@
 //! share its schedule. That lets any number of threads and machines divide one workload.
 
 use std::cmp::Reverse;
-use std::collections::binary_heap::PeekMut;
 use std::collections::BinaryHeap;
+use std::collections::binary_heap::PeekMut;
 use std::sync::Arc;
 
 use foldhash::{HashMap, HashMapExt};
@@ -100,7 +100,8 @@ impl Schedule {
             .map(|((at_us, burst), number)| BurstWalk::new(&population, at_us, burst, number))
             .collect();
 
-        let steady = senders.iter_mut().zip(0..).map(|(sender, place)| (sender.step(), Origin::Steady(place)));
+        let steady =
+            senders.iter_mut().zip(0..).map(|(sender, place)| (sender.step(), Origin::Steady(place)));
         let walks = bursts.iter_mut().zip(0..);
         let walks = walks.map(|(walk, place)| (walk.step(&population, &places), Origin::Burst(place)));
         let upcoming = steady.chain(walks).map(Reverse).collect();

@@ -63,7 +63,9 @@ fn rates_count_messages_and_follow_the_skew() {
 #[test]
 fn traffic_follows_the_market_skew_though_each_sender_has_few_markets() {
     let (population, steady) = (population(3), draws(3, |member| member.group == 0));
-    assert!(steady[..2000].iter().all(|(member, intent)| population.markets(*member).contains(&intent.market)));
+    assert!(
+        steady[..2000].iter().all(|(member, intent)| population.markets(*member).contains(&intent.market))
+    );
     let harmonic: f64 = (1..=50).map(|rank| 1.0 / f64::from(rank)).sum();
     for market in [0, 1, 9] {
         let there = messages(steady.iter().filter(|(_, intent)| intent.market == MarketId(market)));
@@ -86,7 +88,8 @@ fn a_burst_is_exact_and_even_over_time_and_senders() {
 
 #[test]
 fn prices_jump_in_the_busiest_markets_only() {
-    let mut schedule = Schedule::new(population(3), &[Member { group: 1, rank: 0 }, Member { group: 2, rank: 0 }]);
+    let mut schedule =
+        Schedule::new(population(3), &[Member { group: 1, rank: 0 }, Member { group: 2, rank: 0 }]);
     assert_eq!((schedule.resting(0).count(), schedule.resting(1).count()), (0, 7));
     schedule.find(|intent| intent.due_us > 4_900_000);
     assert_eq!(schedule.price(MarketId(1), Side::Buy, 2), Price(99_998));
