@@ -1,0 +1,356 @@
+//! Every holder's and sender's recent use, and the verdict on one copy.
+
+mod deficit;
+
+use tidewater_types::venue::Policy;
+use tidewater_types::{Class, HolderId, Micros, SenderId};
+
+use self::deficit::{Deficit, Refill};
+use crate::control::Limits;
+use crate::curve::Curve;
+use crate::gossip::Used;
+use crate::report::Busiest;
+use crate::table::Table;
+use crate::window::{Pair, Weight, Windows};
+use crate::{Throttle, seconds};
+
+/// Half the short window, which sees a burst begin.
+const FAST_HALF_US: Micros = 20_000;
+/// Half the long window, which sees sparse and pulsing holders. The floor test is lenient only while
+/// the whole window, with the delay between replicas, stays under the second that the promise looks back.
+const SLOW_HALF_US: Micros = 400_000;
+/// How far ahead of the floor a holder may be: the promised 100 ms, and room for bunching on the way in.
+const FLOOR_LEAD_S: f64 = 0.15;
+/// How much more than its part of a holder's share one replica may admit.
+const LOCAL_LEEWAY: f64 = 1.25;
+
+/// One holder in one class.
+#[derive(Default)]
+struct Holder {
+    weight: Weight,
+    fast_epoch: u32,
+    slow_epoch: u32,
+    /// Copies offered at any replica, and those of them offered here.
+    fast: Pair<u32>,
+    fast_here: Pair<u32>,
+    slow: Pair<u32>,
+    slow_here: Pair<u32>,
+    senders: Pair<u32>,
+    /// When the copies of each slow window would all be through, if served at the floor.
+    floor_done_s: Pair<f64>,
+    /// Charged for what any replica admitted.
+    deficit: Deficit,
+    /// Charged for what this replica admitted, scaled up by the part of the copies that go elsewhere.
+    local: Deficit,
+}
+
+/// One sender in one class.
+#[derive(Default)]
+struct Sender {
+    slow_epoch: u32,
+    /// Where its entry in `unreported` is, if that entry names it.
+    unreported: u32,
+    deficit: Deficit,
+}
+
+struct ClassLedger {
+    holders: Table<Holder>,
+    senders: Table<Sender>,
+    fast: Windows,
+    slow: Windows,
+    refill: Refill,
+    /// The time that one copy takes at the floor.
+    floor_s: f64,
+    busiest: Busiest,
+}
+
+pub struct Ledger {
+    shards: u32,
+    delay_s: f64,
+    weights: Vec<(HolderId, u32)>,
+    classes: [ClassLedger; 4],
+    unreported: Vec<Used>,
+    first_come: FirstCome,
+}
+
+impl Ledger {
+    pub fn new(shards: u8, delay_us: Micros) -> Self {
+        let capacity_per_s = f64::from(Policy::default().capacity);
+        let class = |_| ClassLedger {
+            holders: Table::default(),
+            senders: Table::default(),
+            fast: Windows::new(FAST_HALF_US),
+            slow: Windows::new(SLOW_HALF_US),
+            refill: Refill::new(capacity_per_s),
+            floor_s: 0.0,
+            busiest: Busiest::default(),
+        };
+        Self {
+            shards: u32::from(shards),
+            delay_s: seconds(delay_us),
+            weights: Vec::new(),
+            classes: std::array::from_fn(class),
+            unreported: Vec::new(),
+            first_come: FirstCome::default(),
+        }
+    }
+
+    pub fn set_weights(&mut self, weights: &[(HolderId, u32)]) {
+        weights.clone_into(&mut self.weights);
+    }
+
+    pub fn set_limits(&mut self, now_us: Micros, limits: &Limits) {
+        for (ledger, limit) in self.classes.iter_mut().zip(&limits.classes) {
+            ledger.refill.set(now_us, limit);
+            ledger.floor_s = 1.0 / limit.floor_per_s;
+        }
+        self.first_come.fitting = if limits.is_limiting() { limits.fitting } else { 1.0 };
+    }
+
+    pub fn roll(&mut self, now_us: Micros) {
+        for ledger in &mut self.classes {
+            ledger.fast.roll(now_us);
+            if ledger.slow.roll(now_us) {
+                ledger.busiest.roll();
+            }
+        }
+    }
+
+    /// Each class's demand in this shard, and the weight of its holders. Either window alone can only
+    /// understate what a level would admit, so the larger reading is the better one.
+    pub fn demand(&self, now_us: Micros) -> ([Curve; 4], [u64; 4]) {
+        let classes = self.classes.each_ref();
+        let curves = classes.map(|ledger| ledger.fast.curve(now_us).max(&ledger.slow.curve(now_us)));
+        (curves, classes.map(|ledger| ledger.slow.weight()))
+    }
+
+    pub fn has_unreported(&self) -> bool {
+        !self.unreported.is_empty()
+    }
+
+    pub fn take_unreported(&mut self) -> Vec<Used> {
+        let next = Vec::with_capacity(self.unreported.len());
+        std::mem::replace(&mut self.unreported, next)
+    }
+
+    pub fn share_per_s(&self, holder: HolderId, class: Class) -> f64 {
+        self.classes[class as usize].refill.level_per_s * f64::from(weight_of(&self.weights, holder))
+    }
+
+    /// The busiest holders of `class`, with what they offer a second.
+    pub fn busiest(&self, now_us: Micros, class: Class) -> impl Iterator<Item = (HolderId, f64)> {
+        let ledger = &self.classes[class as usize];
+        ledger.busiest.holders().filter_map(move |id| {
+            let holder = ledger.holders.get((id.0 / self.shards) as usize)?;
+            let mut counts = holder.slow;
+            if holder.slow_epoch != ledger.slow.epoch {
+                counts.shift(ledger.slow.epoch.wrapping_sub(holder.slow_epoch));
+            }
+            Some((id, f64::from(counts.old) / ledger.slow.age_s(now_us)))
+        })
+    }
+
+    /// Judges a copy offered here.
+    #[inline]
+    pub fn judge(
+        &mut self,
+        now_us: Micros,
+        holder: HolderId,
+        sender: SenderId,
+        class: Class,
+    ) -> Result<(), Throttle> {
+        let mut used = Used { holder, sender, class, offered: 1, admitted: 0 };
+        let ledger = &mut self.classes[class as usize];
+        let (mut account, lead_s) = ledger.offer(now_us, &used, self.shards, &self.weights);
+        account.holder.fast_here.add(1);
+        account.holder.slow_here.add(1);
+        let verdict = if cfg!(feature = "first-come") {
+            self.first_come.judge()
+        } else if account.refill.enforced {
+            // Copies that went elsewhere were counted late, which makes them look bunched.
+            let spread = account.holder.slow.old != account.holder.slow_here.old;
+            account.judge(now_us, lead_s <= FLOOR_LEAD_S + if spread { self.delay_s } else { 0.0 })
+        } else {
+            Ok(())
+        };
+        used.admitted = u32::from(verdict.is_ok());
+
+        match self.unreported.get_mut(account.sender.unreported as usize) {
+            Some(entry) if entry.sender == sender && entry.class == class => {
+                entry.offered += 1;
+                entry.admitted += used.admitted;
+            }
+            _ => {
+                account.sender.unreported = self.unreported.len() as u32;
+                self.unreported.push(used);
+            }
+        }
+        verdict
+    }
+
+    /// Counts what another replica judged.
+    pub fn charge(&mut self, now_us: Micros, used: &Used) {
+        let ledger = &mut self.classes[used.class as usize];
+        let (mut account, _) = ledger.offer(now_us, used, self.shards, &self.weights);
+        if account.refill.enforced && used.admitted > 0 {
+            account.charge(now_us, f64::from(used.admitted));
+        }
+    }
+}
+
+fn weight_of(weights: &[(HolderId, u32)], holder: HolderId) -> u32 {
+    weights.binary_search_by_key(&holder, |&(id, _)| id).map_or(1, |found| weights[found].1.max(1))
+}
+
+impl ClassLedger {
+    /// Counts offered copies. Also returns how far ahead of the floor their holder was before them.
+    #[inline]
+    fn offer(
+        &mut self,
+        now_us: Micros,
+        used: &Used,
+        shards: u32,
+        weights: &[(HolderId, u32)],
+    ) -> (Account<'_>, f64) {
+        let holder = self.holders.entry((used.holder.0 / shards) as usize);
+        if (holder.fast_epoch, holder.slow_epoch) != (self.fast.epoch, self.slow.epoch) {
+            holder.catch_up(&mut self.fast, &mut self.slow, || weight_of(weights, used.holder));
+        }
+        self.fast.count(&mut holder.fast, holder.weight, used.offered);
+        self.slow.count(&mut holder.slow, holder.weight, used.offered);
+        self.busiest.note(used.holder, holder.slow.young, used.offered);
+
+        let sender = self.senders.entry(used.sender.0 as usize);
+        let halves = self.slow.epoch.wrapping_sub(std::mem::replace(&mut sender.slow_epoch, self.slow.epoch));
+        holder.senders.young += u32::from(halves > 0);
+        holder.senders.old += u32::from(halves > 1);
+
+        let now_s = seconds(now_us);
+        let lead_s = holder.floor_done_s.old - now_s;
+        let takes_s = f64::from(used.offered) * self.floor_s * f64::from(holder.weight.inverse);
+        for done_s in [&mut holder.floor_done_s.old, &mut holder.floor_done_s.young] {
+            *done_s = done_s.max(now_s) + takes_s;
+        }
+        let is_owner = used.sender.0 == used.holder.0;
+        (Account { holder, sender, is_owner, refill: &self.refill, fast: &self.fast }, lead_s)
+    }
+}
+
+impl Holder {
+    /// Drops the windows that closed since the holder was last seen.
+    fn catch_up(&mut self, fast: &mut Windows, slow: &mut Windows, weight: impl FnOnce() -> u32) {
+        let halves = fast.epoch.wrapping_sub(std::mem::replace(&mut self.fast_epoch, fast.epoch));
+        if halves > 0 {
+            self.fast.shift(halves);
+            self.fast_here.shift(halves);
+        }
+        let halves = slow.epoch.wrapping_sub(std::mem::replace(&mut self.slow_epoch, slow.epoch));
+        if halves == 0 {
+            return;
+        }
+        self.slow.shift(halves);
+        self.slow_here.shift(halves);
+        self.senders.shift(halves);
+        self.floor_done_s.shift(halves);
+        let weight = weight();
+        if weight != self.weight.units {
+            fast.forget(&mut self.fast, self.weight);
+            slow.forget(&mut self.slow, self.weight);
+            (self.fast_here, self.slow_here) = Default::default();
+            self.weight = Weight::new(weight);
+        }
+    }
+}
+
+/// A sender and its holder, while their class is limited.
+struct Account<'a> {
+    holder: &'a mut Holder,
+    sender: &'a mut Sender,
+    /// The sender is the key that the operator onboarded, not one that it minted.
+    is_owner: bool,
+    refill: &'a Refill,
+    fast: &'a Windows,
+}
+
+impl Account<'_> {
+    #[inline]
+    fn judge(&mut self, now_us: Micros, within_floor: bool) -> Result<(), Throttle> {
+        let holder = &*self.holder;
+        let share = self.refill.share(now_us, holder.weight);
+        let hot = f64::from(holder.fast.old) > share.allows(self.fast.age_s(now_us));
+        let share = if hot { share.since_onset() } else { share };
+        let credit = share.credit(holder.deficit);
+
+        // Seven replicas that each spent the whole deficit before hearing of the others would admit
+        // in surges, so each spends about the part that matches its part of the holder's copies.
+        let spread = |all: Pair<u32>, here: Pair<u32>| f64::from(all.old) / f64::from(here.old);
+        let local = (hot && holder.slow.old != holder.slow_here.old).then(|| {
+            let spread = spread(holder.fast, holder.fast_here).min(spread(holder.slow, holder.slow_here));
+            share.part(LOCAL_LEEWAY / spread)
+        });
+        let local_credit = local.map_or(credit, |local| local.credit(holder.local));
+
+        if within_floor || credit.min(local_credit) >= 1.0 || self.is_starved(now_us, credit) {
+            if let Some(local) = local {
+                local.charge(&mut self.holder.local, 1.0);
+            }
+            share.charge(&mut self.holder.deficit, 1.0);
+            self.charge_sender(now_us, 1.0);
+            return Ok(());
+        }
+        let wait_ms = 1e3 * (1.0 - credit.min(local_credit)) / share.rate_per_s;
+        Err(Throttle {
+            rate_per_s: (share.rate_per_s as u32).max(1),
+            retry_after_ms: (wait_ms as u32).min(999) + 1,
+        })
+    }
+
+    fn charge(&mut self, now_us: Micros, admitted: f64) {
+        self.refill.share(now_us, self.holder.weight).charge(&mut self.holder.deficit, admitted);
+        self.charge_sender(now_us, admitted);
+    }
+
+    /// Whether the sender has had less than its part of the holder's share. It may then overdraw the
+    /// holder's deficit, which the holder's busier senders pay back. Minted keys can be many, so they
+    /// overdraw only a little; the owner's key is one, so its revocations always get through.
+    #[inline]
+    fn is_starved(&self, now_us: Micros, holder_credit: f64) -> bool {
+        self.sender_share(now_us).is_some_and(|share| {
+            let overdraft = self.refill.share(now_us, self.holder.weight).overdraft();
+            share.credit(self.sender.deficit) >= 1.0 && (self.is_owner || holder_credit > -overdraft)
+        })
+    }
+
+    #[inline]
+    fn charge_sender(&mut self, now_us: Micros, admitted: f64) {
+        if let Some(share) = self.sender_share(now_us) {
+            share.charge(&mut self.sender.deficit, admitted);
+        }
+    }
+
+    /// The sender's part of its holder's share, if it has to split it.
+    #[inline]
+    fn sender_share(&self, now_us: Micros) -> Option<deficit::Share> {
+        let senders = self.holder.senders.old;
+        let parts = if self.is_owner { 2 } else { senders };
+        (senders > 1).then(|| self.refill.share(now_us, self.holder.weight).part(1.0 / f64::from(parts)))
+    }
+}
+
+/// The baseline for benchmarks: drops the excess evenly over all copies, as one full queue would.
+#[derive(Default)]
+struct FirstCome {
+    fitting: f64,
+    credit: f64,
+}
+
+impl FirstCome {
+    fn judge(&mut self) -> Result<(), Throttle> {
+        self.credit += self.fitting;
+        if self.credit < 1.0 {
+            return Err(Throttle { rate_per_s: 1, retry_after_ms: 1 });
+        }
+        self.credit -= 1.0;
+        Ok(())
+    }
+}

@@ -1,0 +1,113 @@
+//! Deficits that are refilled at a changing level without being visited.
+//!
+//! A class keeps one running sum of its level over time: what a holder of weight 1 has been granted. A
+//! deficit is the point in that sum up to which its owner has spent.
+
+use tidewater_types::Micros;
+
+use crate::control::Limit;
+use crate::seconds;
+use crate::window::Weight;
+
+/// What a deficit can save up: this many messages, and this much time at its rate. That is 5% of the
+/// two seconds over which fairness is judged.
+const SAVED: f64 = 2.0;
+const SAVED_S: f64 = 0.1;
+/// The most that it can owe: what seven replicas can each admit from savings, and this time at its rate.
+const OWED: f64 = 7.0 * SAVED;
+const OWED_S: f64 = 1.0;
+/// How far a starved sender may overdraw its holder's deficit, as time at the holder's rate.
+const OVERDRAFT_S: f64 = 0.025;
+
+#[derive(Clone, Copy, Default)]
+pub struct Deficit {
+    spent: f64,
+}
+
+/// One class's running sum. It stands still while the class is not limited.
+pub struct Refill {
+    pub enforced: bool,
+    pub level_per_s: f64,
+    granted: f64,
+    granted_us: Micros,
+    onset_us: Micros,
+}
+
+impl Refill {
+    pub fn new(level_per_s: f64) -> Self {
+        Self { enforced: false, level_per_s, granted: 0.0, granted_us: 0, onset_us: 0 }
+    }
+
+    pub fn set(&mut self, now_us: Micros, limit: &Limit) {
+        if self.enforced {
+            self.granted = self.granted_at(now_us);
+        } else if limit.enforced {
+            // Nobody starts an overload in debt from the last.
+            self.granted += 2.0 * (OWED + OWED_S * limit.level_per_s);
+            self.onset_us = now_us;
+        }
+        (self.enforced, self.level_per_s, self.granted_us) = (limit.enforced, limit.level_per_s, now_us);
+    }
+
+    #[inline]
+    pub fn share(&self, now_us: Micros, weight: Weight) -> Share {
+        Share {
+            rate_per_s: self.level_per_s * f64::from(weight.units),
+            units: f64::from(weight.units),
+            granted: self.granted_at(now_us),
+            saved_s: SAVED_S,
+            limited_s: seconds(now_us.saturating_sub(self.onset_us)),
+        }
+    }
+
+    #[inline]
+    fn granted_at(&self, now_us: Micros) -> f64 {
+        self.granted + self.level_per_s * seconds(now_us.saturating_sub(self.granted_us))
+    }
+}
+
+/// The terms on which one deficit is refilled, at one instant.
+#[derive(Clone, Copy)]
+pub struct Share {
+    pub rate_per_s: f64,
+    units: f64,
+    granted: f64,
+    saved_s: f64,
+    limited_s: f64,
+}
+
+impl Share {
+    #[inline]
+    pub fn part(self, part: f64) -> Self {
+        Self { rate_per_s: self.rate_per_s * part, units: self.units * part, ..self }
+    }
+
+    /// Without savings from before the overload, for a holder that has had its burst in causing it.
+    #[inline]
+    pub fn since_onset(self) -> Self {
+        Self { saved_s: self.saved_s.min(self.limited_s), ..self }
+    }
+
+    /// The messages that this share is good for in `span_s`.
+    #[inline]
+    pub fn allows(self, span_s: f64) -> f64 {
+        SAVED + self.rate_per_s * span_s
+    }
+
+    #[inline]
+    pub fn overdraft(self) -> f64 {
+        self.allows(OVERDRAFT_S)
+    }
+
+    /// The messages that `deficit` can pay for. Negative is debt.
+    #[inline]
+    pub fn credit(self, deficit: Deficit) -> f64 {
+        ((self.granted - deficit.spent) * self.units).min(self.allows(self.saved_s))
+    }
+
+    #[inline]
+    pub fn charge(self, deficit: &mut Deficit, messages: f64) {
+        let credit = (self.credit(*deficit) - messages).max(-OWED - OWED_S * self.rate_per_s);
+        deficit.spent = self.granted - credit / self.units;
+    }
+}

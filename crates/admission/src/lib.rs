@@ -1,0 +1,202 @@
+//! Fair admission: admits or throttles each copy at once, so that the whole venue stays within its
+//! capacity and busy holders split what quiet ones leave.
+//!
+//! Each worker runs one [`Admission`]. The seven workers of a shard tell each other what their senders
+//! used, so each knows its holders' venue-wide usage one network delay later. The shards of a replica
+//! pool their demand, and from the sum each works out the same *level*: the weighted max-min rate of a
+//! class. A holder's deficit is refilled at that level.
+//!
+//! Nothing here is replicated state, so floating point is safe: a disagreement costs only fairness.
+
+mod control;
+mod curve;
+mod gossip;
+mod ledger;
+mod report;
+mod strain;
+mod table;
+mod window;
+
+use bytes::Bytes;
+use tidewater_types::venue::{Layout, Policy};
+use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, SenderId, Shard, codec};
+
+use control::{Controller, Limits};
+use gossip::{Demand, Flow, Source, Usage, Used};
+use ledger::Ledger;
+
+/// The least time between two control steps. It grows with the shards, which all hear from each other.
+const STEP_US: Micros = 5_000;
+/// The least time between two reports of usage.
+const USAGE_US: Micros = 2_000;
+/// A worker that has not run for this long was paused, and must not judge by what it knew before.
+const PAUSE_US: Micros = 100_000;
+
+/// Why a copy was refused.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Throttle {
+    /// The holder's current share of the class.
+    pub rate_per_s: u32,
+    pub retry_after_ms: u32,
+}
+
+/// One worker's admission.
+pub struct Admission {
+    shard: Shard,
+    step_us: Micros,
+    stepped_us: Option<Micros>,
+    reported_us: Micros,
+    /// Whether the same shard on other replicas has yet to hear of the newest limits.
+    limits_are_news: bool,
+    ledger: Ledger,
+    controller: Controller,
+    /// What this shard's holders sent to any replica since the last step.
+    shard_flow: Flow,
+    /// What the other shards' holders did.
+    sibling_flow: Flow,
+    /// What this worker itself has judged since it started.
+    judged: Flow,
+    siblings: Vec<Source<Demand>>,
+    peers: [Source<Limits>; REPLICAS],
+    nearest: Vec<ReplicaId>,
+}
+
+impl Admission {
+    pub fn new(layout: &Layout, replica: ReplicaId, shard: Shard) -> Self {
+        let step_us = STEP_US.max(2 * layout.pace_us).max(1_000 * Micros::from(layout.shards));
+        let delay_us = layout.longest_round_trip_us() / 2;
+        Self {
+            shard,
+            step_us,
+            stepped_us: None,
+            reported_us: 0,
+            limits_are_news: false,
+            ledger: Ledger::new(layout.shards, delay_us),
+            controller: Controller::new(delay_us),
+            shard_flow: Flow::default(),
+            sibling_flow: Flow::default(),
+            judged: Flow::default(),
+            siblings: (0..layout.shards).map(|_| Source::new(step_us)).collect(),
+            peers: std::array::from_fn(|_| Source::new(step_us)),
+            nearest: layout.nearest(replica),
+        }
+    }
+
+    /// Capacity and budgets apply from the next control step, and a weight within half a second.
+    pub fn set_policy(&mut self, policy: &Policy) {
+        self.controller.set_policy(policy);
+        self.ledger.set_weights(&policy.weights);
+    }
+
+    /// Says how far execution or replication trails. A lasting backlog lowers the capacity.
+    pub fn set_backlog(&mut self, backlog_us: Micros) {
+        self.controller.set_backlog(backlog_us);
+    }
+
+    /// Judges one copy of a holder of this shard. Refused copies count as demand too.
+    #[inline]
+    pub fn admit(
+        &mut self,
+        now_us: Micros,
+        holder: HolderId,
+        sender: SenderId,
+        class: Class,
+    ) -> Result<(), Throttle> {
+        self.wake(now_us);
+        let verdict = self.ledger.judge(now_us, holder, sender, class);
+        let admitted = u32::from(verdict.is_ok());
+        self.shard_flow.count(class, 1, admitted);
+        self.judged.count(class, 1, admitted);
+        verdict
+    }
+
+    /// What to tell the same shard on the other replicas, if anything. Call it once a pace.
+    pub fn take_usage(&mut self, now_us: Micros) -> Option<Bytes> {
+        let span_us = now_us.saturating_sub(self.reported_us);
+        if span_us < USAGE_US || !(self.ledger.has_unreported() || self.limits_are_news) {
+            return None;
+        }
+        self.reported_us = now_us;
+        let limits = std::mem::take(&mut self.limits_are_news).then(|| self.controller.limits());
+        let usage = Usage { span_us, limits, used: self.ledger.take_unreported() };
+        Some(codec::encode(&usage).into())
+    }
+
+    /// Takes in another replica's [`take_usage`](Self::take_usage). Bytes that don't decode are ignored.
+    pub fn apply_usage(&mut self, now_us: Micros, from: ReplicaId, bytes: &[u8]) {
+        self.wake(now_us);
+        let (Some(peer), Ok(usage)) = (self.peers.get_mut(from.index()), borsh::from_slice::<Usage>(bytes))
+        else {
+            return;
+        };
+        if !peer.is_timely(now_us, usage.span_us) {
+            return;
+        }
+        if let Some(limits) = usage.limits {
+            peer.remember(now_us, limits);
+        }
+        for used in &usage.used {
+            let Used { class, offered, admitted, .. } = *used;
+            self.ledger.charge(now_us, used);
+            self.shard_flow.count(class, offered, admitted);
+        }
+    }
+
+    /// Runs the control step if it is due, and returns what to tell the replica's other shards.
+    pub fn tick(&mut self, now_us: Micros) -> Option<Bytes> {
+        if self.stepped_us.is_some_and(|stepped_us| now_us < stepped_us + self.step_us) {
+            return None;
+        }
+        let demand = self.step(now_us);
+        (self.siblings.len() > 1).then(|| codec::encode(&demand).into())
+    }
+
+    /// Takes in another shard's [`tick`](Self::tick). Bytes that don't decode are ignored.
+    pub fn apply_demand(&mut self, now_us: Micros, from: Shard, bytes: &[u8]) {
+        self.wake(now_us);
+        let sibling = self.siblings.get_mut(usize::from(from.0)).filter(|_| from != self.shard);
+        let (Some(sibling), Ok(demand)) = (sibling, borsh::from_slice::<Demand>(bytes)) else { return };
+        if sibling.is_timely(now_us, demand.span_us) {
+            self.sibling_flow.add(&demand.flow);
+            sibling.remember(now_us, demand);
+        }
+    }
+
+    /// The messages a second that `holder` can have in each class, in the order of [`Class::ALL`].
+    pub fn share(&self, holder: HolderId) -> [u32; 4] {
+        Class::ALL.map(|class| self.ledger.share_per_s(holder, class) as u32)
+    }
+
+    #[inline]
+    fn wake(&mut self, now_us: Micros) {
+        if self.stepped_us.is_none_or(|stepped_us| now_us > stepped_us + self.step_us + PAUSE_US) {
+            self.step(now_us);
+        }
+    }
+
+    fn step(&mut self, now_us: Micros) -> Demand {
+        let span_us = self.stepped_us.replace(now_us).map_or(self.step_us, |last_us| now_us - last_us);
+        self.ledger.roll(now_us);
+        let (curves, weights) = self.ledger.demand(now_us);
+        let own = Demand { span_us, flow: std::mem::take(&mut self.shard_flow), curves, weights };
+
+        let mut venue = own.clone();
+        venue.flow.add(&std::mem::take(&mut self.sibling_flow));
+        let mut shards_heard = 1;
+        for sibling in self.siblings.iter().filter_map(|sibling| sibling.recent(now_us)) {
+            venue.add_standing(sibling);
+            shards_heard += 1;
+        }
+        let complete = shards_heard == self.siblings.len();
+        let peers = self.nearest.iter().filter_map(|peer| self.peers[peer.index()].recent(now_us));
+        let was_limiting = self.controller.limits().is_limiting();
+        let limits = self.controller.step(&venue, complete, peers);
+        self.limits_are_news |= complete && (was_limiting || limits.is_limiting());
+        self.ledger.set_limits(now_us, &limits);
+        own
+    }
+}
+
+fn seconds(span_us: Micros) -> f64 {
+    span_us as f64 * 1e-6
+}

@@ -1,0 +1,79 @@
+//! What admission shows the operator.
+
+use tidewater_types::machine::{HolderLoad, Status};
+use tidewater_types::{Class, HolderId, Micros};
+
+use crate::Admission;
+
+/// Holders that a worker lists for each class.
+const LISTED: usize = 24;
+/// A holder is considered each time that its count passes a multiple of this.
+const NOTICED_COPIES: u32 = 16;
+
+impl Admission {
+    /// Adds levels, load and the busiest holders to `status`. The counters are this worker's own, and
+    /// the gauges describe the whole venue.
+    pub fn report(&self, now_us: Micros, status: &mut Status) {
+        let (load, limits) = (&self.controller.load, self.controller.limits());
+        status.add("admission_capacity_per_s", &[], load.capacity_per_s);
+        for class in Class::ALL {
+            let (index, labels) = (class as usize, [("class", class.name())]);
+            let (offered, admitted) = (self.judged.offered[index], self.judged.admitted[index]);
+            let limit = limits.classes[index];
+            status.add("admission_admitted_total", &labels, admitted as f64);
+            status.add("admission_throttled_total", &labels, (offered - admitted) as f64);
+            status.add("admission_offered_per_s", &labels, load.offered_per_s[index]);
+            status.add("admission_admitted_per_s", &labels, load.admitted_per_s[index]);
+            status.add("admission_level_per_s", &labels, limit.level_per_s);
+            status.add("admission_limited", &labels, f64::from(limit.enforced));
+            status.holders.extend(self.ledger.busiest(now_us, class).map(|(holder, offered_per_s)| {
+                HolderLoad {
+                    holder,
+                    class,
+                    offered_per_s,
+                    share_per_s: self.ledger.share_per_s(holder, class),
+                }
+            }));
+        }
+        status.holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
+    }
+}
+
+/// The holders with the most copies in one class, found without a scan.
+#[derive(Default)]
+pub struct Busiest {
+    /// For the half period in progress, with their counts.
+    rising: Vec<(HolderId, u32)>,
+    /// For the one before.
+    settled: Vec<(HolderId, u32)>,
+}
+
+impl Busiest {
+    /// `copies` more have brought the holder to `count` in this half period.
+    #[inline]
+    pub fn note(&mut self, holder: HolderId, count: u32, copies: u32) {
+        if count % NOTICED_COPIES < copies {
+            self.rank(holder, count);
+        }
+    }
+
+    pub fn roll(&mut self) {
+        self.settled = std::mem::take(&mut self.rising);
+    }
+
+    pub fn holders(&self) -> impl Iterator<Item = HolderId> {
+        self.settled.iter().map(|&(holder, _)| holder)
+    }
+
+    fn rank(&mut self, holder: HolderId, count: u32) {
+        if let Some(entry) = self.rising.iter_mut().find(|entry| entry.0 == holder) {
+            entry.1 = count;
+        } else if self.rising.len() < LISTED {
+            self.rising.push((holder, count));
+        } else if let Some(least) = self.rising.iter_mut().min_by_key(|entry| entry.1)
+            && least.1 < count
+        {
+            *least = (holder, count);
+        }
+    }
+}
