@@ -1,0 +1,23 @@
+//! Links between nodes: mutual TLS over TCP, on one thread's event loop.
+//!
+//! A link is two connections, so that urgent messages never wait behind bulk ones. Each carries frames
+//! of a little-endian `u32` length and a Borsh value. The first frame each way is a greeting, which
+//! starts with the `u16` protocol version. Every later one is a `u64` due time, which is 0 unless the
+//! network is emulated, and a [`Message`](tidewater_types::peer::Message).
+
+mod clock;
+mod dialler;
+mod emulation;
+mod greeter;
+mod link;
+mod net;
+mod poller;
+mod socket;
+mod stream;
+
+pub use clock::{mono_us, now};
+pub use emulation::Faults;
+pub use net::{Event, Net};
+pub use poller::{Poller, Readiness, Wake};
+pub use socket::listen;
+pub use stream::TlsStream;

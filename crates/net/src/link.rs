@@ -1,0 +1,153 @@
+//! One peer's two connections, once both are up.
+
+use std::collections::VecDeque;
+use std::io;
+
+use borsh::BorshDeserialize;
+use tidewater_types::client::split_frame;
+use tidewater_types::peer::Message;
+use tidewater_types::{Micros, NodeId};
+
+use crate::emulation::Path;
+use crate::socket::SILENCE_LIMIT;
+use crate::{Event, Readiness, TlsStream};
+
+pub(crate) const URGENT: usize = 0;
+pub(crate) const BULK: usize = 1;
+
+const MAX_FRAME_BYTES: usize = 256 << 20;
+/// A peer that falls this far behind loses its link, and catches up as after any other break.
+const MAX_BACKLOG_BYTES: usize = 64 << 20;
+/// Past this, an emulated path takes no more from its socket until some is delivered.
+const MAX_HELD_BYTES: usize = 64 << 20;
+
+struct Channel {
+    stream: TlsStream,
+    /// Messages that are not due yet, each with its due time and size.
+    held: VecDeque<(Micros, usize, Message)>,
+    held_bytes: usize,
+}
+
+pub(crate) struct Link {
+    pub peer: NodeId,
+    /// This end dialled it.
+    pub dialled: bool,
+    path: Path,
+    deaf_since_us: Micros,
+    /// When the link goes down, and why.
+    end: Option<(Micros, io::Error)>,
+    channels: [Channel; 2],
+}
+
+impl Link {
+    pub(crate) fn new(peer: NodeId, dialled: bool, path: Path, streams: [TlsStream; 2]) -> Self {
+        let channels = streams.map(|stream| Channel { stream, held: VecDeque::new(), held_bytes: 0 });
+        Self { peer, dialled, path, deaf_since_us: 0, end: None, channels }
+    }
+
+    pub(crate) fn set_path(&mut self, path: Path, now_us: Micros) {
+        if !self.path.deaf {
+            self.deaf_since_us = now_us;
+        }
+        self.path = path;
+    }
+
+    pub(crate) fn notice(&mut self, channel: usize, readiness: Readiness) {
+        self.channels[channel].stream.notice(readiness);
+    }
+
+    /// Queues an encoded message.
+    pub(crate) fn send(&mut self, channel: usize, message: &[u8], now_us: Micros) -> io::Result<()> {
+        let stream = &mut self.channels[channel].stream;
+        let length = size_of::<Micros>() + message.len();
+        if length > MAX_FRAME_BYTES || stream.backlog_bytes() > MAX_BACKLOG_BYTES {
+            return Err(io::Error::other("more is waiting to be sent than a link may hold"));
+        }
+        let delay_us = self.path.delay_us + self.path.lag_us;
+        let due_us = if delay_us == 0 { 0 } else { now_us + delay_us };
+        let outbound = stream.outbound();
+        outbound.extend_from_slice(&(length as u32).to_le_bytes());
+        outbound.extend_from_slice(&due_us.to_le_bytes());
+        outbound.extend_from_slice(message);
+        Ok(())
+    }
+
+    pub(crate) fn flush(&mut self, channel: usize, now_us: Micros) {
+        if let Err(error) = self.channels[channel].stream.flush_chunk() {
+            self.break_off(error, now_us);
+        }
+    }
+
+    /// Reads a little, and delivers what is due.
+    pub(crate) fn receive(&mut self, channel: usize, now_us: Micros, events: &mut Vec<Event>) {
+        if self.path.deaf {
+            return;
+        }
+        if let Err(error) = self.channels[channel].receive(self.peer, now_us, events) {
+            self.break_off(error, now_us);
+        }
+    }
+
+    /// The news of a close travels no faster than the data before it.
+    fn break_off(&mut self, error: io::Error, now_us: Micros) {
+        self.end.get_or_insert((now_us + self.path.delay_us, error));
+    }
+
+    /// Why the link is over, if it is.
+    pub(crate) fn take_end(&mut self, now_us: Micros) -> Option<io::Error> {
+        (self.end_us() <= now_us).then(|| match self.end.take() {
+            Some((_, error)) if !self.path.deaf => error,
+            _ => io::ErrorKind::TimedOut.into(),
+        })
+    }
+
+    fn end_us(&self) -> Micros {
+        match &self.end {
+            _ if self.path.deaf => self.deaf_since_us + SILENCE_LIMIT.as_micros() as Micros,
+            Some((at_us, _)) if self.channels.iter().all(|channel| channel.held.is_empty()) => *at_us,
+            _ => Micros::MAX,
+        }
+    }
+
+    /// When the link next has work that no socket event will announce.
+    pub(crate) fn deadline_us(&self) -> Micros {
+        let channel_us = |channel: &Channel| match channel.held.front() {
+            _ if channel.stream.can_flush() => 0,
+            _ if self.path.deaf => Micros::MAX,
+            _ if channel.stream.is_readable() && channel.has_room() => 0,
+            Some(&(due_us, ..)) => due_us,
+            None => Micros::MAX,
+        };
+        self.channels.iter().map(channel_us).fold(self.end_us(), Micros::min)
+    }
+}
+
+impl Channel {
+    fn has_room(&self) -> bool {
+        self.held_bytes < MAX_HELD_BYTES
+    }
+
+    fn receive(&mut self, peer: NodeId, now_us: Micros, events: &mut Vec<Event>) -> io::Result<()> {
+        while let Some((_, size, message)) = self.held.pop_front_if(|(due_us, ..)| *due_us <= now_us) {
+            self.held_bytes -= size;
+            events.push(Event::Message(peer, message));
+        }
+        let open = if self.has_room() { self.stream.receive() } else { Ok(()) };
+
+        // A bad frame is never consumed, so nothing after it is ever delivered.
+        loop {
+            let mut bytes = self.stream.received();
+            let Some(frame) = split_frame(&mut bytes, MAX_FRAME_BYTES).map_err(io::Error::other)? else {
+                return open;
+            };
+            let (due_us, message) = <(Micros, Message)>::try_from_slice(frame)?;
+            if due_us <= now_us && self.held.is_empty() {
+                events.push(Event::Message(peer, message));
+            } else {
+                self.held_bytes += frame.len();
+                self.held.push_back((due_us, frame.len(), message));
+            }
+            self.stream.consume(self.stream.received().len() - bytes.len());
+        }
+    }
+}

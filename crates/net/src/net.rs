@@ -1,0 +1,238 @@
+//! The event loop: carries out a machine's commands, and collects what its peers send.
+
+use std::io;
+
+use foldhash::HashMap;
+use mio::Registry;
+use slab::Slab;
+use tidewater_config::ClusterFile;
+use tidewater_types::machine::{Command, Outbox};
+use tidewater_types::peer::Message;
+use tidewater_types::{Micros, NodeId, codec};
+
+use crate::dialler::Dialler;
+use crate::emulation::{Distant, Emulation};
+use crate::greeter::{Greeted, Greeter};
+use crate::link::{BULK, Link, URGENT};
+use crate::poller::{BOTH_WAYS, Owner, Poller};
+use crate::{Faults, Readiness, TlsStream, Wake, mono_us};
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Event {
+    Message(NodeId, Message),
+    /// For each peer, ups and downs alternate, and its messages come only between them.
+    Link {
+        peer: NodeId,
+        up: bool,
+    },
+}
+
+/// One node's end of all its links.
+pub struct Net {
+    poller: Poller,
+    dialler: Dialler,
+    greeter: Greeter,
+    links: Slab<Link>,
+    slots: HashMap<NodeId, usize>,
+    emulation: Emulation,
+    distant: Distant,
+    events: Vec<Event>,
+    ready: Vec<Readiness>,
+    encoded: Vec<u8>,
+    sent_bytes: u64,
+}
+
+impl Net {
+    /// Reads the node's certificate and starts to listen.
+    pub fn open(cluster: &ClusterFile, me: NodeId) -> io::Result<Self> {
+        let poller = Poller::new()?;
+        Ok(Self {
+            dialler: Dialler::new(cluster, poller.waker())?,
+            greeter: Greeter::new(cluster, me, poller.registry())?,
+            poller,
+            links: Slab::new(),
+            slots: HashMap::default(),
+            emulation: Emulation::new(cluster, me),
+            distant: Distant::default(),
+            events: Vec::new(),
+            ready: Vec::new(),
+            encoded: Vec::new(),
+            sent_bytes: 0,
+        })
+    }
+
+    /// For the role's own sockets, with tokens below 2^62.
+    pub fn registry(&self) -> &Registry {
+        self.poller.registry()
+    }
+
+    /// What the last [`Self::wait`] saw of the role's own sockets.
+    pub fn ready(&self) -> &[Readiness] {
+        &self.ready
+    }
+
+    pub fn waker(&self) -> Wake {
+        self.poller.waker()
+    }
+
+    pub fn link_count(&self) -> usize {
+        self.links.len()
+    }
+
+    pub fn sent_bytes(&self) -> u64 {
+        self.sent_bytes
+    }
+
+    /// Has no effect unless the cluster file asks for emulation.
+    pub fn set_faults(&mut self, faults: Faults) {
+        self.emulation.faults = faults;
+        let now_us = mono_us();
+        for (_, link) in &mut self.links {
+            link.set_path(self.emulation.path(link.peer), now_us);
+        }
+    }
+
+    /// Empties `out`, and makes one write to each connection that has something to send.
+    pub fn execute(&mut self, out: &mut Outbox) {
+        let now_us = mono_us();
+        for command in out.0.drain(..) {
+            match command {
+                Command::Send(peer, message) => self.send(&[peer], &message, now_us),
+                Command::Multicast(peers, message) => self.send(&peers, &message, now_us),
+                Command::Dial(peer) => self.dialler.want(peer, self.slots.contains_key(&peer), now_us),
+                Command::HangUp(peer) => self.hang_up(peer, now_us),
+            }
+        }
+        for channel in [URGENT, BULK] {
+            for (_, link) in &mut self.links {
+                link.flush(channel, now_us);
+            }
+        }
+    }
+
+    /// Sleeps until something happens or `deadline_us` passes, and returns what came from peers,
+    /// urgent messages first. It may return early, with nothing.
+    pub fn wait(&mut self, deadline_us: Micros) -> io::Result<std::vec::Drain<'_, Event>> {
+        self.ready.clear();
+        self.poller.wait(deadline_us.min(self.deadline_us()), &mut self.ready)?;
+        let now_us = mono_us();
+        self.distant.poll(now_us, &mut self.ready)?;
+        self.ready.retain(|&readiness| {
+            match Owner::of(readiness.token) {
+                Owner::Role => return true,
+                Owner::Alarm => {}
+                Owner::Listener => self.greeter.notice_caller(),
+                Owner::Greeting(slot) => self.greeter.notice(slot, readiness),
+                Owner::Link { slot, channel } => {
+                    if let Some(link) = self.links.get_mut(slot) {
+                        link.notice(channel, readiness);
+                    }
+                }
+            }
+            false
+        });
+
+        self.connect(now_us);
+        for channel in [URGENT, BULK] {
+            for (_, link) in &mut self.links {
+                link.receive(channel, now_us, &mut self.events);
+            }
+        }
+        let ended = self.links.iter_mut().filter_map(|(_, link)| Some((link.peer, link.take_end(now_us)?)));
+        for (peer, reason) in ended.collect::<Vec<_>>() {
+            self.close(peer, &reason, now_us);
+        }
+        Ok(self.events.drain(..))
+    }
+
+    fn deadline_us(&self) -> Micros {
+        if !self.events.is_empty() {
+            return 0;
+        }
+        let own_us =
+            self.dialler.deadline_us().min(self.greeter.deadline_us()).min(self.distant.deadline_us());
+        self.links.iter().map(|(_, link)| link.deadline_us()).fold(own_us, Micros::min)
+    }
+
+    fn send(&mut self, peers: &[NodeId], message: &Message, now_us: Micros) {
+        let channel = if message.is_bulk() { BULK } else { URGENT };
+        self.encoded.clear();
+        codec::append(&mut self.encoded, message);
+        for &peer in peers {
+            let Some(&slot) = self.slots.get(&peer) else { continue };
+            match self.links[slot].send(channel, &self.encoded, now_us) {
+                Ok(()) => self.sent_bytes += self.encoded.len() as u64,
+                Err(error) => self.close(peer, &error, now_us),
+            }
+        }
+    }
+
+    /// Starts the dials that are due, and opens the links whose greetings are done.
+    fn connect(&mut self, now_us: Micros) {
+        while let Some((peer, address)) = self.dialler.poll(now_us) {
+            let dialled = match self.emulation.path(peer).cut {
+                true => Err(io::ErrorKind::HostUnreachable.into()),
+                false => address
+                    .and_then(|address| self.greeter.dial(peer, address, self.poller.registry(), now_us)),
+            };
+            if let Err(error) = dialled {
+                self.dialler.dial_failed(peer, &error, now_us);
+            }
+        }
+        for greeted in self.greeter.poll(self.poller.registry(), now_us) {
+            match greeted {
+                Greeted::Pair { peer, dialled, streams } => {
+                    if let Err(error) = self.open_link(peer, dialled, streams, now_us) {
+                        self.dialler.dial_failed(peer, &error, now_us);
+                    }
+                }
+                Greeted::DialFailed(peer, error) => self.dialler.dial_failed(peer, &error, now_us),
+            }
+        }
+    }
+
+    fn open_link(
+        &mut self,
+        peer: NodeId,
+        dialled: bool,
+        mut streams: [TlsStream; 2],
+        now_us: Micros,
+    ) -> io::Result<()> {
+        let path = self.emulation.path(peer);
+        if path.cut {
+            return Err(io::ErrorKind::HostUnreachable.into());
+        }
+        let slot = self.links.vacant_key();
+        for (channel, stream) in streams.iter_mut().enumerate() {
+            self.poller.registry().deregister(stream)?;
+            let registry = self.distant.registry(path.delay_us)?.unwrap_or(self.poller.registry());
+            registry.register(stream, Owner::Link { slot, channel }.token(), BOTH_WAYS)?;
+        }
+        self.links.insert(Link::new(peer, dialled, path, streams));
+        // A peer dials again only when its end of the old link is gone.
+        self.close(peer, &io::Error::other("a new link replaces it"), now_us);
+        self.slots.insert(peer, slot);
+        self.dialler.link_up(peer, now_us);
+        self.events.push(Event::Link { peer, up: true });
+        tracing::info!(%peer, "link up");
+        Ok(())
+    }
+
+    fn hang_up(&mut self, peer: NodeId, now_us: Micros) {
+        self.greeter.abandon(peer);
+        let wanted = self.dialler.forget(peer);
+        // If both ends wanted the link and it is the peer's, the peer still needs it.
+        if self.slots.get(&peer).is_some_and(|&slot| self.links[slot].dialled || !wanted) {
+            self.close(peer, &io::Error::other("this node hung up"), now_us);
+        }
+    }
+
+    fn close(&mut self, peer: NodeId, reason: &io::Error, now_us: Micros) {
+        let Some(slot) = self.slots.remove(&peer) else { return };
+        self.links.remove(slot);
+        // An emulated handshake is instant, so the redial waits out the three round trips of a real one.
+        self.dialler.link_down(peer, now_us + 6 * self.emulation.path(peer).delay_us);
+        self.events.push(Event::Link { peer, up: false });
+        tracing::info!(%peer, %reason, "link down");
+    }
+}

@@ -1,0 +1,228 @@
+//! A non-blocking TLS connection with a plaintext buffer each way.
+
+use std::cell::RefCell;
+use std::io::{self, BufRead, ErrorKind, Read, Write};
+use std::os::fd::{AsRawFd, RawFd};
+use std::sync::Arc;
+
+use mio::net::TcpStream;
+use mio::{Interest, Registry, Token};
+use rustls::pki_types::{CertificateDer, ServerName};
+use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
+
+use crate::Readiness;
+
+/// The most that one system call moves, so that no connection holds up the loop for long.
+const CHUNK_BYTES: usize = 256 * 1024;
+
+thread_local! {
+    /// rustls would read 4 KiB at a time. One large buffer serves all of a thread's streams.
+    static CIPHERTEXT: RefCell<Vec<u8>> = RefCell::new(vec![0; CHUNK_BYTES]);
+}
+
+pub struct TlsStream {
+    inbound: Queue,
+    outbound: Queue,
+    readable: bool,
+    writable: bool,
+    closing: bool,
+    socket: TcpStream,
+    tls: Box<Connection>,
+}
+
+impl TlsStream {
+    pub fn accept(socket: TcpStream, config: Arc<ServerConfig>) -> io::Result<Self> {
+        Self::new(socket, ServerConnection::new(config).map_err(io::Error::other)?.into())
+    }
+
+    /// `socket` may still be connecting.
+    pub fn connect(
+        socket: TcpStream,
+        config: Arc<ClientConfig>,
+        name: ServerName<'static>,
+    ) -> io::Result<Self> {
+        Self::new(socket, ClientConnection::new(config, name).map_err(io::Error::other)?.into())
+    }
+
+    fn new(socket: TcpStream, mut tls: Connection) -> io::Result<Self> {
+        socket.set_nodelay(true)?;
+        // It is handed one chunk at a time, and only once the last has gone.
+        tls.set_buffer_limit(None);
+        let (inbound, outbound) = Default::default();
+        Ok(Self {
+            inbound,
+            outbound,
+            readable: false,
+            writable: true,
+            closing: false,
+            socket,
+            tls: Box::new(tls),
+        })
+    }
+
+    /// Takes note of an event for this stream's token.
+    pub fn notice(&mut self, readiness: Readiness) {
+        self.closing |= readiness.closed;
+        self.readable |= readiness.readable || readiness.closed;
+        self.writable |= readiness.writable || readiness.closed;
+    }
+
+    /// Whether [`Self::receive`] has more to do. No further event comes for it.
+    pub fn is_readable(&self) -> bool {
+        self.readable
+    }
+
+    /// Whether [`Self::flush`] has something to write and room for it.
+    pub fn can_flush(&self) -> bool {
+        self.writable && (self.tls.wants_write() || (self.backlog_bytes() > 0 && !self.tls.is_handshaking()))
+    }
+
+    pub fn is_handshaking(&self) -> bool {
+        self.tls.is_handshaking()
+    }
+
+    pub fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
+        self.tls.peer_certificates()?.first()
+    }
+
+    /// Reads one chunk, if one waits. It fails at the end of the connection, and what came before
+    /// is still in [`Self::received`].
+    pub fn receive(&mut self) -> io::Result<()> {
+        if !self.readable {
+            return Ok(());
+        }
+        let result = CIPHERTEXT.with_borrow_mut(|buffer| match self.socket.read(buffer) {
+            Ok(0) => Err(closed()),
+            Ok(length) => {
+                // A short read has drained the socket. Only an end that came with the data is left.
+                self.readable = length == buffer.len() || self.closing;
+                self.decrypt(&buffer[..length])
+            }
+            Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                self.readable = false;
+                Ok(())
+            }
+            Err(error) => Err(error),
+        });
+        result.inspect_err(|_| self.readable = false)
+    }
+
+    fn decrypt(&mut self, mut ciphertext: &[u8]) -> io::Result<()> {
+        while !ciphertext.is_empty() {
+            self.tls.read_tls(&mut ciphertext)?;
+            let state = self.tls.process_new_packets().map_err(|error| {
+                // The alert tells the other end why. The connection is over whether or not it goes.
+                let _ = self.tls.write_tls(&mut self.socket);
+                io::Error::new(ErrorKind::InvalidData, error)
+            })?;
+            let mut reader = self.tls.reader();
+            let mut left = state.plaintext_bytes_to_read();
+            while left > 0 {
+                let plaintext = reader.fill_buf()?;
+                let length = plaintext.len();
+                self.inbound.bytes.extend_from_slice(plaintext);
+                reader.consume(length);
+                left -= length;
+            }
+            if state.peer_has_closed() {
+                return Err(closed());
+            }
+        }
+        Ok(())
+    }
+
+    /// The plaintext that has arrived and has not been consumed.
+    pub fn received(&self) -> &[u8] {
+        self.inbound.pending()
+    }
+
+    pub fn consume(&mut self, length: usize) {
+        self.inbound.consume(length);
+    }
+
+    /// Append plaintext here, and then flush. The caller bounds [`Self::backlog_bytes`].
+    pub fn outbound(&mut self) -> &mut Vec<u8> {
+        &mut self.outbound.bytes
+    }
+
+    /// Plaintext that waits for room in the socket.
+    pub fn backlog_bytes(&self) -> usize {
+        self.outbound.pending().len()
+    }
+
+    /// Writes all that the socket will take.
+    pub fn flush(&mut self) -> io::Result<()> {
+        while self.can_flush() {
+            self.flush_chunk()?;
+        }
+        Ok(())
+    }
+
+    /// Makes at most one write.
+    pub fn flush_chunk(&mut self) -> io::Result<()> {
+        if !self.can_flush() {
+            return Ok(());
+        }
+        if !self.tls.wants_write() {
+            let pending = self.outbound.pending();
+            let length = self.tls.writer().write(&pending[..pending.len().min(CHUNK_BYTES)])?;
+            self.outbound.consume(length);
+        }
+        match self.tls.write_tls(&mut self.socket) {
+            Ok(_) => Ok(()),
+            Err(error) => {
+                self.writable = false;
+                if error.kind() == ErrorKind::WouldBlock { Ok(()) } else { Err(error) }
+            }
+        }
+    }
+}
+
+fn closed() -> io::Error {
+    io::Error::new(ErrorKind::UnexpectedEof, "the other end closed the connection")
+}
+
+impl AsRawFd for TlsStream {
+    fn as_raw_fd(&self) -> RawFd {
+        self.socket.as_raw_fd()
+    }
+}
+
+impl mio::event::Source for TlsStream {
+    fn register(&mut self, registry: &Registry, token: Token, interests: Interest) -> io::Result<()> {
+        self.socket.register(registry, token, interests)
+    }
+
+    fn reregister(&mut self, registry: &Registry, token: Token, interests: Interest) -> io::Result<()> {
+        self.socket.reregister(registry, token, interests)
+    }
+
+    fn deregister(&mut self, registry: &Registry) -> io::Result<()> {
+        self.socket.deregister(registry)
+    }
+}
+
+/// Bytes that are added at the back and consumed from the front.
+#[derive(Default)]
+struct Queue {
+    bytes: Vec<u8>,
+    consumed: usize,
+}
+
+impl Queue {
+    fn pending(&self) -> &[u8] {
+        &self.bytes[self.consumed..]
+    }
+
+    fn consume(&mut self, length: usize) {
+        self.consumed += length;
+        // Moving no more than was consumed keeps the cost for each byte constant.
+        if self.consumed >= self.pending().len() {
+            self.bytes.drain(..self.consumed);
+            self.consumed = 0;
+        }
+        if self.bytes.is_empty() && self.bytes.capacity() > 4 * CHUNK_BYTES {
+            self.bytes = Vec::new();
+        }
+    }
+}
