@@ -37,6 +37,9 @@ pub trait Disk: Send {
     /// Opens a file to read it from the start. It blocks.
     fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>>;
 
+    /// How long to make the files of a log.
+    fn segment_bytes(&self) -> u64;
+
     /// A second queue on the same folder, for slow work that must not hold up this one.
     fn second_queue(&self) -> Box<dyn Disk>;
 }

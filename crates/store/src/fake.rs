@@ -1,0 +1,207 @@
+//! A folder in memory whose requests complete when the test says so, and that can lose power.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Cursor, Read};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_types::disk::{Disk, Producer, Ticket};
+
+const SEGMENT_BYTES: u64 = 64 << 10;
+/// A torn write keeps any subset of its pieces of this size.
+const TEAR_BYTES: usize = 512;
+
+enum Request {
+    Write { offset: usize, bytes: Vec<u8> },
+    Put(Producer),
+    Remove,
+}
+
+#[derive(Default)]
+struct Queue {
+    waiting: VecDeque<(String, Request)>,
+    completed: Ticket,
+}
+
+#[derive(Default)]
+struct Folder {
+    files: BTreeMap<String, Vec<u8>>,
+    queues: Vec<Queue>,
+    failed: bool,
+}
+
+/// Clones share one folder. Give a machine [`FakeDisk::handle`], and keep a clone to drive it with.
+#[derive(Clone, Default)]
+pub struct FakeDisk(Arc<Mutex<Folder>>);
+
+struct Handle {
+    disk: FakeDisk,
+    queue: usize,
+    issued: Ticket,
+}
+
+impl FakeDisk {
+    pub fn handle(&self) -> Box<dyn Disk> {
+        let mut folder = self.folder();
+        folder.queues.push(Queue::default());
+        Box::new(Handle { disk: self.clone(), queue: folder.queues.len() - 1, issued: 0 })
+    }
+
+    pub fn is_busy(&self) -> bool {
+        let folder = self.folder();
+        !folder.failed && folder.queues.iter().any(|queue| !queue.waiting.is_empty())
+    }
+
+    /// Completes the oldest request of each queue.
+    pub fn step(&self) {
+        let mut folder = self.folder();
+        for queue in 0..folder.queues.len() {
+            if !folder.failed
+                && let Some((name, request)) = folder.queues[queue].waiting.pop_front()
+            {
+                folder.failed = folder.perform(name, request).is_err();
+                folder.queues[queue].completed += 1;
+            }
+        }
+    }
+
+    /// Completes every request.
+    pub fn settle(&self) {
+        while self.is_busy() {
+            self.step();
+        }
+    }
+
+    /// Cuts the power: each queue's oldest request is done, torn or lost, and the rest are lost.
+    /// Earlier handles must not be used again.
+    pub fn crash(&self, seed: u64) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let mut folder = self.folder();
+        folder.failed = false;
+        for mut queue in std::mem::take(&mut folder.queues) {
+            let survival = [0.0, 0.5, 1.0][random.random_range(0..3)];
+            match queue.waiting.pop_front() {
+                Some((name, Request::Write { offset, bytes })) => {
+                    for (index, piece) in bytes.chunks(TEAR_BYTES).enumerate() {
+                        if random.random_bool(survival) {
+                            let write =
+                                Request::Write { offset: offset + index * TEAR_BYTES, bytes: piece.into() };
+                            let _ = folder.perform(name.clone(), write);
+                        }
+                    }
+                }
+                Some((name, request)) if random.random_bool(survival) => drop(folder.perform(name, request)),
+                _ => {}
+            }
+        }
+    }
+
+    /// A separate folder with this one's files as they are now.
+    pub fn copy(&self) -> Self {
+        Self(Arc::new(Mutex::new(Folder { files: self.folder().files.clone(), ..Folder::default() })))
+    }
+
+    /// Changes a few bytes that are not zero, in files picked at random.
+    pub fn damage(&self, seed: u64) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        for bytes in self.folder().files.values_mut() {
+            if !bytes.is_empty() && random.random_bool(0.3) {
+                let start = random.random_range(0..bytes.len());
+                if let Some(byte) = bytes[start..].iter_mut().find(|byte| **byte != 0) {
+                    *byte ^= random.random_range(1..=u8::MAX);
+                }
+            }
+        }
+    }
+
+    /// Fails every request from now until the next crash, as a full or dying disk does.
+    pub fn fail(&self) {
+        self.folder().failed = true;
+    }
+
+    pub fn used_bytes(&self) -> usize {
+        self.folder().files.values().map(Vec::len).sum()
+    }
+
+    fn folder(&self) -> MutexGuard<'_, Folder> {
+        self.0.lock().expect("no user of the disk has panicked")
+    }
+}
+
+impl Folder {
+    fn perform(&mut self, name: String, request: Request) -> io::Result<()> {
+        match request {
+            Request::Write { offset, bytes } => {
+                let file = self.files.get_mut(&name).ok_or(io::ErrorKind::NotFound)?;
+                file.resize(file.len().max(offset + bytes.len()), 0);
+                file[offset..offset + bytes.len()].copy_from_slice(&bytes);
+            }
+            Request::Put(producer) => {
+                let mut bytes = Vec::new();
+                producer(&mut bytes)?;
+                self.files.insert(name, bytes);
+            }
+            Request::Remove => drop(self.files.remove(&name)),
+        }
+        Ok(())
+    }
+}
+
+impl Handle {
+    fn request(&mut self, name: &str, request: Request) -> Ticket {
+        self.disk.folder().queues[self.queue].waiting.push_back((name.to_owned(), request));
+        self.issued += 1;
+        self.issued
+    }
+}
+
+impl Disk for Handle {
+    fn write(&mut self, name: &str, offset: u64, bytes: Vec<u8>) -> Ticket {
+        self.request(name, Request::Write { offset: offset as usize, bytes })
+    }
+
+    fn prepare(&mut self, name: &str, length: u64) -> Ticket {
+        self.put(name, Box::new(move |file| file.write_all(&vec![0; length as usize])))
+    }
+
+    fn put(&mut self, name: &str, producer: Producer) -> Ticket {
+        self.request(name, Request::Put(producer))
+    }
+
+    fn remove(&mut self, name: &str) -> Ticket {
+        self.request(name, Request::Remove)
+    }
+
+    fn completed(&mut self) -> io::Result<Ticket> {
+        let folder = self.disk.folder();
+        if folder.failed {
+            Err(io::ErrorKind::StorageFull.into())
+        } else {
+            Ok(folder.queues[self.queue].completed)
+        }
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.disk.folder().files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let folder = self.disk.folder();
+        let file = folder.files.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let rest = file.get(offset as usize..).unwrap_or_default();
+        Ok(rest[..length.min(rest.len())].to_vec())
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        Ok(Box::new(Cursor::new(self.read(name, 0, usize::MAX)?)))
+    }
+
+    fn segment_bytes(&self) -> u64 {
+        SEGMENT_BYTES
+    }
+
+    fn second_queue(&self) -> Box<dyn Disk> {
+        self.disk.handle()
+    }
+}

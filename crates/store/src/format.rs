@@ -1,0 +1,54 @@
+//! The bytes of a log segment.
+//!
+//! Sector 0 holds one record, the [`Header`]. Records follow, each a `u32` length, a `u32` CRC and its
+//! content. A group of records is padded with zeros to a whole sector, so no write touches a sector
+//! that is already synced. The CRC also covers the segment's number and the record's offset, so what a
+//! reused file held before never passes for a record.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::codec;
+use tidewater_types::disk::SECTOR_BYTES;
+
+pub const VERSION: u32 = 1;
+pub const FILE_PREFIX: &str = "log-";
+pub const FRAME_BYTES: usize = 8;
+
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub struct Header {
+    pub version: u32,
+    /// From 1.
+    pub number: u64,
+    /// The segment before, or 0, and where its records end.
+    pub previous: u64,
+    pub previous_end: u64,
+}
+
+fn checksum(segment: u64, offset: u64, content: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&segment.to_le_bytes());
+    hasher.update(&offset.to_le_bytes());
+    hasher.update(content);
+    hasher.finalize()
+}
+
+/// Appends `value` to `buffer` as the record at `offset` of `segment`.
+pub fn append_record<T: BorshSerialize>(buffer: &mut Vec<u8>, segment: u64, offset: u64, value: &T) {
+    let start = buffer.len();
+    buffer.extend_from_slice(&[0; FRAME_BYTES]);
+    codec::append(buffer, value);
+    let (frame, content) = buffer[start..].split_at_mut(FRAME_BYTES);
+    frame[..4].copy_from_slice(&(content.len() as u32).to_le_bytes());
+    frame[4..].copy_from_slice(&checksum(segment, offset, content).to_le_bytes());
+}
+
+/// The content of the record that `bytes` starts with, if it is whole and belongs at this place.
+pub fn parse_record(bytes: &[u8], segment: u64, offset: u64) -> Option<&[u8]> {
+    let (length, rest) = bytes.split_first_chunk()?;
+    let (crc, rest) = rest.split_first_chunk()?;
+    let content = rest.get(..u32::from_le_bytes(*length) as usize)?;
+    (!content.is_empty() && checksum(segment, offset, content) == u32::from_le_bytes(*crc)).then_some(content)
+}
+
+pub fn pad(buffer: &mut Vec<u8>) {
+    buffer.resize(buffer.len().next_multiple_of(SECTOR_BYTES), 0);
+}

@@ -1,0 +1,190 @@
+//! An append-only log with group commit, over segment files that are written ahead and reused.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
+
+use crate::format::{self, FRAME_BYTES, Header, VERSION};
+use crate::recover::{Condition, file_name, recover};
+
+/// Files kept ready, so that a burst never waits for one to be made.
+const MIN_SPARE_FILES: usize = 2;
+/// Files kept for reuse after a busy spell.
+const MAX_SPARE_FILES: usize = 128;
+
+/// Where a record lies. Later records have greater positions.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Position {
+    pub(crate) segment: u64,
+    pub(crate) offset: u64,
+    pub(crate) length: u32,
+}
+
+pub struct Log {
+    disk: Box<dyn Disk>,
+    /// Makes and removes files, without holding up syncs.
+    chores: Box<dyn Disk>,
+    /// Each live segment's file, by number. The last is being written.
+    segments: BTreeMap<u64, u64>,
+    /// Oldest first, so that the segments left on disk always form an unbroken run.
+    spare_files: VecDeque<u64>,
+    preparing: Option<(Ticket, u64)>,
+    next_file: u64,
+    /// Records not yet handed to the disk, and their offset in the last segment.
+    group: Vec<u8>,
+    group_offset: u64,
+    /// Where the last segment's records end.
+    end: u64,
+    appended: Position,
+    /// Writes in flight, each with the newest record that it covers.
+    syncing: VecDeque<(Ticket, Position)>,
+    durable: Position,
+}
+
+impl Log {
+    /// Opens the log and visits its records in order. They may start before the last trim.
+    pub fn open<T: BorshDeserialize>(
+        disk: Box<dyn Disk>,
+        mut visit: impl FnMut(Position, T),
+    ) -> io::Result<(Self, Condition)> {
+        let mut last = Position::default();
+        let found = recover(&*disk, |position, content| {
+            last = position;
+            borsh::from_slice(content).map(|record| visit(position, record))
+        })?;
+        let mut log = Self {
+            chores: disk.second_queue(),
+            disk,
+            segments: found.segments,
+            spare_files: found.spare_files.into(),
+            preparing: None,
+            next_file: found.next_file,
+            group: Vec::new(),
+            group_offset: 0,
+            end: found.end,
+            appended: last,
+            syncing: VecDeque::new(),
+            durable: last,
+        };
+        for file in found.unreadable_files {
+            log.chores.remove(&file_name(file));
+        }
+        // Past its readable end, the last segment may hold pieces of a torn write. Never write there.
+        let length = log.disk.segment_bytes();
+        log.start_segment(found.next_number, length);
+        Ok((log, found.condition))
+    }
+
+    /// Adds a record. It is durable once [`Log::poll`] returns its position or a later one.
+    pub fn append<T: BorshSerialize>(&mut self, record: &T) -> Position {
+        let length = FRAME_BYTES + borsh::object_length(record).expect("a record fits in memory");
+        let offset = self.group_offset + self.group.len() as u64;
+        if offset > SECTOR_BYTES as u64 && offset + length as u64 > self.disk.segment_bytes() {
+            self.write_group();
+            // With no file ready, growing an empty one is slower to sync but waits for nothing.
+            self.start_segment(self.last_segment().0 + 1, 0);
+        }
+        let (segment, offset) = (self.last_segment().0, self.group_offset + self.group.len() as u64);
+        format::append_record(&mut self.group, segment, offset, record);
+        self.end = offset + length as u64;
+        self.appended = Position { segment, offset, length: length as u32 };
+        self.appended
+    }
+
+    /// The position of the newest durable record.
+    pub fn poll(&mut self) -> io::Result<Position> {
+        let completed = self.disk.completed()?;
+        while let Some((_, position)) = self.syncing.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            self.durable = position;
+        }
+        self.tend_spares()?;
+        Ok(self.durable)
+    }
+
+    /// Starts one sync for all that was appended since the last, unless that one is still running.
+    pub fn sync(&mut self) {
+        if self.syncing.is_empty() {
+            self.write_group();
+        }
+    }
+
+    /// Reads a durable record that has not been trimmed. `None` if the disk has damaged it.
+    pub fn read<T: BorshDeserialize>(&self, position: Position) -> io::Result<Option<T>> {
+        let Some(&file) = self.segments.get(&position.segment) else { return Ok(None) };
+        let bytes = self.disk.read(&file_name(file), position.offset, position.length as usize)?;
+        format::parse_record(&bytes, position.segment, position.offset).map(borsh::from_slice).transpose()
+    }
+
+    /// Lets go of the records before `keep`, and of none that is not yet followed by a durable one.
+    pub fn trim(&mut self, keep: Position) {
+        let kept = self.segments.split_off(&keep.min(self.durable).segment);
+        self.spare_files.extend(std::mem::replace(&mut self.segments, kept).into_values());
+    }
+
+    /// The position of the newest record.
+    pub fn appended(&self) -> Position {
+        self.appended
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        (self.segments.len() + self.spare_files.len()) as u64 * self.disk.segment_bytes()
+    }
+
+    fn last_segment(&self) -> (u64, u64) {
+        self.segments.last_key_value().map_or((0, 0), |(&number, &file)| (number, file))
+    }
+
+    fn write_group(&mut self) {
+        if self.group.is_empty() {
+            return;
+        }
+        format::pad(&mut self.group);
+        let offset = self.group_offset;
+        self.group_offset += self.group.len() as u64;
+        let name = file_name(self.last_segment().1);
+        let ticket = self.disk.write(&name, offset, std::mem::take(&mut self.group));
+        self.syncing.push_back((ticket, self.appended));
+    }
+
+    fn start_segment(&mut self, number: u64, new_file_bytes: u64) {
+        let file = self.spare_files.pop_front().unwrap_or_else(|| {
+            let file = self.new_file();
+            self.disk.prepare(&file_name(file), new_file_bytes);
+            file
+        });
+        let header =
+            Header { version: VERSION, number, previous: self.last_segment().0, previous_end: self.end };
+        let mut sector = Vec::new();
+        format::append_record(&mut sector, 0, 0, &header);
+        format::pad(&mut sector);
+        // The header is synced alone: a reused file must not keep its old header over new records.
+        self.disk.write(&file_name(file), 0, sector);
+        self.segments.insert(number, file);
+        self.group_offset = SECTOR_BYTES as u64;
+        self.end = self.group_offset;
+    }
+
+    fn new_file(&mut self) -> u64 {
+        self.next_file += 1;
+        self.next_file - 1
+    }
+
+    fn tend_spares(&mut self) -> io::Result<()> {
+        let completed = self.chores.completed()?;
+        if let Some((_, file)) = self.preparing.take_if(|(ticket, _)| *ticket <= completed) {
+            self.spare_files.push_back(file);
+        }
+        if self.preparing.is_none() && self.spare_files.len() < MIN_SPARE_FILES {
+            let file = self.new_file();
+            self.preparing = Some((self.chores.prepare(&file_name(file), self.disk.segment_bytes()), file));
+        }
+        if self.spare_files.len() > MAX_SPARE_FILES
+            && let Some(file) = self.spare_files.pop_front()
+        {
+            self.chores.remove(&file_name(file));
+        }
+        Ok(())
+    }
+}

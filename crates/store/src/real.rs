@@ -1,0 +1,218 @@
+//! A folder on a real file system, written by a thread of its own.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::thread::{self, JoinHandle};
+
+use crossbeam_channel::{Receiver, Sender};
+use tidewater_types::disk::{Disk, Producer, Ticket};
+
+const SEGMENT_BYTES: u64 = 8 << 20;
+/// Large files are synced piece by piece, so that no log's sync queues behind much of them.
+const PIECE_BYTES: usize = 512 << 10;
+const PARTIAL_SUFFIX: &str = ".partial";
+
+type Wake = Arc<dyn Fn() + Send + Sync>;
+
+enum Request {
+    Write { offset: u64, bytes: Vec<u8> },
+    Put(Producer),
+    Remove,
+}
+
+#[derive(Default)]
+struct Progress {
+    completed: AtomicU64,
+    failure: OnceLock<(io::ErrorKind, String)>,
+}
+
+pub struct RealDisk {
+    folder: PathBuf,
+    wake: Wake,
+    /// Bounded by its users, who wait for one request before they send many more.
+    queue: Option<(Sender<(String, Request)>, JoinHandle<()>)>,
+    issued: Ticket,
+    progress: Arc<Progress>,
+}
+
+impl RealDisk {
+    /// Opens `folder`, making it if need be. `wake` is called whenever a request completes or fails.
+    pub fn open(folder: &Path, wake: Wake) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        // A killed process leaves writes that can be read but are not on the disk. Sync them before
+        // anyone counts on them.
+        for entry in fs::read_dir(folder)? {
+            let path = entry?.path();
+            if path.to_string_lossy().ends_with(PARTIAL_SUFFIX) {
+                fs::remove_file(path)?;
+            } else if path.is_file() {
+                File::open(path)?.sync_all()?;
+            }
+        }
+        for ancestor in folder.canonicalize()?.ancestors().take(3) {
+            File::open(ancestor)?.sync_all()?;
+        }
+        Ok(Self::start(folder.to_owned(), wake))
+    }
+
+    fn start(folder: PathBuf, wake: Wake) -> Self {
+        let (sender, requests) = crossbeam_channel::unbounded();
+        let progress = Arc::<Progress>::default();
+        let writer = Writer { folder: folder.clone(), open: None };
+        let (shared, notify) = (progress.clone(), wake.clone());
+        let thread = thread::Builder::new()
+            .name("disk".into())
+            .spawn(move || writer.run(&requests, &shared, &*notify))
+            .expect("the process can start a thread");
+        Self { folder, wake, queue: Some((sender, thread)), issued: 0, progress }
+    }
+
+    fn request(&mut self, name: &str, request: Request) -> Ticket {
+        if let Some((sender, _)) = &self.queue {
+            // The thread ends only after a failure, which `completed` reports.
+            let _ = sender.send((name.to_owned(), request));
+        }
+        self.issued += 1;
+        self.issued
+    }
+}
+
+impl Drop for RealDisk {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.queue.take() {
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+impl Disk for RealDisk {
+    fn write(&mut self, name: &str, offset: u64, bytes: Vec<u8>) -> Ticket {
+        self.request(name, Request::Write { offset, bytes })
+    }
+
+    fn prepare(&mut self, name: &str, length: u64) -> Ticket {
+        self.put(name, Box::new(move |file| io::copy(&mut io::repeat(0).take(length), file).map(drop)))
+    }
+
+    fn put(&mut self, name: &str, producer: Producer) -> Ticket {
+        self.request(name, Request::Put(producer))
+    }
+
+    fn remove(&mut self, name: &str) -> Ticket {
+        self.request(name, Request::Remove)
+    }
+
+    fn completed(&mut self) -> io::Result<Ticket> {
+        match self.progress.failure.get() {
+            Some((kind, message)) => Err(io::Error::new(*kind, message.clone())),
+            None => Ok(self.progress.completed.load(Ordering::Acquire)),
+        }
+    }
+
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        let mut files = Vec::new();
+        for entry in fs::read_dir(&self.folder)? {
+            let entry = entry?;
+            let name = entry.file_name().to_string_lossy().into_owned();
+            // Another queue may remove a file while this one lists.
+            match entry.metadata() {
+                Ok(file) if file.is_file() && !name.ends_with(PARTIAL_SUFFIX) => {
+                    files.push((name, file.len()))
+                }
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+        files.sort();
+        Ok(files)
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let mut file = File::open(self.folder.join(name))?;
+        file.seek(SeekFrom::Start(offset))?;
+        let mut bytes = Vec::with_capacity(length.min(SEGMENT_BYTES as usize));
+        file.take(length as u64).read_to_end(&mut bytes)?;
+        Ok(bytes)
+    }
+
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        Ok(Box::new(BufReader::with_capacity(PIECE_BYTES, File::open(self.folder.join(name))?)))
+    }
+
+    fn segment_bytes(&self) -> u64 {
+        SEGMENT_BYTES
+    }
+
+    fn second_queue(&self) -> Box<dyn Disk> {
+        Box::new(Self::start(self.folder.clone(), self.wake.clone()))
+    }
+}
+
+struct Writer {
+    folder: PathBuf,
+    open: Option<(PathBuf, File)>,
+}
+
+impl Writer {
+    fn run(mut self, requests: &Receiver<(String, Request)>, progress: &Progress, wake: &dyn Fn()) {
+        for (name, request) in requests {
+            let path = self.folder.join(name);
+            // After a failed sync the kernel may drop the data and report the next sync as a success,
+            // so the first failure is final.
+            if let Err(error) = self.perform(&path, request) {
+                let _ = progress.failure.set((error.kind(), format!("{}: {error}", path.display())));
+                return wake();
+            }
+            progress.completed.fetch_add(1, Ordering::Release);
+            wake();
+        }
+    }
+
+    fn perform(&mut self, path: &Path, request: Request) -> io::Result<()> {
+        let open = self.open.take().filter(|(open, _)| open == path);
+        match request {
+            Request::Write { offset, bytes } => {
+                let (path, file) = match open {
+                    Some(open) => open,
+                    None => (path.to_owned(), OpenOptions::new().write(true).open(path)?),
+                };
+                file.write_all_at(&bytes, offset)?;
+                file.sync_data()?;
+                self.open = Some((path, file));
+                Ok(())
+            }
+            Request::Put(producer) => {
+                let mut partial = path.as_os_str().to_owned();
+                partial.push(PARTIAL_SUFFIX);
+                let mut file = BufWriter::with_capacity(PIECE_BYTES, SyncedPieces(File::create(&partial)?));
+                producer(&mut file)?;
+                file.into_inner()?.0.sync_all()?;
+                fs::rename(partial, path)?;
+                File::open(&self.folder)?.sync_all()
+            }
+            Request::Remove => match fs::remove_file(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                result => result,
+            },
+        }
+    }
+}
+
+struct SyncedPieces(File);
+
+impl Write for SyncedPieces {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.0.write(&bytes[..bytes.len().min(PIECE_BYTES)])?;
+        self.0.sync_data()?;
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

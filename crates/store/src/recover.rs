@@ -1,0 +1,114 @@
+//! Reads back what a log's files hold.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use tidewater_types::disk::{Disk, SECTOR_BYTES};
+
+use crate::Position;
+use crate::format::{self, FILE_PREFIX, FRAME_BYTES, Header, VERSION};
+
+/// What opening a log found. A log that looks whole may still be old, or have lost its end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Empty,
+    /// A record that had been synced is unreadable. Only the records before it were returned.
+    Damaged,
+    Whole,
+}
+
+pub struct Recovered {
+    pub condition: Condition,
+    /// The segments that hold the returned records: each one's file, by number.
+    pub segments: BTreeMap<u64, u64>,
+    /// Where the records of the last one end.
+    pub end: u64,
+    pub spare_files: Vec<u64>,
+    /// Files with no header. They may hold records of a segment whose number is used again.
+    pub unreadable_files: Vec<u64>,
+    pub next_number: u64,
+    pub next_file: u64,
+}
+
+pub fn file_name(file: u64) -> String {
+    format!("{FILE_PREFIX}{file:06}")
+}
+
+pub fn recover(
+    disk: &dyn Disk,
+    mut visit: impl FnMut(Position, &[u8]) -> io::Result<()>,
+) -> io::Result<Recovered> {
+    let (mut unreadable_files, mut next_file) = (Vec::new(), 0);
+    let mut headers = BTreeMap::new();
+    for (name, length) in disk.list()? {
+        let Some(file) = name.strip_prefix(FILE_PREFIX).and_then(|file| file.parse::<u64>().ok()) else {
+            continue;
+        };
+        next_file = next_file.max(file + 1);
+        match read_header(disk, &name)? {
+            Some(header) => _ = headers.insert(header.number, (header, file, length)),
+            None => unreadable_files.push(file),
+        }
+    }
+    let newest = headers.keys().next_back().copied().unwrap_or(0);
+
+    // Each header says where the segment before it ends, so walk back from the newest.
+    let mut chain = Vec::new();
+    let (mut number, mut known_end) = (newest, None);
+    while let Some(&(header, file, length)) = headers.get(&number) {
+        chain.push((number, file, length, known_end));
+        (number, known_end) = (header.previous, Some(header.previous_end));
+    }
+
+    let (mut segments, mut end, mut condition) = (BTreeMap::new(), 0, Condition::Empty);
+    for (number, file, length, known_end) in chain.into_iter().rev() {
+        let bytes = disk.read(&file_name(file), 0, known_end.unwrap_or(length) as usize)?;
+        segments.insert(number, file);
+        end = scan(&bytes, number, &mut |position, content| {
+            condition = Condition::Whole;
+            visit(position, content)
+        })?;
+        if known_end.is_some_and(|known_end| end < known_end) {
+            condition = Condition::Damaged;
+            break;
+        }
+    }
+
+    let unused = headers.iter().filter(|(number, _)| !segments.contains_key(number));
+    let spare_files = unused.map(|(_, &(_, file, _))| file).collect();
+    Ok(Recovered { condition, segments, end, spare_files, unreadable_files, next_number: newest + 1, next_file })
+}
+
+fn read_header(disk: &dyn Disk, name: &str) -> io::Result<Option<Header>> {
+    let sector = disk.read(name, 0, SECTOR_BYTES)?;
+    let Some(content) = format::parse_record(&sector, 0, 0) else { return Ok(None) };
+    match content.first_chunk().map(|version| u32::from_le_bytes(*version)) {
+        Some(VERSION) => borsh::from_slice(content).map(Some),
+        _ => Err(io::Error::other(format!("{name} is not in log format {VERSION}, which this build reads"))),
+    }
+}
+
+/// Visits a segment's records up to the first that is unreadable, and returns where they end.
+fn scan(
+    bytes: &[u8],
+    segment: u64,
+    visit: &mut impl FnMut(Position, &[u8]) -> io::Result<()>,
+) -> io::Result<u64> {
+    let mut offset = SECTOR_BYTES;
+    let mut end = offset;
+    while let Some(rest) = bytes.get(offset..) {
+        if let Some(content) = format::parse_record(rest, segment, offset as u64) {
+            let length = FRAME_BYTES + content.len();
+            visit(Position { segment, offset: offset as u64, length: length as u32 }, content)?;
+            offset += length;
+            end = offset;
+            continue;
+        }
+        let padding = rest.get(..offset.next_multiple_of(SECTOR_BYTES) - offset).unwrap_or_default();
+        if padding.is_empty() || padding.iter().any(|&byte| byte != 0) {
+            break;
+        }
+        offset += padding.len();
+    }
+    Ok(end as u64)
+}

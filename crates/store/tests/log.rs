@@ -1,0 +1,106 @@
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_store::{Condition, FakeDisk, Log, Position, RealDisk};
+use tidewater_types::disk::Disk;
+
+type Record = (u64, Vec<u8>);
+
+fn record(number: u64) -> Record {
+    (number, vec![number as u8; (number * 7919 % 9000) as usize])
+}
+
+/// The numbers of the records found, which must be an unbroken run with the right content.
+fn open(disk: Box<dyn Disk>) -> (Log, Condition, Vec<(u64, Position)>) {
+    let mut found: Vec<(u64, Position)> = Vec::new();
+    let (log, condition) = Log::open(disk, |position, read: Record| {
+        assert_eq!(read, record(read.0));
+        assert!(found.last().is_none_or(|last| last.0 + 1 == read.0));
+        found.push((read.0, position));
+    })
+    .unwrap();
+    (log, condition, found)
+}
+
+#[test]
+fn power_cuts_lose_no_durable_record_and_disk_use_stays_flat() {
+    for seed in 0..200 {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let disk = FakeDisk::default();
+        let (mut oldest, mut durable) = (1, 0);
+        for _ in 0..8 {
+            let (mut log, condition, mut records) = open(disk.handle());
+            assert_ne!(condition, Condition::Damaged, "seed {seed}");
+            let mut next = records.last().map_or(1, |last| last.0 + 1);
+            assert!(next > durable && records.first().is_none_or(|first| first.0 <= oldest), "seed {seed}");
+            for _ in 0..random.random_range(0..200) {
+                records.push((next, log.append(&record(next))));
+                next += 1;
+                log.sync();
+                (0..random.random_range(0..4)).for_each(|_| disk.step());
+                let synced = log.poll().unwrap();
+                let count = records.partition_point(|record| record.1 <= synced);
+                if let Some(&(number, position)) = records[..count].last() {
+                    durable = number;
+                    assert_eq!(log.read(position).unwrap(), Some(record(number)));
+                    let keep = records[count.saturating_sub(20)];
+                    oldest = oldest.max(keep.0);
+                    log.trim(keep.1);
+                }
+            }
+            disk.crash(random.random());
+        }
+        assert!(disk.used_bytes() < 2 << 20, "seed {seed}: {}", disk.used_bytes());
+    }
+}
+
+#[test]
+fn damage_is_never_read_as_a_record() {
+    let mut noticed = 0;
+    for seed in 0..100 {
+        let disk = FakeDisk::default();
+        let (mut log, ..) = open(disk.handle());
+        (1..100).for_each(|number| _ = log.append(&record(number)));
+        log.sync();
+        disk.settle();
+        disk.crash(seed);
+        disk.damage(seed);
+        let (mut log, condition, found) = open(disk.handle());
+        noticed += u32::from(condition == Condition::Damaged);
+        let next = found.last().map_or(1, |last| last.0 + 1);
+        log.append(&record(next));
+        log.sync();
+        disk.settle();
+        let (_, condition, found) = open(disk.handle());
+        assert_eq!((condition, found.last().unwrap().0), (Condition::Whole, next));
+    }
+    assert!(noticed > 50);
+}
+
+#[test]
+fn a_failed_disk_makes_nothing_durable() {
+    let disk = FakeDisk::default();
+    let (mut log, ..) = open(disk.handle());
+    log.append(&record(1));
+    log.sync();
+    disk.fail();
+    disk.settle();
+    assert!(log.poll().is_err());
+}
+
+#[test]
+fn real_files_reopen_across_segments() {
+    let folder = tempfile::tempdir().unwrap();
+    let disk = || Box::new(RealDisk::open(folder.path(), Arc::new(|| ())).unwrap());
+    let (mut log, condition, _) = open(disk());
+    assert_eq!(condition, Condition::Empty);
+    (1..=4000).for_each(|number| _ = log.append(&record(number)));
+    while log.poll().unwrap() < log.appended() {
+        log.sync();
+        std::thread::yield_now();
+    }
+    drop(log);
+    let (_, condition, found) = open(disk());
+    assert_eq!((condition, found.len()), (Condition::Whole, 4000));
+}
