@@ -76,7 +76,15 @@ pub fn recover(
 
     let unused = headers.iter().filter(|(number, _)| !segments.contains_key(number));
     let spare_files = unused.map(|(_, &(_, file, _))| file).collect();
-    Ok(Recovered { condition, segments, end, spare_files, unreadable_files, next_number: newest + 1, next_file })
+    Ok(Recovered {
+        condition,
+        segments,
+        end,
+        spare_files,
+        unreadable_files,
+        next_number: newest + 1,
+        next_file,
+    })
 }
 
 fn read_header(disk: &dyn Disk, name: &str) -> io::Result<Option<Header>> {

@@ -61,6 +61,8 @@ pub struct Routed {
 pub struct Batch {
     pub lane: LaneId,
     pub tip: Tip,
+    /// A committed anchor whose cut names this lane. If no anchor kept from there on does, it is over.
+    pub since: u64,
     /// The digest of the batch before.
     pub parent: u64,
     /// All that reached this worker's healthy gateways before they published this block is in this
@@ -72,9 +74,9 @@ pub struct Batch {
 
 impl Batch {
     /// The batch that follows `previous` in `lane`.
-    pub fn new(lane: LaneId, previous: Tip, mark: Option<Height>, body: Bytes) -> Self {
+    pub fn new(lane: LaneId, since: u64, previous: Tip, mark: Option<Height>, body: Bytes) -> Self {
         let tip = Tip { seq: previous.seq + 1, digest: 0 };
-        let mut batch = Self { lane, tip, parent: previous.digest, mark, body };
+        let mut batch = Self { lane, tip, since, parent: previous.digest, mark, body };
         batch.tip.digest = batch.hash();
         batch
     }
@@ -91,7 +93,7 @@ impl Batch {
     fn hash(&self) -> u64 {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.body);
-        (self.lane, self.tip.seq, self.parent, self.mark)
+        (self.lane, self.tip.seq, self.since, self.parent, self.mark)
             .serialize(&mut hasher)
             .expect("hashing cannot fail");
         u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))

@@ -60,6 +60,17 @@ impl Cut {
     }
 }
 
+/// Whose votes elect a leader or commit an anchor.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+pub enum Start {
+    /// Four replicas that are caught up.
+    Warm,
+    /// Or else any six, while fewer than four are caught up.
+    Cold,
+    /// Or else any four, on the operator's word that the rest are gone.
+    Forced,
+}
+
 /// One step of the order. Committing it orders every batch between the previous anchor's cut and its
 /// own. A worker's new lanes enter a cut with no batches, which ends its old lanes where they were.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -73,8 +84,7 @@ pub struct Anchor {
     pub height: Height,
     /// The one incarnation of each primary whose votes count.
     pub members: [Incarnation; REPLICAS],
-    /// Written during a cold start, while fewer than four replicas were caught up.
-    pub cold: bool,
+    pub start: Start,
     pub cut: Cut,
 }
 
@@ -87,7 +97,7 @@ impl Anchor {
             time: 0,
             height: Height(0),
             members: Default::default(),
-            cold: false,
+            start: Start::Cold,
             cut: Cut::empty(shards),
         }
     }
@@ -140,6 +150,8 @@ pub struct Vertex {
     pub receipts: Cut,
     /// The anchor that the author's newest stored snapshot covers.
     pub snapshot: u64,
+    /// How far the author's executor trails its commits.
+    pub backlog_us: u32,
     /// A recent block and the hash of its header.
     pub checkpoint: (Height, Digest),
     /// A leader's new anchor.

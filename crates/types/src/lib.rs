@@ -13,6 +13,7 @@ pub mod disk;
 pub mod ids;
 pub mod key;
 pub mod machine;
+pub mod marks;
 pub mod outcome;
 pub mod peer;
 pub mod query;

@@ -18,7 +18,8 @@ pub trait Machine {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox);
 
     /// A link came up or went down, whichever end dialled. Messages sent while it was down are lost,
-    /// and so may be the last ones before. A link that is cut can stay up and silent.
+    /// and so may be the last ones before. A link that is cut can stay up and silent. Nothing from an
+    /// old link arrives once it has gone down.
     fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox);
 
     /// Called at the start, after each group of inputs and when disk work completes. Returns the

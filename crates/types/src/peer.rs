@@ -29,8 +29,7 @@ impl Message {
     pub fn is_bulk(&self) -> bool {
         match self {
             Self::Worker(ToWorker::Batch { batch, .. }) => batch.lane.kind == LaneKind::Orders,
-            Self::Primary(ToPrimary::Anchors { .. })
-            | Self::Worker(ToWorker::Fetched { .. })
+            Self::Worker(ToWorker::Fetched { .. })
             | Self::Executor(
                 ToExecutor::Fetched { .. }
                 | ToExecutor::Replay { .. }
@@ -125,8 +124,9 @@ pub struct Submission {
 /// What a primary tells a worker about its shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
-    /// The newest committed block.
-    pub height: Height,
+    /// The indexes of the oldest anchor that the primary keeps, and of the newest committed one.
+    pub base: u64,
+    pub committed: u64,
     pub time: UnixMillis,
     /// How long ago an anchor last committed.
     pub idle_us: Micros,
