@@ -117,6 +117,11 @@ pub struct Party {
     pub fee: Money,
 }
 
+impl Party {
+    /// Stands for the other side, in the fills that an account is shown.
+    pub const HIDDEN: Self = Self { account: AccountId(u32::MAX), order: None, fee: Money(0) };
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Removal {
     Replaced { by: Key },

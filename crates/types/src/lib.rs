@@ -17,6 +17,7 @@ pub mod marks;
 pub mod outcome;
 pub mod peer;
 pub mod query;
+pub mod units;
 pub mod venue;
 
 pub use action::{Action, Class, Entry, Order, Side, TimeInForce};

@@ -1,0 +1,341 @@
+//! What a sender can ask the venue to do.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::action::Operation;
+use tidewater_types::units::{Catalog, format_micros, parse_micros};
+use tidewater_types::{self as wire, AccountId, HolderId, Price, PublicKey, SenderId, venue};
+use utoipa::ToSchema;
+
+use crate::{Decimal, Hex, Invalid, Key, Result, SelfTrade, Side, TimeInForce, each};
+
+/// Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Action {
+    /// Places an order, which is named by this message's key.
+    Place {
+        order: Order,
+    },
+    /// Cancels the sender's order with this key, even one that has not arrived yet.
+    Cancel {
+        order: Key,
+    },
+    /// Cancels `old` and places `order` under this message's key.
+    Replace {
+        old: Key,
+        order: Order,
+    },
+    /// Cancels the sender's orders with smaller keys. With an `account` that the sender owns, it also
+    /// covers that account's agents, or only `agent`.
+    CancelAll {
+        account: Option<u32>,
+        market: Option<String>,
+        agent: Option<u32>,
+    },
+    /// Cancels all of the sender's orders once the venue's clock passes `at_ms`. Null disarms it.
+    DeadMan {
+        at_ms: Option<u64>,
+    },
+    /// Lets `agent` trade `account` from the next block on. No `markets` means all of them.
+    Grant {
+        account: u32,
+        agent: u32,
+        #[serde(default)]
+        markets: Vec<String>,
+        expires_ms: Option<u64>,
+    },
+    /// Ends a grant, and cancels the agent's orders on the account in the same block.
+    Revoke {
+        account: u32,
+        agent: u32,
+    },
+    /// Registers an agent key that draws on the sender's own share.
+    MintAgent {
+        public_key: Hex,
+    },
+    Withdraw {
+        account: u32,
+        amount: Decimal,
+    },
+    /// Oracle only: a price for each symbol.
+    Prices {
+        prices: BTreeMap<String, Decimal>,
+    },
+    /// Operator only, as are all that follow. Registers a sender as a holder of its own.
+    Onboard {
+        public_key: Hex,
+        weight: u32,
+    },
+    OpenAccount {
+        owner: u32,
+        deposit: Decimal,
+    },
+    Deposit {
+        account: u32,
+        amount: Decimal,
+    },
+    FundInsurance {
+        amount: Decimal,
+    },
+    ListMarket {
+        spec: MarketSpec,
+    },
+    Halt {
+        market: String,
+    },
+    Resume {
+        market: String,
+    },
+    SetWeight {
+        holder: u32,
+        weight: u32,
+    },
+    SetCapacity {
+        per_second: u32,
+    },
+    SetBudgets {
+        budgets: Budgets,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Order {
+    pub account: u32,
+    pub market: String,
+    pub side: Side,
+    pub size: Decimal,
+    /// For every order but a market order.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub price: Option<Decimal>,
+    /// For a market order: how far from the mark it may trade.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub max_slippage_bps: Option<u32>,
+    /// `good_till_cancelled` if left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub time_in_force: Option<TimeInForce>,
+    #[serde(default)]
+    pub reduce_only: bool,
+    /// `cancel_resting` if left out.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub self_trade: Option<SelfTrade>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MarketSpec {
+    pub symbol: String,
+    pub tick: Decimal,
+    pub lot: Decimal,
+    pub min_size: Decimal,
+    /// How far from the mark an order may trade.
+    pub band_bps: u16,
+    pub max_leverage: u16,
+    /// In millionths of a fill's value. Negative is a rebate.
+    pub maker_fee_ppm: i32,
+    pub taker_fee_ppm: i32,
+    /// The mark until the oracle's first price.
+    pub first_price: Decimal,
+}
+
+/// Each class's guaranteed percentage of capacity. They sum to 100.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Budgets {
+    pub exit: u8,
+    pub cancel: u8,
+    pub make: u8,
+    pub take: u8,
+}
+
+impl From<venue::Budgets> for Budgets {
+    fn from(venue::Budgets([exit, cancel, make, take]): venue::Budgets) -> Self {
+        Self { exit, cancel, make, take }
+    }
+}
+
+impl Action {
+    pub fn resolve(&self, catalog: &Catalog) -> Result<wire::Action> {
+        use wire::Action as A;
+        let operate = |operation| A::Operate(Box::new(operation));
+        Ok(match self {
+            Self::Place { order } => A::Place(order.resolve(catalog)?),
+            Self::Cancel { order } => A::Cancel { order: order.0 },
+            Self::Replace { old, order } => A::Replace { old: old.0, order: order.resolve(catalog)? },
+            Self::CancelAll { account, market, agent } => A::CancelAll {
+                account: account.map(AccountId),
+                market: market.as_deref().map(|symbol| catalog.id(symbol)).transpose()?,
+                agent: agent.map(SenderId),
+            },
+            Self::DeadMan { at_ms } => A::DeadMan { at: *at_ms },
+            Self::Grant { account, agent, markets, expires_ms } => A::Grant {
+                account: AccountId(*account),
+                agent: SenderId(*agent),
+                markets: each(markets, |symbol| catalog.id(symbol))?,
+                expires: *expires_ms,
+            },
+            &Self::Revoke { account, agent } => {
+                A::Revoke { account: AccountId(account), agent: SenderId(agent) }
+            }
+            Self::MintAgent { public_key } => A::MintAgent { public_key: PublicKey(public_key.0) },
+            Self::Withdraw { account, amount } => {
+                A::Withdraw { account: AccountId(*account), amount: amount.money()? }
+            }
+            Self::Prices { prices } => A::Prices(each(prices, |(symbol, price)| {
+                let market = catalog.id(symbol)?;
+                catalog.spec(market)?.parse_price(&price.0).map(|price| (market, price))
+            })?),
+            &Self::Onboard { public_key, weight } => {
+                operate(Operation::Onboard { public_key: PublicKey(public_key.0), weight })
+            }
+            Self::OpenAccount { owner, deposit } => {
+                operate(Operation::OpenAccount { owner: SenderId(*owner), deposit: deposit.money()? })
+            }
+            Self::Deposit { account, amount } => {
+                operate(Operation::Deposit { account: AccountId(*account), amount: amount.money()? })
+            }
+            Self::FundInsurance { amount } => operate(Operation::FundInsurance { amount: amount.money()? }),
+            Self::ListMarket { spec } => operate(Operation::ListMarket(spec.resolve()?)),
+            Self::Halt { market } => operate(Operation::Halt { market: catalog.id(market)? }),
+            Self::Resume { market } => operate(Operation::Resume { market: catalog.id(market)? }),
+            &Self::SetWeight { holder, weight } => {
+                operate(Operation::SetWeight { holder: HolderId(holder), weight })
+            }
+            &Self::SetCapacity { per_second } => operate(Operation::SetCapacity { per_second }),
+            &Self::SetBudgets { budgets: Budgets { exit, cancel, make, take } } => {
+                operate(Operation::SetBudgets(venue::Budgets([exit, cancel, make, take])))
+            }
+        })
+    }
+
+    pub fn describe(action: &wire::Action, catalog: &Catalog) -> Result<Self> {
+        use wire::Action as A;
+        Ok(match action {
+            A::Place(order) => Self::Place { order: Order::describe(order, catalog)? },
+            A::Cancel { order } => Self::Cancel { order: Key(*order) },
+            A::Replace { old, order } => {
+                Self::Replace { old: Key(*old), order: Order::describe(order, catalog)? }
+            }
+            A::CancelAll { account, market, agent } => Self::CancelAll {
+                account: account.map(|account| account.0),
+                market: market.map(|market| catalog.symbol(market)).transpose()?,
+                agent: agent.map(|agent| agent.0),
+            },
+            A::DeadMan { at } => Self::DeadMan { at_ms: *at },
+            A::Grant { account, agent, markets, expires } => Self::Grant {
+                account: account.0,
+                agent: agent.0,
+                markets: each(markets, |&market| catalog.symbol(market))?,
+                expires_ms: *expires,
+            },
+            A::Revoke { account, agent } => Self::Revoke { account: account.0, agent: agent.0 },
+            A::MintAgent { public_key } => Self::MintAgent { public_key: Hex(public_key.0) },
+            A::Withdraw { account, amount } => {
+                Self::Withdraw { account: account.0, amount: (*amount).into() }
+            }
+            A::Prices(prices) => {
+                let prices = each(prices, |&(market, price)| {
+                    catalog.spec(market).map(|spec| (spec.symbol.clone(), Decimal(spec.format_price(price))))
+                })?;
+                Self::Prices { prices: prices.into_iter().collect() }
+            }
+            A::Operate(operation) => Self::describe_operation(operation, catalog)?,
+        })
+    }
+
+    fn describe_operation(operation: &Operation, catalog: &Catalog) -> Result<Self> {
+        Ok(match *operation {
+            Operation::Onboard { public_key, weight } => {
+                Self::Onboard { public_key: Hex(public_key.0), weight }
+            }
+            Operation::OpenAccount { owner, deposit } => {
+                Self::OpenAccount { owner: owner.0, deposit: deposit.into() }
+            }
+            Operation::Deposit { account, amount } => {
+                Self::Deposit { account: account.0, amount: amount.into() }
+            }
+            Operation::FundInsurance { amount } => Self::FundInsurance { amount: amount.into() },
+            Operation::ListMarket(ref spec) => Self::ListMarket { spec: MarketSpec::describe(spec) },
+            Operation::Halt { market } => Self::Halt { market: catalog.symbol(market)? },
+            Operation::Resume { market } => Self::Resume { market: catalog.symbol(market)? },
+            Operation::SetWeight { holder, weight } => Self::SetWeight { holder: holder.0, weight },
+            Operation::SetCapacity { per_second } => Self::SetCapacity { per_second },
+            Operation::SetBudgets(budgets) => Self::SetBudgets { budgets: budgets.into() },
+        })
+    }
+}
+
+impl Order {
+    fn resolve(&self, catalog: &Catalog) -> Result<wire::Order> {
+        let market = catalog.id(&self.market)?;
+        let spec = catalog.spec(market)?;
+        let time_in_force = self.time_in_force.unwrap_or(TimeInForce::GoodTillCancelled);
+        let price = match (time_in_force == TimeInForce::Market, &self.price, self.max_slippage_bps) {
+            (false, Some(price), None) => spec.parse_price(&price.0)?,
+            (true, None, Some(slippage_bps)) => Price(slippage_bps),
+            (false, ..) => return Err(Invalid::Shape("a limit order takes a price and no max_slippage_bps")),
+            (true, ..) => return Err(Invalid::Shape("a market order takes max_slippage_bps and no price")),
+        };
+        Ok(wire::Order {
+            account: AccountId(self.account),
+            market,
+            side: self.side.into(),
+            time_in_force: time_in_force.into(),
+            reduce_only: self.reduce_only,
+            self_trade: self.self_trade.map(Into::into).unwrap_or_default(),
+            price,
+            size: spec.parse_size(&self.size.0)?,
+        })
+    }
+
+    fn describe(order: &wire::Order, catalog: &Catalog) -> Result<Self> {
+        let spec = catalog.spec(order.market)?;
+        let is_market = order.time_in_force == wire::TimeInForce::Market;
+        Ok(Self {
+            account: order.account.0,
+            market: spec.symbol.clone(),
+            side: order.side.into(),
+            size: Decimal(spec.format_lots(order.size.0)),
+            price: (!is_market).then(|| Decimal(spec.format_price(order.price))),
+            max_slippage_bps: is_market.then_some(order.price.0),
+            time_in_force: Some(order.time_in_force.into()),
+            reduce_only: order.reduce_only,
+            self_trade: Some(order.self_trade.into()),
+        })
+    }
+}
+
+impl MarketSpec {
+    fn resolve(&self) -> Result<venue::MarketSpec> {
+        let mut spec = venue::MarketSpec {
+            symbol: self.symbol.clone(),
+            tick_micros: parse_micros(&self.tick.0)?,
+            lot_micros: parse_micros(&self.lot.0)?,
+            min_size: Default::default(),
+            band_bps: self.band_bps,
+            max_leverage: self.max_leverage,
+            maker_fee_ppm: self.maker_fee_ppm,
+            taker_fee_ppm: self.taker_fee_ppm,
+            price: Default::default(),
+        };
+        spec.min_size = spec.parse_size(&self.min_size.0)?;
+        spec.price = spec.parse_price(&self.first_price.0)?;
+        Ok(spec)
+    }
+
+    pub(crate) fn describe(spec: &venue::MarketSpec) -> Self {
+        Self {
+            symbol: spec.symbol.clone(),
+            tick: Decimal(format_micros(spec.tick_micros)),
+            lot: Decimal(format_micros(spec.lot_micros)),
+            min_size: Decimal(spec.format_lots(spec.min_size.0)),
+            band_bps: spec.band_bps,
+            max_leverage: spec.max_leverage,
+            maker_fee_ppm: spec.maker_fee_ppm,
+            taker_fee_ppm: spec.taker_fee_ppm,
+            first_price: Decimal(spec.format_price(spec.price)),
+        }
+    }
+}

@@ -1,0 +1,53 @@
+//! The JSON form of the client protocol. Its types mirror those of [`tidewater_types::client`], with
+//! symbols for markets and decimal strings for prices, sizes and money.
+//!
+//! `describe` makes the JSON form of a binary value, and `resolve` goes the other way. Both need a
+//! [`Catalog`](tidewater_types::units::Catalog) of the markets that the value names.
+
+mod action;
+mod answer;
+mod names;
+mod outcome;
+mod record;
+mod reply;
+mod request;
+mod text;
+
+pub use action::{Action, Budgets, MarketSpec, Order};
+pub use answer::{Account, Answer, Book, Level, Market, OpenOrder};
+pub use names::{Class, Rejection, SelfTrade, Side, TimeInForce};
+pub use outcome::{Effect, Fate, Outcome, Problem, ProblemCode, Verdict};
+pub use record::{Block, Fill, Header, OrderName, Record};
+pub use reply::{Reply, Update};
+pub use request::{Query, Request, Topic};
+pub use text::{Decimal, Hex, Key};
+use tidewater_types::client::MAX_REQUEST_BYTES;
+use tidewater_types::units::UnitError;
+
+/// Why a value has no counterpart in the other form.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Invalid {
+    #[error(transparent)]
+    Unit(#[from] UnitError),
+    #[error("{0}")]
+    Shape(&'static str),
+    #[error("the message is over {MAX_REQUEST_BYTES} bytes in its binary form")]
+    TooLong,
+}
+
+impl Invalid {
+    /// Whether a newer catalog could help.
+    pub fn is_unknown_market(&self) -> bool {
+        matches!(self, Self::Unit(UnitError::UnknownMarket(_)))
+    }
+}
+
+type Result<T, E = Invalid> = std::result::Result<T, E>;
+
+/// Translates each of `items`, stopping at the first error.
+fn each<T, U, E: Into<Invalid>>(
+    items: impl IntoIterator<Item = T>,
+    translate: impl FnMut(T) -> Result<U, E>,
+) -> Result<Vec<U>> {
+    items.into_iter().map(translate).collect::<Result<_, E>>().map_err(Into::into)
+}

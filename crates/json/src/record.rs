@@ -1,0 +1,249 @@
+//! Blocks, and the things that happen in them.
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::block::{self, BlockHeader, OrderRef};
+use tidewater_types::units::Catalog;
+use tidewater_types::{Digest, Height, SenderId};
+use utoipa::ToSchema;
+
+use crate::{Action, Decimal, Effect, Hex, Invalid, Key, Result, Side, each};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Header {
+    pub height: u64,
+    /// The venue's clock at the seal.
+    pub time_ms: u64,
+    /// The hash of this header, which the next one names as its `parent`.
+    pub hash: Hex,
+    pub parent: Hex,
+    pub body: Hex,
+    /// The hash of the whole state after this block.
+    pub state: Hex,
+    /// Keys that ran.
+    pub executed: u32,
+    /// Entries that repeated a key.
+    pub duplicates: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Block {
+    pub header: Header,
+    pub records: Vec<Record>,
+}
+
+/// One thing that happened. The fills and removals that a message causes come before its `ran`.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Record {
+    /// `action` is null if it was rejected and names a market that this gateway does not know.
+    Ran {
+        sender: u32,
+        key: Key,
+        action: Option<Action>,
+        account: Option<u32>,
+        effect: Effect,
+    },
+    /// An entry repeated a key and did nothing.
+    Duplicate {
+        sender: u32,
+        key: Key,
+    },
+    /// An entry was ordered after its key's deadline and did nothing.
+    Expired {
+        sender: u32,
+        key: Key,
+    },
+    Fill {
+        fill: Fill,
+    },
+    /// A resting order left the book, other than by filling or by a cancel of that one order.
+    Removed {
+        order: OrderName,
+        account: u32,
+        market: String,
+        size: Decimal,
+        cause: Removal,
+    },
+    /// The size at a price when the block ended.
+    Level {
+        market: String,
+        side: Side,
+        price: Decimal,
+        size: Decimal,
+    },
+    /// Longs paid shorts this much per lot.
+    Funding {
+        market: String,
+        per_lot: Decimal,
+    },
+    /// The insurance fund paid this to an account, or took it if negative.
+    Insurance {
+        account: u32,
+        amount: Decimal,
+    },
+}
+
+/// An order is named by its sender and its key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct OrderName {
+    pub sender: u32,
+    pub key: Key,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Fill {
+    pub market: String,
+    pub price: Decimal,
+    pub size: Decimal,
+    pub taker_side: Side,
+    /// Null if the maker is somebody else, and likewise `taker`.
+    pub maker: Option<Party>,
+    pub taker: Option<Party>,
+}
+
+/// One side of a fill. A liquidated taker has no order, and in auto-deleveraging neither side has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Party {
+    pub account: u32,
+    pub order: Option<OrderName>,
+    pub fee: Decimal,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case")]
+pub enum Removal {
+    Replaced { by: Key },
+    CancelAll,
+    DeadMan,
+    Revoked,
+    GrantExpired,
+    SelfTrade,
+    ReduceOnly,
+    Margin,
+    Liquidation,
+}
+
+impl From<&BlockHeader> for Header {
+    fn from(header: &BlockHeader) -> Self {
+        Self {
+            height: header.height.0,
+            time_ms: header.time,
+            hash: Hex(header.digest().0),
+            parent: Hex(header.parent.0),
+            body: Hex(header.body.0),
+            state: Hex(header.state.0),
+            executed: header.executed,
+            duplicates: header.duplicates,
+        }
+    }
+}
+
+impl From<Header> for BlockHeader {
+    fn from(header: Header) -> Self {
+        Self {
+            height: Height(header.height),
+            time: header.time_ms,
+            parent: Digest(header.parent.0),
+            body: Digest(header.body.0),
+            state: Digest(header.state.0),
+            executed: header.executed,
+            duplicates: header.duplicates,
+        }
+    }
+}
+
+impl From<OrderRef> for OrderName {
+    fn from(order: OrderRef) -> Self {
+        Self { sender: order.sender.0, key: Key(order.key) }
+    }
+}
+
+impl From<OrderName> for OrderRef {
+    fn from(order: OrderName) -> Self {
+        Self { sender: SenderId(order.sender), key: order.key.0 }
+    }
+}
+
+impl From<block::Removal> for Removal {
+    fn from(cause: block::Removal) -> Self {
+        use block::Removal as R;
+        match cause {
+            R::Replaced { by } => Self::Replaced { by: Key(by) },
+            R::CancelAll => Self::CancelAll,
+            R::DeadMan => Self::DeadMan,
+            R::Revoked => Self::Revoked,
+            R::GrantExpired => Self::GrantExpired,
+            R::SelfTrade => Self::SelfTrade,
+            R::ReduceOnly => Self::ReduceOnly,
+            R::Margin => Self::Margin,
+            R::Liquidation => Self::Liquidation,
+        }
+    }
+}
+
+impl Block {
+    pub fn describe(block: &block::Block, catalog: &Catalog) -> Result<Self> {
+        let records = each(block.records(), |record| {
+            Record::describe(&record.map_err(|_| Invalid::Shape("the block's body is damaged"))?, catalog)
+        })?;
+        Ok(Self { header: (&block.header).into(), records })
+    }
+}
+
+impl Record {
+    pub fn describe(record: &block::Record, catalog: &Catalog) -> Result<Self> {
+        use block::Record as R;
+        Ok(match *record {
+            R::Ran { ref entry, account, effect } => {
+                let action = match Action::describe(&entry.action, catalog) {
+                    // A binary client can name any market id, and no newer catalog need ever have it.
+                    Err(_) if matches!(effect, tidewater_types::Effect::Rejected(_)) => None,
+                    described => Some(described?),
+                };
+                let (sender, account) = (entry.sender.0, account.map(|account| account.0));
+                Self::Ran { sender, key: Key(entry.key), action, account, effect: effect.into() }
+            }
+            R::Duplicate { sender, key } => Self::Duplicate { sender: sender.0, key: Key(key) },
+            R::Expired { sender, key } => Self::Expired { sender: sender.0, key: Key(key) },
+            R::Fill(ref fill) => Self::Fill { fill: Fill::describe(fill, catalog)? },
+            R::Removed { order, account, market, size, cause } => Self::Removed {
+                order: order.into(),
+                account: account.0,
+                market: catalog.symbol(market)?,
+                size: Decimal(catalog.spec(market)?.format_lots(size.0)),
+                cause: cause.into(),
+            },
+            R::Level { market, side, price, size } => {
+                let spec = catalog.spec(market)?;
+                let (price, size) = (Decimal(spec.format_price(price)), Decimal(spec.format_lots(size)));
+                Self::Level { market: spec.symbol.clone(), side: side.into(), price, size }
+            }
+            R::Funding { market, per_lot } => {
+                Self::Funding { market: catalog.symbol(market)?, per_lot: per_lot.into() }
+            }
+            R::Insurance { account, amount } => Self::Insurance { account: account.0, amount: amount.into() },
+        })
+    }
+}
+
+impl Fill {
+    pub fn describe(fill: &block::Fill, catalog: &Catalog) -> Result<Self> {
+        let spec = catalog.spec(fill.market)?;
+        let party = |party: block::Party| {
+            (party != block::Party::HIDDEN).then(|| Party {
+                account: party.account.0,
+                order: party.order.map(Into::into),
+                fee: party.fee.into(),
+            })
+        };
+        Ok(Self {
+            market: spec.symbol.clone(),
+            price: Decimal(spec.format_price(fill.price)),
+            size: Decimal(spec.format_lots(fill.size.0)),
+            taker_side: fill.taker_side.into(),
+            maker: party(fill.maker),
+            taker: party(fill.taker),
+        })
+    }
+}

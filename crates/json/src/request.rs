@@ -1,0 +1,226 @@
+//! What a client sends over WebSocket.
+
+use serde::{Deserialize, Serialize};
+use tidewater_types::client::{self, MAX_REQUEST_BYTES, PROTOCOL_VERSION};
+use tidewater_types::units::Catalog;
+use tidewater_types::{AccountId, Entry, Height, PublicKey, SenderId, query};
+use utoipa::ToSchema;
+
+use crate::{Action, Hex, Invalid, Key, OrderName, Result};
+
+const DEFAULT_DEPTH: u16 = 20;
+
+/// One WebSocket text message. Replies carry the `id`, which the client chooses.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Request {
+    /// `signature` is Ed25519 over the bytes `tidewater login v1` and then the hello's challenge.
+    Login {
+        public_key: Hex,
+        #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+        signature: Hex<64>,
+    },
+    /// One copy of a key.
+    Submit {
+        id: u32,
+        sender: u32,
+        key: Key,
+        action: Action,
+    },
+    Query {
+        id: u32,
+        sender: u32,
+        query: Query,
+    },
+    /// Streams `topic` from block `from`, or from now. To resume, pass the last height received plus 1.
+    Subscribe {
+        id: u32,
+        sender: u32,
+        topic: Topic,
+        from: Option<u64>,
+    },
+    Unsubscribe {
+        id: u32,
+    },
+    Ping {
+        id: u32,
+    },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Query {
+    /// The fate of one of the sender's own keys.
+    Fate {
+        key: Key,
+    },
+    Markets,
+    /// `depth` is 20 if left out.
+    Book {
+        market: String,
+        depth: Option<u16>,
+    },
+    /// For the account's owner, its agents and the operator, as are `open_orders` and `fills`.
+    Account {
+        account: u32,
+    },
+    OpenOrders {
+        account: u32,
+        after: Option<OrderName>,
+    },
+    Fills {
+        account: u32,
+        from: u64,
+    },
+    Share,
+    /// A kept block's header, or the newest.
+    Header {
+        height: Option<u64>,
+    },
+    /// Operator only.
+    Block {
+        height: u64,
+    },
+    /// Operator only.
+    Audit,
+    Policy,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
+pub enum Topic {
+    Headers,
+    /// Operator only.
+    Blocks,
+    /// A snapshot, unless resuming, and then changed levels.
+    Book {
+        market: String,
+    },
+    Trades {
+        market: String,
+    },
+    /// The account's orders and fills.
+    Account {
+        account: u32,
+    },
+}
+
+impl Request {
+    pub fn resolve(&self, catalog: &Catalog) -> Result<client::Request> {
+        use client::Request as R;
+        let request = match *self {
+            Self::Login { public_key, signature } => R::Login {
+                version: PROTOCOL_VERSION,
+                public_key: PublicKey(public_key.0),
+                signature: signature.0,
+            },
+            Self::Submit { id, sender, key, ref action } => R::Submit {
+                id,
+                entry: Entry { sender: SenderId(sender), key: key.0, action: action.resolve(catalog)? },
+            },
+            Self::Query { id, sender, ref query } => {
+                R::Query { id, asker: SenderId(sender), query: query.resolve(catalog)? }
+            }
+            Self::Subscribe { id, sender, ref topic, from } => R::Subscribe {
+                id,
+                asker: SenderId(sender),
+                topic: topic.resolve(catalog)?,
+                from: from.map(Height),
+            },
+            Self::Unsubscribe { id } => R::Unsubscribe { id },
+            Self::Ping { id } => R::Ping { id },
+        };
+        match borsh::object_length(&request) {
+            Ok(..=MAX_REQUEST_BYTES) => Ok(request),
+            _ => Err(Invalid::TooLong),
+        }
+    }
+
+    pub fn describe(request: &client::Request, catalog: &Catalog) -> Result<Self> {
+        use client::Request as R;
+        Ok(match *request {
+            R::Login { public_key, signature, .. } => {
+                Self::Login { public_key: Hex(public_key.0), signature: Hex(signature) }
+            }
+            R::Submit { id, ref entry } => {
+                let action = Action::describe(&entry.action, catalog)?;
+                Self::Submit { id, sender: entry.sender.0, key: Key(entry.key), action }
+            }
+            R::Query { id, asker, ref query } => {
+                Self::Query { id, sender: asker.0, query: Query::describe(query, catalog)? }
+            }
+            R::Subscribe { id, asker, topic, from } => {
+                let topic = Topic::describe(topic, catalog)?;
+                Self::Subscribe { id, sender: asker.0, topic, from: from.map(|from| from.0) }
+            }
+            R::Unsubscribe { id } => Self::Unsubscribe { id },
+            R::Ping { id } => Self::Ping { id },
+        })
+    }
+}
+
+impl Query {
+    pub fn resolve(&self, catalog: &Catalog) -> Result<query::Query> {
+        use query::Query as Q;
+        Ok(match *self {
+            Self::Fate { key } => Q::Fate { key: key.0 },
+            Self::Markets => Q::Markets,
+            Self::Book { ref market, depth } => {
+                Q::Book { market: catalog.id(market)?, depth: depth.unwrap_or(DEFAULT_DEPTH) }
+            }
+            Self::Account { account } => Q::Account { account: AccountId(account) },
+            Self::OpenOrders { account, after } => {
+                Q::OpenOrders { account: AccountId(account), after: after.map(Into::into) }
+            }
+            Self::Fills { account, from } => Q::Fills { account: AccountId(account), from: Height(from) },
+            Self::Share => Q::Share,
+            Self::Header { height } => Q::Header { height: height.map(Height) },
+            Self::Block { height } => Q::Block { height: Height(height) },
+            Self::Audit => Q::Audit,
+            Self::Policy => Q::Policy,
+        })
+    }
+
+    fn describe(query: &query::Query, catalog: &Catalog) -> Result<Self> {
+        use query::Query as Q;
+        Ok(match *query {
+            Q::Fate { key } => Self::Fate { key: Key(key) },
+            Q::Markets => Self::Markets,
+            Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
+            Q::Account { account } => Self::Account { account: account.0 },
+            Q::OpenOrders { account, after } => {
+                Self::OpenOrders { account: account.0, after: after.map(Into::into) }
+            }
+            Q::Fills { account, from } => Self::Fills { account: account.0, from: from.0 },
+            Q::Share => Self::Share,
+            Q::Header { height } => Self::Header { height: height.map(|height| height.0) },
+            Q::Block { height } => Self::Block { height: height.0 },
+            Q::Audit => Self::Audit,
+            Q::Policy => Self::Policy,
+        })
+    }
+}
+
+impl Topic {
+    fn resolve(&self, catalog: &Catalog) -> Result<client::Topic> {
+        use client::Topic as T;
+        Ok(match self {
+            Self::Headers => T::Headers,
+            Self::Blocks => T::Blocks,
+            Self::Book { market } => T::Book(catalog.id(market)?),
+            Self::Trades { market } => T::Trades(catalog.id(market)?),
+            Self::Account { account } => T::Account(AccountId(*account)),
+        })
+    }
+
+    fn describe(topic: client::Topic, catalog: &Catalog) -> Result<Self> {
+        use client::Topic as T;
+        Ok(match topic {
+            T::Headers => Self::Headers,
+            T::Blocks => Self::Blocks,
+            T::Book(market) => Self::Book { market: catalog.symbol(market)? },
+            T::Trades(market) => Self::Trades { market: catalog.symbol(market)? },
+            T::Account(account) => Self::Account { account: account.0 },
+        })
+    }
+}

@@ -1,0 +1,146 @@
+//! Decimal text and market symbols, as people write them, mapped exactly to ticks, lots and ids.
+//! Nothing here rounds: a value that falls between two steps is an error.
+
+use std::collections::HashMap;
+
+use thiserror::Error;
+
+use crate::venue::MarketSpec;
+use crate::{MarketId, Money, Price, Size};
+
+const DECIMALS: usize = 6;
+const ONE: u128 = 10u128.pow(DECIMALS as u32);
+/// Errors repeat this much of what the user wrote.
+const QUOTED_CHARS: usize = 48;
+
+#[derive(Clone, Debug, PartialEq, Eq, Error)]
+pub enum UnitError {
+    #[error("{0:?} is not a decimal number such as \"101.25\"")]
+    NotDecimal(String),
+    #[error("{0} has more than {DECIMALS} decimals")]
+    TooFine(String),
+    #[error("{0} is out of range")]
+    OutOfRange(String),
+    #[error("the price {price} is not a multiple of {symbol}'s tick, {tick}")]
+    OffTick { price: String, symbol: String, tick: String },
+    #[error("the size {size} is not a multiple of {symbol}'s lot, {lot}")]
+    OffLot { size: String, symbol: String, lot: String },
+    #[error("there is no market {0:?}")]
+    UnknownMarket(String),
+}
+
+fn quoted(text: &str) -> String {
+    text.chars().take(QUOTED_CHARS).collect()
+}
+
+/// Millionths, from digits with an optional minus sign and an optional fraction.
+pub fn parse_micros<T: TryFrom<i128>>(text: &str) -> Result<T, UnitError> {
+    let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
+    let (whole, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
+    if [whole, fraction].iter().any(|part| part.is_empty() || !part.bytes().all(|b| b.is_ascii_digit())) {
+        return Err(UnitError::NotDecimal(quoted(text)));
+    }
+    let fraction = fraction.trim_end_matches('0');
+    let padding = DECIMALS.checked_sub(fraction.len()).ok_or_else(|| UnitError::TooFine(quoted(text)))?;
+    (whole.bytes().chain(fraction.bytes()).chain(std::iter::repeat_n(b'0', padding)))
+        .try_fold(0i128, |value, digit| value.checked_mul(10)?.checked_add(sign * i128::from(digit - b'0')))
+        .and_then(|micros| T::try_from(micros).ok())
+        .ok_or_else(|| UnitError::OutOfRange(quoted(text)))
+}
+
+/// The shortest decimal text for this many millionths.
+pub fn format_micros(micros: impl Into<i128>) -> String {
+    let micros = micros.into();
+    let sign = if micros < 0 { "-" } else { "" };
+    let mut text = format!("{sign}{}.{:06}", micros.unsigned_abs() / ONE, micros.unsigned_abs() % ONE);
+    text.truncate(text.trim_end_matches('0').trim_end_matches('.').len());
+    text
+}
+
+/// How many whole steps `text` is, or `None` if it falls between two.
+fn parse_steps<T: TryFrom<i128>>(text: &str, step_micros: u64) -> Result<Option<T>, UnitError> {
+    let micros: i128 = match parse_micros(text) {
+        Err(UnitError::TooFine(_)) => return Ok(None),
+        parsed => parsed?,
+    };
+    if micros.checked_rem(step_micros.into()) != Some(0) {
+        return Ok(None);
+    }
+    let steps = T::try_from(micros / i128::from(step_micros));
+    steps.map(Some).map_err(|_| UnitError::OutOfRange(quoted(text)))
+}
+
+impl Money {
+    pub fn from_decimal(text: &str) -> Result<Self, UnitError> {
+        parse_micros(text).map(Self)
+    }
+
+    pub fn to_decimal(self) -> String {
+        format_micros(self.0)
+    }
+}
+
+impl MarketSpec {
+    pub fn parse_price(&self, text: &str) -> Result<Price, UnitError> {
+        parse_steps(text, self.tick_micros)?.map(Price).ok_or_else(|| UnitError::OffTick {
+            price: quoted(text),
+            symbol: quoted(&self.symbol),
+            tick: format_micros(self.tick_micros),
+        })
+    }
+
+    pub fn parse_size(&self, text: &str) -> Result<Size, UnitError> {
+        self.parse_lots(text).map(Size)
+    }
+
+    /// As [`Self::parse_size`], for positions and sums of orders, which have wider types.
+    pub fn parse_lots<T: TryFrom<i128>>(&self, text: &str) -> Result<T, UnitError> {
+        parse_steps(text, self.lot_micros)?.ok_or_else(|| UnitError::OffLot {
+            size: quoted(text),
+            symbol: quoted(&self.symbol),
+            lot: format_micros(self.lot_micros),
+        })
+    }
+
+    pub fn format_price(&self, price: Price) -> String {
+        format_micros(i128::from(price.0) * i128::from(self.tick_micros))
+    }
+
+    pub fn format_lots(&self, lots: impl Into<i128>) -> String {
+        format_micros(lots.into().saturating_mul(self.lot_micros.into()))
+    }
+}
+
+/// The listed markets, by symbol and by id. A listing never changes, so a catalog can only be incomplete.
+#[derive(Clone, Debug, Default)]
+pub struct Catalog {
+    specs: Vec<MarketSpec>,
+    ids: HashMap<String, MarketId>,
+}
+
+/// From the specs of markets 0, 1, 2 and so on.
+impl FromIterator<MarketSpec> for Catalog {
+    fn from_iter<I: IntoIterator<Item = MarketSpec>>(specs: I) -> Self {
+        let specs: Vec<MarketSpec> = specs.into_iter().collect();
+        let ids = specs.iter().zip(0..=u16::MAX).map(|(spec, id)| (spec.symbol.clone(), MarketId(id)));
+        Self { ids: ids.collect(), specs }
+    }
+}
+
+impl Catalog {
+    pub fn specs(&self) -> &[MarketSpec] {
+        &self.specs
+    }
+
+    pub fn id(&self, symbol: &str) -> Result<MarketId, UnitError> {
+        self.ids.get(symbol).copied().ok_or_else(|| UnitError::UnknownMarket(quoted(symbol)))
+    }
+
+    pub fn spec(&self, market: MarketId) -> Result<&MarketSpec, UnitError> {
+        self.specs.get(usize::from(market.0)).ok_or_else(|| UnitError::UnknownMarket(format!("#{market}")))
+    }
+
+    pub fn symbol(&self, market: MarketId) -> Result<String, UnitError> {
+        Ok(self.spec(market)?.symbol.clone())
+    }
+}
