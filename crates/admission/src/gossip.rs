@@ -50,6 +50,8 @@ pub struct Used {
     pub class: Class,
     pub offered: u32,
     pub admitted: u32,
+    /// Those of the admitted that drew on the holder's relief.
+    pub relieved: u32,
 }
 
 /// From a worker to its replica's other shards. Its size is fixed, however many holders there are.

@@ -1,11 +1,15 @@
 //! Every holder's and sender's recent use, and the verdict on one copy.
 
+mod account;
 mod deficit;
+mod first_come;
 
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, Micros, SenderId};
 
+use self::account::{Account, Grant};
 use self::deficit::{Deficit, Refill};
+use self::first_come::FirstCome;
 use crate::control::Limits;
 use crate::curve::Curve;
 use crate::gossip::Used;
@@ -21,8 +25,6 @@ const FAST_HALF_US: Micros = 20_000;
 const SLOW_HALF_US: Micros = 400_000;
 /// How far ahead of the floor a holder may be: the promised 100 ms, and room for bunching on the way in.
 const FLOOR_LEAD_S: f64 = 0.15;
-/// How much more than its part of a holder's share one replica may admit.
-const LOCAL_LEEWAY: f64 = 1.25;
 
 /// One holder in one class.
 #[derive(Default)]
@@ -42,6 +44,8 @@ struct Holder {
     deficit: Deficit,
     /// Charged for what this replica admitted, scaled up by the part of the copies that go elsewhere.
     local: Deficit,
+    /// Charged for what starved minted keys were admitted on an empty `deficit`.
+    relief: Deficit,
 }
 
 /// One sender in one class.
@@ -159,7 +163,7 @@ impl Ledger {
         sender: SenderId,
         class: Class,
     ) -> Result<(), Throttle> {
-        let mut used = Used { holder, sender, class, offered: 1, admitted: 0 };
+        let mut used = Used { holder, sender, class, offered: 1, admitted: 0, relieved: 0 };
         let ledger = &mut self.classes[class as usize];
         let (mut account, lead_s) = ledger.offer(now_us, &used, self.shards, &self.weights);
         account.holder.fast_here.add(1);
@@ -168,24 +172,26 @@ impl Ledger {
             self.first_come.judge()
         } else if account.refill.enforced {
             // Copies that went elsewhere were counted late, which makes them look bunched.
-            let spread = account.holder.slow.old != account.holder.slow_here.old;
-            account.judge(now_us, lead_s <= FLOOR_LEAD_S + if spread { self.delay_s } else { 0.0 })
+            let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
+            account.judge(now_us, lead_s <= FLOOR_LEAD_S + late_s)
         } else {
-            Ok(())
+            Ok(Grant::Plain)
         };
+        used.relieved = u32::from(verdict == Ok(Grant::Relief));
         used.admitted = u32::from(verdict.is_ok());
 
         match self.unreported.get_mut(account.sender.unreported as usize) {
             Some(entry) if entry.sender == sender && entry.class == class => {
                 entry.offered += 1;
                 entry.admitted += used.admitted;
+                entry.relieved += used.relieved;
             }
             _ => {
                 account.sender.unreported = self.unreported.len() as u32;
                 self.unreported.push(used);
             }
         }
-        verdict
+        verdict.map(drop)
     }
 
     /// Counts what another replica judged.
@@ -193,7 +199,7 @@ impl Ledger {
         let ledger = &mut self.classes[used.class as usize];
         let (mut account, _) = ledger.offer(now_us, used, self.shards, &self.weights);
         if account.refill.enforced && used.admitted > 0 {
-            account.charge(now_us, f64::from(used.admitted));
+            account.charge(now_us, used);
         }
     }
 }
@@ -237,6 +243,12 @@ impl ClassLedger {
 }
 
 impl Holder {
+    /// Whether it has sent through another replica lately.
+    #[inline]
+    fn is_spread(&self) -> bool {
+        self.slow.old != self.slow_here.old
+    }
+
     /// Drops the windows that closed since the holder was last seen.
     fn catch_up(&mut self, fast: &mut Windows, slow: &mut Windows, weight: impl FnOnce() -> u32) {
         let halves = fast.epoch.wrapping_sub(std::mem::replace(&mut self.fast_epoch, fast.epoch));
@@ -259,98 +271,5 @@ impl Holder {
             (self.fast_here, self.slow_here) = Default::default();
             self.weight = Weight::new(weight);
         }
-    }
-}
-
-/// A sender and its holder, while their class is limited.
-struct Account<'a> {
-    holder: &'a mut Holder,
-    sender: &'a mut Sender,
-    /// The sender is the key that the operator onboarded, not one that it minted.
-    is_owner: bool,
-    refill: &'a Refill,
-    fast: &'a Windows,
-}
-
-impl Account<'_> {
-    #[inline]
-    fn judge(&mut self, now_us: Micros, within_floor: bool) -> Result<(), Throttle> {
-        let holder = &*self.holder;
-        let share = self.refill.share(now_us, holder.weight);
-        let hot = f64::from(holder.fast.old) > share.allows(self.fast.age_s(now_us));
-        let share = if hot { share.since_onset() } else { share };
-        let credit = share.credit(holder.deficit);
-
-        // Seven replicas that each spent the whole deficit before hearing of the others would admit
-        // in surges, so each spends about the part that matches its part of the holder's copies.
-        let spread = |all: Pair<u32>, here: Pair<u32>| f64::from(all.old) / f64::from(here.old);
-        let local = (hot && holder.slow.old != holder.slow_here.old).then(|| {
-            let spread = spread(holder.fast, holder.fast_here).min(spread(holder.slow, holder.slow_here));
-            share.part(LOCAL_LEEWAY / spread)
-        });
-        let local_credit = local.map_or(credit, |local| local.credit(holder.local));
-
-        if within_floor || credit.min(local_credit) >= 1.0 || self.is_starved(now_us, credit) {
-            if let Some(local) = local {
-                local.charge(&mut self.holder.local, 1.0);
-            }
-            share.charge(&mut self.holder.deficit, 1.0);
-            self.charge_sender(now_us, 1.0);
-            return Ok(());
-        }
-        let wait_ms = 1e3 * (1.0 - credit.min(local_credit)) / share.rate_per_s;
-        Err(Throttle {
-            rate_per_s: (share.rate_per_s as u32).max(1),
-            retry_after_ms: (wait_ms as u32).min(999) + 1,
-        })
-    }
-
-    fn charge(&mut self, now_us: Micros, admitted: f64) {
-        self.refill.share(now_us, self.holder.weight).charge(&mut self.holder.deficit, admitted);
-        self.charge_sender(now_us, admitted);
-    }
-
-    /// Whether the sender has had less than its part of the holder's share. It may then overdraw the
-    /// holder's deficit, which the holder's busier senders pay back. Minted keys can be many, so they
-    /// overdraw only a little; the owner's key is one, so its revocations always get through.
-    #[inline]
-    fn is_starved(&self, now_us: Micros, holder_credit: f64) -> bool {
-        self.sender_share(now_us).is_some_and(|share| {
-            let overdraft = self.refill.share(now_us, self.holder.weight).overdraft();
-            share.credit(self.sender.deficit) >= 1.0 && (self.is_owner || holder_credit > -overdraft)
-        })
-    }
-
-    #[inline]
-    fn charge_sender(&mut self, now_us: Micros, admitted: f64) {
-        if let Some(share) = self.sender_share(now_us) {
-            share.charge(&mut self.sender.deficit, admitted);
-        }
-    }
-
-    /// The sender's part of its holder's share, if it has to split it.
-    #[inline]
-    fn sender_share(&self, now_us: Micros) -> Option<deficit::Share> {
-        let senders = self.holder.senders.old;
-        let parts = if self.is_owner { 2 } else { senders };
-        (senders > 1).then(|| self.refill.share(now_us, self.holder.weight).part(1.0 / f64::from(parts)))
-    }
-}
-
-/// The baseline for benchmarks: drops the excess evenly over all copies, as one full queue would.
-#[derive(Default)]
-struct FirstCome {
-    fitting: f64,
-    credit: f64,
-}
-
-impl FirstCome {
-    fn judge(&mut self) -> Result<(), Throttle> {
-        self.credit += self.fitting;
-        if self.credit < 1.0 {
-            return Err(Throttle { rate_per_s: 1, retry_after_ms: 1 });
-        }
-        self.credit -= 1.0;
-        Ok(())
     }
 }

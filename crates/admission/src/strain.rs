@@ -11,7 +11,7 @@ const PATIENCE_S: f64 = 0.15;
 /// The excess backlog is worked off over about this time.
 const DRAIN_S: f64 = 0.5;
 /// How slowly the estimate of the cluster's speed moves.
-const LEARN_S: f64 = 1.0;
+const LEARN_S: f64 = 0.5;
 /// The estimate never falls below this part of the configured capacity.
 const LEAST_PART: f64 = 0.005;
 

@@ -16,8 +16,6 @@ const SAVED_S: f64 = 0.1;
 /// The most that it can owe: what seven replicas can each admit from savings, and this time at its rate.
 const OWED: f64 = 7.0 * SAVED;
 const OWED_S: f64 = 1.0;
-/// How far a starved sender may overdraw its holder's deficit, as time at the holder's rate.
-const OVERDRAFT_S: f64 = 0.025;
 
 #[derive(Clone, Copy, Default)]
 pub struct Deficit {
@@ -95,8 +93,8 @@ impl Share {
     }
 
     #[inline]
-    pub fn overdraft(self) -> f64 {
-        self.allows(OVERDRAFT_S)
+    pub fn forgive(self, deficit: &mut Deficit) {
+        deficit.spent = deficit.spent.min(self.granted);
     }
 
     /// The messages that `deficit` can pay for. Negative is debt.

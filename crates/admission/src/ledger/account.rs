@@ -1,0 +1,107 @@
+//! The verdict on one copy while its class is limited.
+
+use tidewater_types::Micros;
+
+use super::deficit::{Refill, Share};
+use super::{Holder, Sender};
+use crate::Throttle;
+use crate::gossip::Used;
+use crate::window::{Pair, Windows};
+
+/// How much more than its part of a holder's share one replica may admit.
+const LOCAL_LEEWAY: f64 = 1.25;
+/// The part of a holder's share that its owner's key can always have, and the part that its starved
+/// minted keys can have between them. Together they are no more than the share, so neither adds to it.
+const RESERVED_PART: f64 = 0.5;
+
+/// On what grounds a copy was admitted.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Grant {
+    Plain,
+    /// A minted key that has had less than its part drew on the holder's relief.
+    Relief,
+}
+
+/// A sender and its holder, in one class.
+pub struct Account<'a> {
+    pub holder: &'a mut Holder,
+    pub sender: &'a mut Sender,
+    /// The sender is the key that the operator onboarded, not one that it minted.
+    pub is_owner: bool,
+    pub refill: &'a Refill,
+    pub fast: &'a Windows,
+}
+
+impl Account<'_> {
+    #[inline]
+    pub fn judge(&mut self, now_us: Micros, within_floor: bool) -> Result<Grant, Throttle> {
+        let holder = &*self.holder;
+        let share = self.refill.share(now_us, holder.weight);
+        let hot = f64::from(holder.fast.old) > share.allows(self.fast.age_s(now_us));
+        let held = if hot { share.since_onset() } else { share };
+
+        // Seven replicas that each spent the whole deficit before hearing of the others would admit
+        // in surges, so each spends about the part that matches its part of the holder's copies.
+        let local = (hot && holder.is_spread()).then(|| {
+            let spread = |all: Pair<u32>, here: Pair<u32>| f64::from(all.old) / f64::from(here.old);
+            let spread = spread(holder.fast, holder.fast_here).min(spread(holder.slow, holder.slow_here));
+            held.part(LOCAL_LEEWAY / spread)
+        });
+        let credit = held.credit(holder.deficit);
+        let credit = local.map_or(credit, |local| credit.min(local.credit(holder.local)));
+
+        let grant = if within_floor || credit >= 1.0 { Some(Grant::Plain) } else { self.rescue(share) };
+        let Some(grant) = grant else {
+            let wait_ms = 1e3 * (1.0 - credit) / share.rate_per_s;
+            let retry_after_ms = (wait_ms as u32).min(999) + 1;
+            return Err(Throttle { rate_per_s: (share.rate_per_s as u32).max(1), retry_after_ms });
+        };
+        if let Some(local) = local {
+            local.charge(&mut self.holder.local, 1.0);
+        }
+        held.charge(&mut self.holder.deficit, 1.0);
+        self.charge_sender(share, 1, u32::from(grant == Grant::Relief));
+        Ok(grant)
+    }
+
+    /// Charges what another replica admitted.
+    pub fn charge(&mut self, now_us: Micros, used: &Used) {
+        let share = self.refill.share(now_us, self.holder.weight);
+        share.charge(&mut self.holder.deficit, f64::from(used.admitted));
+        self.charge_sender(share, used.admitted, used.relieved);
+        // Replicas' levels differ a little, most as an overload begins. A debt run up from that alone
+        // would be held against the holder if it ever moved here.
+        if self.holder.slow_here.old == 0 {
+            share.forgive(&mut self.holder.deficit);
+        }
+    }
+
+    /// Admits a sender that has had less than its part of an exhausted share. That overdraws the
+    /// holder's deficit, and its busier senders pay it back.
+    #[inline]
+    fn rescue(&self, share: Share) -> Option<Grant> {
+        if self.sender_share(share)?.credit(self.sender.deficit) < 1.0 {
+            None
+        } else if self.is_owner {
+            Some(Grant::Plain)
+        } else {
+            (share.part(RESERVED_PART).credit(self.holder.relief) >= 1.0).then_some(Grant::Relief)
+        }
+    }
+
+    #[inline]
+    fn charge_sender(&mut self, share: Share, admitted: u32, relieved: u32) {
+        if let Some(own) = self.sender_share(share) {
+            own.charge(&mut self.sender.deficit, f64::from(admitted));
+            share.part(RESERVED_PART).charge(&mut self.holder.relief, f64::from(relieved));
+        }
+    }
+
+    /// The sender's part of its holder's share, if it has to split it.
+    #[inline]
+    fn sender_share(&self, share: Share) -> Option<Share> {
+        let senders = self.holder.senders.old;
+        (senders > 1)
+            .then(|| share.part(if self.is_owner { RESERVED_PART } else { 1.0 / f64::from(senders) }))
+    }
+}

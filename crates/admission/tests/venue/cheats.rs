@@ -1,0 +1,128 @@
+//! Ways to try for more than a share, or to hurt those within theirs.
+
+use std::ops::Range;
+
+use tidewater_types::Class;
+
+use crate::cluster::check_everywhere;
+use crate::load::*;
+use crate::record::Record;
+
+const CAPACITY: u32 = 60_000;
+const RUN_MS: u64 = 4_600;
+const STEADY_MS: Range<u32> = 2_000..4_600;
+const HONEST: Range<u32> = 2..12;
+const CHEATS: Range<u32> = 12..22;
+
+fn honest() -> Load {
+    Load::new(HONEST, 100_000.0, CANCELS)
+}
+
+fn gain(record: &Record, cheats: Range<u32>) -> f64 {
+    let each_per_s = |holders: Range<u32>| {
+        record.admitted_per_s(holders.clone(), Class::Cancel, STEADY_MS) / holders.len() as f64
+    };
+    each_per_s(cheats) / each_per_s(HONEST)
+}
+
+/// Sets `cheat` beside ten holders that simply send too much, and demands that it does no better.
+fn assert_gains_nothing(cheat: Load) {
+    let cheats = cheat.holders[0]..cheat.holders[0] + cheat.holders.len() as u32;
+    check_everywhere(CAPACITY, &with_bystanders([honest(), cheat]), RUN_MS, |record| {
+        assert!(!record.steady_overload(Class::Cancel).is_empty());
+        let gain = gain(record, cheats.clone());
+        assert!(gain < 1.05, "the cheat got {gain} times the honest share");
+    });
+}
+
+#[test]
+fn minting_keys_gains_nothing() {
+    let keys = MINTED..MINTED + 5_000;
+    assert_gains_nothing(Load::new([12], 100_000.0, CANCELS).keys(keys).route(Route::Everywhere));
+}
+
+#[test]
+fn spreading_over_regions_gains_nothing() {
+    assert_gains_nothing(Load::new(CHEATS, 200_000.0, CANCELS).route(Route::Everywhere));
+}
+
+#[test]
+fn hopping_between_regions_gains_nothing() {
+    for stay_ms in [30, 700] {
+        assert_gains_nothing(Load::new(CHEATS, 100_000.0, CANCELS).route(Route::Hopping(stay_ms)));
+    }
+}
+
+#[test]
+fn pulsing_gains_nothing() {
+    for (on_ms, every_ms) in [(5, 50), (30, 300), (100, 1_000)] {
+        let pulses = Load::new(CHEATS, 1_000_000.0, CANCELS).pulsing(on_ms, every_ms);
+        assert_gains_nothing(pulses.route(Route::Everywhere));
+    }
+}
+
+#[test]
+fn pulsing_all_together_neither_wastes_nor_exceeds_capacity() {
+    let pulses = Load::new(MAKERS, 1_000_000.0, CANCELS).pulsing(20, 100);
+    check_everywhere(CAPACITY, &with_bystanders([pulses]), RUN_MS, |record| {
+        assert!(!record.steady_overload(Class::Cancel).is_empty());
+    });
+}
+
+#[test]
+fn crowding_one_gateway_and_one_shard_changes_no_share() {
+    let crowded = Load::new((12..42).step_by(2), 150_000.0, CANCELS).route(Route::Only(6));
+    check_everywhere(CAPACITY, &with_bystanders([honest(), crowded]), RUN_MS, |record| {
+        assert!((0.95..1.05).contains(&gain(record, 12..13)));
+    });
+}
+
+#[test]
+fn a_crowd_that_wakes_at_once_is_held_to_capacity() {
+    for (capacity, crowd_per_s) in [(150_000, 450_000.0), (40_000, 135_000.0)] {
+        let crowd = Load::new(100..45_100, crowd_per_s, CANCELS).during(500..RUN_MS);
+        let quiet = Load::new(50_000..55_000, 1_000.0, [0.0, 1.0, 1.0, 0.0]);
+        check_everywhere(capacity, &[crowd, quiet], RUN_MS, |record| {
+            assert!(!record.steady_overload(Class::Cancel).is_empty());
+        });
+    }
+}
+
+#[test]
+fn a_flood_in_three_classes_leaves_the_fourth_its_guarantee_at_once() {
+    for spared in 0..4 {
+        let (mut flooded, mut only) = ([1.0; 4], [0.0; 4]);
+        (flooded[spared], only[spared]) = (0.0, 1.0);
+        let guarantee_per_s = f64::from(CAPACITY) * [0.05, 0.45, 0.25, 0.25][spared];
+        let flood = Load::new(MAKERS, 300_000.0, flooded);
+        let sudden = Load::new([2], 0.95 * guarantee_per_s, only).during(1_000..1_500).served();
+        check_everywhere(CAPACITY, &[flood, sudden], 1_500, |record| assert!(record.throttled() > 0));
+    }
+}
+
+#[test]
+fn cancel_all_spam_blocks_nobody_elses_exit() {
+    let spam = Load::new(MAKERS, 200_000.0, [1.0, 1.0, 0.0, 0.0]);
+    let exits = Load::new(OWNERS, 500.0, EXITS).served();
+    check_everywhere(CAPACITY, &with_bystanders([spam, exits]), RUN_MS, |record| {
+        assert!(!record.steady_overload(Class::Exit).is_empty());
+    });
+}
+
+#[test]
+fn runaway_agents_do_not_starve_their_owner() {
+    let agents = Load::new([12], 100_000.0, EXITS).keys(MINTED..MINTED + 3_000).route(Route::Everywhere);
+    let owner = Load::new([12], 100.0, EXITS).served();
+    let others = Load::new(HONEST, 100_000.0, EXITS);
+    check_everywhere(CAPACITY, &with_bystanders([agents, owner, others]), RUN_MS, |_| {});
+}
+
+#[test]
+fn a_runaway_agent_does_not_starve_its_siblings() {
+    let runaway = Load::new([12], 100_000.0, CANCELS).keys(MINTED..MINTED + 1);
+    let sibling = Load::new([12], 400.0, CANCELS).keys(MINTED + 1..MINTED + 2).route(Route::Only(0));
+    check_everywhere(CAPACITY, &with_bystanders([honest(), runaway, sibling]), RUN_MS, |record| {
+        let copies = record.copies(12..13, Class::Cancel, STEADY_MS);
+        assert_eq!(copies.filter(|copy| copy.sender == MINTED + 1 && !copy.admitted).count(), 0);
+    });
+}

@@ -1,0 +1,191 @@
+//! Seven replicas of two workers, stepped a millisecond at a time.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use bytes::Bytes;
+use rand::{Rng, SeedableRng};
+use rand_distr::Poisson;
+use rand_distr::weighted::WeightedAliasIndex;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_admission::Admission;
+use tidewater_types::venue::{Layout, Policy};
+use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+
+use crate::load::Load;
+use crate::record::{Copy, Record};
+
+const SHARDS: u8 = 2;
+/// Round trips in milliseconds between regions 0 and 1, 0 and 2, and 1 and 2.
+pub type Topology = [u64; 3];
+pub const METRO: Topology = [2, 2, 2];
+pub const CONTINENTAL: Topology = [16, 20, 24];
+pub const GLOBAL: Topology = [70, 150, 220];
+pub const TOPOLOGIES: [Topology; 3] = [METRO, CONTINENTAL, GLOBAL];
+
+pub type Worker = (ReplicaId, Shard);
+
+enum Note {
+    Usage(ReplicaId, Bytes),
+    Demand(Shard, Bytes),
+}
+
+struct Stream {
+    load: Load,
+    count: Poisson<f64>,
+    holder: WeightedAliasIndex<f64>,
+    class: WeightedAliasIndex<f64>,
+}
+
+pub struct Cluster {
+    layout: Layout,
+    pub workers: BTreeMap<Worker, Admission>,
+    streams: Vec<Stream>,
+    /// By the millisecond at which they arrive.
+    notes: BTreeMap<u64, Vec<(Worker, Note)>>,
+    /// This worker does nothing for this time. Its copies go to the next replica, and its notes wait.
+    pub pause: Option<(Worker, Range<u64>)>,
+    /// What is sent during this time arrives all together at its end.
+    pub stall_ms: Range<u64>,
+    random: Xoshiro256PlusPlus,
+    pub now_ms: u64,
+    pub record: Record,
+}
+
+/// Runs `loads` on every topology, checks the promises and hands each record to `inspect`.
+pub fn check_everywhere(capacity: u32, loads: &[Load], for_ms: u64, inspect: impl Fn(&Record)) {
+    for topology in TOPOLOGIES {
+        println!("round trips of {topology:?} ms");
+        let mut cluster = Cluster::new(topology, capacity, loads);
+        cluster.run_until(for_ms);
+        cluster.record.assert_promises();
+        inspect(&cluster.record);
+    }
+}
+
+impl Cluster {
+    pub fn new(topology: Topology, capacity: u32, loads: &[Load]) -> Self {
+        let [a, b, c] = topology.map(|round_trip_ms| round_trip_ms * 1_000);
+        let layout = Layout {
+            shards: SHARDS,
+            regions: [0, 0, 0, 1, 1, 2, 2],
+            round_trips_us: vec![vec![0, a, b], vec![a, 0, c], vec![b, c, 0]],
+            pace_us: 1_000,
+        };
+        let workers = ReplicaId::all()
+            .flat_map(|replica| (0..SHARDS).map(move |shard| (replica, Shard(shard))))
+            .map(|(replica, shard)| ((replica, shard), Admission::new(&layout, replica, shard)))
+            .collect();
+        let stream = |load: &Load| Stream {
+            load: load.clone(),
+            count: Poisson::new(load.per_s / 1e3).unwrap(),
+            holder: WeightedAliasIndex::new(
+                (1..=load.holders.len()).map(|rank| (rank as f64).powf(-load.skew)).collect(),
+            )
+            .unwrap(),
+            class: WeightedAliasIndex::new(load.mix.to_vec()).unwrap(),
+        };
+        let mut cluster = Self {
+            layout,
+            workers,
+            streams: loads.iter().map(stream).collect(),
+            notes: BTreeMap::new(),
+            pause: None,
+            stall_ms: 0..0,
+            random: Xoshiro256PlusPlus::seed_from_u64(a + u64::from(capacity)),
+            now_ms: 0,
+            record: Record::default(),
+        };
+        cluster.set_policy(Policy { capacity, ..Policy::default() });
+        cluster
+    }
+
+    pub fn set_policy(&mut self, policy: Policy) {
+        self.workers.values_mut().for_each(|worker| worker.set_policy(&policy));
+        self.record.policy = policy;
+    }
+
+    pub fn run_until(&mut self, end_ms: u64) {
+        while self.now_ms < end_ms {
+            self.deliver();
+            if self.now_ms == self.stall_ms.end {
+                self.stall_ms.clone().for_each(|sent_ms| self.offer(sent_ms));
+            }
+            if !self.stall_ms.contains(&self.now_ms) {
+                self.offer(self.now_ms);
+            }
+            self.poll();
+            self.now_ms += 1;
+        }
+    }
+
+    fn paused_until_ms(&self, worker: Worker) -> Option<u64> {
+        let (paused, during_ms) = self.pause.as_ref()?;
+        (*paused == worker && during_ms.contains(&self.now_ms)).then_some(during_ms.end)
+    }
+
+    /// Workers' clocks have nothing in common.
+    pub fn clock_us(&self, (replica, shard): Worker) -> u64 {
+        self.now_ms * 1_000 + u64::from(replica.0) * 1_357_000 + u64::from(shard.0) * 173_300
+    }
+
+    fn deliver(&mut self) {
+        for (to, note) in self.notes.remove(&self.now_ms).unwrap_or_default() {
+            if let Some(resumes_ms) = self.paused_until_ms(to) {
+                self.notes.entry(resumes_ms).or_default().push((to, note));
+                continue;
+            }
+            let now_us = self.clock_us(to);
+            let worker = self.workers.get_mut(&to).unwrap();
+            match note {
+                Note::Usage(from, bytes) => worker.apply_usage(now_us, from, &bytes),
+                Note::Demand(from, bytes) => worker.apply_demand(now_us, from, &bytes),
+            }
+        }
+    }
+
+    fn offer(&mut self, sent_ms: u64) {
+        let streams = std::mem::take(&mut self.streams);
+        for stream in streams.iter().filter(|stream| stream.load.is_on(sent_ms)) {
+            let load = &stream.load;
+            for _ in 0..self.random.sample(stream.count) as u64 {
+                let holder = load.holders[self.random.sample(&stream.holder)];
+                let class = Class::ALL[self.random.sample(&stream.class)];
+                let sender =
+                    if load.keys.is_empty() { holder } else { self.random.random_range(load.keys.clone()) };
+                let replica = load.route.replica(holder, sent_ms, self.random.random());
+                let mut to = (replica, HolderId(holder).shard(SHARDS));
+                if self.paused_until_ms(to).is_some() {
+                    to.0 = self.layout.nearest(replica)[1];
+                }
+                let now_us = self.clock_us(to);
+                let worker = self.workers.get_mut(&to).unwrap();
+                let admitted = worker.admit(now_us, HolderId(holder), SenderId(sender), class).is_ok();
+                let copy = Copy { sent_ms: sent_ms as u32, sender, admitted, served: load.served };
+                self.record.add(holder, class, copy);
+            }
+        }
+        self.streams = streams;
+    }
+
+    fn poll(&mut self) {
+        for from @ (replica, shard) in self.workers.keys().copied().collect::<Vec<_>>() {
+            if self.paused_until_ms(from).is_some() {
+                continue;
+            }
+            let now_us = self.clock_us(from);
+            let worker = self.workers.get_mut(&from).unwrap();
+            if let Some(bytes) = worker.tick(now_us) {
+                let sibling = (replica, Shard(1 - shard.0));
+                self.notes.entry(self.now_ms + 1).or_default().push((sibling, Note::Demand(shard, bytes)));
+            }
+            if let Some(bytes) = worker.take_usage(now_us) {
+                for peer in ReplicaId::all().filter(|&peer| peer != replica) {
+                    let arrives_ms = self.now_ms + 1 + self.layout.round_trip_us(replica, peer) / 2_000;
+                    let note = Note::Usage(replica, bytes.clone());
+                    self.notes.entry(arrives_ms).or_default().push(((peer, shard), note));
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,74 @@
+//! Stalls, paused workers and a cluster that is slower than its capacity.
+
+use tidewater_types::{Class, ReplicaId, Shard};
+
+use crate::cluster::{CONTINENTAL, Cluster, TOPOLOGIES};
+use crate::load::*;
+
+#[test]
+fn copies_that_a_stall_bunches_are_not_throttled() {
+    for (capacity, loads, stall_ms) in
+        [(110_000, calm(), 1_000..1_150), (2_000_000, signal(true), 1_050..1_100)]
+    {
+        let mut cluster = Cluster::new(CONTINENTAL, capacity, &loads);
+        cluster.stall_ms = stall_ms;
+        cluster.run_until(1_500);
+        assert_eq!(cluster.record.throttled(), 0);
+    }
+}
+
+#[test]
+fn a_worker_that_slept_through_a_signal_throttles_nobody_when_it_wakes() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &signal(true));
+    cluster.pause = Some(((ReplicaId(3), Shard(1)), 1_050..2_500));
+    cluster.run_until(3_000);
+    assert_eq!(cluster.record.throttled(), 0);
+}
+
+#[test]
+fn shares_stay_fair_while_a_sibling_is_down() {
+    for topology in TOPOLOGIES {
+        let mut cluster =
+            Cluster::new(topology, 60_000, &with_bystanders([Load::new(MAKERS, 300_000.0, MAKING)]));
+        cluster.pause = Some(((ReplicaId(3), Shard(1)), 500..10_000));
+        cluster.run_until(5_000);
+        assert!(!cluster.record.steady_overload(Class::Cancel).is_empty());
+        cluster.record.assert_promises();
+    }
+}
+
+/// Runs until `end_ms` with an engine of this speed, and returns the longest backlog in seconds.
+fn run_behind(cluster: &mut Cluster, queued: &mut f64, engine_per_s: f64, end_ms: u64) -> f64 {
+    let mut longest_s = 0.0_f64;
+    while cluster.now_ms < end_ms {
+        let before = cluster.record.admitted;
+        cluster.run_until(cluster.now_ms + 5);
+        *queued = (*queued + (cluster.record.admitted - before) as f64 - engine_per_s * 0.005).max(0.0);
+        let backlog_s = *queued / engine_per_s;
+        cluster.workers.values_mut().for_each(|worker| worker.set_backlog((backlog_s * 1e6) as u64));
+        longest_s = longest_s.max(backlog_s);
+    }
+    longest_s
+}
+
+#[test]
+fn a_slow_cluster_sheds_heavy_holders_and_then_recovers() {
+    let makers = Load::new(MAKERS, 400_000.0, MAKING).skew(0.5);
+    let (mut cluster, mut queued) = (Cluster::new(CONTINENTAL, 2_000_000, &with_bystanders([makers])), 0.0);
+    run_behind(&mut cluster, &mut queued, 150_000.0, 2_000);
+    let longest_s = run_behind(&mut cluster, &mut queued, 150_000.0, 4_000);
+    assert!(longest_s < 0.2, "the backlog reached {longest_s} s");
+    assert!(cluster.record.venue_admitted_per_s(2_000..4_000) > 135_000.0);
+    assert!(cluster.record.copies(QUIET, Class::Cancel, 0..4_000).all(|copy| copy.admitted));
+
+    run_behind(&mut cluster, &mut queued, 1_000_000.0, 7_500);
+    assert!(cluster.record.copies(MAKERS, Class::Make, 7_000..7_500).all(|copy| copy.admitted));
+}
+
+#[test]
+fn a_brief_backlog_in_a_signal_throttles_nobody() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &signal(true));
+    let longest_s = run_behind(&mut cluster, &mut 0.0, 1_200_000.0, 2_000);
+    assert!(longest_s > 0.05);
+    assert_eq!(cluster.record.throttled(), 0);
+}

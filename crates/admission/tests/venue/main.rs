@@ -1,0 +1,9 @@
+//! Fourteen workers in virtual time, with the regions' delays between them, held to the promises.
+
+mod cheats;
+mod cluster;
+mod faults;
+mod load;
+mod operator;
+mod record;
+mod standard;

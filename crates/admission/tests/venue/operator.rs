@@ -1,0 +1,59 @@
+//! Changing the policy of a running venue, and what the operator and the throttled are told.
+
+use tidewater_types::machine::Status;
+use tidewater_types::venue::{Budgets, Policy};
+use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+
+use crate::cluster::{CONTINENTAL, Cluster, TOPOLOGIES};
+use crate::load::*;
+
+fn assert_near(found: f64, expected: f64) {
+    assert!((found / expected - 1.0).abs() < 0.05, "found {found}, expected {expected}");
+}
+
+#[test]
+fn weights_capacity_and_budgets_change_under_load() {
+    let flood = Load::new(2..12, 400_000.0, [0.0, 1.0, 1.0, 0.0]).route(Route::Everywhere);
+    for topology in TOPOLOGIES {
+        let mut cluster = Cluster::new(topology, 30_000, std::slice::from_ref(&flood));
+        cluster.run_until(1_000);
+        let weights = vec![(HolderId(2), 3), (HolderId(5), 4)];
+        let policy = Policy { capacity: 60_000, budgets: Budgets([10, 20, 60, 10]), weights };
+        cluster.set_policy(policy);
+        cluster.record.judged_from_ms = 1_900;
+        cluster.run_until(4_500);
+        cluster.record.assert_promises();
+        // Cancels have a quarter of the capacity and quotes the rest, each over a weight of 15.
+        for (holder, weight) in [(2, 3.0), (3, 1.0), (5, 4.0)] {
+            let per_s = |class| cluster.record.admitted_per_s(holder..holder + 1, class, 2_500..4_500);
+            assert_near(per_s(Class::Cancel), weight * 1_000.0);
+            assert_near(per_s(Class::Make), weight * 3_000.0);
+        }
+    }
+}
+
+#[test]
+fn a_throttle_the_share_query_and_the_status_agree_on_the_rate() {
+    let mut cluster = Cluster::new(CONTINENTAL, 20_000, &[Load::new(2..12, 200_000.0, CANCELS).skew(0.5)]);
+    cluster.run_until(2_000);
+    let home = (ReplicaId(2), Shard(0));
+    let now_us = cluster.clock_us(home);
+    let worker = cluster.workers.get_mut(&home).unwrap();
+
+    let mut cancel_at = |at_us| worker.admit(at_us, HolderId(2), SenderId(2), Class::Cancel);
+    let throttle = (0..100).find_map(|_| cancel_at(now_us).err()).unwrap();
+    assert_near(f64::from(throttle.rate_per_s), 2_000.0);
+    assert_eq!(cancel_at(now_us + 1_000 * u64::from(throttle.retry_after_ms)), Ok(()));
+    assert_eq!(worker.share(HolderId(2))[Class::Cancel as usize], throttle.rate_per_s);
+
+    let mut status = Status::default();
+    worker.report(now_us, &mut status);
+    assert_eq!(status.holders.iter().map(|load| load.holder.0).collect::<Vec<_>>(), [2, 4, 6, 8, 10]);
+    assert_near(status.holders[0].offered_per_s, 39_800.0);
+    let cancels = |name| {
+        let labels = [("class".to_owned(), "cancel".to_owned())];
+        status.metrics.iter().find(|metric| metric.name == name && metric.labels == labels).unwrap().value
+    };
+    assert_near(cancels("admission_offered_per_s"), 200_000.0);
+    assert_near(cancels("admission_admitted_per_s"), 20_000.0);
+}
