@@ -1,0 +1,72 @@
+//! The catalog of markets that translation needs. Listings never change, so it is fetched again only
+//! when a message names a market that it lacks.
+
+use std::sync::{Arc, RwLock};
+use std::time::Duration;
+
+use tidewater_bridge::Bridge;
+use tidewater_json::{Invalid, Problem, ProblemCode};
+use tidewater_types::PublicKey;
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::units::Catalog;
+use tokio::sync::Mutex;
+use tokio::time::Instant;
+
+use crate::session::{Session, unavailable};
+
+/// A market that a fetch this recent lacks does not exist. So misspelt symbols cost the executors one
+/// query in this time, however many are sent.
+const FRESH_FOR: Duration = Duration::from_millis(5);
+
+pub struct Directory {
+    bridge: Bridge,
+    catalog: RwLock<Arc<Catalog>>,
+    /// When the last good fetch began. It is held during a fetch, so that all who wait share the next.
+    fetched: Mutex<Option<Instant>>,
+}
+
+impl Directory {
+    pub fn new(bridge: Bridge) -> Self {
+        Self { bridge, catalog: RwLock::default(), fetched: Mutex::default() }
+    }
+
+    /// Runs `translate`, with a newer catalog if need be. A fetch counts as a query of `asker`, who
+    /// is logged in.
+    pub async fn translate<T>(
+        &self,
+        asker: Option<PublicKey>,
+        translate: impl Fn(&Catalog) -> Result<T, Invalid>,
+    ) -> Result<T, Problem> {
+        match translate(&self.catalog()) {
+            Err(invalid) if invalid.is_unknown_market() => {
+                let asker = asker.ok_or_else(|| Problem::new(ProblemCode::NotLoggedIn, "log in first"))?;
+                // A failed fetch says nothing of the message, which is worth sending again.
+                Box::pin(self.refresh(asker)).await.ok_or_else(unavailable)?;
+                Ok(translate(&self.catalog())?)
+            }
+            translated => Ok(translated?),
+        }
+    }
+
+    fn catalog(&self) -> Arc<Catalog> {
+        self.catalog.read().expect("no holder of this lock panics").clone()
+    }
+
+    async fn refresh(&self, asker: PublicKey) -> Option<()> {
+        let missed = Instant::now();
+        let mut fetched = self.fetched.lock().await;
+        if fetched.is_some_and(|began| began + FRESH_FOR >= missed) {
+            return Some(());
+        }
+        let began = Instant::now();
+        let mut session = Session::open(&self.bridge, asker).await.ok()?;
+        let Answer::Markets(markets) = session.query(Query::Markets).await.ok()? else { return None };
+        // An executor that lags knows fewer markets, never others.
+        if markets.len() > self.catalog().specs().len() {
+            let catalog = markets.into_iter().map(|market| market.spec).collect();
+            *self.catalog.write().expect("no holder of this lock panics") = Arc::new(catalog);
+        }
+        *fetched = Some(began);
+        Some(())
+    }
+}

@@ -1,0 +1,263 @@
+//! The HTTP routes.
+
+use std::sync::Arc;
+
+use axum::extract::{DefaultBodyLimit, State};
+use axum::http::StatusCode;
+use axum::response::{IntoResponse, Response};
+use axum::{Json, Router};
+use serde::{Deserialize, Serialize};
+use tidewater_json::{Action, Answer, Hex, Key, OrderName, Problem, ProblemCode, Query, Request, Verdict};
+use tidewater_types::PublicKey;
+use tidewater_types::client::Reply;
+use utoipa::{IntoParams, OpenApi, ToSchema};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::extract::{Body, Caller, Params};
+use crate::failure::{Failure, head_of};
+use crate::openapi::{Answers, Description};
+use crate::session::{Session, unavailable};
+use crate::{Api, limits, websocket};
+
+pub fn router(api: Arc<Api>) -> Router {
+    let (router, description) = OpenApiRouter::with_openapi(Description::openapi())
+        .routes(routes!(challenge))
+        .routes(routes!(login))
+        .routes(routes!(submit))
+        .routes(routes!(fate))
+        .routes(routes!(markets))
+        .routes(routes!(book))
+        .routes(routes!(account))
+        .routes(routes!(open_orders))
+        .routes(routes!(fills))
+        .routes(routes!(share))
+        .routes(routes!(policy))
+        .routes(routes!(newest_header))
+        .routes(routes!(header))
+        .routes(routes!(block))
+        .routes(routes!(audit))
+        .routes(routes!(websocket::upgrade))
+        .split_for_parts();
+    let description = axum::body::Bytes::from(description.to_json().expect("a description is plain data"));
+    router
+        .route("/v1/openapi.json", axum::routing::get(([("content-type", "application/json")], description)))
+        .fallback(async || Failure::new(ProblemCode::NotFound, "no such path; see /v1/openapi.json"))
+        .method_not_allowed_fallback(async || {
+            Failure::invalid(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
+        })
+        .layer(DefaultBodyLimit::max(limits::MESSAGE_BYTES))
+        .with_state(api)
+}
+
+#[derive(Serialize, ToSchema)]
+struct Challenge {
+    challenge: Hex,
+    /// The venue's clock, by which keys are judged.
+    time_ms: u64,
+    /// The newest block that this gateway has published.
+    height: u64,
+}
+
+/// Get a challenge to sign, and the venue's time
+#[utoipa::path(post, path = "/v1/challenge", security(), responses(
+    (status = 200, description = "It is good for 30 s, at this gateway", body = Challenge),
+    (status = "default", description = "The request did nothing", body = Failure),
+))]
+async fn challenge(State(api): State<Arc<Api>>) -> Result<Json<Challenge>, Failure> {
+    let (_requests, mut replies) = api.bridge.connect();
+    let Some(Reply::Hello { time, height, .. }) = replies.recv().await else {
+        return Err(unavailable().into());
+    };
+    Ok(Json(Challenge { challenge: Hex(api.notary.challenge()), time_ms: time, height: height.0 }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Login {
+    public_key: Hex,
+    challenge: Hex,
+    /// Ed25519, over the bytes `tidewater login v1` and then the challenge's 32 bytes.
+    #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+    signature: Hex<64>,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Token {
+    token: String,
+    expires_in_s: u64,
+    sender: u32,
+    holder: u32,
+}
+
+/// Trade a signed challenge for a bearer token
+#[utoipa::path(post, path = "/v1/login", security(), request_body = Login, responses(
+    (status = 200, description = "It is good at this gateway only", body = Token),
+    (status = "default", description = "The request did nothing", body = Failure),
+))]
+async fn login(State(api): State<Arc<Api>>, Body(login): Body<Login>) -> Result<Json<Token>, Failure> {
+    let public_key = PublicKey(login.public_key.0);
+    let token = (api.notary.token(public_key, &login.challenge.0, &login.signature.0))
+        .map_err(|why| Failure::new(ProblemCode::NotLoggedIn, why))?;
+    let identity = Session::open(&api.bridge, public_key).await?.identity;
+    let expires_in_s = limits::TOKEN_LIFETIME.as_secs();
+    Ok(Json(Token { token, expires_in_s, sender: identity.sender.0, holder: identity.holder.0 }))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+struct Submission {
+    key: Key,
+    action: Action,
+}
+
+#[derive(Serialize, ToSchema)]
+struct Submitted {
+    #[serde(flatten)]
+    verdict: Verdict,
+    /// The newest block that the gateway had published when this copy reached it.
+    arrived: Option<u64>,
+}
+
+/// Send one copy of a key, and wait for its verdict
+#[utoipa::path(post, path = "/v1/actions", request_body = Submission, responses(
+    (status = 200, description = "The outcome, which may be a rejection by the engine", body = Submitted),
+    (status = 409, description = "The key was used for other content", body = Submitted),
+    (status = 410, description = "The key has expired, or is older than the kept history", body = Submitted),
+    (status = 429, description = "Throttled: this copy entered no batch", body = Submitted,
+        headers(("Retry-After" = u32, description = "Seconds, rounded up from `retry_after_ms`"))),
+    (status = 504, description = "In doubt: send the same key again, or look it up", body = Submitted),
+    (status = "default", description = "This copy entered no batch", body = Failure),
+))]
+async fn submit(
+    Caller { api, mut session }: Caller,
+    Body(Submission { key, action }): Body<Submission>,
+) -> Response {
+    let request = Request::Submit { id: 0, sender: session.identity.sender.0, key, action };
+    let request = api.directory.translate(Some(session.public_key), |catalog| request.resolve(catalog)).await;
+    let (verdict, arrived) = match request {
+        Ok(request) => match session.call(request).await {
+            Some(Reply::Copy { verdict, arrived, .. }) => ((&verdict).into(), Some(arrived.0)),
+            _ => (Verdict::InDoubt, None),
+        },
+        Err(error) => (Verdict::Refused { error }, None),
+    };
+    let (status, headers) = head_of(&verdict);
+    (status, headers, Json(Submitted { verdict, arrived })).into_response()
+}
+
+type Answered = Result<Json<Answer>, Failure>;
+
+async fn ask(Caller { api, mut session }: Caller, query: Query) -> Answered {
+    let asker = Some(session.public_key);
+    // The only thing in a query that can be invalid is the market in its path.
+    let not_found = |problem: Problem| match problem.code {
+        ProblemCode::Invalid => Problem { code: ProblemCode::NotFound, ..problem },
+        _ => problem,
+    };
+    let query = api.directory.translate(asker, |catalog| query.resolve(catalog)).await.map_err(not_found)?;
+    let answer = session.query(query).await?;
+    Ok(Json(api.directory.translate(asker, |catalog| Answer::describe(&answer, catalog)).await?))
+}
+
+/// The fate of one of the caller's keys
+#[utoipa::path(get, path = "/v1/keys/{key}", params(("key" = Key, Path)), responses(Answers))]
+async fn fate(caller: Caller, Params(key, _): Params<Key>) -> Answered {
+    ask(caller, Query::Fate { key }).await
+}
+
+/// Every market
+#[utoipa::path(get, path = "/v1/markets", responses(Answers))]
+async fn markets(caller: Caller) -> Answered {
+    ask(caller, Query::Markets).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Depth {
+    /// Levels on each side. The default is 20.
+    depth: Option<u16>,
+}
+
+/// A market's book
+#[utoipa::path(get, path = "/v1/markets/{market}/book", params(("market" = String, Path), Depth), responses(Answers))]
+async fn book(caller: Caller, Params(market, Depth { depth }): Params<String, Depth>) -> Answered {
+    ask(caller, Query::Book { market, depth }).await
+}
+
+/// An account's money, positions and grants
+#[utoipa::path(get, path = "/v1/accounts/{account}", params(("account" = u32, Path)), responses(Answers))]
+async fn account(caller: Caller, Params(account, _): Params<u32>) -> Answered {
+    ask(caller, Query::Account { account }).await
+}
+
+/// The last order of the page before.
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct After {
+    after_sender: Option<u32>,
+    after_key: Option<Key>,
+}
+
+/// One page of an account's open orders
+#[utoipa::path(get, path = "/v1/accounts/{account}/orders", params(("account" = u32, Path), After), responses(Answers))]
+async fn open_orders(caller: Caller, Params(account, after): Params<u32, After>) -> Answered {
+    let after = match (after.after_sender, after.after_key) {
+        (Some(sender), Some(key)) => Some(OrderName { sender, key }),
+        (None, None) => None,
+        _ => return Err(Failure::new(ProblemCode::Invalid, "after_sender and after_key go together")),
+    };
+    ask(caller, Query::OpenOrders { account, after }).await
+}
+
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Since {
+    /// The first block to look in.
+    from: u64,
+}
+
+/// One page of an account's fills
+#[utoipa::path(get, path = "/v1/accounts/{account}/fills", params(("account" = u32, Path), Since), responses(Answers))]
+async fn fills(caller: Caller, Params(account, Since { from }): Params<u32, Since>) -> Answered {
+    ask(caller, Query::Fills { account, from }).await
+}
+
+/// The caller's current share of each class
+#[utoipa::path(get, path = "/v1/share", responses(Answers))]
+async fn share(caller: Caller) -> Answered {
+    ask(caller, Query::Share).await
+}
+
+/// The venue's capacity, budgets and weights
+#[utoipa::path(get, path = "/v1/policy", responses(Answers))]
+async fn policy(caller: Caller) -> Answered {
+    ask(caller, Query::Policy).await
+}
+
+/// The newest block's header
+#[utoipa::path(get, path = "/v1/blocks/newest", responses(Answers))]
+async fn newest_header(caller: Caller) -> Answered {
+    ask(caller, Query::Header { height: None }).await
+}
+
+/// A kept block's header, with its hashes
+#[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path)), responses(Answers))]
+async fn header(caller: Caller, Params(height, _): Params<u64>) -> Answered {
+    ask(caller, Query::Header { height: Some(height) }).await
+}
+
+/// A whole kept block (operator only)
+#[utoipa::path(get, path = "/v1/blocks/{height}/records", params(("height" = u64, Path)), responses(Answers))]
+async fn block(caller: Caller, Params(height, _): Params<u64>) -> Answered {
+    ask(caller, Query::Block { height }).await
+}
+
+/// All money at one instant (operator only)
+#[utoipa::path(get, path = "/v1/audit", responses(Answers))]
+async fn audit(caller: Caller) -> Answered {
+    ask(caller, Query::Audit).await
+}

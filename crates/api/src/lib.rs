@@ -1,0 +1,64 @@
+//! JSON over HTTP and WebSocket, on async threads inside a gateway's process.
+//!
+//! It only translates. Every request goes on over a [`Bridge`] connection, where it meets the same
+//! checks, limits and admission as one that came by the binary protocol.
+
+mod auth;
+mod directory;
+mod extract;
+mod failure;
+mod feeds;
+mod http;
+pub mod limits;
+mod listener;
+mod openapi;
+mod session;
+mod websocket;
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_bridge::Bridge;
+use tokio::runtime::Runtime;
+
+/// What all requests share.
+struct Api {
+    bridge: Bridge,
+    directory: directory::Directory,
+    notary: auth::Notary,
+}
+
+/// The API's threads. Dropping it stops them.
+#[must_use]
+pub struct Server(Option<Runtime>);
+
+impl Drop for Server {
+    fn drop(&mut self) {
+        if let Some(runtime) = self.0.take() {
+            runtime.shutdown_background();
+        }
+    }
+}
+
+/// Serves the API on `listener`.
+pub fn serve(
+    listener: std::net::TcpListener,
+    tls: Arc<rustls::ServerConfig>,
+    bridge: Bridge,
+) -> io::Result<Server> {
+    let threads = std::thread::available_parallelism()?.get().min(limits::THREADS);
+    let runtime = tokio::runtime::Builder::new_multi_thread()
+        .worker_threads(threads)
+        .thread_name("api")
+        .enable_all()
+        .build()?;
+    listener.set_nonblocking(true)?;
+    let listener = {
+        let _context = runtime.enter();
+        tokio::net::TcpListener::from_std(listener)?
+    };
+    let api =
+        Api { directory: directory::Directory::new(bridge.clone()), bridge, notary: auth::Notary::new() };
+    runtime.spawn(listener::accept(listener, tls, http::router(Arc::new(api))));
+    Ok(Server(Some(runtime)))
+}

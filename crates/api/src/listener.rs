@@ -1,0 +1,74 @@
+//! Accepts connections, and makes sure that none can hold its place for ever without using it.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::Router;
+use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
+use hyper_util::rt::{TokioIo, TokioTimer};
+use hyper_util::service::TowerToHyperService;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use crate::limits;
+
+/// After an error such as having no file descriptor left.
+const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+
+/// One of [`limits::CONNECTIONS`]. A WebSocket keeps it when its HTTP connection ends.
+#[derive(Clone)]
+pub struct Place {
+    _permit: Arc<OwnedSemaphorePermit>,
+}
+
+pub async fn accept(listener: TcpListener, tls: Arc<rustls::ServerConfig>, router: Router) {
+    let (places, acceptor) = (Arc::new(Semaphore::new(limits::CONNECTIONS)), TlsAcceptor::from(tls));
+    while let Ok(permit) = places.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((socket, _)) => {
+                let place = Place { _permit: Arc::new(permit) };
+                let serving = serve(socket, acceptor.clone(), router.clone(), place);
+                tokio::spawn(async {
+                    if let Err(error) = serving.await {
+                        tracing::debug!(%error, "an API connection failed");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an API connection");
+                sleep(ACCEPT_PAUSE).await;
+            }
+        }
+    }
+}
+
+async fn serve(
+    socket: TcpStream,
+    acceptor: TlsAcceptor,
+    router: Router,
+    place: Place,
+) -> Result<(), axum::BoxError> {
+    socket.set_nodelay(true)?;
+    let stream = timeout(limits::READ_TIME, acceptor.accept(socket)).await??;
+    let router = TowerToHyperService::new(router);
+    let service = service_fn(|mut request| {
+        request.extensions_mut().insert(place.clone());
+        router.call(request)
+    });
+    let connection = http1::Builder::new()
+        .timer(TokioTimer::new())
+        .header_read_timeout(limits::IDLE_TIME)
+        .max_buf_size(limits::HEAD_BYTES)
+        .serve_connection(TokioIo::new(stream), service)
+        .with_upgrades();
+    let mut connection = pin!(connection);
+    if let Ok(ended) = timeout(limits::HTTP_LIFETIME, &mut connection).await {
+        return Ok(ended?);
+    }
+    connection.as_mut().graceful_shutdown();
+    Ok(timeout(limits::PARTING_TIME, connection).await??)
+}

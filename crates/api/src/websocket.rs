@@ -1,0 +1,217 @@
+//! One WebSocket, translated onto one bridge connection.
+//!
+//! One task does both directions, so a client that does not read is not read either: it cannot pile
+//! up answers.
+
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::extract::ws::rejection::WebSocketUpgradeRejection;
+use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
+use axum::response::Response;
+use futures_util::SinkExt;
+use serde::Deserialize;
+use tidewater_bridge::{Replies, Requests};
+use tidewater_json::{self as json, Answer, Problem, ProblemCode, Verdict};
+use tidewater_types::client::{Reply, Request};
+use tidewater_types::{Height, PublicKey};
+use tokio::time::timeout;
+
+use crate::failure::Failure;
+use crate::feeds::{Feed, Feeds};
+use crate::listener::Place;
+use crate::{Api, limits};
+
+/// The library's default of 128 KiB each way would cost 2,500 connections 640 MB.
+const READ_BUFFER_BYTES: usize = 4 << 10;
+const WRITE_BUFFER_BYTES: usize = 16 << 10;
+/// Replies written before the socket is flushed and looked at again.
+const REPLIES_PER_TURN: usize = 128;
+
+/// Open a WebSocket, which carries `Request`s one way and `Reply`s the other
+#[utoipa::path(get, path = "/v1/ws", security(), responses(
+    (status = 101, description = "The gateway's first message is a `hello`"),
+    (status = "default", description = "The request was not a WebSocket handshake", body = Failure),
+))]
+pub async fn upgrade(
+    State(api): State<Arc<Api>>,
+    Extension(place): Extension<Place>,
+    upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
+) -> Result<Response, Failure> {
+    let upgrade = upgrade
+        .map_err(|error| Failure::invalid(error.status(), error.body_text()))?
+        .read_buffer_size(READ_BUFFER_BYTES)
+        .write_buffer_size(WRITE_BUFFER_BYTES)
+        .max_frame_size(limits::MESSAGE_BYTES)
+        .max_message_size(limits::MESSAGE_BYTES);
+    Ok(upgrade.on_upgrade(async move |socket| {
+        let (requests, replies) = api.bridge.connect();
+        let mut link =
+            Link { api, socket, requests, feeds: Feeds::default(), asker: None, height: Height(0) };
+        let Err(reason) = link.translate(replies).await;
+        timeout(limits::PARTING_TIME, link.part(reason)).await.ok();
+        drop(place);
+    }))
+}
+
+struct Link {
+    api: Arc<Api>,
+    socket: WebSocket,
+    requests: Requests,
+    feeds: Feeds,
+    /// Some sender that has logged in here.
+    asker: Option<PublicKey>,
+    /// The newest published block that the gateway has mentioned.
+    height: Height,
+}
+
+/// The error is why the connection must end.
+type Flow<T = ()> = Result<T, String>;
+
+/// As much of a message as it takes to refuse it in its own terms.
+#[derive(Deserialize)]
+struct Envelope {
+    #[serde(rename = "type")]
+    kind: String,
+    id: u32,
+}
+
+impl Link {
+    async fn translate(&mut self, mut replies: Replies) -> Flow<std::convert::Infallible> {
+        let mut batch = Vec::new();
+        loop {
+            tokio::select! {
+                count = replies.recv_many(&mut batch, REPLIES_PER_TURN) => {
+                    if count == 0 {
+                        return Err("the gateway closed the connection".into());
+                    }
+                    for reply in batch.drain(..) {
+                        self.pass_reply(reply).await?;
+                    }
+                    within_stall_time(self.socket.flush()).await?;
+                }
+                message = self.socket.recv() => match message {
+                    Some(Ok(Message::Text(text))) => self.pass_request(text.as_bytes()).await?,
+                    Some(Ok(Message::Binary(bytes))) => self.pass_request(&bytes).await?,
+                    // The library has queued its pong. A client that never reads must not pile those up.
+                    Some(Ok(Message::Ping(_))) => within_stall_time(self.socket.flush()).await?,
+                    Some(Ok(Message::Pong(_))) => {}
+                    Some(Err(error)) => return Err(error.to_string()),
+                    Some(Ok(Message::Close(_))) | None => return Err("the client closed the connection".into()),
+                },
+            }
+        }
+    }
+
+    async fn pass_request(&mut self, text: &[u8]) -> Flow {
+        let request = match serde_json::from_slice::<json::Request>(text) {
+            Ok(request) => self.api.directory.translate(self.asker, |catalog| request.resolve(catalog)).await,
+            Err(error) => Err(Problem::new(ProblemCode::Invalid, error)),
+        };
+        match request {
+            Ok(Request::Subscribe { id, asker, topic, from }) => {
+                self.unsubscribe(id).await?;
+                match self.feeds.open(Feed { id, topic, cursor: from }) {
+                    Ok(number) => self.send(Request::Subscribe { id: number, asker, topic, from }).await,
+                    Err(error) => self.refuse(text, error).await,
+                }
+            }
+            Ok(Request::Unsubscribe { id }) => self.unsubscribe(id).await,
+            Ok(request) => self.send(request).await,
+            Err(error) => self.refuse(text, error).await,
+        }
+    }
+
+    async fn unsubscribe(&mut self, id: u32) -> Flow {
+        let Some(number) = self.feeds.close(id) else { return Ok(()) };
+        self.send(Request::Unsubscribe { id: number }).await
+    }
+
+    async fn send(&mut self, request: Request) -> Flow {
+        self.requests.send(request).await.map_err(|stopped| stopped.to_string())
+    }
+
+    async fn refuse(&mut self, text: &[u8], error: Problem) -> Flow {
+        let reply =
+            match serde_json::from_slice::<Envelope>(text).as_ref().map(|it| (it.kind.as_str(), it.id)) {
+                Ok(("submit", id)) => {
+                    json::Reply::Copy { id, arrived: self.height.0, verdict: Verdict::Refused { error } }
+                }
+                Ok(("query", id)) => json::Reply::Answer { id, answer: Answer::Error { error } },
+                Ok(("subscribe", id)) => {
+                    self.unsubscribe(id).await?;
+                    json::Reply::FeedEnded { id, next: None, error }
+                }
+                _ => json::Reply::Error { error },
+            };
+        within_stall_time(self.socket.send(text_of(&reply))).await
+    }
+
+    async fn pass_reply(&mut self, mut reply: Reply) -> Flow {
+        let (mut topic, mut advance) = (None, None);
+        match &mut reply {
+            Reply::Goodbye { reason } => return Err(std::mem::take(reason)),
+            Reply::LoggedIn { public_key, .. } => self.asker = Some(*public_key),
+            Reply::Hello { height, .. }
+            | Reply::Pong { height, .. }
+            | Reply::Copy { arrived: height, .. } => {
+                self.height = self.height.max(*height);
+            }
+            Reply::Feed { id, height, .. } => {
+                let Some(feed) = self.feeds.get_mut(*id) else { return Ok(()) };
+                (topic, advance) = (Some(feed.topic), Some((*id, Height(height.0 + 1))));
+                *id = feed.id;
+            }
+            Reply::FeedEnded { id, .. } => {
+                let Some(feed) = self.feeds.get_mut(*id) else { return Ok(()) };
+                *id = feed.id;
+                self.feeds.close(*id);
+            }
+            Reply::LoginFailed { .. } | Reply::Answer { .. } => {}
+        }
+        let describe = |catalog: &_| json::Reply::describe(&reply, topic, catalog);
+        let described = match (self.api.directory.translate(self.asker, describe).await, &reply) {
+            (Ok(described), _) => described,
+            (Err(error), &Reply::Answer { id, .. }) => {
+                json::Reply::Answer { id, answer: Answer::Error { error } }
+            }
+            // Skipping an update would leave a gap. The client resumes from its cursor.
+            (Err(error), _) => return Err(error.message),
+        };
+        within_stall_time(self.socket.feed(text_of(&described))).await?;
+        if let Some((number, cursor)) = advance
+            && let Some(feed) = self.feeds.get_mut(number)
+        {
+            feed.cursor = Some(cursor);
+        }
+        Ok(())
+    }
+
+    /// Tells the client where to resume each subscription, and why the connection ends.
+    async fn part(self, reason: String) -> Result<(), axum::Error> {
+        let Self { mut socket, feeds, requests, .. } = self;
+        drop(requests);
+        let said = async {
+            for Feed { id, cursor, .. } in feeds.into_open() {
+                let (next, error) =
+                    (cursor.map(|next| next.0), Problem::new(ProblemCode::Unavailable, &reason));
+                socket.feed(text_of(&json::Reply::FeedEnded { id, next, error })).await?;
+            }
+            socket.feed(text_of(&json::Reply::Goodbye { reason })).await
+        }
+        .await;
+        socket.close().await.and(said)
+    }
+}
+
+fn text_of(reply: &json::Reply) -> Message {
+    Message::text(serde_json::to_string(reply).expect("a reply is plain data"))
+}
+
+async fn within_stall_time(write: impl Future<Output = Result<(), axum::Error>>) -> Flow {
+    match timeout(limits::STALL_TIME, write).await {
+        Ok(written) => written.map_err(|error| error.to_string()),
+        Err(_) => Err(format!("slow reader: a write waited for {} s", limits::STALL_TIME.as_secs())),
+    }
+}
