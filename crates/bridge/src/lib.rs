@@ -31,7 +31,7 @@ pub fn new(wake: impl Fn() + Send + Sync + 'static) -> (Bridge, Port) {
 
 /// Names a connection of one bridge. It is never reused.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct VirtualId(u64);
+pub struct VirtualId(pub u64);
 
 /// What happened on a connection. Its events arrive in order.
 #[derive(Debug)]

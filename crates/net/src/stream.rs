@@ -88,14 +88,20 @@ impl TlsStream {
     /// Reads one chunk, if one waits. It fails at the end of the connection, and what came before
     /// is still in [`Self::received`].
     pub fn receive(&mut self) -> io::Result<()> {
+        self.receive_at_most(CHUNK_BYTES)
+    }
+
+    /// As [`Self::receive`], with a smaller chunk.
+    pub fn receive_at_most(&mut self, limit_bytes: usize) -> io::Result<()> {
         if !self.readable {
             return Ok(());
         }
-        let result = CIPHERTEXT.with_borrow_mut(|buffer| match self.socket.read(buffer) {
+        let limit_bytes = limit_bytes.min(CHUNK_BYTES);
+        let result = CIPHERTEXT.with_borrow_mut(|buffer| match self.socket.read(&mut buffer[..limit_bytes]) {
             Ok(0) => Err(closed()),
             Ok(length) => {
                 // A short read has drained the socket. Only an end that came with the data is left.
-                self.readable = length == buffer.len() || self.closing;
+                self.readable = length == limit_bytes || self.closing;
                 self.decrypt(&buffer[..length])
             }
             Err(error) if error.kind() == ErrorKind::WouldBlock => {

@@ -155,7 +155,7 @@ pub enum Verdict {
     TooOld,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum Topic {
     /// Every block's header, as the gateway publishes it.
     Headers,

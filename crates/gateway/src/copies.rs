@@ -1,0 +1,295 @@
+//! The life of a copy, from the client's `Submit` to its one final verdict.
+//!
+//! ```text
+//!            ┌── worker failed ──┐
+//!            ▼                   │          committed           ran
+//! submit ─▶ Held ─────────────▶ Sent ─────────────────▶ Acked ───────▶ outcome
+//!    │       ▲                   │ ╲ throttled
+//!    │       └─ unseen ─ Parked ◀┘  ╲─────────▶ refusal
+//!    │          too long     duplicate
+//!    └─ past its deadline ─▶ Overdue
+//! ```
+//!
+//! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use tidewater_types::client::{Reply, Verdict};
+use tidewater_types::machine::{Now, Outbox};
+use tidewater_types::peer::{Decline, Notice, ToExecutor};
+use tidewater_types::{Entry, Fate, Height, HolderId, Micros, NodeId, Refusal};
+
+use crate::dispatch::Dispatch;
+use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
+use crate::pending::{Copy, Pending, Stage, Ticket};
+use crate::routes::Routes;
+use crate::sessions::Sessions;
+use crate::tally::Tally;
+use crate::venue::Venue;
+use crate::{ConnectionId, shape};
+
+/// Copies checked on in one turn.
+const COPIES_PER_TURN: usize = 4096;
+/// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
+const LOOKUP_EVERY_US: Micros = 1_000;
+const LOOKUPS_AT_ONCE: usize = 512;
+/// A copy that a healthy worker took is sent again if it is still unseen after this many patiences.
+const LOST_AFTER_PATIENCES: u64 = 20;
+
+pub struct Copies {
+    pending: Pending,
+    queues: Vec<Dispatch>,
+    /// When to check on each copy. All wait equally long, so this is in order.
+    checks: VecDeque<(Micros, Ticket)>,
+    lookups: VecDeque<Ticket>,
+    lookups_at_us: Micros,
+    lookups_at_next_block: Vec<Ticket>,
+    same_key: Vec<Ticket>,
+    pub tally: Tally,
+}
+
+/// What the rest of the gateway lends to [`Copies`].
+pub struct Context<'a> {
+    pub now: Now,
+    pub venue: &'a Venue,
+    pub routes: &'a Routes,
+    pub sessions: &'a mut Sessions,
+}
+
+impl Copies {
+    pub fn new(shards: u8, pending: Pending) -> Self {
+        Self {
+            pending,
+            queues: (0..shards).map(|_| Dispatch::default()).collect(),
+            checks: VecDeque::new(),
+            lookups: VecDeque::new(),
+            lookups_at_us: 0,
+            lookups_at_next_block: Vec::new(),
+            same_key: Vec::new(),
+            tally: Tally::default(),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.pending.len()
+    }
+
+    pub fn submit(&mut self, connection: ConnectionId, id: u32, entry: Entry, cx: &mut Context) {
+        self.tally.received += 1;
+        let arrived = cx.venue.published();
+        let holder = match self.accept(connection, &entry, cx) {
+            Ok(holder) => holder,
+            Err(refusal) => {
+                let verdict = Verdict::Refused(refusal);
+                self.tally.count(&verdict);
+                return cx.sessions.reply(connection, Reply::Copy { id, arrived, verdict });
+            }
+        };
+        let overdue = entry.key.deadline() < cx.venue.committed_time();
+        let ticket = self.pending.insert(Copy {
+            connection,
+            id,
+            arrived,
+            holder,
+            entry,
+            stage: if overdue { Stage::Overdue } else { Stage::Held },
+            since_us: cx.now.mono_us,
+            in_doubt: false,
+            duplicate: overdue,
+            listed: false,
+        });
+        self.checks.push_back((cx.now.mono_us + cx.venue.patience_us, ticket));
+        if overdue {
+            self.look_up(ticket);
+        } else {
+            self.queues[usize::from(cx.routes.shard(holder).0)].push(ticket);
+        }
+    }
+
+    fn accept(&self, connection: ConnectionId, entry: &Entry, cx: &mut Context) -> Result<HolderId, Refusal> {
+        let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
+        let holder = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
+        let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
+        shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
+        if self.pending.len() >= if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 } {
+            return Err(Refusal::Unavailable);
+        }
+        if self.pending.of_key(entry.sender, entry.key).count() >= MAX_COPIES_PER_KEY {
+            return Err(Refusal::Invalid(format!(
+                "{MAX_COPIES_PER_KEY} copies of this key are waiting already"
+            )));
+        }
+        session.pending += 1;
+        Ok(holder)
+    }
+
+    pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
+        let Some(copy) = self.pending.get(ticket).filter(|copy| copy.stage == Stage::Sent(worker)) else {
+            return;
+        };
+        match decline {
+            Decline::Unavailable => self.hold(ticket, cx),
+            Decline::Throttled { class, rate_per_s, retry_after_ms } if !copy.in_doubt => {
+                let refusal = Refusal::Throttled { class, rate_per_s, retry_after_ms };
+                self.finish(ticket, Verdict::Refused(refusal), cx.sessions);
+            }
+            // A throttled copy that an earlier worker may have batched waits like any other duplicate.
+            Decline::Throttled { .. } | Decline::Duplicate => {
+                (copy.stage, copy.since_us, copy.duplicate) = (Stage::Parked, cx.now.mono_us, true);
+                self.look_up(ticket);
+            }
+        }
+    }
+
+    /// Settles the copies of one key.
+    pub fn noticed(&mut self, Notice { sender, key, fate }: Notice, cx: &mut Context) {
+        let mut tickets = mem::take(&mut self.same_key);
+        tickets.extend(self.pending.of_key(sender, key));
+        tickets.sort_unstable();
+        let mut share_used = false;
+        for ticket in tickets.drain(..) {
+            let copy = self.pending.get(ticket).expect("just found");
+            let verdict = match fate {
+                Fate::Ran { content, .. } | Fate::Committed { content }
+                    if content != copy.entry.action.fingerprint() =>
+                {
+                    Verdict::KeyReused
+                }
+                Fate::Ran { outcome, .. } => {
+                    let duplicate = copy.duplicate && !copy.in_doubt || mem::replace(&mut share_used, true);
+                    Verdict::Outcome { outcome, duplicate }
+                }
+                Fate::NeverRan => Verdict::Expired,
+                Fate::TooOld if copy.may_run() => Verdict::InDoubt,
+                Fate::TooOld => Verdict::TooOld,
+                Fate::Committed { .. } | Fate::Unseen => {
+                    self.keep_waiting(ticket, fate != Fate::Unseen, cx);
+                    continue;
+                }
+            };
+            self.finish(ticket, verdict, cx.sessions);
+        }
+        self.same_key = tickets;
+    }
+
+    fn keep_waiting(&mut self, ticket: Ticket, committed: bool, cx: &mut Context) {
+        let copy = self.pending.get(ticket).expect("the caller found it");
+        let patiences = cx.now.mono_us.saturating_sub(copy.since_us) / cx.venue.patience_us;
+        match copy.stage {
+            Stage::Acked => {}
+            _ if committed => {
+                copy.stage = Stage::Acked;
+                let ack = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::Ack };
+                cx.sessions.reply(copy.connection, ack);
+            }
+            Stage::Parked if patiences >= 1 => return self.hold(ticket, cx),
+            Stage::Sent(_) if patiences >= LOST_AFTER_PATIENCES => {
+                copy.in_doubt = true;
+                return self.hold(ticket, cx);
+            }
+            _ => {}
+        }
+        // Notices go only to the gateway whose copy ran, so a duplicate has to keep asking.
+        if copy.duplicate && !mem::replace(&mut copy.listed, true) {
+            self.lookups_at_next_block.push(ticket);
+        }
+    }
+
+    fn hold(&mut self, ticket: Ticket, cx: &Context) {
+        let copy = self.pending.get(ticket).expect("the caller found it");
+        (copy.stage, copy.since_us) = (Stage::Held, cx.now.mono_us);
+        self.queues[usize::from(cx.routes.shard(copy.holder).0)].push(ticket);
+    }
+
+    fn look_up(&mut self, ticket: Ticket) {
+        if self.pending.get(ticket).is_some_and(|copy| !mem::replace(&mut copy.listed, true)) {
+            self.lookups.push_back(ticket);
+        }
+    }
+
+    fn finish(&mut self, ticket: Ticket, verdict: Verdict, sessions: &mut Sessions) {
+        let copy = self.pending.remove(ticket).expect("the caller found it");
+        assert!(!(copy.in_doubt && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
+        self.tally.count(&verdict);
+        if let Some(session) = sessions.get(copy.connection) {
+            session.pending -= 1;
+            sessions
+                .replies
+                .push((copy.connection, Reply::Copy { id: copy.id, arrived: copy.arrived, verdict }));
+        }
+    }
+
+    pub fn block_published(&mut self) {
+        self.lookups.extend(self.lookups_at_next_block.drain(..));
+    }
+
+    /// Sends again all that `worker` had not got committed. The engine runs a key only once.
+    pub fn worker_failed(&mut self, worker: NodeId, cx: &Context) {
+        for ticket in self.pending.select(|copy| copy.stage == Stage::Sent(worker)) {
+            self.pending.get(ticket).expect("just selected").in_doubt = true;
+            self.tally.resent += 1;
+            self.hold(ticket, cx);
+        }
+    }
+
+    /// Notices sent before the new executor knew of this gateway are lost, so ask about every key.
+    pub fn executor_changed(&mut self) {
+        self.block_published();
+        for ticket in self.pending.select(|_| true) {
+            self.look_up(ticket);
+        }
+    }
+
+    /// Sends what is waiting, followed by `mark`. Returns when it must be called again, if soon.
+    pub fn poll(&mut self, mark: Height, cx: &mut Context, out: &mut Outbox) -> Option<Micros> {
+        let mut more = self.check_on_copies(cx);
+        for (queue, workers) in self.queues.iter_mut().zip(&cx.routes.workers) {
+            // With no executor the mark would stand still, and hold up every seal.
+            let workers = cx.routes.executor().map(|_| workers);
+            more |= queue.dispatch(cx.now.mono_us, workers, mark, &mut self.pending, out);
+        }
+        let lookups_at_us = self.send_lookups(cx, out);
+        if more { Some(cx.now.mono_us) } else { lookups_at_us }
+    }
+
+    /// Looks up each copy that is taking long, and gives up on those that the venue cannot serve.
+    fn check_on_copies(&mut self, cx: &mut Context) -> bool {
+        let now_us = cx.now.mono_us;
+        for _ in 0..COPIES_PER_TURN {
+            let Some((_, ticket)) = self.checks.pop_front_if(|(due_us, _)| *due_us <= now_us) else {
+                return false;
+            };
+            let Some(copy) = self.pending.get(ticket) else { continue };
+            let stranded = copy.stage == Stage::Held && now_us >= copy.since_us + cx.venue.outage_us;
+            if stranded || !cx.venue.is_live(cx.now) {
+                let verdict =
+                    if copy.may_run() { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
+                self.finish(ticket, verdict, cx.sessions);
+            } else {
+                self.look_up(ticket);
+                self.checks.push_back((now_us + cx.venue.patience_us, ticket));
+            }
+        }
+        true
+    }
+
+    fn send_lookups(&mut self, cx: &Context, out: &mut Outbox) -> Option<Micros> {
+        if !self.lookups.is_empty() && cx.now.mono_us >= self.lookups_at_us {
+            self.lookups_at_us = cx.now.mono_us + LOOKUP_EVERY_US;
+            let mut keys = Vec::new();
+            while keys.len() < LOOKUPS_AT_ONCE
+                && let Some(ticket) = self.lookups.pop_front()
+            {
+                let Some(copy) = self.pending.get(ticket) else { continue };
+                copy.listed = false;
+                keys.push((copy.entry.sender, copy.entry.key));
+            }
+            if let Some(executor) = cx.routes.executor().filter(|_| !keys.is_empty()) {
+                self.tally.looked_up += keys.len() as u64;
+                out.send(executor, ToExecutor::LookUp(keys));
+            }
+        }
+        (!self.lookups.is_empty()).then_some(self.lookups_at_us)
+    }
+}

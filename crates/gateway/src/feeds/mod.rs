@@ -1,0 +1,277 @@
+//! Feeds. A subscription is a cursor into the chain of blocks, so resuming, catching up and reading
+//! slowly are all one thing, and nothing is queued for a reader but its position.
+//!
+//! A subscription is in one place at a time: waiting for the answer to its check, ready to read,
+//! waiting for a block, asleep until a block touches its topic, or paused by a full connection.
+//! An ended one stays in its place until its turn comes, and is dropped then.
+
+mod index;
+mod shelf;
+mod subscription;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::mem;
+
+pub use index::Index;
+use shelf::{Need, Shelf};
+pub use subscription::Interest;
+use subscription::{Step, Subscription};
+use tidewater_types::client::{Reply, Topic};
+use tidewater_types::machine::{Now, Outbox};
+use tidewater_types::query::{Answer, QueryError};
+use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
+
+use crate::limits::{CURSOR_EVERY_BLOCKS, MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER, SLOW_READER_US};
+use crate::queries::{Queries, Question, Waiter};
+use crate::sessions::Sessions;
+use crate::venue::Venue;
+use crate::{ConnectionId, Job, Map};
+
+/// About 0.2 ms of work, counted in records.
+const WORK_PER_TURN: usize = 2048;
+const WORK_PER_STEP: usize = 4;
+const HEIGHTS_PER_TURN: usize = 32;
+const TIDY_EVERY_US: Micros = 250_000;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SubscriptionId(u64);
+
+/// What the rest of the gateway lends to [`Feeds`].
+pub struct Context<'a> {
+    pub now: Now,
+    pub venue: &'a Venue,
+    pub sessions: &'a mut Sessions,
+    pub queries: &'a mut Queries,
+    pub jobs: &'a mut Vec<Job>,
+}
+
+#[derive(Default)]
+pub struct Feeds {
+    pub shelf: Shelf,
+    subscriptions: Map<SubscriptionId, Subscription>,
+    by_connection: BTreeMap<(ConnectionId, u32), SubscriptionId>,
+    per_holder: Map<HolderId, u32>,
+    /// Subscriptions by their [`Need`].
+    needing: [usize; 3],
+    issued: u64,
+    /// Each comes with a block before which it is known to have nothing to read.
+    ready: VecDeque<(SubscriptionId, Height)>,
+    waiting: BTreeMap<(Height, Need), Vec<SubscriptionId>>,
+    asleep: Map<Topic, Vec<SubscriptionId>>,
+    /// Sleepers have been woken for every block up to this one.
+    swept: Height,
+    /// By connection, with the time when it filled up.
+    paused: Map<ConnectionId, (Micros, Vec<SubscriptionId>)>,
+    tidy_at_us: Micros,
+}
+
+impl Feeds {
+    pub fn len(&self) -> usize {
+        self.subscriptions.len()
+    }
+
+    /// A subscription with the id of a running one replaces it.
+    pub fn subscribe(&mut self, interest: Interest, cx: &mut Context) -> Result<(), QueryError> {
+        self.unsubscribe(interest.connection, interest.id);
+        let is_operator = interest.asker == SenderId::OPERATOR;
+        if interest.topic == Topic::Blocks && !is_operator {
+            return Err(QueryError::Forbidden);
+        }
+        let count = self.per_holder.entry(interest.holder).or_default();
+        if *count >= MAX_SUBSCRIPTIONS_PER_HOLDER && !is_operator
+            || self.subscriptions.len() >= MAX_SUBSCRIPTIONS
+        {
+            return Err(QueryError::Busy);
+        }
+        if cx.venue.published() == Height(0) && interest.from.is_none() {
+            return Err(QueryError::Unavailable);
+        }
+        *count += 1;
+        self.issued += 1;
+        let id = SubscriptionId(self.issued);
+        self.by_connection.insert((interest.connection, interest.id), id);
+        let subscription = Subscription::new(interest, cx.venue.published());
+        self.needing[subscription.need() as usize] += 1;
+        if !check(id, &subscription, cx) {
+            self.ready.push_back((id, Height(0)));
+        }
+        self.subscriptions.insert(id, subscription);
+        Ok(())
+    }
+
+    pub fn unsubscribe(&mut self, connection: ConnectionId, id: u32) {
+        let Some(id) = self.by_connection.remove(&(connection, id)) else { return };
+        let subscription = self.subscriptions.remove(&id).expect("both maps hold the same subscriptions");
+        self.needing[subscription.need() as usize] -= 1;
+        *self.per_holder.entry(subscription.interest.holder).or_default() -= 1;
+    }
+
+    fn end(&mut self, id: SubscriptionId, reason: QueryError, sessions: &mut Sessions) {
+        let Some(subscription) = self.subscriptions.get(&id) else { return };
+        let Interest { connection, id, .. } = subscription.interest;
+        sessions.reply(connection, Reply::FeedEnded { id, next: subscription.cursor(), reason });
+        self.unsubscribe(connection, id);
+    }
+
+    pub fn checked(&mut self, id: SubscriptionId, answer: Answer, cx: &mut Context) {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return };
+        match subscription.checked(answer) {
+            Ok(snapshot) => {
+                if let Some((height, update)) = snapshot {
+                    let Interest { connection, id, .. } = subscription.interest;
+                    cx.sessions.reply(connection, Reply::Feed { id, height, update });
+                }
+                self.ready.push_back((id, Height(0)));
+            }
+            Err(reason) => self.end(id, reason, cx.sessions),
+        }
+    }
+
+    /// The client has caught up with what it was sent.
+    pub fn resume(&mut self, connection: ConnectionId) {
+        if let Some((_, ids)) = self.paused.remove(&connection) {
+            self.wake(ids, Height(0));
+        }
+    }
+
+    fn wake(&mut self, ids: Vec<SubscriptionId>, from: Height) {
+        self.ready.extend(ids.into_iter().map(|id| (id, from)));
+    }
+
+    fn wake_all_sleepers(&mut self) {
+        for (_, ids) in mem::take(&mut self.asleep) {
+            self.wake(ids, Height(self.swept.0 + 1));
+        }
+    }
+
+    /// Says whether work is left for another turn.
+    pub fn poll(&mut self, reader: Option<NodeId>, cx: &mut Context, out: &mut Outbox) -> bool {
+        for connection in mem::take(&mut cx.sessions.closed) {
+            let held = self.by_connection.range((connection, 0)..=(connection, u32::MAX));
+            for id in held.map(|(&(_, id), _)| id).collect::<Vec<_>>() {
+                self.unsubscribe(connection, id);
+            }
+            self.paused.remove(&connection);
+        }
+        let needs_bodies = self.needing[Need::Body as usize..].iter().any(|&count| count > 0);
+        self.shelf.follow(reader, needs_bodies, cx, out);
+        self.tidy(cx);
+        self.sweep(cx);
+        self.serve_waiting(cx);
+
+        let mut work = 0;
+        while work < WORK_PER_TURN
+            && let Some((id, from)) = self.ready.pop_front()
+        {
+            work += WORK_PER_STEP + self.step(id, from, cx);
+        }
+        !self.ready.is_empty()
+    }
+
+    /// Ends the subscriptions of slow readers, and during an outage gives all others a turn to end.
+    fn tidy(&mut self, cx: &mut Context) {
+        let now_us = cx.now.mono_us;
+        if now_us < self.tidy_at_us {
+            return;
+        }
+        self.tidy_at_us = now_us + TIDY_EVERY_US;
+        let slow: Vec<_> =
+            self.paused.extract_if(|_, (since_us, _)| now_us >= *since_us + SLOW_READER_US).collect();
+        for id in slow.into_iter().flat_map(|(_, (_, ids))| ids) {
+            self.end(id, QueryError::Busy, cx.sessions);
+        }
+        if !cx.venue.is_live(cx.now) {
+            self.wake_all_sleepers();
+            for (_, ids) in mem::take(&mut self.waiting) {
+                self.wake(ids, Height(0));
+            }
+        }
+    }
+
+    /// Wakes the sleepers that each new block has something for.
+    fn sweep(&mut self, cx: &mut Context) {
+        while self.swept < cx.venue.published() && !self.asleep.is_empty() {
+            let height = Height(self.swept.0 + 1);
+            if height.0.is_multiple_of(CURSOR_EVERY_BLOCKS) || self.shelf.is_too_old(height) {
+                self.wake_all_sleepers();
+                break;
+            }
+            let Some(index) = self.shelf.get(height, Need::Index).and_then(|block| block.index.as_ref())
+            else {
+                return self.shelf.want(height, Need::Index, cx);
+            };
+            let woken = index.topics().filter_map(|topic| self.asleep.remove(&topic)).flatten();
+            self.ready.extend(woken.map(|id| (id, height)));
+            self.swept = height;
+        }
+        self.swept = cx.venue.published();
+    }
+
+    /// Newest first, so that readers of history cannot hold up those who follow the present.
+    fn serve_waiting(&mut self, cx: &mut Context) {
+        let published = self.waiting.range(..=(cx.venue.published(), Need::Index));
+        for (height, need) in published.rev().take(HEIGHTS_PER_TURN).map(|(&key, _)| key).collect::<Vec<_>>()
+        {
+            if self.shelf.get(height, need).is_none() && !self.shelf.is_too_old(height) {
+                self.shelf.want(height, need, cx);
+                continue;
+            }
+            let ids = self.waiting.remove(&(height, need)).expect("just listed");
+            if need == Need::Header && height == cx.venue.published() {
+                // Clients count the three blocks from the newest header that they have seen.
+                ids.into_iter().for_each(|id| self.ready.push_front((id, Height(0))));
+            } else {
+                self.wake(ids, Height(0));
+            }
+        }
+    }
+
+    /// Takes a ready subscription through at most one block, and puts it in its next place. Returns a
+    /// measure of the work.
+    fn step(&mut self, id: SubscriptionId, from: Height, cx: &mut Context) -> usize {
+        let Some(subscription) = self.subscriptions.get_mut(&id) else { return 0 };
+        subscription.next = subscription.next.max(from);
+        let (next, need, connection) =
+            (subscription.next, subscription.need(), subscription.interest.connection);
+        let block = self.shelf.get(next, need).filter(|_| next <= cx.venue.published());
+
+        if need > Need::Header && !cx.venue.is_live(cx.now) {
+            self.end(id, QueryError::Unavailable, cx.sessions);
+        } else if cx.sessions.get(connection).is_some_and(|session| session.congested) {
+            self.paused.entry(connection).or_insert((cx.now.mono_us, Vec::new())).1.push(id);
+        } else if next > self.swept && subscription.may_sleep() {
+            self.asleep.entry(subscription.interest.topic).or_default().push(id);
+        } else if let Some(block) = block {
+            let (step, work) = subscription.read(block);
+            match step {
+                Step::Recheck => {
+                    check(id, subscription, cx);
+                    return work;
+                }
+                Step::Skip => {}
+                Step::Send(update) => {
+                    let id = subscription.interest.id;
+                    cx.sessions.reply(connection, Reply::Feed { id, height: next, update });
+                }
+            }
+            self.ready.push_back((id, Height(0)));
+            return work;
+        } else if self.shelf.is_too_old(next) {
+            self.end(id, QueryError::TooOld, cx.sessions);
+        } else if next.0 > cx.venue.published().0 + 1 {
+            // It is looked at again with each block, so that it is dropped soon after it ends.
+            self.waiting.entry((Height(cx.venue.published().0 + 1), Need::Header)).or_default().push(id);
+        } else {
+            self.waiting.entry((next, need)).or_default().push(id);
+        }
+        0
+    }
+}
+
+/// Asks what `subscription` must know before it reads on, and says whether there was anything.
+fn check(id: SubscriptionId, subscription: &Subscription, cx: &mut Context) -> bool {
+    let Some(query) = subscription.check() else { return false };
+    let Interest { asker, holder, .. } = subscription.interest;
+    cx.queries.ask(cx.now.mono_us, Question { waiter: Waiter::Subscription(id), asker, holder, query });
+    true
+}

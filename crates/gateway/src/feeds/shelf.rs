@@ -1,0 +1,183 @@
+//! The blocks that feeds are made from. New ones are streamed while someone needs them; older ones,
+//! and any that a change of executor skipped, are fetched one by one and at a bounded rate.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+
+use bytes::Bytes;
+use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::ToExecutor;
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
+
+use super::{Context, Index};
+use crate::jobs::{Job, Work};
+use crate::queries::{Question, Waiter};
+
+const MAX_BLOCKS: usize = 4096;
+const MAX_BYTES: usize = 32 << 20;
+const MAX_FETCHES: usize = 16;
+const MAX_INDEX_JOBS: usize = 4;
+/// Blocks after the one that a reader waits for, which are asked for with it.
+const READ_AHEAD: u64 = 8;
+/// History costs the replica disk reads, and this thread decryption.
+const FETCH_BYTES_PER_US: usize = 100;
+const RETRY_US: Micros = 20_000;
+
+/// How much of a block a topic needs.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    Header,
+    Body,
+    Index,
+}
+
+pub struct Shelved {
+    pub source: NodeId,
+    pub header: BlockHeader,
+    pub body: Option<Bytes>,
+    pub index: Option<Index>,
+}
+
+impl Shelved {
+    fn has(&self, need: Need) -> bool {
+        match need {
+            Need::Header => true,
+            Need::Body => self.body.is_some(),
+            Need::Index => self.index.is_some(),
+        }
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.body.as_ref().map_or(0, Bytes::len) + self.index.as_ref().map_or(0, Index::size_bytes)
+    }
+}
+
+#[derive(Default)]
+pub struct Shelf {
+    blocks: BTreeMap<Height, Shelved>,
+    /// Oldest arrival first.
+    arrivals: VecDeque<Height>,
+    size_bytes: usize,
+    reader: Option<NodeId>,
+    /// The block that the reader's stream brings next.
+    stream: Option<Height>,
+    fetching: BTreeSet<Height>,
+    indexing: BTreeSet<Height>,
+    /// Nothing is asked for before this time.
+    rest_until_us: Micros,
+    /// The reader keeps no block below this one.
+    floor: Height,
+}
+
+impl Shelf {
+    pub fn get(&self, height: Height, need: Need) -> Option<&Shelved> {
+        self.blocks.get(&height).filter(|block| block.has(need))
+    }
+
+    pub fn is_too_old(&self, height: Height) -> bool {
+        height < self.floor
+    }
+
+    pub fn put(&mut self, source: NodeId, header: BlockHeader, body: Option<Bytes>) {
+        let block = self.blocks.entry(header.height).or_insert_with(|| {
+            self.arrivals.push_back(header.height);
+            Shelved { source, header, body: None, index: None }
+        });
+        if let Some(body) = body.filter(|_| block.body.is_none()) {
+            self.size_bytes += body.len();
+            // The header is replaced too, so that what is served is all from the source that it names.
+            *block = Shelved { source, header, body: Some(body), index: None };
+        }
+        while self.arrivals.len() > MAX_BLOCKS || self.size_bytes > MAX_BYTES && self.arrivals.len() > 16 {
+            let oldest = self.arrivals.pop_front().expect("there are several");
+            self.size_bytes -= self.blocks.remove(&oldest).expect("every arrival is shelved").size_bytes();
+        }
+    }
+
+    pub fn indexed(&mut self, height: Height, index: Index) {
+        self.indexing.remove(&height);
+        if let Some(block) = self.blocks.get_mut(&height).filter(|block| block.body.is_some()) {
+            self.size_bytes += index.size_bytes();
+            block.index = Some(index);
+        }
+    }
+
+    pub fn streamed(&mut self, source: NodeId, block: Block, out: &mut Outbox) {
+        let height = block.header.height;
+        if let Some(next) = self.stream.as_mut().filter(|_| self.reader == Some(source)) {
+            *next = Height(height.0 + 1).max(*next);
+            out.send(source, ToExecutor::BlocksTaken(height));
+        }
+        self.put(source, block.header, Some(block.body));
+    }
+
+    pub fn stream_ended(&mut self, now_us: Micros, source: NodeId) {
+        if self.reader == Some(source) {
+            (self.stream, self.rest_until_us) = (None, now_us + RETRY_US);
+        }
+    }
+
+    pub fn fetched(&mut self, now_us: Micros, height: Height, source: Option<NodeId>, answer: Answer) {
+        self.fetching.remove(&height);
+        match (source, answer) {
+            (Some(source), Answer::Header(header)) => self.put(source, header, None),
+            (Some(source), Answer::Block(Block { header, body })) => {
+                self.rest_until_us =
+                    self.rest_until_us.max(now_us) + (body.len() / FETCH_BYTES_PER_US) as u64;
+                self.put(source, header, Some(body));
+            }
+            (_, Answer::Error(QueryError::TooOld)) => self.floor = self.floor.max(Height(height.0 + 1)),
+            _ => self.rest_until_us = now_us + RETRY_US,
+        }
+    }
+
+    /// Moves, starts or stops the stream of new blocks.
+    pub fn follow(&mut self, reader: Option<NodeId>, wanted: bool, cx: &Context, out: &mut Outbox) {
+        if (reader != self.reader || !wanted)
+            && let (Some(old), Some(_)) = (self.reader, self.stream.take())
+        {
+            out.send(old, ToExecutor::StreamBlocks(None));
+        }
+        if reader != self.reader {
+            (self.reader, self.floor) = (reader, Height(0));
+        }
+        if let Some(reader) = reader
+            && wanted
+            && self.stream.is_none()
+            && cx.now.mono_us >= self.rest_until_us
+        {
+            self.stream = Some(Height(cx.venue.published().0 + 1));
+            out.send(reader, ToExecutor::StreamBlocks(self.stream));
+        }
+    }
+
+    /// Sets about getting a published block that someone waits for, and a few after it.
+    pub fn want(&mut self, first: Height, need: Need, cx: &mut Context) {
+        for height in (first.0..=cx.venue.published().0.min(first.0 + READ_AHEAD)).map(Height) {
+            match self.blocks.get(&height) {
+                Some(block) if block.has(need) => {}
+                Some(&Shelved { header, body: Some(ref body), .. }) => {
+                    if self.indexing.len() < MAX_INDEX_JOBS && self.indexing.insert(height) {
+                        cx.jobs.push(Job(Work::Index(Block { header, body: body.clone() })));
+                    }
+                }
+                _ if self.stream.is_some_and(|next| height >= next) => {}
+                _ => self.fetch(height, need, cx),
+            }
+        }
+    }
+
+    fn fetch(&mut self, height: Height, need: Need, cx: &mut Context) {
+        let may = cx.now.mono_us >= self.rest_until_us && self.fetching.len() < MAX_FETCHES;
+        if may && self.fetching.insert(height) {
+            let query = if need == Need::Header {
+                Query::Header { height: Some(height) }
+            } else {
+                Query::Block { height }
+            };
+            let (asker, holder) = (SenderId::OPERATOR, HolderId(SenderId::OPERATOR.0));
+            cx.queries.ask(cx.now.mono_us, Question { waiter: Waiter::Shelf(height), asker, holder, query });
+        }
+    }
+}

@@ -1,0 +1,44 @@
+//! The limits that a client can meet. `docs/protocol.md` states each of them.
+
+use tidewater_types::Micros;
+
+pub const MAX_CONNECTIONS: usize = 16_000;
+/// Senders logged in, or logging in, on one connection.
+pub const MAX_SENDERS_PER_CONNECTION: usize = 1 << 16;
+/// Logins under way at one gateway.
+pub const MAX_LOGINS: usize = 1 << 18;
+/// Bad signatures that close a connection.
+pub const MAX_BAD_LOGINS: u32 = 16;
+/// A connection is closed if no sender has logged in on it by this time.
+pub const LOGIN_TIMEOUT_US: Micros = 30_000_000;
+/// A connection is closed once it has sent nothing for this long.
+pub const IDLE_TIMEOUT_US: Micros = 300_000_000;
+
+/// Copies that wait for a verdict at one gateway.
+pub const MAX_PENDING: usize = 1 << 20;
+/// The second half of [`MAX_PENDING`] is kept for connections with fewer waiting copies than this.
+pub const QUIET_PENDING: u32 = 32;
+/// Copies of one key that wait for a verdict at one gateway.
+pub const MAX_COPIES_PER_KEY: usize = 64;
+/// Markets in one grant.
+pub const MAX_GRANT_MARKETS: usize = 1024;
+
+/// Unanswered queries at one gateway.
+pub const MAX_QUERIES: usize = 1 << 17;
+/// Unanswered queries of one holder, look-ups of keys aside.
+pub const MAX_QUERIES_PER_HOLDER: u32 = 64;
+/// Unanswered look-ups of one holder.
+pub const MAX_LOOKUPS_PER_HOLDER: u32 = 1 << 14;
+/// Queries and new subscriptions of one holder. It may use a second's worth at once.
+pub const QUERIES_PER_S: u64 = 5_000;
+/// Look-ups that cost as much as one other query.
+pub const LOOKUPS_PER_QUERY: u64 = 20;
+/// How long a query, or a login, waits for a replica.
+pub const ANSWER_TIMEOUT_US: Micros = 5_000_000;
+
+pub const MAX_SUBSCRIPTIONS: usize = 1 << 17;
+pub const MAX_SUBSCRIPTIONS_PER_HOLDER: u32 = 1024;
+/// Subscriptions end once their connection has been too full to take more for this long.
+pub const SLOW_READER_US: Micros = 5_000_000;
+/// A topic that has said nothing for between one and two times this many blocks sends an empty update.
+pub const CURSOR_EVERY_BLOCKS: u64 = 128;

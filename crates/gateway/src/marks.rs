@@ -1,0 +1,44 @@
+//! Marks: "all that reached me before I published this block has been sent". The seal of the block two
+//! higher waits for them, which is what keeps the three-block promise.
+
+use std::collections::VecDeque;
+
+use tidewater_types::{Height, Micros};
+
+/// A client that has not heard of a block yet counts from the one before. This is the time allowed for
+/// the news to reach it, and for what it sent just before to reach the gateway.
+const IN_TRANSIT_US: Micros = 3_000;
+/// How much longer a mark waits for unread input. A flood is never read to its end.
+const UNREAD_US: Micros = 4_000;
+
+#[derive(Default)]
+pub struct Marks {
+    released: Height,
+    /// Published blocks, and when each may be marked.
+    waiting: VecDeque<(Height, Micros)>,
+    read_at_us: Option<Micros>,
+    unread_input: bool,
+}
+
+impl Marks {
+    pub fn input_read(&mut self, at_us: Micros, left: bool) {
+        (self.read_at_us, self.unread_input) = (Some(at_us), left);
+    }
+
+    pub fn published(&mut self, now_us: Micros, height: Height) {
+        self.waiting.push_back((height, now_us + IN_TRANSIT_US));
+    }
+
+    /// The mark to send after the copies of this turn.
+    pub fn release(&mut self, now_us: Micros) -> Height {
+        let read_at_us = self.read_at_us.unwrap_or(now_us);
+        while self.due_us().is_some_and(|due_us| due_us <= read_at_us) {
+            self.released = self.waiting.pop_front().expect("a mark is due").0;
+        }
+        self.released
+    }
+
+    pub fn due_us(&self) -> Option<Micros> {
+        self.waiting.front().map(|&(_, at_us)| at_us + if self.unread_input { UNREAD_US } else { 0 })
+    }
+}

@@ -1,0 +1,136 @@
+//! The table of copies that wait for a verdict, found by ticket or by sender and key.
+
+use std::hash::BuildHasher;
+
+use foldhash::fast::FixedState;
+use hashbrown::HashTable;
+use tidewater_types::{Entry, Height, HolderId, Key, Micros, NodeId, SenderId};
+
+use crate::ConnectionId;
+use crate::limits::MAX_PENDING;
+
+const SLOT_BITS: u32 = MAX_PENDING.ilog2();
+/// Room for a burst, taken at the start so that nothing is moved or rehashed in the middle of one.
+const RESERVED: usize = 100_000;
+
+/// Names a copy: a serial number above its slot. Later copies have higher tickets.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket(pub u64);
+
+impl Ticket {
+    fn slot(self) -> usize {
+        (self.0 % (1 << SLOT_BITS)) as usize
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// It waits for a healthy worker.
+    Held,
+    Sent(NodeId),
+    /// A batch may hold its key already. It is sent again if that is not committed in time.
+    Parked,
+    /// Its key is committed, and the client has the ack.
+    Acked,
+    /// It came after its key's deadline, so only a look-up can answer it.
+    Overdue,
+}
+
+pub struct Copy {
+    pub connection: ConnectionId,
+    pub id: u32,
+    pub arrived: Height,
+    pub holder: HolderId,
+    pub entry: Entry,
+    pub stage: Stage,
+    /// When it entered its stage.
+    pub since_us: Micros,
+    /// It was sent to a worker that never said what became of it. It must never be refused.
+    pub in_doubt: bool,
+    /// Its fate rides on another copy, which may have gone through another gateway.
+    pub duplicate: bool,
+    /// It is in a queue to be looked up.
+    pub listed: bool,
+}
+
+impl Copy {
+    /// Whether a batch may hold this very copy, or the client has been told that one holds its key.
+    pub fn may_run(&self) -> bool {
+        self.in_doubt || matches!(self.stage, Stage::Sent(_) | Stage::Acked)
+    }
+}
+
+pub struct Pending {
+    slots: Vec<Option<(Ticket, Copy)>>,
+    free: Vec<u32>,
+    /// One entry for each copy, so a key may have several.
+    by_key: HashTable<u32>,
+    hasher: FixedState,
+    serial: u64,
+}
+
+impl Pending {
+    /// The first serial number is random, so that a worker's word on a copy that an earlier run of
+    /// this gateway sent cannot be taken for one of this run's.
+    pub fn new(hash_seed: u64, serial_seed: u64) -> Self {
+        Self {
+            slots: Vec::with_capacity(RESERVED),
+            free: Vec::new(),
+            by_key: HashTable::with_capacity(RESERVED),
+            hasher: FixedState::with_seed(hash_seed),
+            serial: serial_seed >> (SLOT_BITS + 1),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.by_key.len()
+    }
+
+    pub fn insert(&mut self, copy: Copy) -> Ticket {
+        assert!(self.len() < MAX_PENDING, "the caller checks for room");
+        let slot = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(None);
+            self.slots.len() as u32 - 1
+        });
+        self.serial += 1;
+        let ticket = Ticket(self.serial << SLOT_BITS | u64::from(slot));
+        self.slots[slot as usize] = Some((ticket, copy));
+        let hash = |slot: &u32| {
+            let (_, copy) = self.slots[*slot as usize].as_ref().expect("an indexed slot is full");
+            self.hasher.hash_one((copy.entry.sender, copy.entry.key.as_u128()))
+        };
+        self.by_key.insert_unique(hash(&slot), slot, hash);
+        ticket
+    }
+
+    pub fn get(&mut self, ticket: Ticket) -> Option<&mut Copy> {
+        let (held, copy) = self.slots.get_mut(ticket.slot())?.as_mut()?;
+        (*held == ticket).then_some(copy)
+    }
+
+    pub fn remove(&mut self, ticket: Ticket) -> Option<Copy> {
+        let slot = ticket.slot() as u32;
+        let (_, copy) = self.slots.get_mut(ticket.slot())?.take_if(|(held, _)| *held == ticket)?;
+        let hash = self.hasher.hash_one((copy.entry.sender, copy.entry.key.as_u128()));
+        self.by_key.find_entry(hash, |&held| held == slot).expect("every copy is indexed").remove();
+        self.free.push(slot);
+        Some(copy)
+    }
+
+    /// The copies of one key, in no particular order.
+    pub fn of_key(&self, sender: SenderId, key: Key) -> impl Iterator<Item = Ticket> {
+        self.by_key.iter_hash(self.hasher.hash_one((sender, key.as_u128()))).filter_map(move |&slot| {
+            let (ticket, copy) = self.slots[slot as usize].as_ref()?;
+            (copy.entry.key == key && copy.entry.sender == sender).then_some(*ticket)
+        })
+    }
+
+    /// The copies that `wanted` picks, oldest first. It reads the whole table, so it is for faults only.
+    pub fn select(&self, wanted: impl Fn(&Copy) -> bool) -> Vec<Ticket> {
+        let copies = self.by_key.iter().filter_map(|&slot| self.slots[slot as usize].as_ref());
+        let mut tickets: Vec<_> =
+            copies.filter(|(_, copy)| wanted(copy)).map(|(ticket, _)| *ticket).collect();
+        tickets.sort_unstable();
+        tickets
+    }
+}

@@ -1,0 +1,163 @@
+//! Queries on their way to an executor, a follower or a worker, and each holder's allowance of them.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::{ToExecutor, ToWorker};
+use tidewater_types::query::Query;
+use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
+
+use crate::feeds::SubscriptionId;
+use crate::limits::{
+    ANSWER_TIMEOUT_US, LOOKUPS_PER_QUERY, MAX_LOOKUPS_PER_HOLDER, MAX_QUERIES, MAX_QUERIES_PER_HOLDER,
+    QUERIES_PER_S,
+};
+use crate::routes::Routes;
+use crate::{ConnectionId, Map};
+
+const QUERY_COST_US: Micros = 1_000_000 / QUERIES_PER_S;
+const QUERIES_PER_TURN: usize = 512;
+
+/// Who waits for an answer.
+#[derive(Clone, Copy)]
+pub enum Waiter {
+    Client { connection: ConnectionId, id: u32 },
+    Subscription(SubscriptionId),
+    Shelf(Height),
+}
+
+pub struct Question {
+    pub waiter: Waiter,
+    pub asker: SenderId,
+    pub holder: HolderId,
+    pub query: Query,
+}
+
+struct Asked {
+    question: Question,
+    since_us: Micros,
+    sent_to: Option<NodeId>,
+}
+
+#[derive(Default)]
+struct Allowance {
+    /// Unanswered queries, then unanswered look-ups.
+    in_flight: [u32; 2],
+    /// When the holder will have paid for all that it has asked so far.
+    paid_at_us: Micros,
+}
+
+pub struct Queries {
+    /// Ids rise with time.
+    asked: BTreeMap<u64, Asked>,
+    next_id: u64,
+    /// Where to go on checking that each query is with the right node.
+    route_from: u64,
+    allowances: Map<HolderId, Allowance>,
+}
+
+fn is_lookup(query: &Query) -> bool {
+    matches!(query, Query::Fate { .. })
+}
+
+impl Queries {
+    /// The first id is random, so that an answer meant for an earlier run of this gateway finds no taker.
+    pub fn new(seed: u64) -> Self {
+        Self { asked: BTreeMap::new(), next_id: seed >> 1, route_from: 0, allowances: Map::default() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.asked.len()
+    }
+
+    /// Charges `holder` for a query, or for a new subscription, and says whether it may have it.
+    pub fn allow(&mut self, now_us: Micros, holder: HolderId, query: Option<&Query>) -> bool {
+        if holder.0 == SenderId::OPERATOR.0 {
+            return self.asked.len() < MAX_QUERIES;
+        }
+        let allowance = self.allowances.entry(holder).or_default();
+        let (room, cost_us) = match query.map(is_lookup) {
+            Some(true) => {
+                (allowance.in_flight[1] < MAX_LOOKUPS_PER_HOLDER, QUERY_COST_US / LOOKUPS_PER_QUERY)
+            }
+            Some(false) => (allowance.in_flight[0] < MAX_QUERIES_PER_HOLDER, QUERY_COST_US),
+            None => (true, QUERY_COST_US),
+        };
+        let paid_at_us = allowance.paid_at_us.max(now_us) + cost_us;
+        let allowed = room && paid_at_us <= now_us + 1_000_000 && self.asked.len() < MAX_QUERIES;
+        if allowed {
+            allowance.paid_at_us = paid_at_us;
+        }
+        allowed
+    }
+
+    pub fn ask(&mut self, now_us: Micros, question: Question) {
+        if let Some(count) = self.in_flight(&question) {
+            *count += 1;
+        }
+        self.asked.insert(self.next_id, Asked { question, since_us: now_us, sent_to: None });
+        self.next_id += 1;
+    }
+
+    /// Takes the query that `id` answers, and the node that it was last sent to.
+    pub fn take(&mut self, id: u64) -> Option<(Waiter, Option<NodeId>)> {
+        let asked = self.asked.remove(&id)?;
+        if let Some(count) = self.in_flight(&asked.question) {
+            *count -= 1;
+        }
+        Some((asked.question.waiter, asked.sent_to))
+    }
+
+    fn in_flight(&mut self, question: &Question) -> Option<&mut u32> {
+        let Waiter::Client { .. } = question.waiter else { return None };
+        let allowance = self.allowances.entry(question.holder).or_default();
+        Some(&mut allowance.in_flight[usize::from(is_lookup(&question.query))])
+    }
+
+    /// Whether `id` is waiting for an answer from `node`.
+    pub fn is_with(&self, id: u64, node: NodeId) -> bool {
+        self.asked.get(&id).is_some_and(|asked| asked.sent_to == Some(node))
+    }
+
+    /// The oldest query, if it has waited too long: `unsent_us` for a node to ask, or else the timeout.
+    pub fn overdue(&self, now_us: Micros, unsent_us: Micros) -> Option<u64> {
+        let (&id, asked) = self.asked.first_key_value()?;
+        let limit_us = if asked.sent_to.is_some() { ANSWER_TIMEOUT_US } else { unsent_us };
+        (now_us >= asked.since_us + limit_us).then_some(id)
+    }
+
+    /// Makes [`Self::poll`] send every query whose node has changed again.
+    pub fn routes_changed(&mut self, left: Option<NodeId>) {
+        for asked in self.asked.values_mut().filter(|asked| asked.sent_to == left) {
+            asked.sent_to = None;
+        }
+        self.route_from = 0;
+    }
+
+    /// Says whether work is left for another turn.
+    pub fn poll(&mut self, routes: &Routes, out: &mut Outbox) -> bool {
+        for (count, (&id, asked)) in self.asked.range_mut(self.route_from..).enumerate() {
+            if count == QUERIES_PER_TURN {
+                self.route_from = id;
+                return true;
+            }
+            if asked.sent_to.is_some() {
+                continue;
+            }
+            let Question { asker, holder, query, .. } = &asked.question;
+            asked.sent_to = match query {
+                Query::Share => routes.worker(routes.shard(*holder)),
+                // A follower may be behind an outcome that this gateway has already given.
+                Query::Fate { .. } => routes.executor(),
+                _ => routes.reader(),
+            };
+            match asked.sent_to {
+                Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskShare { id, holder: *holder }),
+                Some(node) => out.send(node, ToExecutor::Query { id, asker: *asker, query: query.clone() }),
+                None => {}
+            }
+        }
+        self.route_from = self.next_id;
+        false
+    }
+}

@@ -1,0 +1,108 @@
+//! Open connections, who has logged in on each, and the replies on their way out.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::client::Reply;
+use tidewater_types::{HolderId, Micros, SenderId};
+
+use crate::Map;
+use crate::limits::{IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US};
+
+/// Connections closed for silence in one turn.
+const TIMEOUTS_PER_TURN: usize = 32;
+
+/// Names a connection. The driver chooses it, and never uses it twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ConnectionId(pub u64);
+
+pub struct Session {
+    pub challenge: [u8; 32],
+    pub senders: Map<SenderId, HolderId>,
+    /// Copies that wait for a verdict.
+    pub pending: u32,
+    /// Logins under way.
+    pub logins: usize,
+    pub bad_logins: u32,
+    /// The client has much left to read, so it is sent only what it must have.
+    pub congested: bool,
+    pub heard_us: Micros,
+    check_at_us: Micros,
+}
+
+#[derive(Default)]
+pub struct Sessions {
+    open: Map<ConnectionId, Session>,
+    checks: BTreeSet<(Micros, ConnectionId)>,
+    pub replies: Vec<(ConnectionId, Reply)>,
+    /// Connections that have closed, and may still have subscriptions.
+    pub closed: Vec<ConnectionId>,
+    pub dismissed_total: u64,
+}
+
+impl Sessions {
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn open(&mut self, now_us: Micros, connection: ConnectionId, challenge: [u8; 32]) {
+        let session = Session {
+            challenge,
+            senders: Map::default(),
+            pending: 0,
+            logins: 0,
+            bad_logins: 0,
+            congested: false,
+            heard_us: now_us,
+            check_at_us: now_us + LOGIN_TIMEOUT_US,
+        };
+        self.checks.insert((session.check_at_us, connection));
+        self.open.insert(connection, session);
+    }
+
+    pub fn get(&mut self, connection: ConnectionId) -> Option<&mut Session> {
+        self.open.get_mut(&connection)
+    }
+
+    pub fn close(&mut self, connection: ConnectionId) {
+        if let Some(session) = self.open.remove(&connection) {
+            self.checks.remove(&(session.check_at_us, connection));
+            self.closed.push(connection);
+        }
+    }
+
+    /// Closes a connection and tells the client why.
+    pub fn dismiss(&mut self, connection: ConnectionId, reason: impl ToString) {
+        if self.open.contains_key(&connection) {
+            self.replies.push((connection, Reply::Goodbye { reason: reason.to_string() }));
+            self.dismissed_total += 1;
+            self.close(connection);
+        }
+    }
+
+    /// Does nothing if the connection has closed.
+    pub fn reply(&mut self, connection: ConnectionId, reply: Reply) {
+        if self.open.contains_key(&connection) {
+            self.replies.push((connection, reply));
+        }
+    }
+
+    pub fn dismiss_silent(&mut self, now_us: Micros) {
+        for _ in 0..TIMEOUTS_PER_TURN {
+            let Some(&(_, connection)) = self.checks.first().filter(|&&(at_us, _)| at_us <= now_us) else {
+                return;
+            };
+            let session = self.open.get_mut(&connection).expect("a check is removed with its session");
+            if session.senders.is_empty() {
+                let seconds = LOGIN_TIMEOUT_US / 1_000_000;
+                self.dismiss(connection, format!("timeout: no sender logged in within {seconds} s"));
+            } else if now_us >= session.heard_us + IDLE_TIMEOUT_US {
+                let seconds = IDLE_TIMEOUT_US / 1_000_000;
+                self.dismiss(connection, format!("timeout: nothing was received for {seconds} s"));
+            } else {
+                self.checks.pop_first();
+                session.check_at_us = session.heard_us + IDLE_TIMEOUT_US;
+                self.checks.insert((session.check_at_us, connection));
+            }
+        }
+    }
+}

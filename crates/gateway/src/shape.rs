@@ -1,0 +1,28 @@
+//! What can be refused without knowing the venue's state. The engine checks everything else.
+
+use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::{Action, Entry, Refusal, SenderId, UnixMillis};
+
+use crate::limits::MAX_GRANT_MARKETS;
+
+/// `clock` is the venue's.
+pub fn check(entry: &Entry, clock: UnixMillis) -> Result<(), Refusal> {
+    if entry.key.created() > clock + KEY_FUTURE_MS {
+        return Err(Refusal::KeyInFuture);
+    }
+    let fault = match &entry.action {
+        // These two bypass admission, so from anyone else they would be a way round the fair share.
+        Action::Operate(_) if entry.sender != SenderId::OPERATOR => {
+            "only the operator may do this".to_owned()
+        }
+        Action::Prices(_) if entry.sender != SenderId::ORACLE => "only the oracle may send prices".to_owned(),
+        Action::Place(order) | Action::Replace { order, .. } if order.size.0 == 0 => {
+            "an order's size must be above 0".to_owned()
+        }
+        Action::Grant { markets, .. } if markets.len() > MAX_GRANT_MARKETS => {
+            format!("a grant names at most {MAX_GRANT_MARKETS} markets")
+        }
+        _ => return Ok(()),
+    };
+    Err(Refusal::Invalid(fault))
+}
