@@ -59,6 +59,11 @@ impl RealDisk {
         Ok(Self::start(folder.to_owned(), wake))
     }
 
+    /// Opens `folder` without tidying it, to read what another process may still be writing.
+    pub fn inspect(folder: &Path) -> Self {
+        Self::start(folder.to_owned(), Arc::new(|| {}))
+    }
+
     fn start(folder: PathBuf, wake: Wake) -> Self {
         let (sender, requests) = crossbeam_channel::unbounded();
         let progress = Arc::<Progress>::default();
