@@ -1,7 +1,90 @@
 //! Checks the venue's promises from outside, from a [`History`] of what clients sent and got back.
 //!
-//! It shares only the wire types with the venue, and none of its decisions.
+//! It shares only the wire types with the venue, and none of its decisions. The work has three
+//! steps, each on all cores. Between them records wait in buckets that spill to disk, so that only
+//! one bucket a core is in memory.
+//!
+//! 1. `intake` joins each copy with its replies, while `chain` replays the blocks.
+//! 2. `share` finds the copies that were within their share, a second at a time, and `fairness`
+//!    judges each stretch of overload.
+//! 3. `keys` puts all that is known of each key side by side, and judges it.
 
+mod chain;
+mod fairness;
+mod faults;
+mod findings;
+mod headers;
 pub mod history;
+mod intake;
+mod keys;
+mod records;
+pub mod report;
+mod run;
+mod share;
+mod spill;
+mod stale;
+mod tally;
 
+use std::io;
+
+use rayon::prelude::*;
+
+pub use findings::Promise;
 pub use history::History;
+pub use report::Report;
+
+use findings::Findings;
+use headers::Headers;
+use history::Stream;
+use run::Run;
+use share::Shares;
+use spill::Spill;
+
+/// Bytes of history for each bucket of keys.
+const BUCKET_BYTES: u64 = 24 << 20;
+
+/// Judges every promise. An error means that the history could not be read, not that one was broken.
+pub fn check(history: &History) -> io::Result<Report> {
+    let run = Run::new(&history.facts)?;
+    let size_bytes: u64 =
+        history.events.iter().chain(&history.blocks).map(Stream::size_bytes).sum::<Result<_, _>>()?;
+    let by_key = Spill::new((size_bytes / BUCKET_BYTES) as usize + 1);
+    let by_second = Spill::new(run.seconds());
+    let (blocks, other_blocks) = chain::longest(&history.blocks)?;
+
+    let read_events = |(number, stream)| intake::read(&run, number, stream, &by_key, &by_second);
+    let (streams, (chain, order_findings)) = rayon::join(
+        || history.events.par_iter().enumerate().map(read_events).collect::<io::Result<Vec<_>>>(),
+        || {
+            rayon::join(
+                || chain::index(blocks, other_blocks, &by_key),
+                || chain::replay_orders(blocks, &by_key),
+            )
+        },
+    );
+    let (streams, (chain, mut findings)) = (streams?, chain?);
+    findings.merge(order_findings?);
+    let copies: Vec<u32> = streams.iter().map(|stream| stream.copies).collect();
+    let (mut headers, mut audits) = (Headers::default(), Vec::new());
+    for stream in streams {
+        findings.merge(stream.findings);
+        headers.merge(stream.headers, &mut findings);
+        audits.extend(stream.audits);
+    }
+    headers.compare(&chain, &mut findings);
+    headers.check_gaps(&run, &mut findings);
+
+    let judge_shares = || -> io::Result<(Shares, Findings)> {
+        let shares = Shares::find(&run, &copies, &by_second)?;
+        let findings = fairness::check(&run, &shares, &by_second)?;
+        Ok((shares, findings))
+    };
+    let (shares, money_findings) = rayon::join(judge_shares, || chain::replay_money(blocks, audits));
+    let (shares, fairness_findings) = shares?;
+    findings.merge(fairness_findings);
+    findings.merge(money_findings?);
+    drop(by_second);
+
+    let (tally, stale) = keys::check(&run, &chain, &shares, &by_key, &mut findings)?;
+    Ok(Report::new(&run, &chain, &headers, &tally, &stale, findings))
+}

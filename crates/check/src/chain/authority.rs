@@ -1,0 +1,97 @@
+//! Who may trade each account, as the blocks tell it.
+
+use foldhash::HashMap;
+use tidewater_types::action::Operation;
+use tidewater_types::block::Record;
+use tidewater_types::{AccountId, Action, Effect, Height, Key, SenderId};
+
+use super::succeeded;
+
+#[derive(Default)]
+pub(super) struct Authority {
+    owners: HashMap<AccountId, SenderId>,
+    agents: HashMap<(SenderId, AccountId), Delegation>,
+}
+
+#[derive(Default)]
+struct Delegation {
+    newest_grant: Key,
+    newest_revocation: Key,
+    revoked_in: Option<Height>,
+    /// The first block in which the agent may trade.
+    allowed_from: Option<Height>,
+    /// The first block in which it must be let trade. A grant with limits promises that of no order.
+    owed_from: Option<Height>,
+    limited: bool,
+}
+
+impl Authority {
+    /// Takes in a whole block before its orders are judged, since a revocation bars the agent from all
+    /// of its block. Says whether the block holds one.
+    pub fn apply(&mut self, height: Height, records: &[Record]) -> bool {
+        let mut revoked = false;
+        for record in records {
+            let Record::Ran { entry, effect, .. } = record else { continue };
+            match (&entry.action, *effect) {
+                (Action::Operate(operation), Effect::Opened { account }) => {
+                    if let Operation::OpenAccount { owner, .. } = **operation {
+                        self.owners.insert(account, owner);
+                    }
+                }
+                (&Action::Grant { account, agent, ref markets, expires }, effect) if succeeded(effect) => {
+                    let limited = !markets.is_empty() || expires.is_some();
+                    self.agents.entry((agent, account)).or_default().grant(entry.key, height, limited);
+                }
+                (&Action::Revoke { account, agent }, effect) if succeeded(effect) => {
+                    self.agents.entry((agent, account)).or_default().revoke(entry.key, height);
+                    revoked = true;
+                }
+                _ => {}
+            }
+        }
+        revoked
+    }
+
+    pub fn may_trade(&self, sender: SenderId, account: AccountId, height: Height) -> bool {
+        let allowed = |agent: &Delegation| {
+            agent.allowed_from.is_some_and(|from| from <= height) && agent.revoked_in != Some(height)
+        };
+        self.agents.get(&(sender, account)).is_some_and(allowed) || self.owners.get(&account) == Some(&sender)
+    }
+
+    pub fn is_owed_access(&self, sender: SenderId, account: AccountId, height: Height) -> bool {
+        self.agents
+            .get(&(sender, account))
+            .and_then(|agent| agent.owed_from)
+            .is_some_and(|from| from <= height)
+    }
+
+    /// The block of the agent's newest revocation on this account.
+    pub fn revoked_in(&self, sender: SenderId, account: AccountId) -> Option<Height> {
+        self.agents.get(&(sender, account))?.revoked_in
+    }
+}
+
+impl Delegation {
+    fn grant(&mut self, key: Key, height: Height, limited: bool) {
+        self.newest_grant = self.newest_grant.max(key);
+        self.limited |= limited;
+        // A revocation can overtake the grant that it was meant for. Keys say which was made first.
+        if key > self.newest_revocation {
+            self.allowed_from.get_or_insert(Height(height.0 + 1));
+            self.owed_from.get_or_insert(Height(height.0 + 1));
+        }
+        if self.limited {
+            self.owed_from = None;
+        }
+    }
+
+    fn revoke(&mut self, key: Key, height: Height) {
+        self.newest_revocation = self.newest_revocation.max(key);
+        self.revoked_in = Some(height);
+        self.owed_from = None;
+        if self.newest_grant < self.newest_revocation {
+            self.allowed_from = None;
+        }
+    }
+}

@@ -1,0 +1,168 @@
+//! Replays the recorded blocks: their hashes, the order within each, and what each key did.
+
+mod authority;
+mod money;
+mod orders;
+
+use std::io;
+
+use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
+use tidewater_types::{Action, Digest, Effect, Entry, Height, Order, Outcome, TimeInForce};
+
+pub(crate) use money::replay_money;
+pub(crate) use orders::replay_orders;
+
+use crate::findings::{Findings, Promise};
+use crate::headers;
+use crate::history::{Stream, invalid};
+use crate::records::{Evidence, KeyRecord, Position};
+use crate::spill::Spill;
+
+#[derive(Default)]
+pub(crate) struct Chain {
+    blocks: Vec<BlockSummary>,
+    /// How many fills had an order on both sides.
+    pub fills: u32,
+}
+
+pub(crate) struct BlockSummary {
+    pub header: BlockHeader,
+    pub entries: u64,
+    pub duplicates: u64,
+}
+
+impl Chain {
+    pub fn block(&self, height: Height) -> Option<&BlockSummary> {
+        self.blocks.get(usize::try_from(height.0.checked_sub(1)?).ok()?)
+    }
+
+    pub fn height(&self) -> Height {
+        Height(self.blocks.len() as u64)
+    }
+}
+
+/// The longest stream of blocks, and the others.
+pub(crate) fn longest(streams: &[Stream]) -> io::Result<(&Stream, Vec<&Stream>)> {
+    let sized = streams.iter().map(|stream| Ok((stream.size_bytes()?, stream)));
+    let mut streams = sized.collect::<io::Result<Vec<_>>>()?;
+    streams.sort_by_key(|&(size_bytes, _)| size_bytes);
+    let (_, longest) = streams.pop().ok_or_else(|| invalid("the history holds no stream of blocks"))?;
+    Ok((longest, streams.into_iter().map(|(_, stream)| stream).collect()))
+}
+
+/// Calls `visit` with each block, its records, and the position of the first of them.
+fn replay(
+    stream: &Stream,
+    mut visit: impl FnMut(&Block, &[Record], Position) -> io::Result<()>,
+) -> io::Result<()> {
+    let (mut records, mut position, mut height) = (Vec::new(), 0, 0);
+    stream.read(|block: Block| {
+        height += 1;
+        if block.header.height.0 != height {
+            return Err(invalid(format!("block {} stands where block {height} should", block.header.height)));
+        }
+        position += records.len() as u64;
+        records.clear();
+        for record in block.records() {
+            records.push(record.map_err(|error| invalid(format!("block {height}: {error}")))?);
+        }
+        visit(&block, &records, position)
+    })
+}
+
+/// Files what each key did, and checks all that can be seen in one block.
+pub(crate) fn index(
+    stream: &Stream,
+    others: Vec<&Stream>,
+    by_key: &Spill<KeyRecord>,
+) -> io::Result<(Chain, Findings)> {
+    let (mut chain, mut findings, mut by_key) = (Chain::default(), Findings::default(), by_key.writer());
+    replay(stream, |block, records, first| {
+        let height = block.header.height;
+        check_body(block, &mut findings);
+        if chain.blocks.last().is_some_and(|last| last.header.digest() != block.header.parent) {
+            findings.add(Promise::Diverged, || {
+                format!("block {height} does not name the block before as its parent")
+            });
+        }
+        check_order(height, records, &mut findings);
+        let mut summary = BlockSummary { header: block.header, entries: 0, duplicates: 0 };
+        for (record, position) in records.iter().zip(first..) {
+            match *record {
+                Record::Ran { ref entry, effect, .. } => {
+                    let (content, outcome) = (entry.action.fingerprint(), Outcome { height, effect });
+                    by_key.file(name(entry), Evidence::Ran { position, content, outcome })?;
+                    summary.entries += 1;
+                }
+                Record::Duplicate { .. } => {
+                    summary.entries += 1;
+                    summary.duplicates += 1;
+                }
+                Record::Expired { .. } => summary.entries += 1,
+                Record::Fill(fill) => {
+                    if let (Some(maker), Some(taker)) = (fill.maker.order, fill.taker.order) {
+                        by_key.file(maker, Evidence::Made { fill: chain.fills })?;
+                        by_key.file(taker, Evidence::Took { fill: chain.fills })?;
+                        chain.fills += 1;
+                    }
+                }
+                _ => {}
+            }
+        }
+        chain.blocks.push(summary);
+        Ok(())
+    })?;
+    by_key.finish()?;
+    for other in others {
+        other.read(|block: Block| {
+            check_body(&block, &mut findings);
+            if let Some(ours) = chain.block(block.header.height) {
+                headers::compare((&"one stream", &ours.header), (&"another", &block.header), &mut findings);
+            }
+            Ok(())
+        })?;
+    }
+    Ok((chain, findings))
+}
+
+fn check_body(block: &Block, findings: &mut Findings) {
+    if Digest::of(&block.body) != block.header.body {
+        findings
+            .add(Promise::Diverged, || format!("block {} does not match its header", block.header.height));
+    }
+}
+
+fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
+    let takes = |record: &Record| match record {
+        Record::Fill(_) => true,
+        Record::Ran { entry, effect: Effect::Placed { .. }, .. } => {
+            order_of(&entry.action).is_some_and(|order| order.time_in_force != TimeInForce::PostOnly)
+        }
+        _ => false,
+    };
+    for record in records.iter().skip_while(|record| !takes(record)) {
+        if let Record::Ran { entry, .. } = record
+            && matches!(
+                entry.action,
+                Action::Cancel { .. } | Action::CancelAll { .. } | Action::Revoke { .. }
+            )
+        {
+            findings.add(Promise::BlockOrder, || format!("block {height} runs {entry:?} after a take"));
+        }
+    }
+}
+
+fn name(entry: &Entry) -> OrderRef {
+    OrderRef { sender: entry.sender, key: entry.key }
+}
+
+fn order_of(action: &Action) -> Option<&Order> {
+    match action {
+        Action::Place(order) | Action::Replace { order, .. } => Some(order),
+        _ => None,
+    }
+}
+
+fn succeeded(effect: Effect) -> bool {
+    !matches!(effect, Effect::Rejected(_))
+}

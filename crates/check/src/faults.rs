@@ -1,0 +1,106 @@
+//! What faults excuse, and when.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use tidewater_types::{GatewayId, Micros, QUORUM, REPLICAS, ReplicaId, Shard};
+
+use crate::history::Fault;
+use crate::run::SECOND_US;
+
+/// Replicas that must be running for a venue that has lost its quorum to start again.
+const COLD_START: usize = 6;
+
+pub(crate) struct Faults<'a> {
+    faults: &'a [Fault],
+    /// In order, and apart from each other.
+    no_quorum: Vec<Range<Micros>>,
+    /// When copies are excused at every gateway.
+    excused: Vec<Range<Micros>>,
+}
+
+impl<'a> Faults<'a> {
+    pub fn new(faults: &'a [Fault]) -> Self {
+        let edges: BTreeSet<Micros> =
+            faults.iter().flat_map(|fault| [Some(fault.start_us), fault.end_us]).flatten().collect();
+        let no_quorum = without_quorum(faults, &edges);
+        let around = |&edge: &Micros| edge.saturating_sub(SECOND_US)..edge.saturating_add(SECOND_US + 1);
+        let excused = edges.iter().map(around).chain(no_quorum.iter().cloned()).collect();
+        Self { faults, no_quorum, excused }
+    }
+
+    /// Whether a copy may be late, `unavailable` or left to expire.
+    pub fn excuse(&self, sent_us: Micros, gateway: GatewayId) -> bool {
+        self.excused.iter().any(|span| span.contains(&sent_us))
+            || !self.is_live(gateway, sent_us..sent_us + 1)
+    }
+
+    /// Whether copies were excused at every gateway at some moment of `span`.
+    pub fn excuse_part_of(&self, span: Range<Micros>) -> bool {
+        self.excused.iter().any(|excused| overlap(excused, &span))
+    }
+
+    pub fn is_live(&self, gateway: GatewayId, span: Range<Micros>) -> bool {
+        !self.during(span).any(|fault| fault.gateways.contains(&gateway))
+    }
+
+    pub fn primary_failed(&self, span: Range<Micros>) -> bool {
+        self.during(span).any(|fault| !fault.primaries.is_empty())
+    }
+
+    /// The parts of `span` in which the venue had a quorum.
+    pub fn with_quorum(&self, span: Range<Micros>) -> Vec<Range<Micros>> {
+        let mut parts = Vec::new();
+        let mut start = span.start;
+        for outage in self.no_quorum.iter().filter(|outage| overlap(outage, &span)) {
+            parts.push(start..outage.start);
+            start = outage.end;
+        }
+        parts.push(start..span.end);
+        parts.retain(|part| !part.is_empty());
+        parts
+    }
+
+    fn during(&self, span: Range<Micros>) -> impl Iterator<Item = &Fault> {
+        self.faults.iter().filter(move |fault| overlap(&lasts(fault), &span))
+    }
+}
+
+fn lasts(fault: &Fault) -> Range<Micros> {
+    fault.start_us..fault.end_us.unwrap_or(Micros::MAX)
+}
+
+fn overlap(a: &Range<Micros>, b: &Range<Micros>) -> bool {
+    a.start < b.end && b.start < a.end
+}
+
+/// When fewer than four replicas were both reachable and caught up. A killed primary can catch up
+/// only from four that are, or in a cold start.
+fn without_quorum(faults: &[Fault], edges: &BTreeSet<Micros>) -> Vec<Range<Micros>> {
+    let mut spans = Vec::new();
+    let mut since = None;
+    let mut behind = BTreeSet::<ReplicaId>::new();
+    for &now in edges {
+        let mut out = BTreeSet::<ReplicaId>::new();
+        let mut workers_out = BTreeMap::<Shard, BTreeSet<ReplicaId>>::new();
+        for fault in faults.iter().filter(|fault| lasts(fault).contains(&now)) {
+            out.extend(&fault.primaries);
+            behind.extend(fault.primaries.iter().filter(|_| fault.killed));
+            for &(replica, shard) in &fault.workers {
+                workers_out.entry(shard).or_default().insert(replica);
+            }
+        }
+        if out.union(&behind).count() <= REPLICAS - QUORUM || out.len() <= REPLICAS - COLD_START {
+            behind.retain(|replica| out.contains(replica));
+        }
+        out.extend(&behind);
+        let most_out = workers_out.values().map(|shard| shard.union(&out).count()).max().unwrap_or(out.len());
+        if most_out > REPLICAS - QUORUM {
+            since.get_or_insert(now);
+        } else if let Some(start) = since.take() {
+            spans.push(start..now);
+        }
+    }
+    spans.extend(since.map(|start| start..Micros::MAX));
+    spans
+}

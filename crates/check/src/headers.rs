@@ -1,0 +1,105 @@
+//! The headers that clients saw: whether they agree, and how far apart they came.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
+
+use tidewater_types::block::BlockHeader;
+use tidewater_types::{Height, Micros, NodeId};
+
+use crate::chain::Chain;
+use crate::findings::{Findings, Promise};
+use crate::run::Run;
+
+const LONGEST_GAP_US: Micros = 250_000;
+const FAILOVER_US: Micros = 750_000;
+
+#[derive(Default)]
+pub(crate) struct Headers {
+    by_height: BTreeMap<Height, Sighting>,
+    pub sources: BTreeSet<NodeId>,
+}
+
+struct Sighting {
+    /// At whichever gateway had it first.
+    at_us: Micros,
+    source: NodeId,
+    header: BlockHeader,
+}
+
+impl Headers {
+    pub fn add(&mut self, at_us: Micros, source: NodeId, header: BlockHeader, findings: &mut Findings) {
+        self.sources.insert(source);
+        match self.by_height.entry(header.height) {
+            Entry::Vacant(place) => drop(place.insert(Sighting { at_us, source, header })),
+            Entry::Occupied(mut place) => {
+                let first = place.get_mut();
+                first.at_us = first.at_us.min(at_us);
+                compare((&first.source, &first.header), (&source, &header), findings);
+            }
+        }
+    }
+
+    pub fn merge(&mut self, other: Self, findings: &mut Findings) {
+        self.sources.extend(other.sources);
+        for Sighting { at_us, source, header } in other.by_height.into_values() {
+            self.add(at_us, source, header, findings);
+        }
+    }
+
+    pub fn compare(&self, chain: &Chain, findings: &mut Findings) {
+        for (&height, sighting) in &self.by_height {
+            if let Some(block) = chain.block(height) {
+                compare(
+                    (&"the recorded chain", &block.header),
+                    (&sighting.source, &sighting.header),
+                    findings,
+                );
+            }
+        }
+    }
+
+    /// The blocks that first arrived in the measured time, and when.
+    pub fn measured(&self, run: &Run) -> Vec<(Micros, Height)> {
+        let all = self.by_height.iter().map(|(&height, sighting)| (sighting.at_us, height));
+        let mut arrivals: Vec<_> = all.filter(|&(at_us, _)| run.is_measured(at_us)).collect();
+        arrivals.sort_unstable();
+        arrivals
+    }
+
+    pub fn check_gaps(&self, run: &Run, findings: &mut Findings) {
+        let arrivals = self.measured(run).into_iter().map(|(at_us, _)| at_us);
+        let times: Vec<Micros> =
+            [run.facts.start_us].into_iter().chain(arrivals).chain([run.facts.end_us]).collect();
+        let usual_us = LONGEST_GAP_US.max(4 * run.facts.longest_round_trip_us);
+        for gap in times.windows(2).filter(|gap| gap[1] - gap[0] > usual_us) {
+            let allowed_us =
+                usual_us + if run.faults.primary_failed(gap[0]..gap[1]) { FAILOVER_US } else { 0 };
+            for Range { start, end } in run.faults.with_quorum(gap[0]..gap[1]) {
+                if end - start > allowed_us {
+                    findings.add(Promise::Stalled, || {
+                        let (gap_ms, allowed_ms) = ((end - start) / 1000, allowed_us / 1000);
+                        format!(
+                            "no block for {gap_ms} ms from {:.3} s; {allowed_ms} ms is allowed",
+                            run.clock_s(start)
+                        )
+                    });
+                }
+            }
+        }
+    }
+}
+
+type Named<'a> = (&'a dyn std::fmt::Display, &'a BlockHeader);
+
+/// Two headers of one height must be equal.
+pub(crate) fn compare((one, a): Named, (other, b): Named, findings: &mut Findings) {
+    if a != b {
+        findings.add(Promise::Diverged, || {
+            let show = |h: &BlockHeader| {
+                format!("parent {:.8}, body {:.8}, state {:.8}, time {}", h.parent, h.body, h.state, h.time)
+            };
+            format!("block {}: {one} has {}, and {other} has {}", a.height, show(a), show(b))
+        });
+    }
+}

@@ -1,0 +1,164 @@
+//! Reads one stream of events, joins each copy with its replies, and sorts them into buckets.
+
+use std::io;
+
+use foldhash::{HashMap, HashSet};
+use tidewater_types::block::OrderRef;
+use tidewater_types::client::Verdict;
+use tidewater_types::query::Audit;
+use tidewater_types::{Action, Class, Height, Micros};
+
+use crate::findings::{Findings, Promise};
+use crate::headers::Headers;
+use crate::history::{ConnectionId, CopyId, Event, Sent, Stream, invalid};
+use crate::records::{CopyNumber, End, Evidence, KeyRecord, Kind, Offer, Transmission};
+use crate::run::{Run, SECOND_US};
+use crate::spill::{Spill, SpillWriter};
+
+/// What a stream holds besides copies.
+#[derive(Default)]
+pub(crate) struct Summary {
+    pub copies: u32,
+    pub headers: Headers,
+    pub audits: Vec<Audit>,
+    pub findings: Findings,
+}
+
+/// A copy that has had no final reply yet.
+struct Open {
+    name: OrderRef,
+    class: Option<Class>,
+    connection: ConnectionId,
+    copy: Transmission,
+}
+
+struct Intake<'a> {
+    run: &'a Run<'a>,
+    stream: u16,
+    open: HashMap<CopyId, Open>,
+    closed: HashSet<ConnectionId>,
+    by_key: SpillWriter<'a, KeyRecord>,
+    by_second: SpillWriter<'a, Offer>,
+    summary: Summary,
+}
+
+pub(crate) fn read(
+    run: &Run,
+    number: usize,
+    stream: &Stream,
+    by_key: &Spill<KeyRecord>,
+    by_second: &Spill<Offer>,
+) -> io::Result<Summary> {
+    let mut intake = Intake {
+        run,
+        stream: number
+            .try_into()
+            .map_err(|_| invalid("a history may have 65,536 streams of events at most"))?,
+        open: HashMap::default(),
+        closed: HashSet::default(),
+        by_key: by_key.writer(),
+        by_second: by_second.writer(),
+        summary: Summary::default(),
+    };
+    stream.read(|event| intake.handle(event))?;
+    intake.finish()
+}
+
+impl Intake<'_> {
+    fn handle(&mut self, event: Event) -> io::Result<()> {
+        match event {
+            Event::Sent(sent) => self.sent(sent)?,
+            Event::Replied { copy, at_us, arrived, verdict } => {
+                self.replied(copy, at_us, arrived, &verdict)?
+            }
+            Event::Disconnected { connection, .. } => drop(self.closed.insert(connection)),
+            Event::LookedUp { sender, key, at_us, fate } => {
+                self.by_key.file(OrderRef { sender, key }, Evidence::LookedUp { at_us, fate })?
+            }
+            Event::Header { at_us, source, header, .. } => {
+                self.summary.headers.add(at_us, source, header, &mut self.summary.findings)
+            }
+            Event::Audited(audit) => self.summary.audits.push(*audit),
+        }
+        Ok(())
+    }
+
+    fn sent(&mut self, Sent { due_us, sent_us, gateway, connection, seen, entry }: Sent) -> io::Result<()> {
+        let number = CopyNumber { stream: self.stream, index: self.summary.copies };
+        self.summary.copies += 1;
+        if let Action::Cancel { order } = entry.action {
+            let order = OrderRef { sender: entry.sender, key: order };
+            self.by_key.file(order, Evidence::CancelSent { copy: number, sent_us })?;
+        }
+        let copy = Transmission {
+            number,
+            due_us,
+            sent_us,
+            gateway,
+            seen,
+            kind: Kind::of(&entry.action),
+            content: entry.action.fingerprint(),
+            arrived: None,
+            acked_us: None,
+            end: End::Unheard,
+            ended_us: 0,
+        };
+        let name = OrderRef { sender: entry.sender, key: entry.key };
+        self.open.insert(CopyId(number.index), Open { name, class: entry.action.class(), connection, copy });
+        Ok(())
+    }
+
+    fn replied(&mut self, id: CopyId, at_us: Micros, arrived: Height, verdict: &Verdict) -> io::Result<()> {
+        if id.0 >= self.summary.copies {
+            return Err(invalid(format!("a reply to copy {}, which has not been sent", id.0)));
+        }
+        let Some(Open { copy, .. }) = self.open.get_mut(&id) else {
+            self.summary.findings.add(Promise::Lost, || {
+                format!("at {:.3} s a copy that had its final reply got {verdict:?}", self.run.clock_s(at_us))
+            });
+            return Ok(());
+        };
+        copy.arrived.get_or_insert(arrived);
+        let Some(end) = End::of(verdict) else {
+            copy.acked_us.get_or_insert(at_us);
+            return Ok(());
+        };
+        (copy.end, copy.ended_us) = (end, at_us);
+        let open = self.open.remove(&id).expect("it was just found");
+        self.file(open)
+    }
+
+    fn file(&mut self, Open { name, class, copy, .. }: Open) -> io::Result<()> {
+        if let (Some(sender), Some(class)) = (self.run.sender(name.sender), class)
+            && let Some(offset_us) = self.run.offset_us(copy.sent_us)
+            && !copy.end.is_duplicate()
+        {
+            let offer = Offer {
+                sent_us: offset_us,
+                copy: copy.number,
+                holder: sender.holder,
+                class,
+                admitted: copy.is_admitted(),
+                throttled: copy.end == End::Throttled,
+                served: self.run.is_served(sender),
+                unjudged: (copy.end == End::Unheard && !copy.is_admitted())
+                    || self.run.faults.excuse(copy.sent_us, copy.gateway),
+            };
+            self.by_second.push((offset_us / SECOND_US) as usize, &offer)?;
+        }
+        self.by_key.file(name, Evidence::Copy(copy))
+    }
+
+    fn finish(mut self) -> io::Result<Summary> {
+        for mut open in std::mem::take(&mut self.open).into_values() {
+            let group = self.run.sender(open.name.sender).and_then(|sender| self.run.group(sender));
+            if group.is_none_or(|group| group.reads) && !self.closed.contains(&open.connection) {
+                open.copy.end = End::Silent;
+            }
+            self.file(open)?;
+        }
+        self.by_key.finish()?;
+        self.by_second.finish()?;
+        Ok(self.summary)
+    }
+}

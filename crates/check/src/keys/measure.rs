@@ -1,0 +1,103 @@
+//! Adds one key to the counts and latencies of the report.
+
+use tidewater_types::Micros;
+
+use super::Case;
+use crate::records::{End, Kind, Transmission};
+use crate::run::SECOND_US;
+use crate::tally::{Count, Scope, Tally, Wait};
+
+/// Cancels due this soon after a burst count as part of it.
+const BURST_TAIL_US: Micros = 100_000;
+
+impl Case<'_> {
+    pub(super) fn measure(&self, tally: &mut Tally) {
+        let Some(first) = self.copies.iter().min_by_key(|copy| copy.due_us) else { return };
+        let Some(sender) = self.run.sender(self.name.sender) else { return };
+        if !self.run.is_measured(first.due_us) {
+            return;
+        }
+        for copy in &self.copies {
+            self.measure_copy(copy, sender.group, tally);
+        }
+        if !self.executions.is_empty() {
+            tally.count(Scope::step(self.run, first.due_us), Count::Executed);
+        }
+        if let Some(group) = sender.group {
+            self.measure_in_group(first, group, tally);
+        }
+    }
+
+    fn measure_copy(&self, copy: &Transmission, group: Option<u16>, tally: &mut Tally) {
+        let step = Scope::step(self.run, copy.due_us);
+        tally.count(step, Count::Offered);
+        tally.wait(Scope::Venue, Wait::Generator, copy.sent_us.saturating_sub(copy.due_us));
+        if copy.is_admitted() {
+            tally.count(step, Count::Admitted);
+        } else if copy.end.is_duplicate() {
+            tally.count(step, Count::Duplicate);
+        } else if copy.end.is_refusal() {
+            tally.count(step, Count::Refused);
+        }
+        let Some(group) = group.map(Scope::Group) else { return };
+        match copy.end {
+            End::Unavailable => tally.count(group, Count::Unavailable),
+            End::Invalid => tally.count(group, Count::Invalid),
+            End::InDoubt => tally.count(group, Count::InDoubt),
+            _ => {}
+        }
+        if copy.end.is_refusal() {
+            tally.wait(group, Wait::Refusal, copy.ended_us.saturating_sub(copy.due_us));
+        }
+    }
+
+    fn measure_in_group(&self, first: &Transmission, group: u16, tally: &mut Tally) {
+        let scope = Scope::Group(group);
+        tally.count(scope, Count::Keys);
+        if self.copies.iter().any(|copy| copy.end == End::Throttled) {
+            tally.count(scope, Count::Throttled);
+        }
+        if let Some(ran) = self.executions.first() {
+            tally.count(scope, Count::Executed);
+            if let Some(arrived) =
+                self.copies.iter().filter(|copy| copy.end.may_have_run()).find_map(|copy| copy.arrived)
+            {
+                tally.wait(scope, Wait::Blocks, ran.outcome.height.0.saturating_sub(arrived.0));
+            }
+        }
+        let outcome_us = self.outcomes().map(|(at_us, _, _)| at_us).min();
+        if let Some(acked_us) = self.copies.iter().filter_map(|copy| copy.acked_us).chain(outcome_us).min() {
+            tally.wait(scope, Wait::Ack, acked_us.saturating_sub(first.due_us));
+        }
+        if let Some(outcome_us) = outcome_us {
+            self.measure_outcome(first, group, outcome_us.saturating_sub(first.due_us), tally);
+        }
+    }
+
+    fn measure_outcome(&self, first: &Transmission, group: u16, wait_us: Micros, tally: &mut Tally) {
+        let (facts, due_us) = (self.run.facts, first.due_us);
+        let wait = match first.kind {
+            Kind::Cancel => Wait::Cancel,
+            Kind::Order => Wait::Order,
+            Kind::Other => return,
+        };
+        let in_burst = wait == Wait::Cancel
+            && facts.bursts.iter().any(|burst| {
+                burst.cancels && (burst.start_us..burst.end_us + BURST_TAIL_US).contains(&due_us)
+            });
+        let region = self.run.region(first.gateway).map(|region| Scope::GroupInRegion(group, region));
+        for scope in [Scope::Group(group)].into_iter().chain(region) {
+            tally.wait(scope, wait, wait_us);
+            if in_burst {
+                tally.wait(scope, Wait::BurstCancel, wait_us);
+            }
+        }
+        tally.wait(Scope::GroupInStep(group, Scope::step_number(self.run, due_us)), wait, wait_us);
+        for (fault, number) in facts.faults.iter().zip(0..) {
+            let second_after = fault.start_us..fault.start_us + SECOND_US;
+            if second_after.contains(&due_us) && self.run.faults.is_live(first.gateway, second_after) {
+                tally.wait(Scope::GroupAfterFault(group, number), wait, wait_us);
+            }
+        }
+    }
+}

@@ -1,0 +1,173 @@
+//! What passes between the steps of a check.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::action::Fingerprint;
+use tidewater_types::block::OrderRef;
+use tidewater_types::client::Verdict;
+use tidewater_types::{Action, Class, Fate, GatewayId, Height, HolderId, Micros, Outcome, Refusal};
+
+use crate::spill::SpillWriter;
+
+/// Names a copy in the whole history.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub(crate) struct CopyNumber {
+    pub stream: u16,
+    pub index: u32,
+}
+
+/// What a message asks for, as far as the report tells kinds apart.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Kind {
+    Cancel,
+    Order,
+    Other,
+}
+
+impl Kind {
+    pub fn of(action: &Action) -> Self {
+        match action {
+            Action::Cancel { .. } => Self::Cancel,
+            Action::Place(_) | Action::Replace { .. } => Self::Order,
+            _ => Self::Other,
+        }
+    }
+}
+
+/// How a copy ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) enum End {
+    Outcome {
+        outcome: Outcome,
+        duplicate: bool,
+    },
+    Throttled,
+    Unavailable,
+    Invalid,
+    InDoubt,
+    Expired,
+    KeyReused,
+    TooOld,
+    /// No final reply came, on a connection that stayed up and was read.
+    Silent,
+    /// No final reply came, on a connection that closed or was not read.
+    Unheard,
+}
+
+impl End {
+    /// `None` for an ack, which ends nothing.
+    pub fn of(verdict: &Verdict) -> Option<Self> {
+        Some(match *verdict {
+            Verdict::Ack => return None,
+            Verdict::Outcome { outcome, duplicate } => Self::Outcome { outcome, duplicate },
+            Verdict::Refused(Refusal::Throttled { .. }) => Self::Throttled,
+            Verdict::Refused(Refusal::Unavailable) => Self::Unavailable,
+            Verdict::Refused(_) => Self::Invalid,
+            Verdict::InDoubt => Self::InDoubt,
+            Verdict::Expired => Self::Expired,
+            Verdict::KeyReused => Self::KeyReused,
+            Verdict::TooOld => Self::TooOld,
+        })
+    }
+
+    pub fn is_refusal(self) -> bool {
+        matches!(self, Self::Throttled | Self::Unavailable | Self::Invalid)
+    }
+
+    pub fn is_duplicate(self) -> bool {
+        matches!(self, Self::Outcome { duplicate: true, .. })
+    }
+
+    /// Whether the venue left it open that this copy ran.
+    pub fn may_have_run(self) -> bool {
+        matches!(self, Self::Outcome { .. } | Self::InDoubt | Self::Silent | Self::Unheard)
+    }
+}
+
+/// A copy, joined with its replies.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Transmission {
+    pub number: CopyNumber,
+    pub due_us: Micros,
+    pub sent_us: Micros,
+    pub gateway: GatewayId,
+    pub seen: Height,
+    pub kind: Kind,
+    pub content: Fingerprint,
+    /// From its first reply.
+    pub arrived: Option<Height>,
+    pub acked_us: Option<Micros>,
+    pub end: End,
+    pub ended_us: Micros,
+}
+
+impl Transmission {
+    /// Whether it used share and got in.
+    pub fn is_admitted(&self) -> bool {
+        match self.end {
+            End::Outcome { duplicate, .. } => !duplicate,
+            _ => self.acked_us.is_some(),
+        }
+    }
+}
+
+/// A record's place in the chain, counting from the first record of block 1.
+pub(crate) type Position = u64;
+
+/// One piece of evidence about a key.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Evidence {
+    Copy(Transmission),
+    LookedUp {
+        at_us: Micros,
+        fate: Fate,
+    },
+    Ran {
+        position: Position,
+        content: Fingerprint,
+        outcome: Outcome,
+    },
+    /// A cancel of this order succeeded while the order was not on the book.
+    CancelledUnseen {
+        position: Position,
+    },
+    /// A copy of a cancel of this order was sent.
+    CancelSent {
+        copy: CopyNumber,
+        sent_us: Micros,
+    },
+    /// This order was the maker of the fill with this number.
+    Made {
+        fill: u32,
+    },
+    Took {
+        fill: u32,
+    },
+}
+
+pub(crate) type KeyRecord = (OrderRef, Evidence);
+
+impl SpillWriter<'_, KeyRecord> {
+    /// Keys made at nearly the same time share a bucket, so a bucket touches little of a time series.
+    pub fn file(&mut self, name: OrderRef, evidence: Evidence) -> io::Result<()> {
+        const SPAN_MS: u64 = 16;
+        self.push((name.key.created() / SPAN_MS) as usize % self.buckets(), &(name, evidence))
+    }
+}
+
+/// A copy that drew on a share, which those answered as duplicates do not.
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Offer {
+    /// As [`crate::run::Run::offset_us`] gives it.
+    pub sent_us: Micros,
+    pub copy: CopyNumber,
+    pub holder: HolderId,
+    pub class: Class,
+    pub admitted: bool,
+    pub throttled: bool,
+    /// Its group is marked as served.
+    pub served: bool,
+    /// A fault excuses it, or its replies went unheard, so that nobody knows whether it was admitted.
+    pub unjudged: bool,
+}

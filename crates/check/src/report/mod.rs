@@ -1,0 +1,130 @@
+//! The result of a check. It serialises as the JSON report, and displays as a short verdict.
+
+mod build;
+mod chart;
+mod html;
+mod verdict;
+
+use std::collections::BTreeMap;
+
+use serde::Serialize;
+
+use crate::Promise;
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Report {
+    /// Every promise held, and nothing is `unmet`.
+    pub ok: bool,
+    pub name: String,
+    pub seed: u64,
+    pub topology: String,
+    pub capacity: u32,
+    pub seconds: f64,
+    pub violations: BTreeMap<Promise, u64>,
+    /// The first few violations of each broken promise.
+    pub examples: BTreeMap<Promise, Vec<String>>,
+    /// Each `expect` that was not met, and each check that the history lacked the evidence for.
+    pub unmet: Vec<String>,
+    pub copies_sent: u64,
+    pub executed: u64,
+    pub executed_per_s: f64,
+    pub entries_in_blocks: u64,
+    pub duplicates_in_blocks: u64,
+    pub blocks: u64,
+    pub block_gap_ms: Option<Spread>,
+    /// The nodes whose headers were compared.
+    pub header_sources: Vec<String>,
+    /// Of the keys held to 3 blocks, the part that missed it as counted from the client's newest block.
+    pub late_from_client_percent: f64,
+    /// By least head start in milliseconds.
+    pub stale_fills: BTreeMap<u64, u64>,
+    pub consensus_message_bytes: MessageBytes,
+    pub replica_peak_rss_mb: f64,
+    pub replica_cpu_cores: f64,
+    pub generator_lag_ms: Option<Spread>,
+    pub groups: BTreeMap<String, GroupReport>,
+    pub faults: Vec<FaultReport>,
+    pub per_second: Vec<Step>,
+    /// As `per_second`, in steps of 100 ms unless the run is long.
+    #[serde(skip)]
+    pub timeline: Vec<Step>,
+}
+
+/// In milliseconds.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize)]
+pub struct Spread {
+    pub p50: f64,
+    pub p99: f64,
+    pub p999: f64,
+    pub max: f64,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct MessageBytes {
+    pub p50: u64,
+    pub max: u64,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct GroupReport {
+    /// Distinct keys, as are `executed`, `throttled` and `missed`.
+    pub sent: u64,
+    pub executed: u64,
+    pub throttled: u64,
+    pub missed: u64,
+    pub copies_unavailable: u64,
+    pub copies_invalid: u64,
+    pub copies_in_doubt: u64,
+    pub max_blocks: u64,
+    pub ack_ms: Option<Spread>,
+    pub refusal_ms: Option<Spread>,
+    #[serde(flatten)]
+    pub latency: Latency,
+    /// By the region of the gateway that a key was first sent to.
+    pub regions: BTreeMap<u8, Latency>,
+}
+
+/// From due time to first outcome.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Latency {
+    pub cancel_ms: Option<Spread>,
+    pub order_ms: Option<Spread>,
+    pub burst_cancel_ms: Option<Spread>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct FaultReport {
+    pub label: String,
+    pub start_s: f64,
+    pub end_s: Option<f64>,
+    /// The longest gap between blocks that overlaps the second after it started.
+    pub block_gap_ms: Option<f64>,
+    /// Of the keys due in that second at gateways that stayed live.
+    #[serde(flatten)]
+    pub latency: Latency,
+    pub groups: BTreeMap<String, Latency>,
+}
+
+/// What was due in one stretch of time.
+#[derive(Clone, Debug, Serialize)]
+pub struct Step {
+    pub start_s: f64,
+    pub seconds: f64,
+    /// Copies, as are `admitted`, `refused`, `duplicates` and `wrongly_throttled`.
+    pub offered: u64,
+    pub admitted: u64,
+    pub refused: u64,
+    pub duplicates: u64,
+    pub wrongly_throttled: u64,
+    pub executed: u64,
+    pub late: u64,
+    pub late_from_client: u64,
+    pub groups: BTreeMap<String, Latency>,
+}
+
+impl Report {
+    /// Whether every safety promise held.
+    pub fn is_safe(&self) -> bool {
+        self.violations.iter().all(|(promise, &count)| count == 0 || !promise.is_safety())
+    }
+}

@@ -1,0 +1,253 @@
+use tidewater_check::Promise::{Late, Stalled, Unfair, WronglyThrottled};
+use tidewater_check::history::{Event, Expect, Fault};
+use tidewater_types::client::Verdict;
+use tidewater_types::*;
+
+use crate::script::*;
+
+const T: Micros = 1000 * MS;
+const DONE: Effect = Effect::Cancelled { size: Size(0) };
+const UNAVAILABLE: Verdict = Verdict::Refused(Refusal::Unavailable);
+
+fn burst(script: &mut Script, at_us: Micros, sender: SenderId, copies: u64) {
+    for _ in 0..copies {
+        script.run(at_us, sender, junk_cancel(), DONE);
+    }
+}
+
+/// The maker sends `admitted` cancels at once, and one more that is throttled.
+fn throttled_after(admitted: u64, prepare: impl FnOnce(&mut Script)) -> Script {
+    let mut script = Script::new();
+    prepare(&mut script);
+    burst(&mut script, 5 * T, MAKER, admitted);
+    script.refuse(5 * T, MAKER, THROTTLED);
+    script
+}
+
+/// Another class offers more than half the capacity for a moment.
+fn busy_at(script: &mut Script, at_us: Micros) {
+    for _ in 0..51 {
+        script.run(at_us, MAKER, quote(), RESTS);
+    }
+}
+
+#[test]
+fn the_floor_is_the_budget_over_the_weight_of_those_who_sent_within_two_seconds() {
+    let floor_allows = |allowed: u64, prepare: &dyn Fn(&mut Script)| {
+        let prepare = |script: &mut Script| {
+            busy_at(script, 5 * T);
+            prepare(script);
+        };
+        throttled_after(allowed - 1, prepare).breaks(WronglyThrottled);
+        throttled_after(allowed, prepare).holds();
+    };
+    floor_allows(46, &|_| ());
+    floor_allows(23, &|script| burst(script, 3 * T, TAKER, 1));
+    floor_allows(23, &|script| burst(script, 7 * T, TAKER, 1));
+    floor_allows(46, &|script| burst(script, 3 * T - 1, TAKER, 1));
+    floor_allows(46, &|script| burst(script, 7 * T + 1, TAKER, 1));
+    floor_allows(31, &|script| {
+        burst(script, 5 * T, TAKER, 1);
+        script.facts.weights.push((HolderId(MAKER.0), 2));
+    });
+    // Over the last 500 ms it may send 1 + 450 × 0.6.
+    floor_allows(21, &|script| burst(script, 5 * T - 500 * MS, MAKER, 250));
+    floor_allows(46, &|script| burst(script, 4 * T - 1, MAKER, 600));
+}
+
+#[test]
+fn keys_of_one_holder_draw_on_one_floor() {
+    let with_agent = |holder: SenderId| {
+        throttled_after(10, |script| {
+            script.facts.senders[2].holder = HolderId(holder.0);
+            burst(script, 5 * T, AGENT, 45);
+        })
+    };
+    with_agent(AGENT).breaks(WronglyThrottled);
+    with_agent(MAKER).holds();
+}
+
+#[test]
+fn duplicates_use_no_share() {
+    let script = throttled_after(40, |script| {
+        busy_at(script, 5 * T);
+        let entry = script.run(T, MAKER, junk_cancel(), DONE);
+        let duplicate =
+            Verdict::Outcome { outcome: Outcome { height: next(T), effect: DONE }, duplicate: true };
+        (0..100).for_each(|_| script.answer(5 * T, &entry, duplicate.clone()));
+    });
+    script.breaks(WronglyThrottled);
+}
+
+#[test]
+fn an_idle_venue_throttles_nobody() {
+    throttled_after(49, |_| ()).breaks(WronglyThrottled);
+    throttled_after(50, |_| ()).holds();
+    throttled_after(49, |script| busy_at(script, 7 * T - MS)).holds();
+    throttled_after(49, |script| busy_at(script, 7 * T + MS)).breaks(WronglyThrottled);
+    throttled_after(49, |script| busy_at(script, 3 * T)).holds();
+    throttled_after(49, |script| busy_at(script, 3 * T - MS)).breaks(WronglyThrottled);
+}
+
+#[test]
+fn a_served_group_is_always_within_its_share() {
+    throttled_after(500, |script| script.facts.groups[0].expect = Expect::Served).breaks(WronglyThrottled);
+}
+
+#[test]
+fn a_group_that_should_be_throttled_must_be() {
+    let expect = |script: &mut Script| script.facts.groups[0].expect = Expect::Throttled;
+    throttled_after(500, expect).holds();
+    let mut script = Script::new();
+    expect(&mut script);
+    let report = script.report();
+    assert!(!report.ok && report.unmet[0].contains("busy"));
+}
+
+#[test]
+fn faults_excuse_unavailable_and_expiry_only_near_their_edges_or_without_a_quorum() {
+    let refused = |at_us, verdict: &Verdict, fault: &Fault| {
+        let mut script = Script::new();
+        script.facts.faults.push(fault.clone());
+        script.refuse(at_us, QUIET, verdict.clone());
+        script
+    };
+    let three = fault(&[0, 1, 2]);
+    for verdict in [UNAVAILABLE, Verdict::Expired, Verdict::InDoubt] {
+        for at_us in [3 * T, 5 * T, 7 * T, 9 * T] {
+            refused(at_us, &verdict, &three).holds();
+        }
+        for at_us in [3 * T - 1, 5 * T + 1, 7 * T - 1, 9 * T + 1] {
+            refused(at_us, &verdict, &three).breaks(WronglyThrottled);
+        }
+    }
+    refused(6 * T, &UNAVAILABLE, &fault(&[0, 1, 2, 3])).holds();
+    refused(6 * T, &UNAVAILABLE, &Fault { workers: vec![(ReplicaId(3), Shard(1))], ..three.clone() }).holds();
+    refused(6 * T, &UNAVAILABLE, &Fault { gateways: vec![GatewayId(0)], ..three.clone() }).holds();
+    refused(6 * T, &UNAVAILABLE, &Fault { gateways: vec![GatewayId(1)], ..three.clone() })
+        .breaks(WronglyThrottled);
+    refused(4 * T, &THROTTLED, &fault(&[0, 1, 2, 3])).breaks(WronglyThrottled);
+}
+
+#[test]
+fn a_killed_replica_restores_the_quorum_only_in_a_cold_start_of_six() {
+    let after_return_of = |returning: &[u8], gone: &[u8]| {
+        let mut script = Script::new();
+        script.facts.faults.push(Fault {
+            killed: true,
+            start_us: T,
+            end_us: Some(2 * T),
+            ..fault(returning)
+        });
+        script.facts.faults.push(Fault { killed: true, start_us: T, end_us: None, ..fault(gone) });
+        script.refuse(6 * T, QUIET, UNAVAILABLE);
+        script
+    };
+    after_return_of(&[0, 1], &[2, 3]).holds();
+    after_return_of(&[0, 1, 2], &[3]).breaks(WronglyThrottled);
+    after_return_of(&[0], &[2, 3]).breaks(WronglyThrottled);
+}
+
+#[test]
+fn the_fourth_block_is_late_unless_the_sender_was_over_its_share() {
+    let waiting = |blocks: u64, ahead: u64| {
+        let mut script = Script::new();
+        burst(&mut script, T, MAKER, ahead);
+        let entry = script.entry(T, MAKER, junk_cancel());
+        script.run_in(Height(height(T).0 + blocks), T, &entry, DONE);
+        script
+    };
+    waiting(3, 0).holds();
+    waiting(4, 0).breaks(Late);
+    waiting(4, 100).holds();
+}
+
+#[test]
+fn waiting_in_a_socket_is_late_beyond_one_message_in_a_thousand() {
+    let with_delayed = |delayed: usize| {
+        let mut script = Script::new();
+        burst(&mut script, T, QUIET, 1500);
+        let sent = script.events.iter_mut().rev().filter_map(|event| match event {
+            Event::Sent(sent) => Some(sent),
+            _ => None,
+        });
+        sent.take(delayed).for_each(|sent| sent.seen.0 -= 3);
+        script
+    };
+    with_delayed(1).holds();
+    with_delayed(2).breaks(Late);
+}
+
+/// Two holders each offer 2,000 cancels a second until the run ends, and get this many in each 100 ms.
+fn overload(admitted: [u64; 2]) -> Script {
+    let mut script = Script::new();
+    script.facts.end_us = 6 * T;
+    for at_us in (T..6 * T).step_by(100 * MS as usize) {
+        for (sender, admitted) in [MAKER, TAKER].into_iter().zip(admitted) {
+            burst(&mut script, at_us, sender, admitted);
+            (admitted..200).for_each(|_| drop(script.refuse(at_us, sender, THROTTLED)));
+        }
+    }
+    script
+}
+
+#[test]
+fn overload_must_fill_the_capacity_and_no_more() {
+    overload([45, 45]).holds();
+    overload([55, 55]).holds();
+    overload([44, 44]).breaks(Unfair);
+    overload([56, 56]).breaks(Unfair);
+}
+
+/// The contract as worded asks here for more than any venue can give. See `docs/promises.md`.
+#[test]
+fn overload_that_stops_dead_within_the_run_counts_as_unfair() {
+    let mut script = overload([50, 50]);
+    script.facts.end_us = 10 * T;
+    script.breaks(Unfair);
+}
+
+#[test]
+fn overload_must_be_split_by_weight() {
+    overload([54, 46]).holds();
+    overload([56, 44]).breaks(Unfair);
+    for (admitted, fair) in [([50, 50], false), ([66, 34], true)] {
+        let mut script = overload(admitted);
+        script.facts.weights.push((HolderId(MAKER.0), 2));
+        if fair { script.holds() } else { script.breaks(Unfair) }
+    }
+}
+
+#[test]
+fn a_fault_excuses_unfairness() {
+    let mut script = overload([60, 30]);
+    script.breaks(Unfair);
+    script.facts.faults.push(fault(&[0]));
+    script.holds();
+}
+
+#[test]
+fn the_longest_gap_depends_on_the_topology_and_on_what_failed() {
+    let allows = |gap_ms: u64, prepare: &dyn Fn(&mut Script)| {
+        let mut script = Script::new();
+        prepare(&mut script);
+        script.stall_us = 4 * T + 1..4 * T + gap_ms * MS;
+        script.holds();
+        script.stall_us.end += MS;
+        script.breaks(Stalled);
+    };
+    allows(250, &|_| ());
+    allows(880, &|script| script.facts.longest_round_trip_us = 220 * MS);
+    allows(1000, &|script| script.facts.faults.push(fault(&[0])));
+    allows(250, &|script| {
+        script.facts.faults.push(Fault { workers: vec![(ReplicaId(0), Shard(0))], ..fault(&[]) })
+    });
+    allows(5000, &|script| script.facts.faults.push(fault(&[0, 1, 2, 3])));
+}
+
+#[test]
+fn blocks_that_stop_for_good_have_stalled() {
+    let mut script = Script::new();
+    script.stall_us = 9 * T..20 * T;
+    script.breaks(Stalled);
+}
