@@ -1,10 +1,10 @@
-//! What a cluster file's values must satisfy, beyond their types.
+//! What the values in a cluster file or a host list must satisfy, beyond their types.
 
 use std::collections::HashMap;
 
-use tidewater_types::{NodeId, REPLICAS};
+use tidewater_types::{FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
 
-use crate::{Address, ClusterFile, Mistake};
+use crate::{Address, ClusterFile, History, HostList, Mistake};
 
 const MAX_SHARDS: u8 = 64;
 const MAX_REGIONS: usize = 16;
@@ -12,23 +12,71 @@ const MAX_REGIONS: usize = 16;
 const MAX_EDGE_NODES: usize = 4096;
 
 pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
-    settings(file.shards, file.pace_us, &file.round_trips_ms)?;
-    Mistake::unless(
-        file.genesis.operator != file.genesis.oracle,
-        "genesis.oracle",
-        "must differ from the operator's key",
-    )?;
-    Mistake::unless(file.history.keep_s >= 30, "history.keep_s", "must be at least 30")?;
-    Mistake::unless(file.history.keep_mb >= 64, "history.keep_mb", "must be at least 64")?;
-    replicas(file)?;
-    gateways(file)?;
-    followers(file)?;
+    settings(file.shards, file.pace_us, file.history)?;
+    round_trips(&file.round_trips_ms)?;
+    counts(file.replicas.len(), file.gateways.len(), file.followers.len())?;
+    let distinct = file.genesis.operator != file.genesis.oracle;
+    Mistake::unless(distinct, "genesis.oracle", "must differ from the operator's key")?;
+    for (index, replica) in file.replicas.iter().enumerate() {
+        region(replica.region, &file.round_trips_ms, format!("replica[{index}].region"))?;
+        workers(replica.workers.len(), file.shards, format!("replica[{index}].worker"))?;
+    }
+    for (index, it) in file.gateways.iter().enumerate() {
+        gateway(index, it.home, it.follower, file.followers.len())?;
+    }
+    for (index, follower) in file.followers.iter().enumerate() {
+        region(follower.region, &file.round_trips_ms, format!("follower[{index}].region"))?;
+        let key = format!("follower[{index}].upstreams");
+        Mistake::unless(!follower.upstreams.is_empty(), &key, "must name at least one node")?;
+        for (place, upstream) in follower.upstreams.iter().enumerate() {
+            // Feeding only from lower numbers rules out a ring of followers that no replica feeds.
+            let feeds = match upstream.0 {
+                NodeId::Executor(replica) => replica.index() < REPLICAS,
+                NodeId::Follower(other) => usize::from(other.0) < index,
+                _ => false,
+            };
+            Mistake::unless(feeds, format!("{key}[{place}]"), "must be an executor or an earlier follower")?;
+        }
+    }
     addresses(file)
 }
 
-pub(crate) fn settings(shards: u8, pace_us: u64, round_trips_ms: &[Vec<f64>]) -> Result<(), Mistake> {
+pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
+    let host =
+        |host: &str, key: String| Address::new(host, 1).map(drop).map_err(|problem| Mistake { key, problem });
+    settings(list.shards, list.pace_us, list.history)?;
+    round_trips(&list.round_trips_ms)?;
+    counts(list.replicas.len(), list.gateways.len(), list.followers.len())?;
+    Mistake::unless(list.first_port > 0, "first_port", "must be from 1 to 65535")?;
+    for (index, replica) in list.replicas.iter().enumerate() {
+        region(replica.region, &list.round_trips_ms, format!("replica[{index}].region"))?;
+        host(&replica.host, format!("replica[{index}].host"))?;
+        if !replica.workers.is_empty() {
+            workers(replica.workers.len(), list.shards, format!("replica[{index}].workers"))?;
+        }
+        for (shard, worker) in replica.workers.iter().enumerate() {
+            host(worker, format!("replica[{index}].workers[{shard}]"))?;
+        }
+    }
+    for (index, it) in list.gateways.iter().enumerate() {
+        gateway(index, it.home, it.follower, list.followers.len())?;
+        host(&it.host, format!("gateway[{index}].host"))?;
+    }
+    for (index, follower) in list.followers.iter().enumerate() {
+        region(follower.region, &list.round_trips_ms, format!("follower[{index}].region"))?;
+        host(&follower.host, format!("follower[{index}].host"))?;
+    }
+    Ok(())
+}
+
+fn settings(shards: u8, pace_us: Micros, history: History) -> Result<(), Mistake> {
     Mistake::unless((1..=MAX_SHARDS).contains(&shards), "shards", format!("must be from 1 to {MAX_SHARDS}"))?;
     Mistake::unless((100..=50_000).contains(&pace_us), "pace_us", "must be from 100 to 50000")?;
+    Mistake::unless(history.keep_s >= 30, "history.keep_s", "must be at least 30")?;
+    Mistake::unless(history.keep_mb >= 64, "history.keep_mb", "must be at least 64")
+}
+
+fn round_trips(round_trips_ms: &[Vec<f64>]) -> Result<(), Mistake> {
     let regions = round_trips_ms.len();
     let problem = format!("must have a row for each region, from 1 to {MAX_REGIONS} of them");
     Mistake::unless((1..=MAX_REGIONS).contains(&regions), "round_trips_ms", problem)?;
@@ -45,60 +93,36 @@ pub(crate) fn settings(shards: u8, pace_us: u64, round_trips_ms: &[Vec<f64>]) ->
     Ok(())
 }
 
-pub(crate) fn region(region: u8, round_trips_ms: &[Vec<f64>], key: String) -> Result<(), Mistake> {
+fn counts(replicas: usize, gateways: usize, followers: usize) -> Result<(), Mistake> {
+    Mistake::unless(
+        replicas == REPLICAS,
+        "replica",
+        format!("a venue has {REPLICAS} replicas, not {replicas}"),
+    )?;
+    Mistake::unless(gateways <= MAX_EDGE_NODES, "gateway", format!("the limit is {MAX_EDGE_NODES}"))?;
+    Mistake::unless(followers <= MAX_EDGE_NODES, "follower", format!("the limit is {MAX_EDGE_NODES}"))
+}
+
+fn region(region: u8, round_trips_ms: &[Vec<f64>], key: String) -> Result<(), Mistake> {
     let regions = round_trips_ms.len();
     let problem = format!("must be below {regions}, the number of rows in round_trips_ms");
     Mistake::unless(usize::from(region) < regions, key, problem)
 }
 
-fn replicas(file: &ClusterFile) -> Result<(), Mistake> {
-    let found = file.replicas.len();
-    Mistake::unless(found == REPLICAS, "replica", format!("a venue has {REPLICAS} replicas, not {found}"))?;
-    for (index, replica) in file.replicas.iter().enumerate() {
-        region(replica.region, &file.round_trips_ms, format!("replica[{index}].region"))?;
-        let (found, shards) = (replica.workers.len(), usize::from(file.shards));
-        let problem = format!("there are {found} workers, and `shards` is {shards}");
-        Mistake::unless(found == shards, format!("replica[{index}].worker"), problem)?;
-    }
-    Ok(())
+fn workers(found: usize, shards: u8, key: String) -> Result<(), Mistake> {
+    Mistake::unless(found == usize::from(shards), key, format!("`shards` is {shards}, and this has {found}"))
 }
 
-fn gateways(file: &ClusterFile) -> Result<(), Mistake> {
-    Mistake::unless(
-        file.gateways.len() <= MAX_EDGE_NODES,
-        "gateway",
-        format!("the limit is {MAX_EDGE_NODES}"),
-    )?;
-    for (index, gateway) in file.gateways.iter().enumerate() {
-        let problem = format!("must be a replica's number, below {REPLICAS}");
-        Mistake::unless(gateway.home.index() < REPLICAS, format!("gateway[{index}].home"), problem)?;
-        let exists = gateway.follower.is_none_or(|id| usize::from(id.0) < file.followers.len());
-        Mistake::unless(exists, format!("gateway[{index}].follower"), "there is no such follower")?;
-    }
-    Ok(())
-}
-
-fn followers(file: &ClusterFile) -> Result<(), Mistake> {
-    Mistake::unless(
-        file.followers.len() <= MAX_EDGE_NODES,
-        "follower",
-        format!("the limit is {MAX_EDGE_NODES}"),
-    )?;
-    for (index, follower) in file.followers.iter().enumerate() {
-        region(follower.region, &file.round_trips_ms, format!("follower[{index}].region"))?;
-        let key = format!("follower[{index}].upstreams");
-        Mistake::unless(!follower.upstreams.is_empty(), &key, "must name at least one node")?;
-        for (place, upstream) in follower.upstreams.iter().enumerate() {
-            // Feeding only from lower numbers rules out a ring of followers that no replica feeds.
-            let feeds = match upstream.0 {
-                NodeId::Executor(replica) => replica.index() < REPLICAS,
-                NodeId::Follower(other) => usize::from(other.0) < index,
-                _ => false,
-            };
-            Mistake::unless(feeds, format!("{key}[{place}]"), "must be an executor or an earlier follower")?;
-        }
-    }
-    Ok(())
+fn gateway(
+    index: usize,
+    home: ReplicaId,
+    follower: Option<FollowerId>,
+    followers: usize,
+) -> Result<(), Mistake> {
+    let problem = format!("must be a replica's number, below {REPLICAS}");
+    Mistake::unless(home.index() < REPLICAS, format!("gateway[{index}].home"), problem)?;
+    let exists = follower.is_none_or(|id| usize::from(id.0) < followers);
+    Mistake::unless(exists, format!("gateway[{index}].follower"), "there is no such follower")
 }
 
 /// No address may be used twice. Admin addresses are left out: each host has its own loopback.

@@ -1,5 +1,6 @@
 //! The cluster file. Replicas, gateways and followers are numbered from 0 in the order written.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::path::Path;
 
@@ -172,6 +173,21 @@ impl ClusterFile {
     /// The nodes that are processes: all but the executors, which run inside their primaries.
     pub fn processes(&self) -> impl Iterator<Item = NodeId> + use<> {
         self.nodes().filter(|node| !matches!(node, NodeId::Executor(_)))
+    }
+
+    pub fn nodes_by_host(&self) -> BTreeMap<&str, Vec<NodeId>> {
+        let mut hosts = BTreeMap::<_, Vec<_>>::new();
+        for node in self.nodes() {
+            let address = match node {
+                NodeId::Gateway(id) => Some(&self.gateway(id).clients),
+                _ => self.peer_address(node),
+            };
+            hosts
+                .entry(address.expect("every node of the file has an address").host())
+                .or_default()
+                .push(node);
+        }
+        hosts
     }
 
     pub fn contains(&self, node: NodeId) -> bool {

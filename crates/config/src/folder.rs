@@ -22,6 +22,11 @@ impl Folder {
         &self.0
     }
 
+    /// The folder that is made to be copied to `host`.
+    pub fn host(&self, host: &str) -> Self {
+        Self(self.0.join("hosts").join(host))
+    }
+
     pub fn cluster_file(&self) -> PathBuf {
         self.0.join("cluster.toml")
     }
@@ -30,8 +35,12 @@ impl Folder {
         self.0.join("ca.pem")
     }
 
+    pub fn secrets(&self) -> PathBuf {
+        self.0.join("secrets")
+    }
+
     pub fn ca_key(&self) -> PathBuf {
-        self.0.join("secrets/ca.pem.key")
+        self.secrets().join("ca.pem.key")
     }
 
     pub fn operator_key(&self) -> PathBuf {
@@ -43,7 +52,7 @@ impl Folder {
     }
 
     pub fn sender_key(&self, name: &str) -> PathBuf {
-        self.0.join(format!("secrets/{name}.key"))
+        self.secrets().join(format!("{name}.key"))
     }
 
     pub fn certificate(&self, node: NodeId) -> PathBuf {

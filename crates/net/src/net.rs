@@ -40,6 +40,7 @@ pub struct Net {
     ready: Vec<Readiness>,
     encoded: Vec<u8>,
     sent_bytes: u64,
+    woke_us: Micros,
 }
 
 impl Net {
@@ -58,6 +59,7 @@ impl Net {
             ready: Vec::new(),
             encoded: Vec::new(),
             sent_bytes: 0,
+            woke_us: mono_us(),
         })
     }
 
@@ -81,6 +83,11 @@ impl Net {
 
     pub fn sent_bytes(&self) -> u64 {
         self.sent_bytes
+    }
+
+    /// When the last sleep ended.
+    pub fn woke_us(&self) -> Micros {
+        self.woke_us
     }
 
     /// Has no effect unless the cluster file asks for emulation.
@@ -116,6 +123,7 @@ impl Net {
         self.ready.clear();
         self.poller.wait(deadline_us.min(self.deadline_us()), &mut self.ready)?;
         let now_us = mono_us();
+        self.woke_us = now_us;
         self.distant.poll(now_us, &mut self.ready)?;
         self.ready.retain(|&readiness| {
             match Owner::of(readiness.token) {

@@ -97,19 +97,20 @@ impl TlsStream {
             return Ok(());
         }
         let limit_bytes = limit_bytes.min(CHUNK_BYTES);
-        let result = CIPHERTEXT.with_borrow_mut(|buffer| match self.socket.read(&mut buffer[..limit_bytes]) {
-            Ok(0) => Err(closed()),
-            Ok(length) => {
-                // A short read has drained the socket. Only an end that came with the data is left.
-                self.readable = length == limit_bytes || self.closing;
-                self.decrypt(&buffer[..length])
-            }
-            Err(error) if error.kind() == ErrorKind::WouldBlock => {
-                self.readable = false;
-                Ok(())
-            }
-            Err(error) => Err(error),
-        });
+        let result =
+            CIPHERTEXT.with_borrow_mut(|buffer| match self.socket.read(&mut buffer[..limit_bytes]) {
+                Ok(0) => Err(closed()),
+                Ok(length) => {
+                    // A short read has drained the socket. Only an end that came with the data is left.
+                    self.readable = length == limit_bytes || self.closing;
+                    self.decrypt(&buffer[..length])
+                }
+                Err(error) if error.kind() == ErrorKind::WouldBlock => {
+                    self.readable = false;
+                    Ok(())
+                }
+                Err(error) => Err(error),
+            });
         result.inspect_err(|_| self.readable = false)
     }
 

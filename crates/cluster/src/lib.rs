@@ -1,0 +1,18 @@
+//! A whole venue on one machine, as child processes that die with their parent, and the faults of a
+//! workload file to inflict on it.
+
+mod disks;
+mod faults;
+mod local;
+mod ports;
+mod process;
+mod setup;
+pub mod status;
+mod target;
+
+pub use disks::Disk;
+pub use faults::{Direction, FaultId};
+pub use local::LocalCluster;
+pub use setup::Options;
+pub use target::Target;
+pub use tidewater_node::{Report, Usage, raise_open_file_limit};

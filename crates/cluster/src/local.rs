@@ -1,0 +1,226 @@
+use std::fs::{self, File};
+use std::path::Path;
+use std::sync::{Mutex, MutexGuard};
+use std::time::{Duration, Instant};
+use std::{env, thread};
+
+use anyhow::{Context, Result, bail, ensure};
+use nix::sys::signal::Signal;
+use tidewater_config::{ClusterFile, Folder};
+use tidewater_node::{Report, Usage};
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
+
+use crate::faults::{Harm, Weather};
+use crate::ports::Ports;
+use crate::process::{Process, Spawner};
+use crate::{Direction, Disk, FaultId, Options, Target, disks, setup, status};
+
+/// A little more than a node gives its own threads to answer.
+const PATIENCE: Duration = Duration::from_millis(2500);
+
+/// A running venue. Dropping it kills every process. All calls block, and any thread may make them.
+pub struct LocalCluster {
+    file: ClusterFile,
+    state: Mutex<State>,
+    _ports: Ports,
+    _folder_lock: File,
+}
+
+struct State {
+    spawner: Spawner,
+    processes: Vec<Process>,
+    weather: Weather,
+}
+
+impl LocalCluster {
+    /// Starts every node, with the keys and data in `dir` if there are any. It does not wait for them.
+    pub fn start(dir: &Path, options: &Options) -> Result<Self> {
+        let opened = fs::create_dir_all(dir).and_then(|()| File::open(dir));
+        let lock = opened.with_context(|| format!("cannot use {}", dir.display()))?;
+        lock.try_lock().ok().with_context(|| format!("a venue is already running in {}", dir.display()))?;
+
+        let mut ports = Ports::new(options.steady_ports);
+        let file = setup::prepare(&Folder::new(dir), options, &mut ports)?;
+        let spawner = Spawner::new(&options.executable.clone().map_or_else(env::current_exe, Ok)?)?;
+        let state = State {
+            spawner,
+            processes: file.processes().map(Process::new).collect(),
+            weather: Weather::default(),
+        };
+        let cluster = Self { file, state: Mutex::new(state), _ports: ports, _folder_lock: lock };
+        cluster.restart(Target::All, Disk::Kept)?;
+        Ok(cluster)
+    }
+
+    pub fn file(&self) -> &ClusterFile {
+        &self.file
+    }
+
+    /// Waits until every node that is neither killed nor paused is ready.
+    pub fn wait_ready(&self, patience: Duration) -> Result<()> {
+        let start = Instant::now();
+        loop {
+            if let Some((node, words)) = self.exited().first() {
+                bail!("{node} ended with {words}");
+            }
+            let live = self.live();
+            let mut laggards = Vec::new();
+            for (node, reports) in live.iter().zip(status::fetch(&self.file, &live, PATIENCE)) {
+                match reports {
+                    Ok(reports) => laggards.extend(reports.into_iter().filter_map(|report| {
+                        Some(format!("{} is waiting for: {}", report.node.0, report.status.waiting_for?))
+                    })),
+                    Err(error) => laggards.push(format!("{node} does not answer: {error}")),
+                }
+            }
+            if laggards.is_empty() {
+                return Ok(());
+            }
+            ensure!(start.elapsed() < patience, "not ready after {patience:?}:\n  {}", laggards.join("\n  "));
+            thread::sleep(Duration::from_millis(100));
+        }
+    }
+
+    /// The reports of the nodes that answer.
+    pub fn statuses(&self) -> Vec<Report> {
+        status::fetch(&self.file, &self.live(), PATIENCE).into_iter().flatten().flatten().collect()
+    }
+
+    /// The nodes that ended by themselves, each with its last words.
+    pub fn exited(&self) -> Vec<(NodeId, String)> {
+        let words = |process: &mut Process| Some((process.node, process.last_words(&self.file.folder)?));
+        self.state().processes.iter_mut().filter_map(words).collect()
+    }
+
+    /// Each replica's use of the machine, with its workers and over all their restarts.
+    pub fn usage(&self) -> [Usage; REPLICAS] {
+        let mut totals = [Usage::default(); REPLICAS];
+        for process in &self.state().processes {
+            if let Some(replica) = process.node.replica() {
+                let (total, usage) = (&mut totals[replica.index()], process.usage());
+                total.cpu_s += usage.cpu_s;
+                total.rss_bytes += usage.rss_bytes;
+                total.peak_rss_bytes += usage.peak_rss_bytes;
+            }
+        }
+        totals
+    }
+
+    /// The live replica that leads. One that is cut off may still think that it does, so the furthest
+    /// committed wins; and if none leads, the furthest committed of all.
+    pub fn leader(&self) -> Result<ReplicaId> {
+        let mut primaries = self.live();
+        primaries.retain(|node| matches!(node, NodeId::Primary(_)));
+        let reports = status::fetch(&self.file, &primaries, PATIENCE).into_iter().flatten().flatten();
+        let rank = |report: &Report| {
+            ["leading", "committed_index"].map(|name| status::metric(report, name).map(|it| it as u64))
+        };
+        reports.max_by_key(rank).and_then(|report| report.node.0.replica()).context("no replica is running")
+    }
+
+    /// Names the leader of the moment, so that a fault and its undoing strike the same replica.
+    pub fn resolve(&self, target: Target) -> Result<Target> {
+        if target == Target::Leader {
+            return self.leader().map(Target::Replica);
+        }
+        ensure!(self.file.nodes().any(|node| target.covers(&self.file, node)), "this venue has no {target}");
+        Ok(target)
+    }
+
+    pub fn kill(&self, target: Target) -> Result<()> {
+        let target = self.resolve(target)?;
+        Process::kill_all(self.struck(&mut self.state().processes, target));
+        Ok(())
+    }
+
+    /// Starts those of the target's processes that were killed.
+    pub fn restart(&self, target: Target, disk: Disk) -> Result<()> {
+        let target = self.resolve(target)?;
+        let mut guard = self.state();
+        let state = &mut *guard;
+        for process in self.struck(&mut state.processes, target) {
+            if !process.is_started() {
+                process
+                    .nodes()
+                    .into_iter()
+                    .try_for_each(|node| disks::swap(&self.file.folder, node, disk))?;
+                process.start(&mut state.spawner, &self.file.folder)?;
+            }
+        }
+        self.broadcast(state);
+        Ok(())
+    }
+
+    /// Saves the copies that [`Disk::Old`] restores.
+    pub fn save_disks(&self, target: Target) -> Result<()> {
+        let target = self.resolve(target)?;
+        let mut nodes = self.file.nodes().filter(|&node| target.covers(&self.file, node));
+        nodes.try_for_each(|node| disks::save(&self.file.folder, node))
+    }
+
+    pub fn pause(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::SIGSTOP)
+    }
+
+    pub fn resume(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::SIGCONT)
+    }
+
+    /// Silently cuts the target's links to other replicas and regions.
+    pub fn isolate(&self, target: Target, direction: Direction) -> Result<FaultId> {
+        self.harm(target, Harm::Isolate(direction))
+    }
+
+    /// Delays all that the target sends to other replicas.
+    pub fn lag(&self, target: Target, delay: Duration) -> Result<FaultId> {
+        self.harm(target, Harm::Lag(delay.as_micros() as Micros))
+    }
+
+    pub fn heal(&self, fault: FaultId) {
+        let mut state = self.state();
+        state.weather.heal(fault);
+        self.broadcast(&mut state);
+    }
+
+    fn harm(&self, target: Target, harm: Harm) -> Result<FaultId> {
+        let target = self.resolve(target)?;
+        let mut state = self.state();
+        let fault = state.weather.add(target, harm);
+        self.broadcast(&mut state);
+        Ok(fault)
+    }
+
+    fn broadcast(&self, state: &mut State) {
+        for process in &mut state.processes {
+            let faults = |node| (node, state.weather.faults_of(&self.file, node));
+            process.order(process.nodes().into_iter().map(faults).collect());
+        }
+    }
+
+    fn signal(&self, target: Target, signal: Signal) -> Result<()> {
+        let target = self.resolve(target)?;
+        self.struck(&mut self.state().processes, target)
+            .into_iter()
+            .for_each(|process| process.signal(signal));
+        Ok(())
+    }
+
+    fn struck<'a>(&self, processes: &'a mut [Process], target: Target) -> Vec<&'a mut Process> {
+        processes.iter_mut().filter(|process| target.covers(&self.file, process.node)).collect()
+    }
+
+    fn live(&self) -> Vec<NodeId> {
+        let state = self.state();
+        state.processes.iter().filter(|it| it.is_started() && !it.paused).map(|it| it.node).collect()
+    }
+
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.state.lock().unwrap_or_else(std::sync::PoisonError::into_inner)
+    }
+}
+
+impl Drop for LocalCluster {
+    fn drop(&mut self) {
+        Process::kill_all(self.state().processes.iter_mut().collect());
+    }
+}

@@ -1,0 +1,129 @@
+//! One node's operating-system process, across its restarts.
+
+use std::fs::{self, File};
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Child, Command, Stdio};
+use std::thread;
+
+use anyhow::{Context, Result};
+use crossbeam_channel::{Receiver, Sender, bounded};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tidewater_config::Folder;
+use tidewater_node::{Orders, Usage};
+use tidewater_types::{NodeId, codec};
+
+/// The kernel kills a child when the *thread* that started it ends, so one thread starts them all.
+pub(crate) struct Spawner {
+    executable: PathBuf,
+    commands: Sender<Command>,
+    children: Receiver<io::Result<Child>>,
+}
+
+impl Spawner {
+    pub(crate) fn new(executable: &Path) -> io::Result<Self> {
+        let ((commands, asked), (spawned, children)) = (bounded::<Command>(0), bounded(0));
+        let serve = move || asked.iter().try_for_each(|mut command| spawned.send(command.spawn()));
+        thread::Builder::new().name("spawner".to_owned()).spawn(serve)?;
+        Ok(Self { executable: executable.to_owned(), commands, children })
+    }
+
+    fn spawn(&mut self, folder: &Folder, node: NodeId) -> Result<Child> {
+        let log = folder.log(node);
+        fs::create_dir_all(log.parent().expect("a log is in a folder"))?;
+        let mut command = Command::new(&self.executable);
+        command.args(["node", &node.to_string(), "--launched", "--dir"]).arg(folder.path());
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::null())
+            .stderr(File::options().create(true).append(true).open(log)?);
+        // In a group of its own it misses the terminal's Ctrl-C, and is never taken for a crash.
+        command.process_group(0);
+        self.commands.send(command).ok().context("the thread that starts nodes has ended")?;
+        self.children.recv()?.with_context(|| format!("cannot run {}", self.executable.display()))
+    }
+}
+
+pub(crate) struct Process {
+    pub node: NodeId,
+    pub paused: bool,
+    child: Option<Child>,
+    orders: Option<Orders>,
+    /// What its earlier runs used.
+    past: Usage,
+}
+
+impl Process {
+    pub(crate) fn new(node: NodeId) -> Self {
+        Self { node, paused: false, child: None, orders: None, past: Usage::default() }
+    }
+
+    /// The nodes that run in it.
+    pub(crate) fn nodes(&self) -> Vec<NodeId> {
+        match self.node {
+            NodeId::Primary(replica) => vec![self.node, NodeId::Executor(replica)],
+            node => vec![node],
+        }
+    }
+
+    /// Whether it has been started, and not killed since.
+    pub(crate) fn is_started(&self) -> bool {
+        self.child.is_some()
+    }
+
+    /// It waits for its first orders before it does anything.
+    pub(crate) fn start(&mut self, spawner: &mut Spawner, folder: &Folder) -> Result<()> {
+        self.child =
+            Some(spawner.spawn(folder, self.node).with_context(|| format!("cannot start {}", self.node))?);
+        Ok(())
+    }
+
+    pub(crate) fn order(&mut self, orders: Orders) {
+        let Some(pipe) = self.child.as_mut().and_then(|child| child.stdin.as_mut()) else { return };
+        // Only a process that has died refuses them, and `last_words` reports that.
+        if self.orders.as_ref() != Some(&orders) && pipe.write_all(&codec::encode(&orders)).is_ok() {
+            self.orders = Some(orders);
+        }
+    }
+
+    pub(crate) fn signal(&mut self, signal: Signal) {
+        // Until a child is reaped its id is not reused, so the signal cannot reach a stranger.
+        if let Some(child) = &mut self.child
+            && matches!(child.try_wait(), Ok(None))
+            && kill(Pid::from_raw(child.id().cast_signed()), signal).is_ok()
+        {
+            self.paused = signal == Signal::SIGSTOP;
+        }
+    }
+
+    /// Kills them all before it waits for any, so that they die together.
+    pub(crate) fn kill_all(mut processes: Vec<&mut Self>) {
+        let used: Vec<Usage> = processes.iter().map(|process| process.usage()).collect();
+        processes.iter_mut().for_each(|process| process.signal(Signal::SIGKILL));
+        for (process, used) in processes.into_iter().zip(used) {
+            if let Some(mut child) = process.child.take() {
+                child.wait().expect("a child can always be waited for");
+            }
+            *process = Self { past: Usage { rss_bytes: 0, ..used }, ..Self::new(process.node) };
+        }
+    }
+
+    pub(crate) fn usage(&self) -> Usage {
+        let now = self.child.as_ref().and_then(|child| Usage::of(child.id())).unwrap_or_default();
+        Usage {
+            cpu_s: self.past.cpu_s + now.cpu_s,
+            rss_bytes: now.rss_bytes,
+            peak_rss_bytes: self.past.peak_rss_bytes.max(now.peak_rss_bytes),
+        }
+    }
+
+    /// If it has ended by itself: how, and the end of its log.
+    pub(crate) fn last_words(&mut self, folder: &Folder) -> Option<String> {
+        let exit = self.child.as_mut()?.try_wait().ok()??;
+        let log = fs::read_to_string(folder.log(self.node)).unwrap_or_default();
+        let lines: Vec<&str> = log.lines().filter(|line| !line.contains("\"INFO\"")).collect();
+        Some(format!("{exit}: {}", lines[lines.len().saturating_sub(3)..].join("\n")))
+    }
+}

@@ -1,0 +1,94 @@
+//! The cluster file and keys of a venue on loopback.
+
+use std::path::PathBuf;
+use std::thread;
+
+use anyhow::{Result, ensure};
+use tidewater_config::tls::Authority;
+use tidewater_config::{
+    ClusterFile, Folder, FollowerHost, GatewayHost, History, HostList, ReplicaHosts, Topology, VERSION,
+};
+use tidewater_types::{Micros, ReplicaId};
+
+use crate::ports::Ports;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    pub topology: Topology,
+    /// Workers per replica.
+    pub shards: u8,
+    /// Gateway `g` is beside replica `g % 7`.
+    pub gateways_per_replica: u16,
+    pub followers: u16,
+    /// By default it suits the number of cores.
+    pub pace_us: Option<Micros>,
+    /// By default, what the folder's cluster file said before.
+    pub history: Option<History>,
+    /// Prefers the same ports at every start to random ones.
+    pub steady_ports: bool,
+    /// The `tidewater` binary, if the running one is not.
+    pub executable: Option<PathBuf>,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            topology: Topology::Local,
+            shards: 2,
+            gateways_per_replica: 1,
+            followers: 0,
+            pace_us: None,
+            history: None,
+            steady_ports: false,
+            executable: None,
+        }
+    }
+}
+
+/// Writes the cluster file afresh, for the same venue if `folder` already holds one.
+pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> Result<ClusterFile> {
+    let path = folder.cluster_file();
+    let before = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
+    if let Some(before) = &before {
+        ensure!(
+            before.emulate,
+            "{} describes a real deployment, which is not to be overwritten",
+            path.display()
+        );
+        ensure!(
+            before.shards == options.shards,
+            "{} has {} shards, and that is for ever",
+            path.display(),
+            before.shards
+        );
+    }
+
+    let host = || "127.0.0.1".to_owned();
+    let homes = (0..options.gateways_per_replica).flat_map(|_| ReplicaId::all());
+    let regions = (0..options.followers).map(|follower| (follower % 3) as u8);
+    let hosts = HostList {
+        version: VERSION,
+        shards: options.shards,
+        pace_us: options.pace_us.unwrap_or_else(pace_for_this_machine_us),
+        round_trips_ms: options.topology.round_trips_ms(),
+        first_port: HostList::default_first_port(),
+        open_admin: false,
+        history: options.history.or(before.map(|before| before.history)).unwrap_or_default(),
+        replicas: Topology::REGIONS
+            .map(|region| ReplicaHosts { region, host: host(), workers: Vec::new() })
+            .into(),
+        gateways: homes.map(|home| GatewayHost { home, host: host(), follower: None }).collect(),
+        followers: regions.map(|region| FollowerHost { region, host: host(), archive: false }).collect(),
+    };
+    let cluster = ClusterFile { emulate: true, ..hosts.plan(folder, |_| ports.take())? };
+    let authority = Authority::open(folder)?;
+    cluster.nodes().try_for_each(|node| authority.issue(&cluster, node, folder))?;
+    cluster.save(folder)?;
+    Ok(cluster)
+}
+
+/// Every pace costs each of some thirty threads a wake-up, so fewer cores need a longer one.
+fn pace_for_this_machine_us() -> Micros {
+    let cores = thread::available_parallelism().map_or(1, usize::from) as Micros;
+    (20_000 / cores).clamp(ClusterFile::default_pace_us(), 10_000)
+}

@@ -1,0 +1,70 @@
+use std::fmt;
+use std::str::FromStr;
+
+use tidewater_config::ClusterFile;
+use tidewater_types::{GatewayId, NodeId, REPLICAS, ReplicaId, Shard};
+
+/// What a fault strikes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Target {
+    /// Its primary, executor and workers.
+    Replica(ReplicaId),
+    Leader,
+    Worker(ReplicaId, Shard),
+    /// The first gateway beside this replica.
+    Gateway(ReplicaId),
+    /// With its gateways and followers.
+    Region(u8),
+    All,
+}
+
+impl Target {
+    /// `Leader` covers nothing until it is resolved to a replica.
+    pub(crate) fn covers(self, cluster: &ClusterFile, node: NodeId) -> bool {
+        match self {
+            Self::Replica(replica) => node.replica() == Some(replica),
+            Self::Leader => false,
+            Self::Worker(replica, shard) => node == NodeId::Worker(replica, shard),
+            Self::Gateway(replica) => node == NodeId::Gateway(GatewayId(replica.0.into())),
+            Self::Region(region) => cluster.region(node) == region,
+            Self::All => true,
+        }
+    }
+}
+
+impl FromStr for Target {
+    type Err = String;
+
+    fn from_str(text: &str) -> Result<Self, String> {
+        let replica =
+            |text: &str| text.parse().ok().map(ReplicaId).filter(|replica| replica.index() < REPLICAS);
+        let parse = || match text.split_once(':') {
+            None if text == "leader" => Some(Self::Leader),
+            None if text == "all" => Some(Self::All),
+            Some(("replica", number)) => Some(Self::Replica(replica(number)?)),
+            Some(("gateway", number)) => Some(Self::Gateway(replica(number)?)),
+            Some(("region", number)) => Some(Self::Region(number.parse().ok()?)),
+            Some(("worker", numbers)) => {
+                let (number, shard) = numbers.split_once('.')?;
+                Some(Self::Worker(replica(number)?, Shard(shard.parse().ok()?)))
+            }
+            _ => None,
+        };
+        parse().ok_or_else(|| {
+            format!("{text:?} is not replica:N, leader, worker:N.K, gateway:N, region:N or all")
+        })
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Replica(replica) => write!(f, "replica:{replica}"),
+            Self::Leader => write!(f, "leader"),
+            Self::Worker(replica, shard) => write!(f, "worker:{replica}.{shard}"),
+            Self::Gateway(replica) => write!(f, "gateway:{replica}"),
+            Self::Region(region) => write!(f, "region:{region}"),
+            Self::All => write!(f, "all"),
+        }
+    }
+}

@@ -1,0 +1,123 @@
+//! Runs one state machine against real links and a real clock.
+
+use std::io;
+
+use anyhow::{Context, Result};
+use crossbeam_channel::{Receiver, Sender, bounded};
+use tidewater_config::ClusterFile;
+use tidewater_net::{Event, Faults, Net, Wake, mono_us, now};
+use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::{Micros, NodeId};
+use tokio::sync::oneshot;
+
+const MAX_REQUESTS: usize = 64;
+
+enum Request {
+    Status(oneshot::Sender<Status>),
+    Faults(Faults),
+}
+
+/// How other threads reach a machine's thread.
+#[derive(Clone)]
+pub(crate) struct Remote {
+    pub node: NodeId,
+    requests: Sender<Request>,
+    wake: Wake,
+}
+
+impl Remote {
+    /// `None` if too many are asking at once.
+    pub(crate) async fn status(&self) -> Option<Status> {
+        let (answer, answered) = oneshot::channel();
+        self.requests.try_send(Request::Status(answer)).ok()?;
+        (self.wake)();
+        answered.await.ok()
+    }
+
+    pub(crate) fn set_faults(&self, faults: Faults) {
+        if self.requests.send(Request::Faults(faults)).is_ok() {
+            (self.wake)();
+        }
+    }
+}
+
+pub(crate) struct Driver {
+    pub net: Net,
+    pub out: Outbox,
+    requests: Receiver<Request>,
+    turns: Turns,
+}
+
+/// How hard the thread works. A turn runs from the end of one sleep to the start of the next.
+#[derive(Default)]
+struct Turns {
+    count: u64,
+    busy_us: Micros,
+    /// Turns longer than [`Turns::LONG_US`].
+    long: u64,
+}
+
+impl Turns {
+    const LONG_US: Micros = 2_000;
+
+    fn record(&mut self, length_us: Micros) {
+        self.count += 1;
+        self.busy_us += length_us;
+        self.long += u64::from(length_us > Self::LONG_US);
+    }
+}
+
+impl Driver {
+    pub(crate) fn open(cluster: &ClusterFile, node: NodeId) -> Result<(Self, Remote)> {
+        let net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
+        let (sender, requests) = bounded(MAX_REQUESTS);
+        let remote = Remote { node, requests: sender, wake: net.waker() };
+        Ok((Self { net, out: Outbox::default(), requests, turns: Turns::default() }, remote))
+    }
+
+    /// The whole loop, for a machine with no sockets of its own.
+    pub(crate) fn run(mut self, mut machine: impl Machine) -> Result<()> {
+        loop {
+            let deadline_us = self.settle(&mut machine)?;
+            self.wait(&mut machine, deadline_us)?;
+        }
+    }
+
+    /// Polls the machine and sends all that it has to say. Returns when it must be polled again.
+    pub(crate) fn settle(&mut self, machine: &mut impl Machine) -> Result<Micros, Halt> {
+        let now = now();
+        let deadline_us = machine.poll(now, &mut self.out)?;
+        self.net.execute(&mut self.out);
+        while let Ok(request) = self.requests.try_recv() {
+            match request {
+                Request::Status(answer) => drop(answer.send(self.status(machine, now))),
+                Request::Faults(faults) => self.net.set_faults(faults),
+            }
+        }
+        Ok(deadline_us)
+    }
+
+    /// Sleeps until `deadline_us` at the latest, and hands the machine what its peers have sent.
+    pub(crate) fn wait(&mut self, machine: &mut impl Machine, deadline_us: Micros) -> io::Result<Now> {
+        self.turns.record(mono_us() - self.net.woke_us());
+        let events = self.net.wait(deadline_us)?;
+        let now = now();
+        for event in events {
+            match event {
+                Event::Message(from, message) => machine.handle_message(now, from, message, &mut self.out),
+                Event::Link { peer, up } => machine.handle_link(now, peer, up, &mut self.out),
+            }
+        }
+        Ok(now)
+    }
+
+    fn status(&self, machine: &impl Machine, now: Now) -> Status {
+        let mut status = machine.status(now);
+        status.add("links", &[], self.net.link_count() as f64);
+        status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
+        status.add("loop_turns_total", &[], self.turns.count as f64);
+        status.add("loop_long_turns_total", &[], self.turns.long as f64);
+        status.add("loop_busy_seconds_total", &[], self.turns.busy_us as f64 / 1e6);
+        status
+    }
+}

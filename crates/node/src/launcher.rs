@@ -1,0 +1,36 @@
+//! A node's side of being run by a launcher on the same machine.
+
+use std::collections::BTreeMap;
+use std::{io, process, thread};
+
+use anyhow::{Context, Result};
+use borsh::BorshDeserialize;
+use nix::sys::prctl;
+use nix::sys::signal::Signal;
+use tidewater_net::Faults;
+use tidewater_types::NodeId;
+
+use crate::driver::Remote;
+
+/// What a launcher writes to a process's standard input, in Borsh, at the start and at each change:
+/// the faults of each of its nodes. No network endpoint can inject a fault.
+pub type Orders = BTreeMap<NodeId, Faults>;
+
+pub(crate) fn obey(remotes: Vec<Remote>) -> Result<()> {
+    // The signal reaches even a paused process. The pipe's end covers a launcher that died before this.
+    prctl::set_pdeathsig(Signal::SIGKILL)?;
+    let follow = move || -> io::Result<()> {
+        let mut orders = Orders::deserialize_reader(&mut io::stdin().lock())?;
+        for remote in &remotes {
+            remote.set_faults(orders.remove(&remote.node).unwrap_or_default());
+        }
+        Ok(())
+    };
+    // A node that restarts inside a partition must not get a word out first.
+    follow().context("the launcher sent no orders")?;
+    thread::Builder::new().name("launcher".to_owned()).spawn(move || {
+        while follow().is_ok() {}
+        process::exit(1);
+    })?;
+    Ok(())
+}

@@ -1,0 +1,80 @@
+//! One process of a venue. Each state machine gets a thread of its own, with its links and its disk.
+//! The main thread serves the admin endpoints, and waits for the first machine to stop.
+
+mod admin;
+mod data;
+mod driver;
+mod launcher;
+mod metrics;
+mod roles;
+mod usage;
+
+use std::thread;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use tidewater_config::ClusterFile;
+use tidewater_types::{Incarnation, NodeId};
+use tokio::sync::oneshot;
+use tokio::task::JoinSet;
+
+pub use admin::Report;
+use driver::Driver;
+pub use launcher::Orders;
+pub use usage::Usage;
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Options {
+    /// A launcher on this machine started the process. It dies with it, and takes [`Orders`] from it
+    /// on standard input.
+    pub launched: bool,
+    /// For a primary: the operator vouches for a cold start with too few replicas.
+    pub force_start: bool,
+}
+
+/// Runs `node` until it cannot go on, and returns why.
+pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
+    let path = cluster.folder.cluster_file();
+    ensure!(cluster.contains(node), "{} has no {node}", path.display());
+    let nodes = match node {
+        NodeId::Executor(replica) => anyhow::bail!("{node} runs inside primary-{replica}"),
+        NodeId::Primary(replica) => vec![node, NodeId::Executor(replica)],
+        _ => vec![node],
+    };
+    ensure!(!options.force_start || matches!(node, NodeId::Primary(_)), "only a primary can force a start");
+    raise_open_file_limit()?;
+    let _locks = nodes.iter().map(|&node| data::claim(cluster, node)).collect::<Result<Vec<_>>>()?;
+
+    let opened = nodes.iter().map(|&node| Driver::open(cluster, node)).collect::<Result<Vec<_>>>()?;
+    let (drivers, remotes): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
+    if options.launched {
+        launcher::obey(remotes.clone())?;
+    }
+
+    let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+    let _inside = runtime.enter();
+    let mut tasks = JoinSet::new();
+    tasks.spawn(admin::serve(admin::listen(cluster.admin_address(node))?, remotes));
+    for (node, driver) in nodes.into_iter().zip(drivers) {
+        let (cluster, (stop, stopped)) = (cluster.clone(), oneshot::channel());
+        let play = move || stop.send(roles::run(&cluster, node, driver, options));
+        thread::Builder::new().name(node.to_string()).spawn(play)?;
+        tasks.spawn(async move {
+            let end = stopped.await.unwrap_or_else(|_| Err(anyhow!("its thread panicked")));
+            end.with_context(|| format!("{node} stopped"))
+        });
+    }
+    tracing::info!(%node, version = env!("CARGO_PKG_VERSION"), admin = %cluster.admin_address(node), "started");
+    runtime.block_on(tasks.join_next()).expect("there are tasks")?
+}
+
+/// A gateway, or a load generator, has a socket for each client.
+pub fn raise_open_file_limit() -> Result<()> {
+    let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
+    setrlimit(Resource::RLIMIT_NOFILE, hard, hard).context("cannot raise the limit on open files")
+}
+
+/// Never read from disk or clock, since either may have gone back.
+fn incarnation() -> Incarnation {
+    Incarnation(rand::random_range(1..=u64::MAX))
+}

@@ -1,0 +1,41 @@
+use std::io::{self, IsTerminal};
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use tidewater_config::{ClusterFile, Folder, NodeName};
+use tidewater_node::Options;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::filter::LevelFilter;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// Such as primary-0, worker-0-1, gateway-0 or follower-0
+    name: NodeName,
+    /// The folder with cluster.toml and this node's certificate. Its data goes there too
+    #[arg(long, env = "TIDEWATER_DIR", default_value = "tidewater-data")]
+    dir: PathBuf,
+    /// For a primary, once: start the venue although too few replicas remain to prove that it is safe
+    #[arg(long)]
+    force_start: bool,
+    #[arg(long, hide = true)]
+    launched: bool,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
+    start_logging();
+    let options = Options { launched: args.launched, force_start: args.force_start };
+    if let Err(error) = tidewater_node::run(&cluster, args.name.0, options) {
+        tracing::error!("{error:#}");
+    }
+    Ok(ExitCode::FAILURE)
+}
+
+/// One JSON object a line, or plain text for a person at a terminal.
+fn start_logging() {
+    let filter =
+        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("TIDEWATER_LOG");
+    let logs = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(io::stderr);
+    let logs = logs.with_target(false).with_thread_names(true);
+    if io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+}
