@@ -61,6 +61,6 @@ twins! {
         Halted,
         StaleOracle,
         AlreadyExists,
-        OutOfRange,
+        OutOfRange, Superseded,
     }
 }

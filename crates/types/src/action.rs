@@ -12,6 +12,19 @@ pub enum Side {
     Sell,
 }
 
+impl Side {
+    #[inline]
+    pub fn opposite(self) -> Self {
+        if self == Self::Buy { Self::Sell } else { Self::Buy }
+    }
+
+    /// What one lot traded on this side adds to a position.
+    #[inline]
+    pub fn sign(self) -> i64 {
+        if self == Self::Buy { 1 } else { -1 }
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum TimeInForce {
     GoodTillCancelled,

@@ -80,6 +80,8 @@ pub enum Rejection {
     AlreadyExists,
     #[error("a value is outside its limits")]
     OutOfRange,
+    #[error("a message with a greater key has already decided this")]
+    Superseded,
 }
 
 /// Why one copy entered no batch. It says nothing of other copies of the key.

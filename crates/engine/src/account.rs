@@ -1,0 +1,144 @@
+//! Accounts and positions, and what each position adds to its account's margin.
+
+use std::ops::{AddAssign, SubAssign};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
+
+use crate::market::Market;
+use crate::store::{Keyed, Row};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Account {
+    pub id: AccountId,
+    pub owner: SenderId,
+    /// The balance, plus each position's size times its market's funding so far. Funding thus changes
+    /// one number in a market, and no account.
+    pub cash: i128,
+    /// It was below maintenance margin when last reviewed, and has no triggers.
+    pub distressed: bool,
+}
+
+impl Keyed for Account {
+    type Id = AccountId;
+
+    fn id(&self) -> AccountId {
+        self.id
+    }
+}
+
+impl Row for Account {}
+
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
+#[repr(align(64))]
+pub struct Position {
+    pub account: AccountId,
+    pub market: MarketId,
+    /// Negative is short.
+    pub lots: i64,
+    /// What the open lots cost. Negative is short.
+    pub cost: i128,
+    /// If `watched`, the account is reviewed once the health of a lot falls below this. Else 0.
+    pub trigger: i128,
+    pub watched: bool,
+    /// Lots in resting orders, by side.
+    #[borsh(skip)]
+    pub open_lots: [i64; 2],
+}
+
+const _: () = assert!(size_of::<Option<Position>>() == 64);
+
+impl Keyed for Position {
+    type Id = (AccountId, MarketId);
+
+    fn id(&self) -> Self::Id {
+        (self.account, self.market)
+    }
+}
+
+impl Row for Position {
+    fn is_blank(&self) -> bool {
+        self.lots == 0
+    }
+}
+
+impl Position {
+    /// The side that opened it.
+    pub fn side(&self) -> Option<Side> {
+        (self.lots != 0).then_some(if self.lots > 0 { Side::Buy } else { Side::Sell })
+    }
+
+    /// The largest that it could become if the orders of one side all filled.
+    #[inline(always)]
+    pub fn worst_lots(&self) -> i64 {
+        let [bids, asks] = self.open_lots;
+        (self.lots + bids).abs().max((self.lots - asks).abs())
+    }
+
+    #[inline]
+    pub fn standing(&self, market: &Market) -> Standing {
+        Standing {
+            equity: i128::from(self.lots) * market.worth() - self.cost,
+            initial: i128::from(self.worst_lots()) * i128::from(market.initial),
+            maintenance: i128::from(self.lots.abs()) * i128::from(market.maintenance),
+        }
+    }
+
+    /// What it would add to equity less maintenance margin if its market stood at the trigger.
+    pub fn slack_at_trigger(&self) -> i128 {
+        i128::from(self.lots.abs()) * self.trigger - self.cost
+    }
+
+    /// Trades `lots` on `side`, and returns the profit realised. Whatever the rounding, the profit less
+    /// the change in cost is exactly the price received, so no money is made or lost.
+    pub fn trade(&mut self, market: &Market, side: Side, lots: u32, price: Price) -> i128 {
+        let (sign, lot_value) = (i128::from(side.sign()), market.lot_value(price));
+        let closed = i128::from(closable(self.lots, side).min(lots.into()));
+        let released = if closed == 0 { 0 } else { self.cost * closed / i128::from(self.lots.abs()) };
+        self.cost += sign * (i128::from(lots) - closed) * lot_value - released;
+        self.lots += side.sign() * i64::from(lots);
+        -sign * closed * lot_value - released
+    }
+}
+
+/// How many lots an order on `side` can trade before it stops reducing a position of `lots`.
+#[inline(always)]
+pub fn closable(lots: i64, side: Side) -> u64 {
+    (-side.sign() * lots).max(0) as u64
+}
+
+/// An account's worth and margins at the marks, or one position's part of them.
+#[derive(Clone, Copy, Default)]
+pub struct Standing {
+    pub equity: i128,
+    pub initial: i128,
+    pub maintenance: i128,
+}
+
+impl Standing {
+    /// What new orders and withdrawals may use.
+    pub fn free(&self) -> i128 {
+        self.equity - self.initial
+    }
+
+    /// Below zero, the account is liquidated.
+    pub fn slack(&self) -> i128 {
+        self.equity - self.maintenance
+    }
+}
+
+impl AddAssign for Standing {
+    fn add_assign(&mut self, other: Self) {
+        self.equity += other.equity;
+        self.initial += other.initial;
+        self.maintenance += other.maintenance;
+    }
+}
+
+impl SubAssign for Standing {
+    fn sub_assign(&mut self, other: Self) {
+        self.equity -= other.equity;
+        self.initial -= other.initial;
+        self.maintenance -= other.maintenance;
+    }
+}

@@ -1,0 +1,111 @@
+//! Who may act on an account: minting, grants, revocations and expiry.
+
+use tidewater_types::block::Removal;
+use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
+
+use crate::Engine;
+use crate::fences::Scope;
+use crate::grants::Terms;
+use crate::store::Slot;
+
+fn agent_scope(account: AccountId, agent: SenderId) -> Scope {
+    Scope { sender: Some(agent), account: Some(account), market: None }
+}
+
+impl Engine {
+    /// Whether `asker` is the operator, or the account's owner or agent. False if there is no such account.
+    pub fn may_read(&self, asker: SenderId, account: AccountId) -> bool {
+        self.ledger.owner(account).is_ok_and(|owner| {
+            asker == owner || asker == SenderId::OPERATOR || self.grants.terms(account, asker).is_some()
+        })
+    }
+
+    /// The sender's stake, if it may trade this account in this market.
+    #[inline]
+    pub(crate) fn authorise(
+        &mut self,
+        sender: SenderId,
+        account: AccountId,
+        market: MarketId,
+    ) -> Result<Slot, Rejection> {
+        let version = Some(self.grants.version());
+        let known = self.stakes.slab.find((account, sender, market));
+        if let Some(stake) = known.filter(|&stake| self.stakes.slab[stake].authorised_at == version) {
+            return Ok(stake);
+        }
+        if self.ledger.owner(account)? != sender
+            && !self.grants.terms(account, sender).is_some_and(|terms| terms.covers(market))
+        {
+            return Err(Rejection::NotAuthorised);
+        }
+        self.markets.get(market)?;
+        let stake = self.stake(account, sender, market);
+        self.stakes.slab[stake].authorised_at = version;
+        Ok(stake)
+    }
+
+    pub(crate) fn check_owner(&self, sender: SenderId, account: AccountId) -> Result<(), Rejection> {
+        if self.ledger.owner(account)? == sender { Ok(()) } else { Err(Rejection::NotAuthorised) }
+    }
+
+    fn check_delegation(
+        &self,
+        sender: SenderId,
+        account: AccountId,
+        agent: SenderId,
+    ) -> Result<(), Rejection> {
+        self.check_owner(sender, account)?;
+        self.senders.check(agent)?;
+        if agent == sender { Err(Rejection::OutOfRange) } else { Ok(()) }
+    }
+
+    pub(crate) fn mint(&mut self, minter: SenderId, public_key: PublicKey) -> Result<Effect, Rejection> {
+        let sender = self.senders.mint(minter, public_key)?;
+        self.fit_rosters();
+        Ok(Effect::Registered { sender })
+    }
+
+    pub(crate) fn grant(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        account: AccountId,
+        agent: SenderId,
+        markets: &[MarketId],
+        expires: Option<UnixMillis>,
+    ) -> Result<(), Rejection> {
+        self.check_delegation(sender, account, agent)?;
+        markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;
+        if expires.is_some_and(|expires| expires < self.now) {
+            return Err(Rejection::OutOfRange);
+        }
+        let mut terms = Terms { markets: markets.to_vec(), expires };
+        terms.markets.sort_unstable();
+        terms.markets.dedup();
+        terms.markets.shrink_to_fit();
+        // A grant replaces the one before, so orders in markets that it leaves out must go.
+        let mut lost = self.stakes.in_scope(agent_scope(account, agent));
+        lost.retain(|&stake| !terms.covers(self.stakes.slab[stake].market));
+        self.grants.grant(account, agent, key, terms)?;
+        self.sweep(&lost, None, usize::MAX, Removal::Revoked);
+        Ok(())
+    }
+
+    pub(crate) fn revoke(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        account: AccountId,
+        agent: SenderId,
+    ) -> Result<Effect, Rejection> {
+        self.check_delegation(sender, account, agent)?;
+        self.grants.revoke(account, agent, key);
+        Ok(Effect::Swept { orders: self.sweep_all(agent_scope(account, agent), Removal::Revoked) as u32 })
+    }
+
+    pub(crate) fn expire_grants(&mut self) {
+        while let Some((account, agent)) = self.grants.pop_expired(self.now) {
+            self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
+        }
+    }
+}

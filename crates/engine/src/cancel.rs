@@ -1,0 +1,105 @@
+//! Cancels: of one order, of many, and by the dead-man switch.
+
+use tidewater_types::block::Removal;
+use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::{AccountId, Effect, Key, MarketId, Rejection, SenderId, Size};
+
+use crate::Engine;
+use crate::engine::Verdict;
+use crate::fences::Scope;
+use crate::order::order_id;
+use crate::store::Slot;
+
+impl Engine {
+    #[inline]
+    pub(crate) fn cancel(&mut self, sender: SenderId, key: Key, order: Key) -> Verdict {
+        match self.orders.find(order_id(sender, order)) {
+            Some(slot) => {
+                let order = self.unrest(slot);
+                (Some(order.account), Ok(Effect::Cancelled { size: order.remaining }))
+            }
+            None => {
+                (None, self.cancel_early(sender, key, order).map(|()| Effect::Cancelled { size: Size(0) }))
+            }
+        }
+    }
+
+    /// The cancel half of a replace. It runs even if the replace is itself cancelled, so that a chain
+    /// of replaces leaves only its last order, whichever way round they arrive.
+    #[inline]
+    pub(crate) fn cancel_replaced(&mut self, sender: SenderId, key: Key, old: Key) -> Result<(), Rejection> {
+        match self.orders.find(order_id(sender, old)) {
+            Some(slot) => self.remove(slot, Removal::Replaced { by: key }),
+            None => self.cancel_early(sender, key, old)?,
+        }
+        Ok(())
+    }
+
+    /// Cancels an order that is queued or still on its way.
+    fn cancel_early(&mut self, sender: SenderId, key: Key, order: Key) -> Result<(), Rejection> {
+        // The cancel is remembered until the order's deadline, which must not be far off.
+        if order == key || order.created().saturating_sub(KEY_FUTURE_MS) > self.now.max(key.created()) {
+            return Err(Rejection::OutOfRange);
+        }
+        if self.keys.cancel(sender, order, self.now, self.open_height()) {
+            Ok(())
+        } else {
+            Err(Rejection::OrderGone)
+        }
+    }
+
+    pub(crate) fn cancel_all(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        account: Option<AccountId>,
+        market: Option<MarketId>,
+        agent: Option<SenderId>,
+    ) -> Result<Effect, Rejection> {
+        let is_owner = account.map(|account| self.ledger.owner(account)).transpose()? == Some(sender);
+        if !is_owner && agent.is_some_and(|agent| agent != sender) {
+            return Err(Rejection::NotAuthorised);
+        }
+        agent.map(|agent| self.senders.check(agent)).transpose()?;
+        market.map(|market| self.markets.get(market)).transpose()?;
+        let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
+        self.fences.raise(scope, key);
+        let stakes = self.stakes.in_scope(scope);
+        Ok(Effect::Swept { orders: self.sweep(&stakes, Some(key), usize::MAX, Removal::CancelAll) as u32 })
+    }
+
+    pub(crate) fn fire_dead_men(&mut self) {
+        while let Some((at, sender)) = self.senders.pop_dead_man(self.now) {
+            let scope = Scope { sender: Some(sender), account: None, market: None };
+            self.fences.raise(scope, Key::new(at, 0));
+            self.sweep_all(scope, Removal::DeadMan);
+        }
+    }
+
+    /// Removes every resting order in `scope`, and returns how many.
+    pub(crate) fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
+        let stakes = self.stakes.in_scope(scope);
+        self.sweep(&stakes, None, usize::MAX, cause)
+    }
+
+    /// Removes up to `most` of the stakes' orders with keys below `below`, and returns how many.
+    pub(crate) fn sweep(
+        &mut self,
+        stakes: &[Slot],
+        below: Option<Key>,
+        most: usize,
+        cause: Removal,
+    ) -> usize {
+        let mut removed = 0;
+        for &stake in stakes {
+            while removed < most
+                && let Some(slot) = self.stakes.slab[stake].orders.first()
+                && below.is_none_or(|below| self.orders[slot].key < below)
+            {
+                self.remove(slot, cause);
+                removed += 1;
+            }
+        }
+        removed
+    }
+}

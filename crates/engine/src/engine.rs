@@ -1,0 +1,280 @@
+//! The life of a block: commits arrive, and a seal runs what waited for it.
+
+use std::mem;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
+use tidewater_types::peer::Notice;
+use tidewater_types::venue::{Genesis, Identity, Policy};
+use tidewater_types::{
+    AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, Key, Outcome, PublicKey, Rejection,
+    SenderId, UnixMillis,
+};
+
+use crate::book::Books;
+use crate::fences::Fences;
+use crate::grants::Grants;
+use crate::keys::{Keys, RetiredKeys};
+use crate::ledger::Ledger;
+use crate::market::Markets;
+use crate::matching::Plan;
+use crate::open_block::{Claim, OpenBlock, Phase};
+use crate::order::Resting;
+use crate::prefetch::WINDOW;
+use crate::senders::Senders;
+use crate::stakes::Stakes;
+use crate::store::{Sum, Table};
+
+/// The state that is not in any table.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Totals {
+    /// Deposits, also to the insurance fund, less withdrawals.
+    pub deposits: i128,
+    pub fees: i128,
+    pub insurance: i128,
+    pub next_priority: u64,
+    /// Where liquidation goes on among the distressed accounts.
+    pub next_to_liquidate: AccountId,
+}
+
+/// What an action did, and the account that it concerned.
+pub(crate) type Verdict = (Option<AccountId>, Result<Effect, Rejection>);
+
+/// The whole venue's replicated state.
+///
+/// For each committed anchor call [`advance`](Self::advance), then [`apply`](Self::apply) for each of its
+/// batches, and then [`seal`](Self::seal) if it ends a block.
+pub struct Engine {
+    pub(crate) now: UnixMillis,
+    pub(crate) header: BlockHeader,
+    pub(crate) totals: Totals,
+    pub(crate) policy: Policy,
+    pub(crate) policy_version: u64,
+    pub(crate) keys: Keys,
+    pub(crate) senders: Senders,
+    pub(crate) grants: Grants,
+    pub(crate) fences: Fences,
+    pub(crate) markets: Markets,
+    pub(crate) ledger: Ledger,
+    pub(crate) orders: Table<Resting>,
+    pub(crate) books: Books,
+    pub(crate) stakes: Stakes,
+    pub(crate) block: OpenBlock,
+    pub(crate) plan: Plan,
+    /// The hash of the policy, and the version that it was taken at.
+    pub(crate) policy_sum: Option<(u64, Sum)>,
+}
+
+impl Engine {
+    /// # Panics
+    /// If the operator and the oracle have the same key.
+    pub fn new(genesis: &Genesis) -> Self {
+        let mut engine = Self::empty();
+        for public_key in [genesis.operator, genesis.oracle] {
+            engine.senders.onboard(public_key).expect("the operator's and the oracle's keys must differ");
+        }
+        engine.fit_rosters();
+        engine.header.state = engine.state_hash();
+        engine
+    }
+
+    pub(crate) fn empty() -> Self {
+        Self {
+            now: 0,
+            header: BlockHeader::default(),
+            totals: Totals::default(),
+            policy: Policy::default(),
+            policy_version: 0,
+            keys: Keys::default(),
+            senders: Senders::default(),
+            grants: Grants::default(),
+            fences: Fences::default(),
+            markets: Markets::default(),
+            ledger: Ledger::default(),
+            orders: Table::default(),
+            books: Books::default(),
+            stakes: Stakes::default(),
+            block: OpenBlock::default(),
+            plan: Plan::default(),
+            policy_sum: None,
+        }
+    }
+
+    /// Moves the venue's clock on. It never goes back.
+    pub fn advance(&mut self, time: UnixMillis) {
+        self.now = self.now.max(time);
+    }
+
+    /// Takes in one committed batch, and gives each entry a notice. Cancels, exits and operator actions
+    /// that move no money run at once. The rest get a second notice at the seal.
+    pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
+        for window in entries.chunks(WINDOW) {
+            self.prefetch_commit(window);
+            for Routed { gateway, entry } in window {
+                let fate = self.commit(*gateway, entry);
+                notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate });
+            }
+        }
+    }
+
+    #[inline]
+    fn commit(&mut self, gateway: GatewayId, entry: &Entry) -> Fate {
+        let content = entry.action.fingerprint();
+        let Some(ticket) = self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
+        else {
+            return self.skip(gateway, entry.sender, entry.key);
+        };
+        let mut claim = Claim { gateway, content, ticket, veto: None };
+        let Some(phase) = Phase::of(&entry.action) else { return self.run(entry, claim) };
+        if let Action::Replace { old, .. } = entry.action {
+            claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
+        }
+        self.block.queues[phase as usize].push((entry.clone(), claim));
+        Fate::Committed { content }
+    }
+
+    /// Passes over a copy that repeats a key or comes too late.
+    fn skip(&mut self, gateway: GatewayId, sender: SenderId, key: Key) -> Fate {
+        let fate = self.fate(sender, key);
+        if let Fate::Committed { .. } = fate {
+            self.block.echoes.push((gateway, OrderRef { sender, key }));
+        }
+        if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
+            self.block.duplicates += 1;
+            self.block.record(&Record::Duplicate { sender, key });
+        } else {
+            self.block.record(&Record::Expired { sender, key });
+        }
+        fate
+    }
+
+    #[inline]
+    fn run(&mut self, entry: &Entry, claim: Claim) -> Fate {
+        let (account, result) = match self.senders.check(entry.sender) {
+            Ok(()) => self.execute(entry, claim),
+            Err(rejection) => (None, Err(rejection)),
+        };
+        // A stranger must not be able to write to an account's feed.
+        let is_stranger = matches!(result, Err(Rejection::NotAuthorised | Rejection::UnknownAccount));
+        let outcome = Outcome { height: self.open_height(), effect: result.unwrap_or_else(Effect::Rejected) };
+        self.keys.settle(claim.ticket, outcome);
+        self.block.ran(entry, account.filter(|_| !is_stranger), outcome.effect);
+        Fate::Ran { content: claim.content, outcome }
+    }
+
+    #[inline]
+    fn execute(&mut self, entry: &Entry, claim: Claim) -> Verdict {
+        let Entry { sender, key, ref action } = *entry;
+        let done = |result: Result<(), Rejection>| result.map(|()| Effect::Done);
+        match *action {
+            Action::Place(ref order) | Action::Replace { ref order, .. } => {
+                (Some(order.account), self.place(sender, key, order, claim))
+            }
+            Action::Cancel { order } => self.cancel(sender, key, order),
+            Action::CancelAll { account, market, agent } => (
+                account.filter(|&account| self.may_read(sender, account)),
+                self.cancel_all(sender, key, account, market, agent),
+            ),
+            Action::DeadMan { at } => (None, done(self.senders.set_dead_man(sender, key, at))),
+            Action::Grant { account, agent, ref markets, expires } => {
+                (Some(account), done(self.grant(sender, key, account, agent, markets, expires)))
+            }
+            Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
+            Action::MintAgent { public_key } => (None, self.mint(sender, public_key)),
+            Action::Withdraw { account, amount } => {
+                (Some(account), done(self.withdraw(sender, account, amount)))
+            }
+            Action::Prices(ref prices) if sender == SenderId::ORACLE => {
+                (None, done(self.markets.set_marks(prices, key, self.now)))
+            }
+            Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(operation),
+            Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
+        }
+    }
+
+    /// Runs all that waited, and ends the block.
+    pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+        self.fire_dead_men();
+        self.expire_grants();
+        self.run_phase(Phase::Prices, notify);
+        self.fund();
+        self.run_phase(Phase::Deposits, notify);
+        self.run_phase(Phase::Makes, notify);
+        self.liquidate();
+        self.run_phase(Phase::Takes, notify);
+        self.run_phase(Phase::Last, notify);
+        for (gateway, OrderRef { sender, key }) in mem::take(&mut self.block.echoes) {
+            notify(gateway, Notice { sender, key, fate: self.fate(sender, key) });
+        }
+        self.books.take_changes().for_each(|level| self.block.record(&level));
+
+        self.keys.retire(self.now);
+        self.fences.forget(self.now);
+        self.grants.forget(self.now);
+
+        let (body, executed, duplicates) = self.block.finish();
+        self.header = BlockHeader {
+            height: self.open_height(),
+            time: self.now,
+            parent: self.header.digest(),
+            body: Digest::of(&body),
+            state: Digest::default(),
+            executed,
+            duplicates,
+        };
+        self.header.state = self.state_hash();
+        Block { header: self.header, body: body.into() }
+    }
+
+    fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
+        let mut queue = mem::take(&mut self.block.queues[phase as usize]);
+        for window in queue.chunks(WINDOW) {
+            self.prefetch_seal(window);
+            for (entry, claim) in window {
+                let fate = self.run(entry, *claim);
+                notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
+            }
+        }
+        queue.clear();
+        self.block.queues[phase as usize] = queue;
+    }
+
+    #[inline]
+    pub(crate) fn open_height(&self) -> Height {
+        Height(self.header.height.0 + 1)
+    }
+
+    /// Call after adding a sender or an account.
+    pub(crate) fn fit_rosters(&mut self) {
+        self.stakes.grow(self.senders.table.len(), self.ledger.accounts.len());
+    }
+
+    /// The newest sealed block's header. Before block 1 its height is 0.
+    pub fn header(&self) -> BlockHeader {
+        self.header
+    }
+
+    /// [`Fate::TooOld`] for a key whose creation time has been retired.
+    pub fn fate(&self, sender: SenderId, key: Key) -> Fate {
+        self.keys.fate(sender, key, self.now)
+    }
+
+    /// The keys that seals have retired since the last call. They stay in memory until taken.
+    pub fn take_retired(&mut self) -> Vec<RetiredKeys> {
+        self.keys.take_retired()
+    }
+
+    pub fn identify(&self, public_key: &PublicKey) -> Option<Identity> {
+        self.senders.identify(public_key)
+    }
+
+    pub fn policy(&self) -> &Policy {
+        &self.policy
+    }
+
+    /// Changes whenever the policy does. It is local to this engine, and starts again at a restore.
+    pub fn policy_version(&self) -> u64 {
+        self.policy_version
+    }
+}

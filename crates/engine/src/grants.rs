@@ -1,0 +1,149 @@
+//! Which agent may trade which account.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::query::GrantView;
+use tidewater_types::{AccountId, Key, MarketId, Rejection, SenderId, UnixMillis};
+
+use crate::limits::MAX_GRANTS_PER_ACCOUNT;
+use crate::store::{Keyed, Row, Table};
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Terms {
+    /// In order. Empty means all.
+    pub markets: Vec<MarketId>,
+    pub expires: Option<UnixMillis>,
+}
+
+impl Terms {
+    pub fn covers(&self, market: MarketId) -> bool {
+        self.markets.is_empty() || self.markets.binary_search(&market).is_ok()
+    }
+}
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Grant {
+    account: AccountId,
+    agent: SenderId,
+    /// The owner's greatest key among its grants to and revocations of this agent.
+    latest: Key,
+    /// `None` once revoked or expired. The row then stays until `latest`'s deadline, after which no
+    /// grant that it overtook can run.
+    terms: Option<Terms>,
+}
+
+impl Keyed for Grant {
+    type Id = (AccountId, SenderId);
+
+    fn id(&self) -> Self::Id {
+        (self.account, self.agent)
+    }
+}
+
+impl Row for Grant {}
+
+#[derive(Default)]
+pub struct Grants {
+    pub table: Table<Grant>,
+    expiries: BTreeSet<(UnixMillis, AccountId, SenderId)>,
+    /// Rows without terms, by the deadline of their latest key.
+    ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
+    in_force: BTreeSet<(AccountId, SenderId)>,
+    counts: BTreeMap<AccountId, u32>,
+    version: u64,
+}
+
+impl Grants {
+    pub fn restore(table: &Table<Grant>) -> Self {
+        let mut grants = Self::default();
+        table.iter().for_each(|(_, grant)| grants.put(grant.clone()));
+        grants
+    }
+
+    /// Changes whenever an agent may have lost authority.
+    #[inline]
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
+        self.table.by_id((account, agent))?.terms.as_ref()
+    }
+
+    /// In order of agent.
+    pub fn views(&self, account: AccountId) -> impl Iterator<Item = GrantView> {
+        let agents = self.in_force.range((account, SenderId(0))..=(account, SenderId(u32::MAX)));
+        agents.filter_map(|&(account, agent)| {
+            let Terms { markets, expires } = self.terms(account, agent)?.clone();
+            Some(GrantView { agent, markets, expires })
+        })
+    }
+
+    pub fn grant(
+        &mut self,
+        account: AccountId,
+        agent: SenderId,
+        key: Key,
+        terms: Terms,
+    ) -> Result<(), Rejection> {
+        if self.table.by_id((account, agent)).is_some_and(|grant| key < grant.latest) {
+            return Err(Rejection::Superseded);
+        }
+        let is_full = self.counts.get(&account).is_some_and(|&count| count >= MAX_GRANTS_PER_ACCOUNT);
+        if is_full && self.terms(account, agent).is_none() {
+            return Err(Rejection::OutOfRange);
+        }
+        self.take(account, agent);
+        self.put(Grant { account, agent, latest: key, terms: Some(terms) });
+        Ok(())
+    }
+
+    /// Ends the grant in force, whatever its key, and bars grants with smaller keys.
+    pub fn revoke(&mut self, account: AccountId, agent: SenderId, key: Key) {
+        let latest = self.take(account, agent).map_or(key, |grant| grant.latest.max(key));
+        self.put(Grant { account, agent, latest, terms: None });
+    }
+
+    /// Ends and returns the earliest grant whose expiry the clock has passed.
+    pub fn pop_expired(&mut self, now: UnixMillis) -> Option<(AccountId, SenderId)> {
+        let (_, account, agent) = *self.expiries.first().filter(|(at, ..)| *at < now)?;
+        self.revoke(account, agent, Key::default());
+        Some((account, agent))
+    }
+
+    /// Drops the rows of ended grants that can no longer bar anything. Call only between blocks: a
+    /// queued grant runs even if its deadline passes before the seal.
+    pub fn forget(&mut self, now: UnixMillis) {
+        while let Some(&(_, account, agent)) = self.ended.first().filter(|(at, ..)| *at < now) {
+            self.take(account, agent);
+        }
+    }
+
+    fn put(&mut self, grant: Grant) {
+        let (account, agent) = grant.id();
+        if let Some(terms) = &grant.terms {
+            self.expiries.extend(terms.expires.map(|at| (at, account, agent)));
+            self.in_force.insert((account, agent));
+            *self.counts.entry(account).or_default() += 1;
+        } else {
+            self.ended.insert((grant.latest.deadline(), account, agent));
+        }
+        self.table.insert(grant);
+    }
+
+    fn take(&mut self, account: AccountId, agent: SenderId) -> Option<Grant> {
+        let grant = self.table.take((account, agent))?;
+        if let Some(terms) = &grant.terms {
+            if let Some(at) = terms.expires {
+                self.expiries.remove(&(at, account, agent));
+            }
+            self.in_force.remove(&(account, agent));
+            self.counts.entry(account).and_modify(|count| *count -= 1);
+            self.version += 1;
+        } else {
+            self.ended.remove(&(grant.latest.deadline(), account, agent));
+        }
+        Some(grant)
+    }
+}

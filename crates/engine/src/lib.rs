@@ -1,0 +1,38 @@
+//! The replicated state machine: books, margin, keys, blocks and the state hash.
+//!
+//! An [`Engine`] is a pure function of the calls made to it, in integers. Its fields are of two kinds.
+//! *State* lives in `store::Table`s and the key buckets, which keep a running hash of it and share it
+//! with snapshots. All else (price levels, lists, cached margins) is *derived*: a restore rebuilds it,
+//! possibly in another layout, so no result may depend on slot numbers or on the order of a hash table.
+//!
+//! To follow a message, start at `engine`. The trading rules are in `docs/trading.md`.
+
+mod account;
+mod authority;
+mod book;
+mod cancel;
+mod engine;
+mod fences;
+mod grants;
+mod keys;
+mod ledger;
+pub mod limits;
+mod liquidation;
+mod market;
+mod matching;
+mod open_block;
+mod operate;
+mod order;
+mod orders;
+mod place;
+mod prefetch;
+mod query;
+mod senders;
+mod snapshot;
+mod stakes;
+mod store;
+mod watch;
+
+pub use engine::Engine;
+pub use keys::RetiredKeys;
+pub use snapshot::Snapshot;

@@ -1,0 +1,172 @@
+//! Matching by price, then time. A match is planned first and carried out afterwards, so that a
+//! fill-or-kill order that falls short has changed nothing.
+
+use std::mem;
+
+use foldhash::HashMap;
+use tidewater_types::action::SelfTrade;
+use tidewater_types::block::{Fill, OrderRef, Party, Record, Removal};
+use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
+
+use crate::Engine;
+use crate::account::closable;
+use crate::market::Market;
+use crate::order::{LevelList, Resting};
+use crate::store::Slot;
+
+/// Whether an order on `side` with this limit may trade at `price`.
+#[inline(always)]
+pub fn reaches(side: Side, limit: Price, price: Price) -> bool {
+    if side == Side::Buy { price <= limit } else { price >= limit }
+}
+
+pub struct Taker {
+    pub account: AccountId,
+    pub position: Slot,
+    /// `None` for a liquidation, which pays no trading fee.
+    pub order: Option<OrderRef>,
+    pub market: MarketId,
+    pub side: Side,
+    pub limit: Price,
+    pub lots: u64,
+    pub self_trade: SelfTrade,
+}
+
+/// How far a plan gets.
+#[derive(Default)]
+pub struct Reach {
+    pub lots: u64,
+    pub orders_met: usize,
+    /// It ended before the book did, so the taker's rest would cross the book.
+    pub stopped: bool,
+}
+
+enum Step {
+    Fill(Slot, Size),
+    Remove(Slot, Removal),
+}
+
+/// A maker's account as it will be after the steps so far.
+struct Maker {
+    lots: i64,
+    slack: i128,
+}
+
+impl Maker {
+    /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
+    fn fill(&mut self, market: &Market, order: &Resting, wanted: u64) -> Result<Size, Removal> {
+        let mut lots = wanted.min(order.remaining.0.into());
+        if order.reduce_only {
+            lots = lots.min(closable(self.lots, order.side));
+        }
+        if lots == 0 {
+            return Err(Removal::ReduceOnly);
+        }
+        let bought = order.side.sign() * lots as i64;
+        let gain = i128::from(bought) * (market.lot_value(market.mark) - market.lot_value(order.price));
+        let margin =
+            i128::from((self.lots + bought).abs() - self.lots.abs()) * i128::from(market.maintenance);
+        let slack = self.slack + gain - margin - market.fee(order.price, lots, market.spec.maker_fee_ppm);
+        if slack < self.slack.min(0) {
+            return Err(Removal::Margin);
+        }
+        (self.lots, self.slack) = (self.lots + bought, slack);
+        Ok(Size(lots as u32))
+    }
+}
+
+/// Kept between orders for its allocations only.
+#[derive(Default)]
+pub struct Plan {
+    steps: Vec<Step>,
+    makers: HashMap<AccountId, Maker>,
+}
+
+impl Engine {
+    /// Works out what `taker` would do to at most `most` resting orders.
+    pub(crate) fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
+        let Plan { steps, makers } = &mut self.plan;
+        steps.clear();
+        makers.clear();
+        let market = &self.markets[taker.market];
+        let queue = (self.books.levels(taker.market, taker.side.opposite()))
+            .take_while(|&(price, _)| reaches(taker.side, taker.limit, price))
+            .flat_map(|(_, level)| LevelList::forwards(&self.orders, level.orders.first()));
+        let mut reach = Reach::default();
+        for slot in queue {
+            if reach.orders_met == most {
+                reach.stopped = true;
+                break;
+            }
+            reach.orders_met += 1;
+            let order = &self.orders[slot];
+            if order.account == taker.account {
+                if taker.self_trade != SelfTrade::CancelIncoming {
+                    steps.push(Step::Remove(slot, Removal::SelfTrade));
+                }
+                reach.stopped = taker.self_trade != SelfTrade::CancelResting;
+            } else {
+                let maker = makers.entry(order.account).or_insert_with(|| Maker {
+                    lots: self.ledger.positions[self.stakes.slab[order.stake].position].lots,
+                    slack: self.ledger.standing(&self.markets, order.account).slack(),
+                });
+                match maker.fill(market, order, taker.lots - reach.lots) {
+                    Err(cause) => steps.push(Step::Remove(slot, cause)),
+                    Ok(size) => {
+                        reach.lots += u64::from(size.0);
+                        steps.push(Step::Fill(slot, size));
+                        if order.reduce_only && maker.lots == 0 && size < order.remaining {
+                            steps.push(Step::Remove(slot, Removal::ReduceOnly));
+                        }
+                    }
+                }
+            }
+            if reach.stopped || reach.lots == taker.lots {
+                break;
+            }
+        }
+        reach
+    }
+
+    /// Carries out the plan just made for `taker`.
+    pub(crate) fn carry_out(&mut self, taker: &Taker) {
+        let mut steps = mem::take(&mut self.plan.steps);
+        for step in steps.drain(..) {
+            match step {
+                Step::Remove(slot, cause) => self.remove(slot, cause),
+                Step::Fill(slot, size) => self.fill(taker, slot, size),
+            }
+        }
+        self.plan.steps = steps;
+    }
+
+    fn fill(&mut self, taker: &Taker, slot: Slot, size: Size) {
+        let order = self.orders[slot];
+        self.reduce(slot, size);
+        let market = &self.markets[taker.market];
+        let fee = |rate_ppm| Money(market.fee(order.price, size.0.into(), rate_ppm));
+        let taker_fee = if taker.order.is_some() { fee(market.spec.taker_fee_ppm) } else { Money(0) };
+        let fill = Fill {
+            market: taker.market,
+            price: order.price,
+            size,
+            taker_side: taker.side,
+            maker: Party {
+                account: order.account,
+                order: Some(order.name()),
+                fee: fee(market.spec.maker_fee_ppm),
+            },
+            taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
+        };
+        self.settle(fill, self.stakes.slab[order.stake].position, taker.position);
+    }
+
+    /// Moves the lots and money of a fill between two positions, and records it.
+    pub(crate) fn settle(&mut self, fill: Fill, maker: Slot, taker: Slot) {
+        let Fill { price, size, taker_side, .. } = fill;
+        self.ledger.trade(&self.markets, maker, taker_side.opposite(), size.0, price, fill.maker.fee.0);
+        self.ledger.trade(&self.markets, taker, taker_side, size.0, price, fill.taker.fee.0);
+        self.totals.fees += fill.maker.fee.0 + fill.taker.fee.0;
+        self.block.record(&Record::Fill(fill));
+    }
+}

@@ -1,0 +1,89 @@
+//! The block that is being built: its records so far, and the messages that wait for its seal.
+
+use std::mem;
+
+use tidewater_types::action::{Fingerprint, Operation};
+use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce, codec};
+
+use crate::keys::Ticket;
+
+/// The parts of a seal in which messages run, in order.
+#[derive(Clone, Copy)]
+pub enum Phase {
+    Prices,
+    Deposits,
+    Makes,
+    Takes,
+    /// Withdrawals, which so see the block's losses, and grants, which so apply from the next block.
+    Last,
+}
+
+impl Phase {
+    /// `None` for an action that runs as soon as it is committed.
+    #[inline]
+    pub fn of(action: &Action) -> Option<Self> {
+        match action {
+            Action::Place(order) | Action::Replace { order, .. } => {
+                Some(if order.time_in_force == TimeInForce::PostOnly { Self::Makes } else { Self::Takes })
+            }
+            Action::Cancel { .. }
+            | Action::CancelAll { .. }
+            | Action::DeadMan { .. }
+            | Action::Revoke { .. } => None,
+            Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
+            Action::Prices(_) => Some(Self::Prices),
+            Action::Operate(operation) => matches!(
+                **operation,
+                Operation::OpenAccount { .. } | Operation::Deposit { .. } | Operation::FundInsurance { .. }
+            )
+            .then_some(Self::Deposits),
+        }
+    }
+}
+
+/// The first copy of a key, between its commit and its outcome.
+#[derive(Clone, Copy)]
+pub struct Claim {
+    pub gateway: GatewayId,
+    pub content: Fingerprint,
+    pub ticket: Ticket,
+    /// How the cancel half of a replace failed.
+    pub veto: Option<Rejection>,
+}
+
+#[derive(Default)]
+pub struct OpenBlock {
+    body: Vec<u8>,
+    pub executed: u32,
+    pub duplicates: u32,
+    /// By phase.
+    pub queues: [Vec<(Entry, Claim)>; 5],
+    /// Later copies of queued keys, whose gateways also want the outcome.
+    pub echoes: Vec<(GatewayId, OrderRef)>,
+}
+
+impl OpenBlock {
+    pub fn is_empty(&self) -> bool {
+        self.body.is_empty() && self.queues.iter().all(Vec::is_empty)
+    }
+
+    #[inline]
+    pub fn record(&mut self, record: &Record) {
+        codec::append(&mut self.body, record);
+    }
+
+    /// Writes a [`Record::Ran`] without cloning the entry.
+    #[inline]
+    pub fn ran(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
+        const RAN_TAG: u8 = 0;
+        codec::append(&mut self.body, &(RAN_TAG, entry, account, effect));
+        self.executed += 1;
+    }
+
+    /// The body, and the counts of keys that ran and of duplicates.
+    pub fn finish(&mut self) -> (Vec<u8>, u32, u32) {
+        let next = Vec::with_capacity(self.body.len() + self.body.len() / 4);
+        (mem::replace(&mut self.body, next), mem::take(&mut self.executed), mem::take(&mut self.duplicates))
+    }
+}

@@ -1,0 +1,124 @@
+//! The operator's actions, and money into and out of the venue.
+
+use tidewater_types::action::Operation;
+use tidewater_types::venue::Policy;
+use tidewater_types::{AccountId, Effect, HolderId, Money, Rejection, SenderId};
+
+use crate::Engine;
+use crate::engine::Verdict;
+use crate::limits::{MAX_ACCOUNTS, MAX_DEPOSITS, MAX_WEIGHT};
+
+fn in_range(is_in_range: bool) -> Result<(), Rejection> {
+    if is_in_range { Ok(()) } else { Err(Rejection::OutOfRange) }
+}
+
+impl Engine {
+    pub(crate) fn operate(&mut self, operation: &Operation) -> Verdict {
+        let result = self.try_operate(operation);
+        let account = match (operation, result) {
+            (&Operation::Deposit { account, .. }, _) | (_, Ok(Effect::Opened { account })) => Some(account),
+            _ => None,
+        };
+        (account, result)
+    }
+
+    fn try_operate(&mut self, operation: &Operation) -> Result<Effect, Rejection> {
+        match *operation {
+            Operation::Onboard { public_key, weight } => {
+                in_range((1..=MAX_WEIGHT).contains(&weight))?;
+                let sender = self.senders.onboard(public_key)?;
+                self.fit_rosters();
+                self.set_weight(HolderId(sender.0), weight);
+                return Ok(Effect::Registered { sender });
+            }
+            Operation::OpenAccount { owner, deposit } => {
+                self.senders.check(owner)?;
+                in_range(self.ledger.accounts.len() < MAX_ACCOUNTS)?;
+                self.receive(deposit)?;
+                let account = self.ledger.open(owner);
+                self.fit_rosters();
+                self.ledger.credit(&self.markets, account, deposit.0);
+                return Ok(Effect::Opened { account });
+            }
+            Operation::ListMarket(ref spec) => {
+                let market = self.markets.list(spec, self.now)?;
+                self.books.add_market();
+                self.ledger.watch.add_market();
+                return Ok(Effect::Listed { market });
+            }
+            Operation::Deposit { account, amount } => {
+                self.ledger.owner(account)?;
+                self.receive(amount)?;
+                self.ledger.credit(&self.markets, account, amount.0);
+            }
+            Operation::FundInsurance { amount } => {
+                self.receive(amount)?;
+                self.totals.insurance += amount.0;
+            }
+            Operation::Halt { market } => self.markets.set_halted(market, true)?,
+            Operation::Resume { market } => self.markets.set_halted(market, false)?,
+            Operation::SetWeight { holder, weight } => {
+                if !self.senders.is_holder(holder) {
+                    return Err(Rejection::UnknownSender);
+                }
+                in_range((1..=MAX_WEIGHT).contains(&weight))?;
+                self.set_weight(holder, weight);
+            }
+            Operation::SetCapacity { per_second } => {
+                in_range(per_second > 0)?;
+                self.policy_mut().capacity = per_second;
+            }
+            Operation::SetBudgets(budgets) => {
+                let total: u32 = budgets.0.into_iter().map(u32::from).sum();
+                in_range(total == 100 && !budgets.0.contains(&0))?;
+                self.policy_mut().budgets = budgets;
+            }
+        }
+        Ok(Effect::Done)
+    }
+
+    fn policy_mut(&mut self) -> &mut Policy {
+        self.policy_version += 1;
+        &mut self.policy
+    }
+
+    fn set_weight(&mut self, holder: HolderId, weight: u32) {
+        match (self.policy.weights.binary_search_by_key(&holder, |&(holder, _)| holder), weight) {
+            (Ok(at), 1) => drop(self.policy_mut().weights.remove(at)),
+            (Ok(at), _) => self.policy_mut().weights[at].1 = weight,
+            (Err(_), 1) => {}
+            (Err(at), _) => self.policy_mut().weights.insert(at, (holder, weight)),
+        }
+    }
+
+    fn receive(&mut self, amount: Money) -> Result<(), Rejection> {
+        in_range((0..=MAX_DEPOSITS - self.totals.deposits).contains(&amount.0))?;
+        self.totals.deposits += amount.0;
+        Ok(())
+    }
+
+    /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
+    pub(crate) fn withdraw(
+        &mut self,
+        sender: SenderId,
+        account: AccountId,
+        amount: Money,
+    ) -> Result<(), Rejection> {
+        self.check_owner(sender, account)?;
+        in_range(amount.0 > 0)?;
+        if self
+            .ledger
+            .open_positions(account)
+            .any(|(_, position)| self.markets[position.market].is_stale(self.now))
+        {
+            return Err(Rejection::StaleOracle);
+        }
+        let free = self.ledger.standing(&self.markets, account).free();
+        if amount.0 > free.min(self.ledger.balance(&self.markets, account)).min(self.totals.deposits) {
+            return Err(Rejection::Margin);
+        }
+        self.totals.deposits -= amount.0;
+        self.ledger.credit(&self.markets, account, -amount.0);
+        Ok(())
+    }
+}

@@ -1,0 +1,161 @@
+//! Placing an order: its checks, in the order that they are made, and what is left to rest.
+
+use tidewater_types::block::OrderRef;
+use tidewater_types::{Effect, Key, Order, Price, Rejection, SenderId, Size, TimeInForce};
+
+use crate::Engine;
+use crate::account::closable;
+use crate::limits::{MAX_MATCHES, MAX_ORDERS, MAX_ORDERS_PER_ACCOUNT, MAX_POSITION_LOTS};
+use crate::matching::{Taker, reaches};
+use crate::open_block::Claim;
+use crate::order::Resting;
+use crate::store::Slot;
+
+fn may_rest(order: &Order) -> bool {
+    matches!(order.time_in_force, TimeInForce::GoodTillCancelled | TimeInForce::PostOnly)
+}
+
+impl Engine {
+    #[inline]
+    pub(crate) fn place(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        order: &Order,
+        claim: Claim,
+    ) -> Result<Effect, Rejection> {
+        let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
+        let stake = self.authorise(sender, account, market)?;
+        if let Some(rejection) = claim.veto {
+            return Err(rejection);
+        }
+        if self.keys.is_cancelled(claim.ticket) || self.fences.stops(sender, account, market, key) {
+            return Err(Rejection::CancelledFirst);
+        }
+        let position = self.stakes.slab[stake].position;
+        let price = self.check_price(order)?;
+        let size = self.check_size(order, position)?;
+        self.check_margin(order, position, price, size)?;
+
+        let mut filled = 0;
+        let mut rests = may_rest(order);
+        if self.books.best(market, side.opposite()).is_some_and(|best| reaches(side, price, best)) {
+            if time_in_force == TimeInForce::PostOnly {
+                return Err(Rejection::WouldTake);
+            }
+            let order = Some(OrderRef { sender, key });
+            let taker = Taker {
+                account,
+                position,
+                order,
+                market,
+                side,
+                limit: price,
+                lots: size.0.into(),
+                self_trade,
+            };
+            let reach = self.plan(&taker, MAX_MATCHES);
+            if time_in_force == TimeInForce::FillOrKill && reach.lots < taker.lots {
+                return Err(Rejection::CannotFill);
+            }
+            self.carry_out(&taker);
+            filled = reach.lots as u32;
+            rests &= !reach.stopped;
+        } else if time_in_force == TimeInForce::FillOrKill {
+            return Err(Rejection::CannotFill);
+        }
+
+        let remaining = Size(if rests { size.0 - filled } else { 0 });
+        if remaining.0 > 0 {
+            let (priority, links) = (self.totals.next_priority, Default::default());
+            self.totals.next_priority += 1;
+            self.rest(Resting {
+                key,
+                priority,
+                sender,
+                account,
+                price,
+                remaining,
+                market,
+                side,
+                reduce_only,
+                stake,
+                links,
+            });
+        }
+        Ok(Effect::Placed { filled: Size(filled), resting: remaining })
+    }
+
+    /// The order's limit price.
+    #[inline]
+    fn check_price(&self, order: &Order) -> Result<Price, Rejection> {
+        let market = &self.markets[order.market];
+        market.check_trading(self.now)?;
+        match order.price {
+            Price(bps) if order.time_in_force == TimeInForce::Market => Ok(market.limit(order.side, bps)),
+            Price(0) => Err(Rejection::OutOfRange),
+            price if reaches(order.side, market.limit(order.side, u32::MAX), price) => Ok(price),
+            _ => Err(Rejection::PriceBand),
+        }
+    }
+
+    /// The order's size, cut to the position if it is reduce-only.
+    #[inline]
+    fn check_size(&self, order: &Order, position: Slot) -> Result<Size, Rejection> {
+        let position = &self.ledger.positions[position];
+        // A position below the minimum size must still be closable.
+        if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
+            return Err(Rejection::TooSmall);
+        }
+        let is_full = self.ledger.open_orders(order.account) >= MAX_ORDERS_PER_ACCOUNT
+            || self.orders.len() >= MAX_ORDERS;
+        if is_full && may_rest(order) {
+            return Err(Rejection::TooManyOrders);
+        }
+        let lots = u64::from(order.size.0);
+        if order.reduce_only {
+            return match closable(position.lots, order.side).min(lots) {
+                0 => Err(Rejection::WouldNotReduce),
+                lots => Ok(Size(lots as u32)),
+            };
+        }
+        let total = position.lots.unsigned_abs() + position.open_lots[order.side as usize] as u64 + lots;
+        if total > MAX_POSITION_LOTS { Err(Rejection::OutOfRange) } else { Ok(order.size) }
+    }
+
+    #[inline]
+    fn check_margin(
+        &mut self,
+        order: &Order,
+        position: Slot,
+        price: Price,
+        size: Size,
+    ) -> Result<(), Rejection> {
+        let standing = self.ledger.standing(&self.markets, order.account);
+        let (market, before) = (&self.markets[order.market], &self.ledger.positions[position]);
+        let (side, lots) = (order.side, i64::from(size.0));
+
+        // What the order would lose at once if all of it traded at its limit. The band bounds it.
+        let ticks_lost = (side.sign() * (i64::from(price.0) - i64::from(market.mark.0))).max(0);
+        let mut loss = market.lot_value(Price(ticks_lost as u32)) * i128::from(lots);
+        if order.time_in_force != TimeInForce::PostOnly {
+            loss += market.fee(price, size.0.into(), market.spec.taker_fee_ppm);
+        }
+
+        let mut after = *before;
+        after.open_lots[side as usize] += lots;
+        let added = i128::from(after.worst_lots() - before.worst_lots()) * i128::from(market.initial);
+        if standing.free() >= added + loss {
+            return Ok(());
+        }
+        // An account short of initial margin may still close, unless that brings liquidation nearer.
+        let only_closes =
+            order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
+        let released = i128::from(lots) * i128::from(market.maintenance);
+        if only_closes && standing.slack().max(0) + released >= loss {
+            Ok(())
+        } else {
+            Err(Rejection::Margin)
+        }
+    }
+}

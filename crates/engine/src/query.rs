@@ -1,0 +1,133 @@
+//! Answers to questions about the state.
+
+use std::cmp::{Ordering, Reverse};
+use std::collections::BinaryHeap;
+
+use tidewater_types::block::OrderRef;
+use tidewater_types::query::{
+    AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
+};
+use tidewater_types::{AccountId, MarketId, Money, SenderId, Side};
+
+use crate::Engine;
+use crate::limits::PAGE;
+use crate::order::Resting;
+use crate::store::Slot;
+
+impl Engine {
+    /// `None` for a query that needs history, or admission, rather than the state.
+    pub fn query(&self, asker: SenderId, query: &Query) -> Option<Answer> {
+        let answer = match *query {
+            Query::Markets => Ok(Answer::Markets(self.market_views())),
+            Query::Book { market, depth } => self.book_view(market, depth).map(Answer::Book),
+            Query::Account { account } => {
+                self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(account)))
+            }
+            Query::OpenOrders { account, after } => {
+                self.check_reader(asker, account).map(|()| self.open_orders(account, after))
+            }
+            Query::Audit if asker == SenderId::OPERATOR => Ok(Answer::Audit(self.audit())),
+            Query::Audit => Err(QueryError::Forbidden),
+            Query::Policy => Ok(Answer::Policy(self.policy.clone())),
+            Query::Fate { .. }
+            | Query::Fills { .. }
+            | Query::Share
+            | Query::Header { .. }
+            | Query::Block { .. } => {
+                return None;
+            }
+        };
+        Some(answer.unwrap_or_else(Answer::Error))
+    }
+
+    fn check_reader(&self, asker: SenderId, account: AccountId) -> Result<(), QueryError> {
+        self.ledger.owner(account).map_err(|_| QueryError::NotFound)?;
+        if self.may_read(asker, account) { Ok(()) } else { Err(QueryError::Forbidden) }
+    }
+
+    fn market_views(&self) -> Vec<MarketView> {
+        let views = self.markets.table.iter().map(|(_, market)| MarketView {
+            id: market.id,
+            spec: market.spec.clone(),
+            mark: market.mark,
+            halted: market.halted,
+            stale: market.is_stale(self.now),
+            open_interest: self.ledger.watch.open_interest(market.id),
+        });
+        views.collect()
+    }
+
+    fn book_view(&self, market: MarketId, depth: u16) -> Result<BookView, QueryError> {
+        self.markets.get(market).map_err(|_| QueryError::NotFound)?;
+        let [bids, asks] = [Side::Buy, Side::Sell].map(|side| {
+            self.books
+                .levels(market, side)
+                .take(depth.into())
+                .map(|(price, level)| (price, level.lots))
+                .collect()
+        });
+        Ok(BookView { market, height: self.header.height, bids, asks })
+    }
+
+    fn position_views(&self, account: AccountId) -> Vec<PositionView> {
+        let views = self.ledger.open_positions(account).map(|(_, position)| PositionView {
+            market: position.market,
+            size: position.lots,
+            cost: Money(position.cost),
+        });
+        views.collect()
+    }
+
+    fn account_view(&self, account: AccountId) -> AccountView {
+        let standing = self.ledger.appraise(&self.markets, account);
+        AccountView {
+            id: account,
+            owner: self.ledger.accounts[account.0].owner,
+            height: self.header.height,
+            balance: Money(self.ledger.balance(&self.markets, account)),
+            equity: Money(standing.equity),
+            initial_margin: Money(standing.initial),
+            maintenance_margin: Money(standing.maintenance),
+            open_orders: self.ledger.open_orders(account),
+            positions: self.position_views(account),
+            grants: self.grants.views(account).take(PAGE).collect(),
+        }
+    }
+
+    /// Merges the account's stakes, each of which is in order of key.
+    fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
+        let head = |slot: Slot| Reverse((self.orders[slot].name(), slot));
+        let first = |&stake: &Slot| {
+            let key = match after.map(|after| (self.stakes.slab[stake].sender.cmp(&after.sender), after.key))
+            {
+                Some((Ordering::Less, _)) => return None,
+                Some((Ordering::Equal, key)) => Some(key),
+                Some((Ordering::Greater, _)) | None => None,
+            };
+            self.stakes.after(&self.orders, stake, key).map(head)
+        };
+        let mut heads: BinaryHeap<_> = self.stakes.of_account(account).iter().filter_map(first).collect();
+        let mut orders = Vec::new();
+        while orders.len() < PAGE
+            && let Some(Reverse((order, slot))) = heads.pop()
+        {
+            let Resting { market, side, price, remaining, reduce_only, stake, .. } = self.orders[slot];
+            orders.push(OpenOrder { order, market, side, price, remaining, reduce_only });
+            heads.extend(self.stakes.slab[stake].orders.after(&self.orders, Some(slot)).map(head));
+        }
+        Answer::OpenOrders { orders, more: !heads.is_empty() }
+    }
+
+    fn audit(&self) -> Audit {
+        let accounts = self.ledger.accounts.iter().map(|(_, account)| {
+            (Money(self.ledger.balance(&self.markets, account.id)), self.position_views(account.id))
+        });
+        Audit {
+            height: self.header.height,
+            fees: Money(self.totals.fees),
+            insurance: Money(self.totals.insurance),
+            markets: self.market_views(),
+            accounts: accounts.collect(),
+        }
+    }
+}

@@ -1,0 +1,195 @@
+//! The state hash, and snapshots of the state that it covers.
+//!
+//! A snapshot is, in Borsh: the magic `TWSN`, a `u32` version, the newest header, the totals, the policy,
+//! the tables of senders, grants, fences, markets, accounts, positions and orders (each a `u32` count and
+//! its rows), the key buckets, and last the digest of the header. The order of rows may differ between
+//! replicas, so compare snapshots by their headers and not by their bytes.
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::block::BlockHeader;
+use tidewater_types::venue::Policy;
+use tidewater_types::{Digest, codec};
+
+use crate::Engine;
+use crate::account::{Account, Position};
+use crate::engine::Totals;
+use crate::fences::{Fence, Fences};
+use crate::grants::{Grant, Grants};
+use crate::keys::{FrozenBucket, Keys};
+use crate::ledger::Ledger;
+use crate::market::{Market, Markets};
+use crate::order::Resting;
+use crate::senders::{Sender, Senders};
+use crate::store::{FrozenTable, Sum, Table};
+
+const MAGIC: [u8; 4] = *b"TWSN";
+const VERSION: u32 = 1;
+const BUFFER_BYTES: usize = 1 << 16;
+
+/// The state after one block. It shares memory with the engine, which copies a page before changing
+/// it, so drop it as soon as it is written.
+#[derive(BorshSerialize)]
+pub struct Snapshot {
+    header: BlockHeader,
+    totals: Totals,
+    policy: Policy,
+    senders: FrozenTable<Sender>,
+    grants: FrozenTable<Grant>,
+    fences: FrozenTable<Fence>,
+    markets: FrozenTable<Market>,
+    accounts: FrozenTable<Account>,
+    positions: FrozenTable<Position>,
+    orders: FrozenTable<Resting>,
+    keys: Vec<FrozenBucket>,
+}
+
+/// A [`Snapshot`] as it is read back.
+#[derive(BorshDeserialize)]
+struct Saved {
+    header: BlockHeader,
+    totals: Totals,
+    policy: Policy,
+    senders: Table<Sender>,
+    grants: Table<Grant>,
+    fences: Table<Fence>,
+    markets: Table<Market>,
+    accounts: Table<Account>,
+    positions: Table<Position>,
+    orders: Table<Resting>,
+    keys: Keys,
+}
+
+impl Snapshot {
+    pub fn header(&self) -> BlockHeader {
+        self.header
+    }
+
+    pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
+        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
+        (MAGIC, VERSION, self, self.header.digest()).serialize(&mut writer)?;
+        writer.flush()
+    }
+}
+
+/// `sums` are those of the policy, the tables and the keys, in the order of a snapshot.
+fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 9]) -> Digest {
+    Digest::of(&codec::encode(&(header.height, header.time, totals, sums)))
+}
+
+fn invalid(reason: String) -> io::Error {
+    io::Error::new(io::ErrorKind::InvalidData, reason)
+}
+
+impl Engine {
+    pub(crate) fn state_hash(&mut self) -> Digest {
+        let policy = match self.policy_sum {
+            Some((version, sum)) if version == self.policy_version => sum,
+            _ => self.policy_sum.insert((self.policy_version, Sum::of(&self.policy))).1,
+        };
+        let sums = [
+            policy,
+            self.senders.table.sum(),
+            self.grants.table.sum(),
+            self.fences.table.sum(),
+            self.markets.table.sum(),
+            self.ledger.accounts.sum(),
+            self.ledger.positions.sum(),
+            self.orders.sum(),
+            self.keys.sum(),
+        ];
+        state_hash(&self.header, &self.totals, sums)
+    }
+
+    /// Costs a pointer for each page of state, and copies nothing.
+    ///
+    /// # Panics
+    /// If anything has been applied since the last seal.
+    pub fn snapshot(&mut self) -> Snapshot {
+        assert!(self.block.is_empty(), "a snapshot is taken between blocks");
+        Snapshot {
+            header: self.header,
+            totals: self.totals.clone(),
+            policy: self.policy.clone(),
+            senders: self.senders.table.freeze(),
+            grants: self.grants.table.freeze(),
+            fences: self.fences.table.freeze(),
+            markets: self.markets.table.freeze(),
+            accounts: self.ledger.accounts.freeze(),
+            positions: self.ledger.positions.freeze(),
+            orders: self.orders.freeze(),
+            keys: self.keys.freeze(),
+        }
+    }
+
+    /// Reads a snapshot, and refuses it unless its content has the state hash in its header. It may
+    /// read past the snapshot's end.
+    pub fn restore(reader: &mut dyn Read) -> io::Result<Self> {
+        let reader = &mut BufReader::with_capacity(BUFFER_BYTES, reader);
+        match BorshDeserialize::deserialize_reader(reader)? {
+            (MAGIC, VERSION) => {}
+            (MAGIC, version) => {
+                return Err(invalid(format!(
+                    "the snapshot has version {version}; this build reads {VERSION}"
+                )));
+            }
+            _ => return Err(invalid("the data is not a snapshot".into())),
+        }
+        let (saved, digest) = <(Saved, Digest)>::deserialize_reader(reader)?;
+        // Checked before anything is derived, since rows of a damaged snapshot may name rows that are missing.
+        if digest != saved.header.digest() || saved.state_hash() != saved.header.state {
+            return Err(invalid("the snapshot is damaged: its content does not match its hash".into()));
+        }
+        Ok(saved.into_engine())
+    }
+}
+
+impl Saved {
+    fn state_hash(&self) -> Digest {
+        let sums = [
+            Sum::of(&self.policy),
+            self.senders.sum(),
+            self.grants.sum(),
+            self.fences.sum(),
+            self.markets.sum(),
+            self.accounts.sum(),
+            self.positions.sum(),
+            self.orders.sum(),
+            self.keys.sum(),
+        ];
+        state_hash(&self.header, &self.totals, sums)
+    }
+
+    fn into_engine(self) -> Engine {
+        let markets = Markets::restore(self.markets);
+        let mut engine = Engine {
+            now: self.header.time,
+            header: self.header,
+            totals: self.totals,
+            policy: self.policy,
+            keys: self.keys,
+            senders: Senders::restore(self.senders),
+            grants: Grants::restore(&self.grants),
+            fences: Fences::restore(&self.fences),
+            ledger: Ledger::restore(&markets, self.accounts, &self.positions),
+            markets,
+            ..Engine::empty()
+        };
+        // This sets the horizon. What lies before it was retired before the snapshot.
+        engine.keys.retire(engine.now);
+        engine.keys.take_retired();
+        engine.fit_rosters();
+        engine.markets.ids().for_each(|_| engine.books.add_market());
+        let mut by_priority: Vec<_> =
+            self.orders.iter().map(|(slot, order)| (order.priority, slot)).collect();
+        by_priority.sort_unstable();
+        for (_, slot) in by_priority {
+            let order = self.orders[slot];
+            let stake = engine.stake(order.account, order.sender, order.market);
+            engine.rest(Resting { stake, ..order });
+        }
+        engine.books.take_changes().for_each(drop);
+        engine
+    }
+}

@@ -1,0 +1,246 @@
+//! Rows found by id or by slot, and the running hash of those that are state.
+
+use std::hash::Hash;
+use std::io::{self, Read, Write};
+use std::ops::{Deref, Index as IndexOp, IndexMut};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::codec;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Frozen, Index, Pages, Slot, prefetch};
+
+pub trait Keyed: Clone {
+    type Id: Copy + Eq + Hash;
+
+    fn id(&self) -> Self::Id;
+}
+
+/// A piece of state. Its encoding is what is hashed and what a snapshot stores, so fields that Borsh
+/// skips are derived.
+pub trait Row: Keyed + BorshSerialize + BorshDeserialize {
+    /// Whether the row means the same as no row. It is then neither hashed nor stored.
+    fn is_blank(&self) -> bool {
+        false
+    }
+}
+
+/// The sum of the XXH3-128 hashes of a set of values. It does not depend on their order, and a change
+/// costs two hashes. It detects faults; it would not withstand a replica that lies.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize)]
+pub struct Sum(u128);
+
+impl Sum {
+    #[inline(always)]
+    pub fn of(value: &impl BorshSerialize) -> Self {
+        let mut short = [0; 96];
+        let mut unused = &mut short[..];
+        Self(match value.serialize(&mut unused).map(|()| unused.len()) {
+            Ok(unused) => xxh3_128(&short[..short.len() - unused]),
+            Err(_) => xxh3_128(&codec::encode(value)),
+        })
+    }
+
+    #[inline(always)]
+    pub fn add(&mut self, other: Self) {
+        self.0 = self.0.wrapping_add(other.0);
+    }
+
+    #[inline(always)]
+    pub fn subtract(&mut self, other: Self) {
+        self.0 = self.0.wrapping_sub(other.0);
+    }
+
+    #[inline(always)]
+    fn of_row(row: &impl Row) -> Self {
+        if row.is_blank() { Self::default() } else { Self::of(row) }
+    }
+}
+
+/// While nothing has been removed, slots count up from 0.
+pub struct Slab<T> {
+    rows: Pages<Option<T>>,
+    free: Vec<Slot>,
+    index: Index,
+}
+
+impl<T> Default for Slab<T> {
+    fn default() -> Self {
+        Self { rows: Pages::default(), free: Vec::new(), index: Index::default() }
+    }
+}
+
+impl<T: Keyed> Slab<T> {
+    pub fn len(&self) -> usize {
+        self.rows.len() - self.free.len()
+    }
+
+    #[inline(always)]
+    pub fn get(&self, slot: Slot) -> Option<&T> {
+        self.rows.get(slot)?.as_ref()
+    }
+
+    #[inline(always)]
+    pub fn hash(&self, id: T::Id) -> u32 {
+        self.index.hash(id)
+    }
+
+    #[inline(always)]
+    pub fn find(&self, id: T::Id) -> Option<Slot> {
+        self.index.find(self.hash(id), |slot| self[slot].id() == id)
+    }
+
+    pub fn by_id(&self, id: T::Id) -> Option<&T> {
+        self.find(id).map(|slot| &self[slot])
+    }
+
+    /// In order of slot.
+    pub fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
+        (0..).zip(self.rows.iter()).filter_map(|(slot, row)| Some((slot, row.as_ref()?)))
+    }
+
+    /// The row's id must be new.
+    #[inline(always)]
+    pub fn insert(&mut self, row: T) -> Slot {
+        let hash = self.hash(row.id());
+        let slot = self.free.pop().unwrap_or_else(|| self.rows.push(None));
+        self.rows[slot] = Some(row);
+        self.index.insert(hash, slot);
+        // The next insertions write to these.
+        if let Some(&soon) = self.free.iter().nth_back(3) {
+            self.prefetch_row(soon);
+        }
+        slot
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, slot: Slot) -> T {
+        let row = self.rows[slot].take().expect("the slot holds a row");
+        self.index.remove(self.hash(row.id()), slot);
+        self.free.push(slot);
+        row
+    }
+
+    #[inline(always)]
+    pub fn prefetch_index(&self, hash: u32) {
+        self.index.prefetch(hash);
+    }
+
+    /// The slot that most likely has this hash, found without reading any row.
+    #[inline(always)]
+    pub fn guess(&self, hash: u32) -> Option<Slot> {
+        self.index.find(hash, |_| true)
+    }
+
+    #[inline(always)]
+    pub fn prefetch_row(&self, slot: Slot) {
+        if let Some(row) = self.rows.get(slot) {
+            prefetch(row);
+        }
+    }
+}
+
+impl<T> IndexOp<Slot> for Slab<T> {
+    type Output = T;
+
+    #[inline(always)]
+    fn index(&self, slot: Slot) -> &T {
+        self.rows[slot].as_ref().expect("the slot holds a row")
+    }
+}
+
+impl<T: Clone> IndexMut<Slot> for Slab<T> {
+    #[inline(always)]
+    fn index_mut(&mut self, slot: Slot) -> &mut T {
+        self.rows[slot].as_mut().expect("the slot holds a row")
+    }
+}
+
+/// A slab of state. Every change goes through here, so the sum is always that of the rows.
+pub struct Table<T> {
+    slab: Slab<T>,
+    sum: Sum,
+}
+
+impl<T> Default for Table<T> {
+    fn default() -> Self {
+        Self { slab: Slab::default(), sum: Sum::default() }
+    }
+}
+
+impl<T> Deref for Table<T> {
+    type Target = Slab<T>;
+
+    #[inline(always)]
+    fn deref(&self) -> &Slab<T> {
+        &self.slab
+    }
+}
+
+impl<T: Row> Table<T> {
+    pub fn sum(&self) -> Sum {
+        self.sum
+    }
+
+    #[inline(always)]
+    pub fn insert(&mut self, row: T) -> Slot {
+        self.sum.add(Sum::of_row(&row));
+        self.slab.insert(row)
+    }
+
+    #[inline(always)]
+    pub fn remove(&mut self, slot: Slot) -> T {
+        let row = self.slab.remove(slot);
+        self.sum.subtract(Sum::of_row(&row));
+        row
+    }
+
+    /// Takes the row with this id out, if there is one.
+    pub fn take(&mut self, id: T::Id) -> Option<T> {
+        self.find(id).map(|slot| self.remove(slot))
+    }
+
+    /// `change` must keep the row's id.
+    pub fn update<R>(&mut self, slot: Slot, change: impl FnOnce(&mut T) -> R) -> R {
+        let row = &mut self.slab[slot];
+        self.sum.subtract(Sum::of_row(row));
+        let result = change(row);
+        self.sum.add(Sum::of_row(row));
+        result
+    }
+
+    /// For changing derived fields only.
+    #[inline(always)]
+    pub fn derived_mut(&mut self, slot: Slot) -> &mut T {
+        &mut self.slab[slot]
+    }
+
+    pub fn freeze(&mut self) -> FrozenTable<T> {
+        FrozenTable(self.slab.rows.freeze())
+    }
+}
+
+/// Encoded as a `u32` count and the rows in order of slot, and decoded as a [`Table`].
+pub struct FrozenTable<T>(Frozen<Option<T>>);
+
+impl<T: Row> BorshSerialize for FrozenTable<T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        let mut rows = self.0.iter().flatten().filter(|row| !row.is_blank());
+        (rows.clone().count() as u32).serialize(writer)?;
+        rows.try_for_each(|row| row.serialize(writer))
+    }
+}
+
+impl<T: Row> BorshDeserialize for Table<T> {
+    fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
+        let mut table = Self::default();
+        for _ in 0..u32::deserialize_reader(reader)? {
+            let row = T::deserialize_reader(reader)?;
+            if table.find(row.id()).is_some() {
+                return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a row"));
+            }
+            table.insert(row);
+        }
+        Ok(table)
+    }
+}
