@@ -1,0 +1,308 @@
+//! The machine that joins the parts.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_types::block::BlockHeader;
+use tidewater_types::disk::Disk;
+use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::peer::{Message, ToExecutor, ToGateway};
+use tidewater_types::query::QueryError;
+use tidewater_types::venue::{Genesis, Layout};
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
+
+use crate::Retention;
+use crate::feed::{Context, Feed, Links};
+use crate::follower::FollowerFeed;
+use crate::history::History;
+use crate::replica::ReplicaFeed;
+use crate::runner::{Progress, Runner};
+use crate::serve::{Notices, Reader, Requests, Streams};
+use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
+
+const HEARTBEAT_US: Micros = 10_000;
+/// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
+const ENTRIES_PER_POLL: usize = 2_048;
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Role {
+    Replica(ReplicaId),
+    /// `upstreams` are executors or other followers, best first.
+    Follower {
+        upstreams: Vec<NodeId>,
+    },
+}
+
+pub struct Executor {
+    layout: Layout,
+    disk: Box<dyn Disk>,
+    links: Links,
+    dialled: bool,
+    feed: Box<dyn Feed>,
+    runner: Runner,
+    history: History,
+    snapshots: Snapshots,
+    lender: Lender,
+    download: Option<Download>,
+    notices: Notices,
+    requests: Requests,
+    block_streams: Streams,
+    replay_streams: Streams,
+    /// When the next heartbeat is due, and whether the last said that this node serves.
+    heartbeat: (Micros, bool),
+    executed: u64,
+    duplicates: u64,
+}
+
+impl Executor {
+    /// Starts from the newest whole snapshot on `disk`, which no other machine may use.
+    pub fn open(
+        role: Role,
+        layout: Layout,
+        genesis: &Genesis,
+        retention: Retention,
+        mut disk: Box<dyn Disk>,
+    ) -> io::Result<Self> {
+        let every_ms = retention.snapshot_every_ms;
+        let offset_ms = match &role {
+            _ if !(1..=60_000).contains(&every_ms) => {
+                return Err(io::Error::other("snapshot_every_ms must be from 1 to 60000"));
+            }
+            Role::Follower { upstreams } if upstreams.is_empty() => {
+                return Err(io::Error::other("a follower needs at least one upstream"));
+            }
+            Role::Follower { .. } => every_ms / (2 * REPLICAS as u64),
+            Role::Replica(replica) => every_ms * u64::from(replica.0) / REPLICAS as u64,
+        };
+        let listing = disk.list()?;
+        let schedule = Schedule { every_ms, offset_ms };
+        let (snapshots, runner) = Snapshots::open(&mut *disk, &listing, genesis, layout.shards, schedule)?;
+        let feed: Box<dyn Feed> = match role {
+            Role::Replica(replica) => {
+                Box::new(ReplicaFeed::new(replica, layout.clone(), runner.anchor.clone()))
+            }
+            Role::Follower { upstreams } => {
+                Box::new(FollowerFeed::new(upstreams, layout.longest_round_trip_us(), &runner))
+            }
+        };
+        Ok(Self {
+            layout,
+            disk,
+            links: Links::new(),
+            dialled: false,
+            feed,
+            runner,
+            history: History::open(&listing, &retention),
+            snapshots,
+            lender: Lender::default(),
+            download: None,
+            notices: Notices::default(),
+            requests: Requests::default(),
+            block_streams: Streams::default(),
+            replay_streams: Streams::default(),
+            heartbeat: (0, false),
+            executed: 0,
+            duplicates: 0,
+        })
+    }
+
+    /// The newest sealed block.
+    pub fn header(&self) -> BlockHeader {
+        self.runner.header()
+    }
+
+    /// Runs committed work for a short while, and says whether more may be ready.
+    fn execute(&mut self, now_us: Micros, out: &mut Outbox) -> Result<bool, Halt> {
+        let (mut work, mut sealed) = (0, None);
+        let more = loop {
+            let mut notify = |gateway, notice| self.notices.push(gateway, notice);
+            match self.runner.step(|| self.feed.next_job(), &mut notify) {
+                Progress::Idle => break false,
+                Progress::Ran(entries) => work += entries + 1,
+                // A seal takes a while, and the cancels before it are final already.
+                Progress::SealDue if self.notices.is_waiting() => break true,
+                Progress::SealDue => {
+                    sealed = Some(self.seal(now_us)?);
+                    break true;
+                }
+            }
+            if work >= ENTRIES_PER_POLL {
+                break true;
+            }
+        };
+        self.notices.flush(self.runner.anchor.time, sealed, out);
+        Ok(more)
+    }
+
+    fn seal(&mut self, now_us: Micros) -> Result<BlockHeader, Halt> {
+        let (block, replay) = self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice))?;
+        let header = block.header;
+        self.executed += u64::from(header.executed);
+        self.duplicates += u64::from(header.duplicates);
+        let pinned = self.replay_streams.pinned().into_iter().chain(self.lender.pinned(now_us)).min();
+        self.history.replays.push(Arc::new(replay), pinned);
+        self.history.blocks.push(block, self.block_streams.pinned());
+        for keys in self.runner.engine.take_retired() {
+            self.history.keys.push(keys);
+        }
+        let entries = u64::from(header.executed) + u64::from(header.duplicates);
+        if self.snapshots.is_due_after(entries, header.time, now_us) {
+            self.take_snapshot(now_us);
+        }
+        Ok(header)
+    }
+
+    fn take_snapshot(&mut self, now_us: Micros) {
+        self.history.flush(&mut *self.disk, now_us);
+        self.snapshots.take(&mut *self.disk, &mut self.runner, now_us);
+    }
+
+    /// Jumps to a snapshot from a peer. The primary hears of it as a snapshot only once it is on disk.
+    fn install(&mut self, file: Downloaded, from: NodeId, now_us: Micros, out: &mut Outbox) {
+        match self.snapshots.load(self.layout.shards, || Ok(file.clone())) {
+            Ok(runner) if runner.anchor.height > self.runner.anchor.height => {
+                tracing::info!(%from, height = runner.anchor.height.0, "loaded a snapshot");
+                self.runner = runner;
+                self.download = None;
+                self.history.flush(&mut *self.disk, now_us);
+                self.snapshots
+                    .store(&mut *self.disk, &self.runner.anchor, now_us, |output| file.write_to(output));
+                self.feed.restart(&self.runner, &mut Context { now_us, links: &self.links, out });
+            }
+            Ok(_) => {}
+            Err(error) => tracing::warn!(%from, %error, "discarding a downloaded snapshot"),
+        }
+    }
+
+    /// Keeps the feed supplied and the disk written. Returns when to call again.
+    fn keep_up(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
+        let completed = self.disk.completed()?;
+        self.history.poll(&mut *self.disk, completed, now_us);
+        self.snapshots.settle(&mut *self.disk, completed, &self.history.replays.shelf, now_us);
+        let context = &mut Context { now_us, links: &self.links, out };
+        let snapshot = self.snapshots.newest().map_or(0, |(name, _)| name.index);
+        let feed_us = self.feed.poll(&self.runner, snapshot, context);
+        let Some(covering) = self.feed.needs_snapshot() else {
+            self.download = None;
+            return Ok(feed_us);
+        };
+        let start = || Download::new(self.feed.lenders(), self.layout.longest_round_trip_us());
+        Ok(feed_us.min(self.download.get_or_insert_with(start).poll(covering, context)))
+    }
+
+    /// Does a little of what others have asked for. Returns when to call again.
+    fn serve(&mut self, now_us: Micros, out: &mut Outbox) -> Micros {
+        let (serving, height) = (self.feed.is_caught_up(), self.runner.anchor.height);
+        if now_us >= self.heartbeat.0 || serving != self.heartbeat.1 {
+            let gateways = self.links.iter().copied().filter(|peer| matches!(peer, NodeId::Gateway(_)));
+            out.multicast(gateways, ToGateway::Heartbeat { serving, height, time: self.runner.anchor.time });
+            self.heartbeat = (now_us + HEARTBEAT_US, serving);
+        }
+        let (history, disk) = (&self.history, &*self.disk);
+        let requests_us = if serving {
+            self.requests.poll(&Reader { engine: &self.runner.engine, history, disk, now_us }, out)
+        } else {
+            self.requests.refuse_queries(out);
+            Micros::MAX
+        };
+        let context = &mut Context { now_us, links: &self.links, out };
+        let blocks_us = self.block_streams.poll(&history.blocks, height, disk, context, |next, block| {
+            block.map_or(ToGateway::BlocksEnded { next, reason: QueryError::TooOld }, ToGateway::Block).into()
+        });
+        let replays_us = self.replay_streams.poll(&history.replays, height, disk, context, |_, replay| {
+            replay
+                .map_or(ToExecutor::ReplaysEnded, |replay| ToExecutor::Replay { replay, newest: height })
+                .into()
+        });
+        let lender_us = self.lender.poll(&self.snapshots, disk, context);
+        self.heartbeat.0.min(requests_us).min(blocks_us).min(replays_us).min(lender_us)
+    }
+}
+
+impl Machine for Executor {
+    fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
+        let Message::Executor(message) = message else { return };
+        let context = &mut Context { now_us: now.mono_us, links: &self.links, out };
+        match message {
+            ToExecutor::Attach(attached) => {
+                if let NodeId::Gateway(gateway) = from {
+                    self.notices.attach(gateway, attached);
+                }
+            }
+            ToExecutor::Identify(keys) => self.requests.identify(from, keys),
+            ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
+            ToExecutor::Query { id, asker, query } => self.requests.query(from, id, asker, query, out),
+            ToExecutor::StreamBlocks(height) => self.block_streams.set(from, height),
+            ToExecutor::StreamReplays(height) => self.replay_streams.set(from, height),
+            ToExecutor::BlocksTaken(height) => {
+                self.block_streams.acknowledge(from, height);
+                self.replay_streams.acknowledge(from, height);
+            }
+            ToExecutor::NeedState { covering } => {
+                self.lender.offer(&mut self.snapshots, from, covering, self.runner.anchor.height, context);
+            }
+            ToExecutor::ReadState { index, offset } => self.lender.read(from, index, offset),
+            ToExecutor::StateOffer(_) | ToExecutor::StateChunk { .. } => {
+                let download = self.download.as_mut();
+                if let Some(file) =
+                    download.and_then(|download| download.handle_message(from, message, now.mono_us))
+                {
+                    self.install(file, from, now.mono_us, out);
+                }
+            }
+            _ => self.feed.handle_message(from, message, context),
+        }
+    }
+
+    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
+        if up {
+            self.links.insert(peer);
+        } else {
+            self.links.remove(&peer);
+            self.requests.forget(peer);
+            self.block_streams.set(peer, None);
+            self.replay_streams.set(peer, None);
+            if let NodeId::Gateway(gateway) = peer {
+                self.notices.attach(gateway, false);
+            }
+        }
+        self.feed.handle_link(peer, up, &mut Context { now_us: now.mono_us, links: &self.links, out });
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
+        let now_us = now.mono_us;
+        if !std::mem::replace(&mut self.dialled, true) {
+            self.feed.dials().into_iter().for_each(|peer| out.dial(peer));
+            // With the genesis on disk, `verify` needs nothing but the folder.
+            if self.snapshots.is_empty() {
+                self.take_snapshot(now_us);
+            }
+        }
+        let more = !self.history.is_backed_up() && self.execute(now_us, out)?;
+        let again_us = self.keep_up(now_us, out)?.min(self.serve(now_us, out));
+        Ok(if more { now_us } else { again_us })
+    }
+
+    fn status(&self, _now: Now) -> Status {
+        let mut status = Status::default();
+        self.feed.describe(&mut status);
+        self.history.describe(&mut status);
+        if let Some(download) = &self.download {
+            status.waiting_for = Some(download.describe());
+        }
+        let snapshot = self.snapshots.newest();
+        for (name, value) in [
+            ("executor_height", self.runner.anchor.height.0),
+            ("executor_anchor", self.runner.anchor.id.index),
+            ("executor_serving", self.feed.is_caught_up().into()),
+            ("executor_executed_total", self.executed),
+            ("executor_duplicates_total", self.duplicates),
+            ("executor_queries_total", self.requests.answered),
+            ("executor_snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
+            ("executor_snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),
+        ] {
+            status.add(name, &[], value as f64);
+        }
+        status
+    }
+}

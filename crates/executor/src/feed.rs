@@ -1,0 +1,57 @@
+//! What the executor needs from the source of its work.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::machine::{Outbox, Status};
+use tidewater_types::peer::ToExecutor;
+use tidewater_types::{Micros, NodeId};
+
+use crate::runner::{Job, Runner};
+
+/// The peers whose links are up.
+pub type Links = BTreeSet<NodeId>;
+
+/// What a part of the executor may see and do during one call.
+pub struct Context<'a> {
+    pub now_us: Micros,
+    pub links: &'a Links,
+    pub out: &'a mut Outbox,
+}
+
+impl Context<'_> {
+    /// The place of the first linked peer after `peers[at]`, going round. `at` itself comes last.
+    pub fn next_linked(&self, peers: &[NodeId], at: usize) -> Option<usize> {
+        (1..=peers.len()).map(|step| (at + step) % peers.len()).find(|&at| self.links.contains(&peers[at]))
+    }
+}
+
+pub trait Feed: Send {
+    /// The peers to keep links to.
+    fn dials(&self) -> Vec<NodeId>;
+
+    /// The peers to ask for a snapshot, best first.
+    fn lenders(&self) -> Vec<NodeId>;
+
+    fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context);
+
+    fn handle_link(&mut self, peer: NodeId, up: bool, context: &mut Context);
+
+    /// The next job, if all of it is here.
+    fn next_job(&mut self) -> Option<Job>;
+
+    /// Asks for what is missing and reports progress. `snapshot` is the anchor index of the newest
+    /// snapshot on disk. Returns when to call again.
+    fn poll(&mut self, runner: &Runner, snapshot: u64, context: &mut Context) -> Micros;
+
+    /// The anchor index that a snapshot must cover, when there is no other way forward.
+    fn needs_snapshot(&self) -> Option<u64>;
+
+    /// Carries on from a snapshot that `runner` has just loaded.
+    fn restart(&mut self, runner: &Runner, context: &mut Context);
+
+    /// Whether the state is fresh enough to answer from.
+    fn is_caught_up(&self) -> bool;
+
+    /// Adds metrics, and says what it waits for unless it is caught up.
+    fn describe(&self, status: &mut Status);
+}

@@ -1,0 +1,156 @@
+//! A follower's feed: the inputs of whole blocks, from one upstream executor or follower at a time.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_types::machine::Status;
+use tidewater_types::peer::{Replay, ToExecutor};
+use tidewater_types::{Height, Micros, NodeId};
+
+use crate::feed::{Context, Feed};
+use crate::runner::{Job, Runner};
+
+/// Serving starts within the first of these many blocks of the upstream's newest, and stops beyond the second.
+const NEAR_BLOCKS: u64 = 5;
+const FAR_BLOCKS: u64 = 100;
+/// Blocks come even when the venue is idle, so an upstream that is quiet for this long is of no use.
+const PATIENCE_US: Micros = 300_000;
+
+pub struct FollowerFeed {
+    upstreams: Vec<NodeId>,
+    /// The upstream that was asked last, and whether its stream is still open.
+    at: usize,
+    streaming: bool,
+    patience_us: Micros,
+    heard_us: Micros,
+    /// Blocks that have not run. The upstream's window bounds them.
+    replays: VecDeque<Arc<Replay>>,
+    received: Height,
+    acknowledged: Height,
+    newest: Option<Height>,
+    /// Upstreams in a row that no longer keep the next block.
+    lacking: usize,
+    executed_index: u64,
+    caught_up: bool,
+}
+
+impl FollowerFeed {
+    pub fn new(upstreams: Vec<NodeId>, round_trip_us: Micros, runner: &Runner) -> Self {
+        Self {
+            at: upstreams.len() - 1,
+            upstreams,
+            streaming: false,
+            patience_us: PATIENCE_US + 4 * round_trip_us,
+            heard_us: 0,
+            replays: VecDeque::new(),
+            received: runner.anchor.height,
+            acknowledged: runner.anchor.height,
+            newest: None,
+            lacking: 0,
+            executed_index: runner.anchor.id.index,
+            caught_up: false,
+        }
+    }
+
+    fn upstream(&self) -> NodeId {
+        self.upstreams[self.at]
+    }
+
+    fn lag(&self) -> Option<u64> {
+        self.newest.map(|newest| newest.0.saturating_sub(self.acknowledged.0))
+    }
+
+    fn stream_from(&mut self, at: usize, context: &mut Context) {
+        if self.streaming && at != self.at {
+            context.out.send(self.upstream(), ToExecutor::StreamReplays(None));
+        }
+        (self.at, self.streaming, self.heard_us) = (at, true, context.now_us);
+        context.out.send(self.upstream(), ToExecutor::StreamReplays(Some(Height(self.received.0 + 1))));
+    }
+}
+
+impl Feed for FollowerFeed {
+    fn dials(&self) -> Vec<NodeId> {
+        self.upstreams.clone()
+    }
+
+    fn lenders(&self) -> Vec<NodeId> {
+        self.upstreams.clone()
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context) {
+        if from != self.upstream() {
+            return;
+        }
+        match message {
+            ToExecutor::Replay { replay, newest } if replay.header.height.0 == self.received.0 + 1 => {
+                (self.received, self.newest) = (replay.header.height, Some(newest));
+                (self.heard_us, self.lacking) = (context.now_us, 0);
+                self.replays.push_back(replay);
+            }
+            ToExecutor::ReplaysEnded if self.streaming => {
+                self.streaming = false;
+                self.lacking += 1;
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_link(&mut self, peer: NodeId, up: bool, context: &mut Context) {
+        if !up && peer == self.upstream() {
+            self.streaming = false;
+        }
+        // Going back to the first choice keeps the tree of followers in the shape that it was given.
+        if up && peer == self.upstreams[0] && self.replays.is_empty() {
+            self.stream_from(0, context);
+        }
+    }
+
+    fn next_job(&mut self) -> Option<Job> {
+        self.replays.pop_front().map(Job::from)
+    }
+
+    fn poll(&mut self, runner: &Runner, _snapshot: u64, context: &mut Context) -> Micros {
+        self.executed_index = runner.anchor.id.index;
+        if runner.anchor.height > self.acknowledged {
+            (self.acknowledged, self.heard_us) = (runner.anchor.height, context.now_us);
+            context.out.send(self.upstream(), ToExecutor::BlocksTaken(self.acknowledged));
+        }
+        let silent = context.now_us >= self.heard_us + self.patience_us;
+        let moves = silent || !self.streaming && self.lacking < self.upstreams.len();
+        if moves && self.replays.is_empty() {
+            self.newest = self.newest.filter(|_| !silent && self.lacking == 0);
+            if let Some(at) = context.next_linked(&self.upstreams, self.at) {
+                self.stream_from(at, context);
+            }
+        }
+        let limit = if self.caught_up { FAR_BLOCKS } else { NEAR_BLOCKS };
+        self.caught_up = self.lag().is_some_and(|lag| lag <= limit);
+        Micros::MAX
+    }
+
+    fn needs_snapshot(&self) -> Option<u64> {
+        (self.lacking >= self.upstreams.len()).then_some(self.executed_index + 1)
+    }
+
+    fn restart(&mut self, runner: &Runner, context: &mut Context) {
+        self.replays.clear();
+        (self.received, self.acknowledged) = (runner.anchor.height, runner.anchor.height);
+        (self.lacking, self.newest) = (0, None);
+        if let Some(at) = context.next_linked(&self.upstreams, self.upstreams.len() - 1) {
+            self.stream_from(at, context);
+        }
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.caught_up
+    }
+
+    fn describe(&self, status: &mut Status) {
+        status.add("follower_lag_blocks", &[], self.lag().unwrap_or(0) as f64);
+        status.waiting_for = (!self.caught_up).then(|| match self.lag() {
+            Some(lag) => format!("{lag} blocks to run"),
+            None => format!("block {} from an upstream", self.received.0 + 1),
+        });
+    }
+}

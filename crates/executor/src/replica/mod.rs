@@ -1,0 +1,276 @@
+//! A replica's feed: committed anchors from its primary, joined with the batches that they name.
+
+mod lanes;
+mod source;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::dag::Anchor;
+use tidewater_types::machine::{Outbox, Status};
+use tidewater_types::peer::{Step, ToExecutor, ToPrimary, ToWorker};
+use tidewater_types::venue::Layout;
+use tidewater_types::{Height, Micros, NodeId, ReplicaId, Shard};
+
+use self::lanes::Lanes;
+use self::source::Source;
+use crate::feed::{Context, Feed};
+use crate::runner::{Job, Runner};
+
+/// Serving starts within the first of these many anchors of the newest, and stops beyond the second.
+/// The distance between them keeps a busy executor from flapping.
+const NEAR_ANCHORS: u64 = 50;
+const FAR_ANCHORS: u64 = 1_500;
+/// The primary sends only so far ahead of the last report, so one goes out even without a block.
+const REPORT_EVERY_ANCHORS: u64 = 256;
+/// How often a blocked executor looks at its requests.
+const RETRY_US: Micros = 2_000;
+
+#[derive(Clone, Copy)]
+struct Report {
+    index: u64,
+    height: Height,
+    snapshot: u64,
+}
+
+pub struct ReplicaFeed {
+    replica: ReplicaId,
+    layout: Layout,
+    /// Committed anchors that have not run. The primary's window bounds them.
+    anchors: VecDeque<Arc<Anchor>>,
+    /// The anchor before those.
+    taken: Arc<Anchor>,
+    newest: u64,
+    active: bool,
+    caught_up: bool,
+    lanes: Lanes,
+    /// By shard.
+    sources: Vec<Source>,
+    /// Since when the next anchor has lacked batches, with none of them arriving.
+    blocked_us: Option<Micros>,
+    /// A snapshot is the only way past this anchor.
+    impassable: u64,
+    reported: Option<Report>,
+    /// The version of the policy that the workers have been sent.
+    policy_sent: Option<u64>,
+}
+
+impl ReplicaFeed {
+    pub fn new(replica: ReplicaId, layout: Layout, anchor: Arc<Anchor>) -> Self {
+        Self {
+            replica,
+            anchors: VecDeque::new(),
+            newest: 0,
+            active: false,
+            caught_up: false,
+            lanes: Lanes::new(&anchor.cut),
+            taken: anchor,
+            sources: (0..layout.shards).map(|shard| Source::new(replica, Shard(shard), &layout)).collect(),
+            blocked_us: None,
+            impassable: 0,
+            reported: None,
+            policy_sent: None,
+            layout,
+        }
+    }
+
+    fn primary(&self) -> NodeId {
+        NodeId::Primary(self.replica)
+    }
+
+    fn received(&self) -> u64 {
+        self.anchors.back().unwrap_or(&self.taken).id.index
+    }
+
+    fn lag(&self) -> u64 {
+        self.newest.saturating_sub(self.taken.id.index)
+    }
+
+    fn follow(&mut self, out: &mut Outbox) {
+        out.send(self.primary(), ToPrimary::Follow { after: self.received() });
+        self.reported = None;
+    }
+
+    /// Fetches ahead as far as the anchors reach, and leaves sources that hold up the next one.
+    fn fetch(&mut self, context: &mut Context) {
+        let (Some(next), Some(last)) = (self.anchors.front(), self.anchors.back()) else { return };
+        let mut blocking = vec![false; self.sources.len()];
+        for (lane, tip) in moved(&self.taken, next) {
+            blocking[usize::from(lane.shard.0)] |= !self.lanes.holds(lane, tip);
+        }
+        for (source, &blocking) in self.sources.iter_mut().zip(&blocking) {
+            if source.watch(blocking, context) {
+                self.lanes.forget_requests(source.shard);
+            }
+        }
+        for (lane, tip) in next.cut.lanes() {
+            let until = last.cut.tip(lane).unwrap_or(tip).seq;
+            if let Some((from, to)) = self.lanes.request(lane, until, context.now_us) {
+                let worker = self.sources[usize::from(lane.shard.0)].worker();
+                context.out.send(worker, ToWorker::Fetch { lane, from, to });
+            }
+        }
+        if blocking.contains(&true) {
+            // Long enough to have tried every replica's worker.
+            let patience_us = 500_000 + 12 * self.layout.longest_round_trip_us();
+            if context.now_us >= *self.blocked_us.get_or_insert(context.now_us) + patience_us {
+                self.impassable = self.impassable.max(next.id.index);
+            }
+        }
+    }
+
+    fn report(&mut self, runner: &Runner, snapshot: u64, out: &mut Outbox) {
+        let (index, height) = (runner.anchor.id.index, runner.anchor.height);
+        if self.reported.is_none_or(|last| {
+            (last.height, last.snapshot) != (height, snapshot) || index >= last.index + REPORT_EVERY_ANCHORS
+        }) {
+            let header = runner.header().digest();
+            out.send(self.primary(), ToPrimary::Executed { index, height, header, snapshot });
+            self.reported = Some(Report { index, height, snapshot });
+        }
+    }
+}
+
+/// The lanes that `anchor` takes further than `previous` did, with their new tips.
+fn moved<'a>(previous: &'a Anchor, anchor: &'a Anchor) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
+    anchor.cut.lanes().filter(|&(lane, tip)| tip.seq > previous.cut.tip(lane).map_or(0, |tip| tip.seq))
+}
+
+impl Feed for ReplicaFeed {
+    fn dials(&self) -> Vec<NodeId> {
+        // Idle links cost next to nothing, and make a change of source one message instead of a handshake.
+        let workers = self.sources.iter().flat_map(|source| source.workers.iter().copied());
+        let executors = ReplicaId::all().take(self.replica.index()).map(NodeId::Executor);
+        workers.chain(executors).chain([self.primary()]).collect()
+    }
+
+    fn lenders(&self) -> Vec<NodeId> {
+        self.layout.nearest(self.replica).into_iter().skip(1).map(NodeId::Executor).collect()
+    }
+
+    fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context) {
+        let now_us = context.now_us;
+        match (from, message) {
+            (NodeId::Primary(_), ToExecutor::Committed { anchors, newest, active }) => {
+                (self.newest, self.active) = (newest, active);
+                for anchor in anchors {
+                    // Anchors that answer an earlier `Follow` may still be on their way.
+                    if anchor.id.index == self.received() + 1 {
+                        self.anchors.push_back(anchor);
+                    }
+                }
+            }
+            (NodeId::Primary(_), ToExecutor::NeedSnapshot { base }) if base > self.received() => {
+                self.impassable = self.impassable.max(base);
+                (self.newest, self.active) = (self.newest.max(base), false);
+            }
+            (NodeId::Worker(_, shard), ToExecutor::Batches(batches)) => {
+                let relayed = batches.iter().any(|batch| batch.lane.replica != self.replica);
+                if let Some(source) = self.sources.get_mut(usize::from(shard.0))
+                    && relayed
+                    && source.heard_relay(from, context)
+                {
+                    self.lanes.forget_requests(shard);
+                }
+                batches.into_iter().for_each(|batch| self.lanes.offer(batch, now_us));
+            }
+            (NodeId::Worker(_, shard), ToExecutor::Fetched { lane, batches }) => {
+                if self.lanes.fetched(lane, batches, now_us)
+                    && let Some(source) = self.sources.get_mut(usize::from(shard.0))
+                {
+                    source.made_progress();
+                    self.blocked_us = None;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_link(&mut self, peer: NodeId, up: bool, context: &mut Context) {
+        match peer {
+            NodeId::Primary(_) if up => self.follow(context.out),
+            NodeId::Primary(_) => self.active = false,
+            NodeId::Worker(replica, shard) => {
+                if let Some(source) = self.sources.get_mut(usize::from(shard.0))
+                    && source.handle_link(peer, up, context)
+                {
+                    self.lanes.forget_requests(shard);
+                }
+                if up && replica == self.replica {
+                    self.policy_sent = None;
+                }
+            }
+            _ => {}
+        }
+    }
+
+    fn next_job(&mut self) -> Option<Job> {
+        let next = self.anchors.front()?;
+        if !moved(&self.taken, next).all(|(lane, tip)| self.lanes.holds(lane, tip)) {
+            return None;
+        }
+        let anchor = self.anchors.pop_front()?;
+        let mut lanes: Vec<(LaneId, Tip)> = moved(&self.taken, &anchor).collect();
+        // Each worker has its turn at being first. Cancel lanes run before order lanes.
+        let workers = anchor.cut.0.len();
+        let first = (anchor.id.index % workers as u64) as usize;
+        lanes.sort_unstable_by_key(|(lane, _)| {
+            (lane.kind != LaneKind::Cancels, (lane.worker_index() + workers - first) % workers)
+        });
+        let mut steps = vec![Step::Advance(anchor.time)];
+        for (lane, tip) in lanes {
+            steps.extend(self.lanes.take(lane, tip).filter(|body| !body.is_empty()).map(Step::Apply));
+        }
+        self.taken = anchor.clone();
+        self.blocked_us = None;
+        self.sources.iter_mut().for_each(Source::made_progress);
+        Some(Job { steps: steps.into_iter(), anchor, expected: None })
+    }
+
+    fn poll(&mut self, runner: &Runner, snapshot: u64, context: &mut Context) -> Micros {
+        self.caught_up = self.active && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };
+        self.lanes.drop_ended(&self.taken.cut, context.now_us);
+        self.fetch(context);
+        self.report(runner, snapshot, context.out);
+        // A policy from the past would be worse than the one that the workers have.
+        let version = Some(runner.engine.policy_version());
+        if self.caught_up && self.policy_sent != version {
+            let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
+            context.out.multicast(workers, ToWorker::Policy(runner.engine.policy().clone()));
+            self.policy_sent = version;
+        }
+        if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }
+    }
+
+    fn needs_snapshot(&self) -> Option<u64> {
+        (self.impassable > self.taken.id.index).then_some(self.impassable)
+    }
+
+    fn restart(&mut self, runner: &Runner, context: &mut Context) {
+        self.taken = runner.anchor.clone();
+        self.anchors.retain(|anchor| anchor.id.index > runner.anchor.id.index);
+        self.lanes = Lanes::new(&self.taken.cut);
+        self.blocked_us = None;
+        self.policy_sent = None;
+        self.follow(context.out);
+    }
+
+    fn is_caught_up(&self) -> bool {
+        self.caught_up
+    }
+
+    fn describe(&self, status: &mut Status) {
+        status.add("executor_lag_anchors", &[], self.lag() as f64);
+        status.add("executor_cached_batch_bytes", &[], self.lanes.bytes() as f64);
+        for source in &self.sources {
+            let shard = source.shard.to_string();
+            status.add("executor_source_changes_total", &[("shard", &shard)], source.changes as f64);
+        }
+        status.waiting_for = (!self.caught_up).then(|| match self.lag() {
+            0..=NEAR_ANCHORS => "its primary to catch up".to_owned(),
+            lag if self.blocked_us.is_some() => format!("batches, with {lag} anchors to run"),
+            lag => format!("{lag} anchors to run"),
+        });
+    }
+}

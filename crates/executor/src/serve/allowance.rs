@@ -1,0 +1,30 @@
+//! Limits the part of the executor's thread that readers get. A machine cannot time its own work, so
+//! costs are estimates.
+
+use tidewater_types::Micros;
+
+/// Work may take one part in this many of the time.
+const SHARE: Micros = 5;
+/// The most work to start in one go.
+const BURST_US: Micros = 400;
+const DISK_READ_US: Micros = 40;
+/// How many bytes can be read, decoded or encoded in a microsecond.
+const BYTES_PER_US: usize = 400;
+
+#[derive(Default)]
+pub struct Allowance {
+    /// When all work so far will have been paid for.
+    paid_us: Micros,
+}
+
+impl Allowance {
+    /// When the next piece of work may start.
+    pub fn opens_us(&self) -> Micros {
+        self.paid_us.saturating_sub(BURST_US * SHARE)
+    }
+
+    pub fn spend(&mut self, now_us: Micros, disk_reads: u64, bytes: usize) {
+        let cost_us = 1 + disk_reads * DISK_READ_US + (bytes / BYTES_PER_US) as Micros;
+        self.paid_us = self.paid_us.max(now_us) + cost_us * SHARE;
+    }
+}

@@ -1,0 +1,12 @@
+//! All that the executor tells gateways and followers.
+
+mod allowance;
+mod answer;
+mod notices;
+mod requests;
+mod streams;
+
+pub use self::answer::Reader;
+pub use self::notices::Notices;
+pub use self::requests::Requests;
+pub use self::streams::Streams;

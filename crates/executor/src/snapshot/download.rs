@@ -1,0 +1,164 @@
+//! Fetches a snapshot from the first peer that has one, a window of chunks at a time.
+
+use std::io::{self, Read, Write};
+
+use bytes::{Buf, Bytes};
+use tidewater_types::peer::{StateOffer, ToExecutor};
+use tidewater_types::{Micros, NodeId};
+
+use super::lender::CHUNK_BYTES;
+use crate::feed::Context;
+
+const WINDOW_BYTES: u64 = 8 << 20;
+const ASK_AGAIN_US: Micros = 20_000;
+/// How long a lender may be silent, beyond a few round trips.
+const PATIENCE_US: Micros = 400_000;
+/// How long a lender may promise a snapshot. It may be far behind itself, or have a slow disk.
+const PROMISE_US: Micros = 15_000_000;
+
+/// A whole snapshot file, not yet checked.
+#[derive(Clone, Default)]
+pub struct Downloaded(std::collections::VecDeque<Bytes>);
+
+impl Downloaded {
+    /// Returns the length.
+    pub fn write_to(mut self, output: &mut dyn Write) -> io::Result<u64> {
+        io::copy(&mut self, output)
+    }
+}
+
+impl Read for Downloaded {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let Some(chunk) = self.0.front_mut() else { return Ok(0) };
+        let length = chunk.reader().read(buffer)?;
+        self.0.pop_front_if(|chunk| chunk.is_empty());
+        Ok(length)
+    }
+}
+
+enum Stage {
+    /// Go to the next lender at this time.
+    Leaving(Micros),
+    /// Ask this lender at this time.
+    Waiting(Micros),
+    Asked,
+    Reading {
+        index: u64,
+        length: u64,
+        requested: u64,
+        received: u64,
+        file: Downloaded,
+    },
+}
+
+pub struct Download {
+    lenders: Vec<NodeId>,
+    at: usize,
+    stage: Stage,
+    patience_us: Micros,
+    arrived_us: Micros,
+    heard_us: Micros,
+}
+
+impl Download {
+    pub fn new(lenders: Vec<NodeId>, round_trip_us: Micros) -> Self {
+        let patience_us = PATIENCE_US + 4 * round_trip_us;
+        Self {
+            at: lenders.len() - 1,
+            lenders,
+            stage: Stage::Leaving(0),
+            patience_us,
+            arrived_us: 0,
+            heard_us: 0,
+        }
+    }
+
+    /// Returns the file once its last chunk is here. If that is of no use, the next lender is tried.
+    pub fn handle_message(
+        &mut self,
+        from: NodeId,
+        message: ToExecutor,
+        now_us: Micros,
+    ) -> Option<Downloaded> {
+        if from != self.lenders[self.at] {
+            return None;
+        }
+        let leaving = Stage::Leaving(now_us + ASK_AGAIN_US);
+        match (message, &mut self.stage) {
+            (ToExecutor::StateOffer(offer), Stage::Asked) => {
+                self.stage = match offer {
+                    StateOffer::Ready { index, length } => Stage::Reading {
+                        index,
+                        length,
+                        requested: 0,
+                        received: 0,
+                        file: Downloaded::default(),
+                    },
+                    StateOffer::Soon if now_us < self.arrived_us + PROMISE_US => {
+                        Stage::Waiting(now_us + ASK_AGAIN_US)
+                    }
+                    StateOffer::Soon | StateOffer::Nothing => leaving,
+                };
+            }
+            (
+                ToExecutor::StateChunk { index: of, offset, bytes },
+                Stage::Reading { index, length, received, file, .. },
+            ) if (of, offset) == (*index, *received) => {
+                *received += bytes.len() as u64;
+                let (is_whole, is_short) = (*received >= *length, bytes.len() < CHUNK_BYTES);
+                file.0.push_back(bytes);
+                if is_whole || is_short {
+                    let file = std::mem::take(file);
+                    self.stage = leaving;
+                    return is_whole.then_some(file);
+                }
+            }
+            _ => return None,
+        }
+        self.heard_us = now_us;
+        None
+    }
+
+    /// Asks for a snapshot that covers that anchor, or for more of it. Returns when to call again.
+    pub fn poll(&mut self, covering: u64, context: &mut Context) -> Micros {
+        let now_us = context.now_us;
+        let leaves = match self.stage {
+            Stage::Leaving(at_us) => now_us >= at_us,
+            _ => {
+                now_us >= self.heard_us + self.patience_us || !context.links.contains(&self.lenders[self.at])
+            }
+        };
+        if leaves {
+            self.stage = Stage::Leaving(now_us + ASK_AGAIN_US);
+            if let Some(at) = context.next_linked(&self.lenders, self.at) {
+                (self.at, self.stage, self.arrived_us) = (at, Stage::Waiting(now_us), now_us);
+            }
+        }
+        let lender = self.lenders[self.at];
+        match &mut self.stage {
+            Stage::Leaving(at_us) => return *at_us,
+            Stage::Waiting(at_us) if now_us < *at_us => return *at_us,
+            Stage::Waiting(_) => {
+                context.out.send(lender, ToExecutor::NeedState { covering });
+                (self.stage, self.heard_us) = (Stage::Asked, now_us);
+            }
+            Stage::Asked => {}
+            Stage::Reading { index, length, requested, received, .. } => {
+                while *requested < (*length).min(*received + WINDOW_BYTES) {
+                    context.out.send(lender, ToExecutor::ReadState { index: *index, offset: *requested });
+                    *requested += CHUNK_BYTES as u64;
+                }
+            }
+        }
+        self.heard_us + self.patience_us
+    }
+
+    pub fn describe(&self) -> String {
+        match &self.stage {
+            Stage::Reading { length, received, .. } => {
+                format!("a snapshot from {}: {received} of {length} bytes", self.lenders[self.at])
+            }
+            _ => "a peer to offer a snapshot".to_owned(),
+        }
+    }
+}

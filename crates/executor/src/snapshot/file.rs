@@ -1,0 +1,115 @@
+//! The snapshot file.
+//!
+//! | bytes | content |
+//! |---|---|
+//! | 8 | `TWSTATE` and the version, 1 |
+//! | | the venue's [`Genesis`], and the [`Anchor`] that sealed the newest block |
+//! | | the engine's state, in the engine's own versioned format |
+//! | 4 | the CRC-32 of all before |
+
+use std::io::{self, BufReader, BufWriter, Read, Write};
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_engine::{Engine, Snapshot};
+use tidewater_types::Height;
+use tidewater_types::dag::Anchor;
+use tidewater_types::venue::Genesis;
+
+use crate::runner::Runner;
+
+const MAGIC: [u8; 8] = *b"TWSTATE\x01";
+/// The CRC-32 of any bytes followed by their own CRC-32.
+const RESIDUE: u32 = 0x2144_df1c;
+const BUFFER_BYTES: usize = 256 << 10;
+
+/// Where in the order a snapshot was taken, which is also its file's name.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Name {
+    pub height: Height,
+    pub index: u64,
+}
+
+impl Name {
+    pub fn of(anchor: &Anchor) -> Self {
+        Self { height: anchor.height, index: anchor.id.index }
+    }
+
+    pub fn parse(file: &str) -> Option<Self> {
+        let (height, index) = file.strip_prefix("snapshot-")?.split_once('-')?;
+        Some(Self { height: Height(height.parse().ok()?), index: index.parse().ok()? })
+    }
+
+    pub fn file(self) -> String {
+        format!("snapshot-{:016}-{:016}", self.height.0, self.index)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum LoadError {
+    /// The bytes are not those that were written.
+    #[error("it is damaged: {0}")]
+    Damaged(io::Error),
+    /// The file is whole, so discarding it would hide a mistake.
+    #[error("this program cannot use it: {0}")]
+    Unusable(io::Error),
+}
+
+struct Checksummed<W> {
+    output: W,
+    hasher: crc32fast::Hasher,
+    length: u64,
+}
+
+impl<W> Checksummed<W> {
+    fn new(output: W) -> Self {
+        Self { output, hasher: crc32fast::Hasher::new(), length: 0 }
+    }
+}
+
+impl<W: Write> Write for Checksummed<W> {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let written = self.output.write(bytes)?;
+        self.hasher.update(&bytes[..written]);
+        self.length += written as u64;
+        Ok(written)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.output.flush()
+    }
+}
+
+/// Returns the length of the file.
+pub fn write(output: &mut dyn Write, genesis: &Genesis, anchor: &Anchor, state: Snapshot) -> io::Result<u64> {
+    let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, Checksummed::new(output));
+    (MAGIC, genesis, anchor).serialize(&mut buffered)?;
+    state.write_to(&mut buffered)?;
+    let Checksummed { output, hasher, length } = buffered.into_inner().map_err(|error| error.into_error())?;
+    output.write_all(&hasher.finalize().to_le_bytes())?;
+    Ok(length + 4)
+}
+
+/// Reads the file twice, so that the engine never parses damaged bytes.
+pub fn load<R: Read>(open: impl Fn() -> io::Result<R>) -> Result<(Genesis, Runner), LoadError> {
+    open().and_then(check).map_err(LoadError::Damaged)?;
+    open().and_then(parse).map_err(LoadError::Unusable)
+}
+
+fn check(input: impl Read) -> io::Result<()> {
+    let mut sum = Checksummed::new(io::sink());
+    io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, input), &mut sum)?;
+    if sum.length < MAGIC.len() as u64 || sum.hasher.finalize() != RESIDUE {
+        return Err(io::Error::other("wrong checksum"));
+    }
+    Ok(())
+}
+
+fn parse(input: impl Read) -> io::Result<(Genesis, Runner)> {
+    let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
+    if <[u8; 8]>::deserialize_reader(&mut input)? != MAGIC {
+        return Err(io::Error::other("not a snapshot of version 1"));
+    }
+    let (genesis, anchor) = <(Genesis, Anchor)>::deserialize_reader(&mut input)?;
+    Ok((genesis, Runner::new(Engine::restore(&mut input)?, Arc::new(anchor))))
+}

@@ -1,0 +1,192 @@
+//! The snapshots on this node's disk: when to take one, and which to keep.
+
+mod download;
+mod file;
+mod lender;
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io::{self, Write};
+use std::sync::{Arc, OnceLock};
+
+use tidewater_engine::Engine;
+use tidewater_types::dag::Anchor;
+use tidewater_types::disk::{Disk, Ticket};
+use tidewater_types::venue::Genesis;
+use tidewater_types::{Height, Micros, UnixMillis};
+
+pub use self::download::{Download, Downloaded};
+pub use self::file::{LoadError, Name, load};
+pub use self::lender::Lender;
+use crate::history::Shelf;
+use crate::runner::Runner;
+
+/// However short the time, a restart never has more entries than this to run again.
+const MOST_ENTRIES: u64 = 24_000_000;
+/// Among kept replays, `verify` finds a snapshot to start from at least this often.
+const MOST_REPLAY_BYTES: u64 = 16 << 30;
+
+/// When snapshots are due. Replicas share the venue's clock, so offsets keep theirs apart.
+pub struct Schedule {
+    pub every_ms: u64,
+    pub offset_ms: u64,
+}
+
+impl Schedule {
+    fn slot(&self, time: UnixMillis) -> u64 {
+        (time + self.offset_ms) / self.every_ms
+    }
+}
+
+struct Writing {
+    ticket: Ticket,
+    name: Name,
+    length: Arc<OnceLock<u64>>,
+}
+
+pub struct Snapshots {
+    genesis: Genesis,
+    schedule: Schedule,
+    /// Each with its length.
+    stored: BTreeMap<Name, u64>,
+    /// When the newest was stored, if in this run.
+    stored_us: Option<Micros>,
+    writing: VecDeque<Writing>,
+    /// The schedule's slot at the last snapshot, when that was, and the entries that have run since.
+    slot: u64,
+    taken_us: Option<Micros>,
+    entries: u64,
+    sealed_us: Option<Micros>,
+    /// Another node waits for a fresh one.
+    wanted: bool,
+}
+
+impl Snapshots {
+    /// Loads the newest snapshot that is whole, or else starts from the genesis.
+    pub fn open(
+        disk: &mut dyn Disk,
+        listing: &[(String, u64)],
+        genesis: &Genesis,
+        shards: u8,
+        schedule: Schedule,
+    ) -> io::Result<(Self, Runner)> {
+        let mut snapshots = Self {
+            genesis: genesis.clone(),
+            schedule,
+            stored: listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect(),
+            stored_us: None,
+            writing: VecDeque::new(),
+            slot: 0,
+            taken_us: None,
+            entries: 0,
+            sealed_us: None,
+            wanted: false,
+        };
+        while let Some((name, _)) = snapshots.newest() {
+            let file = name.file();
+            match snapshots.load(shards, || disk.open(&file)) {
+                Ok(runner) => {
+                    snapshots.slot = snapshots.schedule.slot(runner.anchor.time);
+                    return Ok((snapshots, runner));
+                }
+                Err(error @ LoadError::Unusable(_)) => {
+                    return Err(io::Error::other(format!("{file}: {error}")));
+                }
+                Err(error) => tracing::warn!(file, %error, "discarding a snapshot"),
+            }
+            disk.remove(&file);
+            snapshots.stored.remove(&name);
+        }
+        let runner = Runner::new(Engine::new(genesis), Arc::new(Anchor::genesis(shards)));
+        Ok((snapshots, runner))
+    }
+
+    /// Loads a snapshot, if it is of this venue.
+    pub fn load<R: io::Read>(
+        &self,
+        shards: u8,
+        open: impl Fn() -> io::Result<R>,
+    ) -> Result<Runner, LoadError> {
+        let (genesis, runner) = load(open)?;
+        let cause = if genesis != self.genesis {
+            "it is of a venue with other operator or oracle keys"
+        } else if runner.anchor.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
+            "it is of a venue with another number of workers"
+        } else {
+            return Ok(runner);
+        };
+        Err(LoadError::Unusable(io::Error::other(cause)))
+    }
+
+    /// The newest that is safely on disk, and its length.
+    pub fn newest(&self) -> Option<(Name, u64)> {
+        self.stored.last_key_value().map(|(&name, &length)| (name, length))
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.stored.is_empty() && self.writing.is_empty()
+    }
+
+    /// Notes a block of `entries`, and says whether to take a snapshot now.
+    pub fn is_due_after(&mut self, entries: u64, time: UnixMillis, now_us: Micros) -> bool {
+        self.entries += entries;
+        self.sealed_us = Some(now_us);
+        // The venue's clock can stand still, and peers prune nothing until snapshots are taken.
+        let overdue = now_us - *self.taken_us.get_or_insert(now_us) >= self.schedule.every_ms * 1_500;
+        self.writing.is_empty()
+            && (self.wanted
+                || overdue
+                || self.schedule.slot(time) != self.slot
+                || self.entries >= MOST_ENTRIES)
+    }
+
+    /// Captures the state, which must be that at a seal. The disk's thread encodes it.
+    pub fn take(&mut self, disk: &mut dyn Disk, runner: &mut Runner, now_us: Micros) {
+        let (genesis, anchor, state) =
+            (self.genesis.clone(), runner.anchor.clone(), runner.engine.snapshot());
+        self.store(disk, &runner.anchor, now_us, move |output| file::write(output, &genesis, &anchor, state));
+    }
+
+    /// Stores the snapshot at `anchor` that `write` makes. It returns the file's length.
+    pub fn store(
+        &mut self,
+        disk: &mut dyn Disk,
+        anchor: &Anchor,
+        now_us: Micros,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<u64> + Send + 'static,
+    ) {
+        let (name, length) = (Name::of(anchor), Arc::new(OnceLock::new()));
+        let written = length.clone();
+        let producer = move |output: &mut dyn Write| write(output).map(|bytes| _ = written.set(bytes));
+        self.writing.push_back(Writing { ticket: disk.put(&name.file(), Box::new(producer)), name, length });
+        (self.slot, self.taken_us) = (self.schedule.slot(anchor.time), Some(now_us));
+        (self.entries, self.wanted) = (0, false);
+    }
+
+    /// Notes finished writes. Only then do older snapshots go.
+    pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket, replays: &Shelf, now_us: Micros) {
+        while let Some(done) = self.writing.pop_front_if(|writing| writing.ticket <= completed) {
+            self.stored.insert(done.name, *done.length.get().expect("a finished write has a length"));
+            self.stored_us = Some(now_us);
+            self.prune(disk, replays);
+        }
+    }
+
+    /// Keeps the newest two, and enough older ones to verify the kept replays from.
+    fn prune(&mut self, disk: &mut dyn Disk, replays: &Shelf) {
+        let spacing_bytes = MOST_REPLAY_BYTES.min(replays.limit_bytes / 4);
+        let older: Vec<Name> = self.stored.keys().rev().skip(2).rev().copied().collect();
+        let mut kept: Option<Height> = None;
+        for name in older {
+            let next = name.height.0 + 1;
+            let is_near_kept = kept
+                .and_then(|kept| replays.span_bytes(kept.0 + 1..next))
+                .is_some_and(|bytes| bytes < spacing_bytes);
+            if replays.span_bytes(next..next + 1).is_some() && !is_near_kept {
+                kept = Some(name.height);
+            } else {
+                disk.remove(&name.file());
+                self.stored.remove(&name);
+            }
+        }
+    }
+}

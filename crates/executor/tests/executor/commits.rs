@@ -1,0 +1,150 @@
+//! Joining anchors with batches, whatever the workers do.
+
+use std::collections::BTreeSet;
+
+use tidewater_executor::Retention;
+use tidewater_store::FakeDisk;
+use tidewater_types::action::Operation;
+use tidewater_types::batch::{Batch, LaneKind};
+use tidewater_types::peer::{Message, ToExecutor, ToGateway};
+use tidewater_types::*;
+
+use crate::venue::{ALICE, BOB};
+use crate::world::{World, executor, worker};
+
+/// The keys in each `Executed` message, and whether it sealed a block.
+fn executed(world: &mut World) -> Vec<(Vec<Key>, bool)> {
+    let summary = |message| match message {
+        ToGateway::Executed { notices, sealed, .. } => {
+            (notices.iter().map(|notice| notice.key).collect(), sealed.is_some())
+        }
+        other => panic!("got {other:?}"),
+    };
+    world.take_inbox().into_iter().map(summary).collect()
+}
+
+#[test]
+fn cancels_run_first_and_are_answered_before_the_seal() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.ask(executor(0), ToExecutor::Attach(true));
+    let order = world.place(0, ALICE, Side::Buy);
+    let cancel = world.submit(6, ALICE, Action::Cancel { order });
+    world.commit(true);
+    let messages = executed(&mut world);
+    assert_eq!((messages[0].0[0], messages[0].1), (cancel, false));
+    assert!(messages.last().unwrap().1);
+    let Fate::Ran { outcome, .. } = world.fate(executor(0), order) else { panic!("the order did not run") };
+    assert_eq!(outcome.effect, Effect::Rejected(Rejection::CancelledFirst));
+}
+
+#[test]
+fn every_lane_has_its_turn_at_being_first() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.ask(executor(0), ToExecutor::Attach(true));
+    let mut firsts = BTreeSet::new();
+    for _ in 0..14 {
+        let keys: Vec<Key> = (0..7).map(|author| world.junk(author, 1)).collect();
+        world.commit(false);
+        let first = executed(&mut world)[0].0[0];
+        firsts.insert(keys.iter().position(|&key| key == first));
+    }
+    assert_eq!(firsts.len(), 7);
+}
+
+#[test]
+fn a_gateway_that_is_not_attached_gets_no_notices() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.ask(executor(0), ToExecutor::Attach(true));
+    world.ask(executor(0), ToExecutor::Attach(false));
+    world.trade_ms(20, 1);
+    assert_eq!(world.take_inbox(), []);
+}
+
+#[test]
+fn a_late_starter_fetches_everything() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.trade_ms(500, 20);
+    world.start_replica(1, Retention::default(), FakeDisk::default());
+    world.assert_agreed();
+}
+
+#[test]
+fn a_silent_worker_is_left_and_later_returned_to() {
+    let mut world = World::with_venue(2, Retention::default());
+    world.silent.insert(worker(0));
+    world.trade_ms(50, 1);
+    world.assert_agreed();
+    assert!(world.streams.contains(&(worker(1), executor(0))));
+
+    world.silent.clear();
+    world.trade_ms(300, 1);
+    world.assert_agreed();
+    assert!(!world.streams.contains(&(worker(1), executor(0))));
+}
+
+#[test]
+fn dead_workers_cost_no_time() {
+    let mut world = World::with_venue(2, Retention::default());
+    world.stop_worker(worker(0));
+    world.stop_worker(worker(1));
+    world.place(4, BOB, Side::Sell);
+    world.commit(true);
+    world.assert_agreed();
+}
+
+#[test]
+fn batches_that_never_commit_do_not_run_and_are_dropped() {
+    let mut world = World::with_venue(1, Retention::default());
+    let lost = world.junk(2, 100);
+    world.restart_worker(2);
+    world.commit(true);
+    assert!(world.metric(executor(0), "executor_cached_batch_bytes") > 0.0);
+    let kept = world.junk(2, 1);
+    world.run_ms(3_000);
+    assert_eq!(world.fate(executor(0), lost), Fate::Unseen);
+    assert!(matches!(world.fate(executor(0), kept), Fate::Ran { .. }));
+    assert_eq!(world.metric(executor(0), "executor_cached_batch_bytes"), 0.0);
+}
+
+#[test]
+fn a_batch_other_than_the_one_named_never_runs() {
+    for batches in [1, 3] {
+        let mut world = World::with_venue(2, Retention::default());
+        // The home worker swaps a lane's first batch for a well-formed other, and damages all that it is asked for.
+        world.tamper = |from, message| match message {
+            Message::Executor(ToExecutor::Batches(batches))
+                if from == worker(0) && batches[0].tip.seq == 1 =>
+            {
+                batches[0] = Batch::new(batches[0].lane, 0, Default::default(), None, Default::default());
+            }
+            Message::Executor(ToExecutor::Fetched { batches, .. }) if from == worker(0) => {
+                batches.iter_mut().for_each(|batch| batch.body.clear());
+            }
+            _ => {}
+        };
+        (0..batches).for_each(|_| _ = world.junk(4, 2));
+        world.commit(true);
+        assert!(world.header(executor(0)).height < world.header(executor(1)).height);
+        world.wait_ms(50);
+        world.assert_agreed();
+    }
+}
+
+#[test]
+fn an_empty_batch_moves_its_lane() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.batch(1, LaneKind::Cancels, Vec::new());
+    world.commit(false);
+    world.junk(1, 1);
+    world.commit(true);
+    assert_eq!(world.header(executor(0)).executed, 1);
+}
+
+#[test]
+fn its_own_workers_hear_of_each_policy() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.policies.clear();
+    world.operate(Operation::SetCapacity { per_second: 123_000 });
+    world.run_ms(50);
+    assert_eq!(world.policies, [0, 1].map(|shard| (NodeId::Worker(ReplicaId(0), Shard(shard)), 123_000)));
+}

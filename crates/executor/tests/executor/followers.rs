@@ -1,0 +1,126 @@
+//! Followers, and verifying what they keep.
+
+use tidewater_executor::{Retention, Role, VerifyError, verify};
+use tidewater_store::FakeDisk;
+use tidewater_types::peer::{Message, Step, ToExecutor};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::*;
+
+use crate::snapshots::damage;
+use crate::venue::{ALICE, frequent};
+use crate::world::{World, executor};
+
+const FIRST: NodeId = NodeId::Follower(FollowerId(0));
+const SECOND: NodeId = NodeId::Follower(FollowerId(1));
+
+fn archive() -> Retention {
+    Retention { everything: true, ..frequent() }
+}
+
+fn follow(world: &mut World, id: NodeId, upstreams: &[NodeId], retention: Retention, disk: FakeDisk) {
+    world.start(id, Role::Follower { upstreams: upstreams.to_vec() }, retention, disk);
+}
+
+#[test]
+fn followers_feed_each_other_and_answer_queries() {
+    let mut world = World::with_venue(1, frequent());
+    follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
+    follow(&mut world, SECOND, &[FIRST], frequent(), FakeDisk::default());
+    world.trade_ms(500, 5);
+    world.assert_agreed();
+    let query = Query::Account { account: AccountId(0) };
+    let answer = world.query(SECOND, ALICE, query.clone());
+    assert!(matches!(answer, Answer::Account(_)));
+    assert_eq!(answer, world.query(executor(0), ALICE, query));
+}
+
+#[test]
+fn a_follower_leaves_an_upstream_that_is_dead_or_silent() {
+    let mut world = World::with_venue(3, frequent());
+    follow(&mut world, FIRST, &[0, 1, 2].map(executor), frequent(), FakeDisk::default());
+    world.kill(executor(0));
+    world.trade_ms(20, 1);
+    world.assert_agreed();
+    world.silent.insert(executor(1));
+    world.trade_ms(500, 1);
+    world.kill(executor(1));
+    assert_eq!(world.header(FIRST), world.header(executor(2)));
+
+    world.kill(executor(2));
+    world.wait_ms(500);
+    assert!(world.status(FIRST).waiting_for.unwrap().ends_with("from an upstream"));
+}
+
+#[test]
+fn a_follower_that_comes_too_late_starts_from_a_snapshot() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(2_500, 5);
+    let disk = world.kill(executor(0));
+    world.start_replica(0, frequent(), disk);
+    follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
+    world.trade_ms(200, 5);
+    world.assert_agreed();
+}
+
+#[test]
+fn a_follower_stops_at_a_hash_that_it_cannot_reproduce() {
+    let mut world = World::with_venue(1, frequent());
+    follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
+    world.tamper = |_, message| {
+        if let Message::Executor(ToExecutor::Replay { replay, .. }) = message {
+            std::sync::Arc::make_mut(replay).steps.retain(|step| matches!(step, Step::Advance(_)));
+        }
+    };
+    world.trade_ms(10, 1);
+    let reason = world.node(FIRST).halted.clone().unwrap();
+    assert!(reason.starts_with(&format!("block {} has hash", world.header(executor(0)).height)), "{reason}");
+}
+
+#[test]
+fn an_archive_has_every_block_across_restarts_and_verifies() {
+    let mut world = World::with_venue(1, frequent());
+    let mut disk = FakeDisk::default();
+    for _ in 0..4 {
+        follow(&mut world, FIRST, &[executor(0)], archive(), disk);
+        world.trade_ms(1_700, 5);
+        world.assert_agreed();
+        disk = world.kill(FIRST);
+        world.trade_ms(100, 5);
+    }
+    let range = |from: Option<u64>, to: Option<u64>| {
+        verify(&*disk.handle(), from.map(Height), to.map(Height), |_, _| {})
+    };
+    let whole = range(None, None).unwrap();
+    assert!(*whole.start() == Height(1) && *whole.end() > Height(600), "{whole:?}");
+    assert!(range(Some(300), Some(310)).unwrap().contains(&Height(300)));
+    assert!(matches!(range(Some(9), Some(8)), Err(VerifyError::EmptyRange(..))));
+    assert!(matches!(range(None, Some(9_999)), Err(VerifyError::Missing(Height(9_999)))));
+
+    let (name, _) =
+        disk.handle().list().unwrap().into_iter().rfind(|(name, _)| name.starts_with("replays")).unwrap();
+    damage(&disk, &name);
+    assert!(matches!(range(None, None), Err(VerifyError::Missing(_))));
+}
+
+#[test]
+fn verify_finds_a_kept_block_that_its_inputs_do_not_make() {
+    let disks = [1, 2].map(|junk| {
+        let mut world = World::with_venue(1, archive());
+        world.trade_ms(1_500, junk);
+        world.kill(executor(0))
+    });
+    for (name, _) in disks[1].handle().list().unwrap().iter().filter(|(name, _)| name.starts_with("blocks")) {
+        let bytes = disks[1].handle().read(name, 0, usize::MAX).unwrap();
+        disks[0].handle().put(name, Box::new(move |file| file.write_all(&bytes)));
+    }
+    disks[0].settle();
+    assert!(matches!(verify(&*disks[0].handle(), None, None, |_, _| {}), Err(VerifyError::Mismatch(_))));
+}
+
+#[test]
+fn verify_says_when_no_inputs_are_kept() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(1_500, 1);
+    let disk = world.kill(executor(0));
+    assert!(matches!(verify(&*disk.handle(), None, None, |_, _| {}), Err(VerifyError::NoReplays)));
+}

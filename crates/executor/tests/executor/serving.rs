@@ -1,0 +1,122 @@
+//! Heartbeats, look-ups, queries and streams.
+
+use tidewater_executor::Retention;
+use tidewater_types::block::Party;
+use tidewater_types::peer::{ToExecutor, ToGateway};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::*;
+
+use crate::venue::{ALICE, ALICE_KEY, BOB};
+use crate::world::{World, executor};
+
+const NODE: NodeId = executor(0);
+
+fn last_heartbeat(world: &World) -> (bool, UnixMillis) {
+    let heartbeat = world.inbox.iter().rev().find_map(|(_, message)| match *message {
+        ToGateway::Heartbeat { serving, time, .. } => Some((serving, time)),
+        _ => None,
+    });
+    heartbeat.unwrap()
+}
+
+#[test]
+fn heartbeats_show_a_stall() {
+    let mut world = World::with_venue(1, Retention::default());
+    let time = world.time();
+    world.wait_ms(500);
+    assert_eq!(last_heartbeat(&world), (true, time));
+}
+
+#[test]
+fn nothing_is_answered_until_the_primary_is_active() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.active = false;
+    world.wait_ms(2);
+    assert!(!last_heartbeat(&world).0);
+    assert_eq!(world.status(NODE).waiting_for.as_deref(), Some("its primary to catch up"));
+    assert_eq!(world.query(NODE, ALICE, Query::Markets), Answer::Error(QueryError::Unavailable));
+    assert_eq!(world.ask(NODE, ToExecutor::Identify(vec![ALICE_KEY])), []);
+
+    world.active = true;
+    world.wait_ms(2);
+    let [ToGateway::Identified(identities)] = &world.take_inbox()[..] else { panic!("no identity") };
+    assert_eq!(identities[0].1.unwrap().sender, ALICE);
+}
+
+#[test]
+fn an_executor_far_behind_says_how_far() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.silent.insert(crate::world::worker(0));
+    world.junk(1, 1);
+    world.batches.clear();
+    (0..2_000).for_each(|_| world.commit(false));
+    assert!(!last_heartbeat(&world).0);
+    assert_eq!(world.status(NODE).waiting_for.as_deref(), Some("batches, with 2000 anchors to run"));
+}
+
+#[test]
+fn private_history_is_for_its_owner() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.trade_ms(1_000, 1);
+    let (account, forbidden) = (AccountId(0), Answer::Error(QueryError::Forbidden));
+    assert_eq!(world.query(NODE, BOB, Query::Fills { account, from: Height(1) }), forbidden);
+    assert_eq!(world.query(NODE, BOB, Query::Block { height: Height(1) }), forbidden);
+
+    let (mut from, mut heights) = (Height(0), Vec::new());
+    while from <= world.header(NODE).height {
+        let Answer::Fills { fills, next } = world.query(NODE, ALICE, Query::Fills { account, from }) else {
+            panic!("no page of fills")
+        };
+        assert!(fills.iter().all(|(_, fill)| (fill.maker == Party::HIDDEN) != (fill.taker == Party::HIDDEN)));
+        heights.extend(fills.iter().map(|(height, _)| height.0));
+        from = next;
+    }
+    assert_eq!(heights, (from.0 - 100..from.0).collect::<Vec<_>>());
+    let future = Query::Header { height: Some(from) };
+    assert_eq!(world.query(NODE, BOB, future), Answer::Error(QueryError::NotFound));
+}
+
+#[test]
+fn a_flood_of_queries_waits_or_is_refused_while_trading_goes_on() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.inbox.clear();
+    (0..20_000)
+        .for_each(|id| world.send(NODE, ToExecutor::Query { id, asker: ALICE, query: Query::Markets }));
+    world.junk(1, 1);
+    world.commit(true);
+    world.assert_agreed();
+    assert!(world.metric(NODE, "executor_queries_total") < 1_000.0);
+
+    world.wait_ms(1_000);
+    let answers = world.take_inbox();
+    let is_busy = |message: &&ToGateway| {
+        matches!(message, ToGateway::Answer { answer: Answer::Error(QueryError::Busy), .. })
+    };
+    assert_eq!((answers.len(), answers.iter().filter(is_busy).count()), (20_000, 20_000 - 16_384));
+}
+
+#[test]
+fn a_stream_waits_for_its_reader_and_has_no_gap() {
+    // The blocks are more than memory keeps for nobody, and the disk keeps none.
+    let mut world = World::with_venue(1, Retention { blocks_mb: 0, ..Retention::default() });
+    world.inbox.clear();
+    world.send(NODE, ToExecutor::StreamBlocks(Some(Height(1))));
+    world.trade_ms(1_200, 5_000);
+    let (mut next, mut messages) = (1, world.take_inbox());
+    while !messages.is_empty() {
+        let mut bytes = 0;
+        for message in messages {
+            let ToGateway::Block(block) = message else { panic!("got {message:?}") };
+            assert_eq!(block.header.height, Height(next));
+            (next, bytes) = (next + 1, bytes + block.body.len());
+        }
+        assert!(bytes < 9 << 20);
+        messages = world.ask(NODE, ToExecutor::BlocksTaken(Height(next - 1)));
+    }
+    assert_eq!(next, world.header(NODE).height.0 + 1);
+
+    world.send(NODE, ToExecutor::StreamBlocks(None));
+    world.run_ms(500);
+    let ended = ToGateway::BlocksEnded { next: Height(1), reason: QueryError::TooOld };
+    assert_eq!(world.ask(NODE, ToExecutor::StreamBlocks(Some(Height(1)))), [ended]);
+}

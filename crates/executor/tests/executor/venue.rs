@@ -1,0 +1,121 @@
+//! Traffic for the tests: one market, and two traders with an account each.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use tidewater_executor::Retention;
+use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::batch::LaneKind;
+use tidewater_types::peer::{ToExecutor, ToGateway};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::*;
+
+use crate::world::World;
+
+pub const ALICE: SenderId = SenderId(2);
+pub const BOB: SenderId = SenderId(3);
+pub const ALICE_KEY: PublicKey = PublicKey([3; 32]);
+
+/// The default, with a snapshot every second.
+pub fn frequent() -> Retention {
+    Retention { snapshot_every_ms: 1_000, ..Retention::default() }
+}
+
+impl World {
+    pub fn with_venue(replicas: u8, retention: Retention) -> Self {
+        let mut world = Self::new(replicas, retention);
+        let market = MarketSpec {
+            symbol: "BTC".into(),
+            tick_micros: 1_000_000,
+            lot_micros: 1_000,
+            min_size: Size(1),
+            band_bps: 1_000,
+            max_leverage: 10,
+            maker_fee_ppm: 0,
+            taker_fee_ppm: 100,
+            price: Price(1_000),
+        };
+        let deposit = Money(1_000_000_000_000);
+        for operation in [
+            Operation::ListMarket(market),
+            Operation::Onboard { public_key: ALICE_KEY, weight: 1 },
+            Operation::Onboard { public_key: PublicKey([4; 32]), weight: 1 },
+            Operation::OpenAccount { owner: ALICE, deposit },
+            Operation::OpenAccount { owner: BOB, deposit },
+        ] {
+            world.operate(operation);
+        }
+        world.submit(0, SenderId::ORACLE, Action::Prices(vec![(MarketId(0), Price(1_000))]));
+        world.run_ms(10);
+        world
+    }
+
+    pub fn operate(&mut self, operation: Operation) {
+        self.submit(0, SenderId::OPERATOR, Action::Operate(Box::new(operation)));
+        self.run_ms(10);
+    }
+
+    pub fn key(&self) -> Key {
+        static SERIAL: AtomicU64 = AtomicU64::new(0);
+        Key::new(self.time(), SERIAL.fetch_add(1, Ordering::Relaxed).into())
+    }
+
+    /// Puts one message in a batch of this replica's worker.
+    pub fn submit(&mut self, author: u8, sender: SenderId, action: Action) -> Key {
+        let key = self.key();
+        self.batch(author, LaneKind::of(action.class()), vec![Entry { sender, key, action }]);
+        key
+    }
+
+    pub fn place(&mut self, author: u8, sender: SenderId, side: Side) -> Key {
+        let order = Order {
+            account: AccountId(sender.0 - ALICE.0),
+            market: MarketId(0),
+            side,
+            time_in_force: TimeInForce::GoodTillCancelled,
+            reduce_only: false,
+            self_trade: SelfTrade::default(),
+            price: Price(1_000),
+            size: Size(1),
+        };
+        self.submit(author, sender, Action::Place(order))
+    }
+
+    /// Puts this many cancels of orders that never were in one batch, and returns the last one's key.
+    pub fn junk(&mut self, author: u8, count: usize) -> Key {
+        let entry =
+            |_| Entry { sender: ALICE, action: Action::Cancel { order: self.key() }, key: self.key() };
+        let entries: Vec<Entry> = (0..count).map(entry).collect();
+        let key = entries[count - 1].key;
+        self.batch(author, LaneKind::Cancels, entries);
+        key
+    }
+
+    /// For this long, each block has a trade and `junk` cancels.
+    pub fn trade_ms(&mut self, span_ms: u64, junk: usize) {
+        for block in 0..span_ms / 10 {
+            self.submit(0, SenderId::ORACLE, Action::Prices(vec![(MarketId(0), Price(1_000))]));
+            self.place((block % 7) as u8, ALICE, Side::Buy);
+            self.place(3, BOB, Side::Sell);
+            self.junk(5, junk);
+            self.run_ms(10);
+        }
+    }
+
+    pub fn query(&mut self, node: NodeId, asker: SenderId, query: Query) -> Answer {
+        self.wait_ms(20);
+        match &self.ask(node, ToExecutor::Query { id: 7, asker, query })[..] {
+            [ToGateway::Answer { id: 7, answer }] => answer.clone(),
+            other => panic!("got {other:?}"),
+        }
+    }
+
+    /// The fate of one of Alice's keys.
+    pub fn fate(&mut self, node: NodeId, key: Key) -> Fate {
+        self.wait_ms(2);
+        match &self.ask(node, ToExecutor::LookUp(vec![(ALICE, key)]))[..] {
+            [ToGateway::Fates(notices)] if notices.len() == 1 => notices[0].fate,
+            other => panic!("got {other:?}"),
+        }
+    }
+}
