@@ -18,6 +18,9 @@ const PARTIAL_SUFFIX: &str = ".partial";
 
 type Wake = Arc<dyn Fn() + Send + Sync>;
 
+/// A file's name, and what to do with it.
+type Job = (String, Request);
+
 enum Request {
     Write { offset: u64, bytes: Vec<u8> },
     Put(Producer),
@@ -34,7 +37,7 @@ pub struct RealDisk {
     folder: PathBuf,
     wake: Wake,
     /// Bounded by its users, who wait for one request before they send many more.
-    queue: Option<(Sender<(String, Request)>, JoinHandle<()>)>,
+    queue: Option<(Sender<Job>, JoinHandle<()>)>,
     issued: Ticket,
     progress: Arc<Progress>,
 }
@@ -164,7 +167,7 @@ struct Writer {
 }
 
 impl Writer {
-    fn run(mut self, requests: &Receiver<(String, Request)>, progress: &Progress, wake: &dyn Fn()) {
+    fn run(mut self, requests: &Receiver<Job>, progress: &Progress, wake: &dyn Fn()) {
         for (name, request) in requests {
             let path = self.folder.join(name);
             // After a failed sync the kernel may drop the data and report the next sync as a success,

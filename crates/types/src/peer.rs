@@ -57,9 +57,11 @@ pub enum ToPrimary {
         committed: u64,
         anchors: Vec<Arc<Anchor>>,
     },
-    /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them.
+    /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them. A tip of
+    /// 0 says that the worker has let go of the lane. `opened` says that it has had lanes of its own.
     Receipts {
         incarnation: Incarnation,
+        opened: bool,
         lanes: Vec<Receipt>,
     },
     /// From a worker, to pass on to the replica's other workers.
@@ -143,7 +145,8 @@ pub struct LaneProgress {
     pub lane: LaneId,
     /// Snapshots on a quorum cover the lane up to here, so these batches can go.
     pub floor: Tip,
-    pub committed: u64,
+    /// `None` until the anchor that opens the lane is committed.
+    pub committed: Option<u64>,
     /// The furthest that any anchor names.
     pub named: u64,
     /// Each replica's newest receipt.

@@ -1,0 +1,93 @@
+//! Fetching the anchors that a primary has missed, and serving them to others.
+
+use std::sync::Arc;
+
+use tidewater_types::dag::{Anchor, Term};
+use tidewater_types::machine::{Halt, Outbox};
+use tidewater_types::peer::ToPrimary;
+use tidewater_types::{Micros, NodeId, ReplicaId};
+
+use crate::chain::Chain;
+use crate::view::View;
+
+const ANSWER_BYTES: usize = 512 << 10;
+
+#[derive(Default)]
+pub struct CatchUp {
+    /// The leader has sent an anchor that does not follow on from this replica's chain.
+    gap: bool,
+    asked: Option<(ReplicaId, Micros)>,
+}
+
+impl CatchUp {
+    /// Takes an anchor from the current leader's vertex.
+    pub fn offer(&mut self, chain: &mut Chain, anchor: Arc<Anchor>) -> Result<(), Halt> {
+        self.gap = !chain.offer(anchor)?;
+        Ok(())
+    }
+
+    pub fn note_term(&mut self) {
+        *self = Self::default();
+    }
+
+    /// A request on a link that has changed will get no answer.
+    pub fn note_link(&mut self, replica: ReplicaId) {
+        self.asked.take_if(|(source, _)| *source == replica);
+    }
+
+    /// Asks the leader for what is missing or, with the leader out of reach, whoever is furthest ahead.
+    pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
+        if self.asked.is_some_and(|(_, asked_us)| now_us < asked_us + 4 * view.timing.silence_us) {
+            return;
+        }
+        let (term, after) = (view.chain.term(), view.chain.matched());
+        let peers = view.peers.heard(now_us).filter(|(_, vertex)| vertex.term == term);
+        let source = match peers.clone().find(|(replica, _)| *replica == term.leader) {
+            Some((leader, vertex)) => {
+                let leading = vertex.vote.term == term && vertex.incarnation == term.incarnation;
+                (self.gap || vertex.committed > after || (leading && vertex.vote.index > after))
+                    .then_some(leader)
+            }
+            None => peers
+                .max_by_key(|(_, vertex)| vertex.committed)
+                .and_then(|(replica, vertex)| (vertex.committed > after).then_some(replica)),
+        };
+        if let Some(source) = source {
+            self.asked = Some((source, now_us));
+            out.send(NodeId::Primary(source), ToPrimary::NeedAnchors { after });
+        }
+    }
+
+    /// Takes an answer. Its first anchor is the one asked after, or else the sender's base.
+    pub fn receive(
+        &mut self,
+        chain: &mut Chain,
+        term: Term,
+        committed: u64,
+        anchors: Vec<Arc<Anchor>>,
+    ) -> Result<(), Halt> {
+        if term != chain.term() {
+            return Ok(());
+        }
+        (self.gap, self.asked) = (false, None);
+        for anchor in anchors {
+            if !chain.offer(anchor.clone())? {
+                if anchor.id.index > committed {
+                    break;
+                }
+                chain.restart_from(anchor);
+            }
+        }
+        chain.commit(committed.min(chain.matched()));
+        Ok(())
+    }
+}
+
+/// Answers a request. Only the leader's uncommitted anchors may be voted for, so others send none.
+pub fn answer(chain: &Chain, leading: bool, after: u64) -> ToPrimary {
+    let committed = chain.committed().id.index;
+    let most = ANSWER_BYTES / borsh::object_length(chain.base()).expect("an anchor fits in memory") + 2;
+    let anchors = chain.from(after.max(chain.base().id.index)).take(most);
+    let anchors = anchors.take_while(|anchor| leading || anchor.id.index <= committed).cloned().collect();
+    ToPrimary::Anchors { term: chain.term(), committed, anchors }
+}

@@ -1,0 +1,225 @@
+//! A primary's chain of anchors and its promised term, in memory and on disk.
+//!
+//! ```text
+//! base ── committed ── accepted ── tip
+//! ```
+//!
+//! Anchors up to `accepted` are in the log. Those after it wait for their batches.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_store::{Condition, Log, Position};
+use tidewater_types::dag::{Anchor, AnchorId, Start, Term};
+use tidewater_types::disk::Disk;
+use tidewater_types::machine::Halt;
+
+/// An anchor replaces any at or after its index. One that follows no earlier record starts the chain anew.
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Record {
+    V1 { term: Term, committed: u64, anchor: Option<Arc<Anchor>> },
+}
+
+pub struct Chain {
+    log: Log,
+    term: Term,
+    /// Never empty. The first is the base, which is committed.
+    accepted: VecDeque<(Arc<Anchor>, Position)>,
+    /// A run from the current leader's chain. It may start inside `accepted`, where the two differ.
+    offered: VecDeque<Arc<Anchor>>,
+    /// Up to here the chain is known to match the current leader's.
+    matched: u64,
+    committed: u64,
+    unsynced: VecDeque<(Position, Term, AnchorId, u64)>,
+    synced: (Term, AnchorId),
+    synced_committed: u64,
+}
+
+impl Chain {
+    /// Returns the chain on `disk`, and whether the disk looks whole.
+    pub fn open(disk: Box<dyn Disk>, shards: u8) -> io::Result<(Self, bool)> {
+        let genesis = || VecDeque::from([(Arc::new(Anchor::genesis(shards)), Position::default())]);
+        let (mut accepted, mut term, mut committed) = (genesis(), Term::default(), 0);
+        let (log, condition) = Log::open(disk, |position, record| {
+            let Record::V1 { term: promised, committed: known, anchor } = record;
+            (term, committed) = (promised, known);
+            if let Some(anchor) = anchor {
+                splice(&mut accepted, anchor, position);
+            }
+        })?;
+        if accepted[0].0.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
+            return Err(io::Error::other(format!(
+                "this data was not written with {shards} workers a replica"
+            )));
+        }
+        // Only damage leaves a chain that starts above what is known to be committed.
+        let rooted = accepted[0].0.id.index <= committed;
+        if !rooted {
+            (accepted, committed) = (genesis(), 0);
+        }
+        let synced = (term, accepted[accepted.len() - 1].0.id);
+        let (offered, unsynced) = Default::default();
+        let chain = Self {
+            log,
+            term,
+            accepted,
+            offered,
+            matched: committed,
+            committed,
+            unsynced,
+            synced,
+            synced_committed: committed,
+        };
+        Ok((chain, rooted && condition == Condition::Whole))
+    }
+
+    /// The highest term promised, which may not be on the disk yet.
+    pub fn term(&self) -> Term {
+        self.term
+    }
+
+    /// The term and the vote that are on the disk, and so may be told to others.
+    pub fn synced(&self) -> (Term, AnchorId) {
+        self.synced
+    }
+
+    pub fn base(&self) -> &Arc<Anchor> {
+        &self.accepted[0].0
+    }
+
+    pub fn committed(&self) -> &Arc<Anchor> {
+        &self.accepted[(self.committed - self.base().id.index) as usize].0
+    }
+
+    pub fn accepted(&self) -> &Arc<Anchor> {
+        &self.accepted[self.accepted.len() - 1].0
+    }
+
+    pub fn tip(&self) -> &Arc<Anchor> {
+        self.offered.back().unwrap_or_else(|| self.accepted())
+    }
+
+    pub fn matched(&self) -> u64 {
+        self.matched
+    }
+
+    pub fn get(&self, index: u64) -> Option<&Arc<Anchor>> {
+        match self.offered.front() {
+            Some(first) if index >= first.id.index => self.offered.get((index - first.id.index) as usize),
+            _ => {
+                self.accepted.get(index.checked_sub(self.base().id.index)? as usize).map(|(anchor, _)| anchor)
+            }
+        }
+    }
+
+    /// The anchors from `index` to the tip.
+    pub fn from(&self, index: u64) -> impl Iterator<Item = &Arc<Anchor>> {
+        (index..).map_while(|index| self.get(index))
+    }
+
+    pub fn is_unborn(&self) -> bool {
+        self.base().id.index == 0 && self.accepted.iter().all(|(anchor, _)| anchor.start != Start::Warm)
+    }
+
+    /// Promises to vote in no term below `term`.
+    pub fn promise(&mut self, term: Term) {
+        assert!(term > self.term, "a promise never goes back");
+        self.term = term;
+        self.offered.clear();
+        self.matched = self.committed;
+        self.write(None);
+    }
+
+    /// Adds an anchor of the current leader's chain. Returns false if the one before it is missing.
+    pub fn offer(&mut self, anchor: Arc<Anchor>) -> Result<bool, Halt> {
+        let index = anchor.id.index;
+        let held = self.get(index).map(|held| held.id);
+        if index <= self.committed && held.is_some_and(|held| held != anchor.id) {
+            return Err(Halt::Unsafe(format!(
+                "anchor {index} on this disk is not the one that the venue committed, which only a forced \
+                 start can cause; move this replica's data away and start it again"
+            )));
+        }
+        if index > self.committed && held != Some(anchor.id) {
+            if self.get(index - 1).is_none_or(|before| before.id.term != anchor.parent) {
+                return Ok(false);
+            }
+            self.offered.push_back(anchor);
+        }
+        self.matched = self.matched.max(index);
+        Ok(true)
+    }
+
+    /// Starts again from a committed anchor, because the others no longer keep those before it.
+    pub fn restart_from(&mut self, base: Arc<Anchor>) {
+        assert!(base.id.index > self.committed, "committed anchors are never given up");
+        self.offered.clear();
+        (self.committed, self.matched) = (base.id.index, base.id.index);
+        self.write(Some(base));
+    }
+
+    /// Votes for the offered anchors, in order, while `may_vote(before, anchor)` allows it.
+    pub fn accept_while(&mut self, mut may_vote: impl FnMut(&Anchor, &Anchor) -> bool) {
+        while let Some(next) = self.offered.front()
+            && may_vote(self.get(next.id.index - 1).expect("an offered anchor has its parent"), next)
+        {
+            let anchor = self.offered.pop_front();
+            self.write(anchor);
+        }
+    }
+
+    /// Records that the leader's chain is committed up to `index`. A committed anchor is certified,
+    /// so it is accepted without its batches.
+    pub fn commit(&mut self, index: u64) {
+        assert!(index <= self.matched, "only anchors of the leader's chain commit");
+        self.accept_while(|_, anchor| anchor.id.index <= index);
+        self.committed = self.committed.max(index);
+    }
+
+    /// Forgets the anchors before `index`.
+    pub fn prune(&mut self, index: u64) {
+        // A restart must find a base that the log itself says is committed.
+        let excess = index.min(self.synced_committed).saturating_sub(self.base().id.index);
+        // A few at a time, so that no single poll takes long.
+        self.accepted.drain(..excess.min(512) as usize);
+        self.log.trim(self.accepted[0].1);
+    }
+
+    pub fn sync(&mut self) {
+        self.log.sync();
+    }
+
+    pub fn collect_syncs(&mut self) -> io::Result<()> {
+        let durable = self.log.poll()?;
+        while let Some((_, term, vote, committed)) =
+            self.unsynced.pop_front_if(|(position, ..)| *position <= durable)
+        {
+            (self.synced, self.synced_committed) = ((term, vote), committed);
+        }
+        Ok(())
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.log.disk_bytes()
+    }
+
+    fn write(&mut self, anchor: Option<Arc<Anchor>>) {
+        let record = Record::V1 { term: self.term, committed: self.committed, anchor: anchor.clone() };
+        let position = self.log.append(&record);
+        if let Some(anchor) = anchor {
+            splice(&mut self.accepted, anchor, position);
+        }
+        self.unsynced.push_back((position, self.term, self.accepted().id, self.committed));
+    }
+}
+
+fn splice(chain: &mut VecDeque<(Arc<Anchor>, Position)>, anchor: Arc<Anchor>, position: Position) {
+    while chain.pop_back_if(|(last, _)| last.id.index >= anchor.id.index).is_some() {}
+    let parent = AnchorId { term: anchor.parent, index: anchor.id.index - 1 };
+    if chain.back().is_some_and(|(last, _)| last.id != parent) {
+        chain.clear();
+    }
+    chain.push_back((anchor, position));
+}

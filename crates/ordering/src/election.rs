@@ -1,0 +1,174 @@
+//! When to stand for leader, and when to hand over. [`crate::quorum::elects`] decides who has won.
+
+use tidewater_types::dag::{Standing, Start, Term};
+use tidewater_types::{Micros, ReplicaId};
+
+use crate::peers::ballot;
+use crate::quorum::{Ballots, Candidate, elects};
+use crate::view::View;
+
+/// A leader that failed lets others stand first for this many silences.
+const DISGRACE: u64 = 20;
+/// What a stuck worker, or a failed term, adds to a replica's cost.
+const HANDICAP_US: Micros = 10_000_000;
+/// A leader hands over once another has been better placed for this long.
+const OUTCLASSED_US: Micros = 400_000;
+
+#[derive(Default)]
+pub struct Election {
+    /// When an anchor last committed or a term began.
+    progress_us: Micros,
+    leaderless_since_us: Option<Micros>,
+    /// Since when enough replicas would have elected this one.
+    viable_since_us: Option<Micros>,
+    disgraced_until_us: Micros,
+    outclassed_since_us: Option<Micros>,
+    /// The operator's word holds until the next leader commits.
+    forced: bool,
+    settle_for_six: bool,
+    /// This replica has led the current term, and may not do so twice.
+    won: bool,
+    resigned: bool,
+}
+
+impl Election {
+    pub fn force(&mut self) {
+        self.forced = true;
+    }
+
+    pub fn note_term(&mut self, now_us: Micros) {
+        (self.progress_us, self.outclassed_since_us, self.viable_since_us) = (now_us, None, None);
+        (self.won, self.resigned) = (false, false);
+    }
+
+    pub fn note_win(&mut self, now_us: Micros) {
+        (self.progress_us, self.won) = (now_us, true);
+    }
+
+    pub fn note_commit(&mut self, now_us: Micros) {
+        (self.progress_us, self.leaderless_since_us, self.forced) = (now_us, None, false);
+    }
+
+    /// This replica has stepped down for lack of progress.
+    pub fn disgrace(&mut self, now_us: Micros, view: &View) {
+        self.resigned = true;
+        self.disgraced_until_us = now_us + DISGRACE * view.timing.silence_us;
+    }
+
+    /// Whether the current term's leader is gone, has given up, or gets nothing committed.
+    pub fn is_leaderless(&self, now_us: Micros, view: &View) -> bool {
+        let term = view.chain.term();
+        let gone = if term.leader == view.me {
+            term.incarnation != view.incarnation || self.resigned
+        } else {
+            !view.peers.is_linked(term.leader)
+                || view.peers.vertex(term.leader).is_some_and(|vertex| {
+                    vertex.term >= term && (vertex.incarnation != term.incarnation || vertex.leaderless)
+                })
+        };
+        // A first commit takes the promises' round trip as well as its own.
+        let settling = view.chain.committed().id.term != term;
+        let allowed_us = view.timing.silence_us * if settling { 2 } else { 1 };
+        term.number == 0 || gone || now_us > self.progress_us + allowed_us
+    }
+
+    /// What it would cost the venue for this replica to lead.
+    pub fn cost_us(&self, now_us: Micros, view: &View) -> u32 {
+        let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
+        let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
+        let handicaps = stuck as u64 + u64::from(now_us < self.disgraced_until_us);
+        u32::try_from(view.peers.cost_us(now_us, &view.layout) + handicaps * HANDICAP_US).unwrap_or(u32::MAX)
+    }
+
+    /// The term to stand in, if this replica should stand now. It stands only when it expects to win,
+    /// so a replica that is cut off never unseats a working leader.
+    pub fn stand(&mut self, now_us: Micros, view: &View) -> Option<Term> {
+        let term = view.chain.term();
+        let next = Term { number: term.number + 1, leader: view.me, incarnation: view.incarnation };
+        let invited = view.peers.vertex(term.leader).is_some_and(|leader| {
+            leader.term == term && leader.successor == Some(view.me) && view.ballot().vote >= leader.vote
+        });
+        if invited {
+            self.settle_for_six = false;
+            return Some(next);
+        }
+        let place = self.is_leaderless(now_us, view).then(|| self.place(now_us, view)).flatten();
+        let Some(place) = place else {
+            self.viable_since_us = None;
+            return None;
+        };
+        let turn_us = place * (view.timing.round_trip_us + 2 * view.timing.heartbeat_us);
+        (now_us >= *self.viable_since_us.get_or_insert(now_us) + turn_us).then_some(next)
+    }
+
+    /// How many replicas should stand before this one, or `None` if it could not win.
+    fn place(&mut self, now_us: Micros, view: &View) -> Option<u64> {
+        let willing = view.peers.heard(now_us).filter(|(_, vertex)| {
+            vertex.leaderless && vertex.edges[view.me.index()].incarnation == view.incarnation
+        });
+        let mut supporters = Ballots::default();
+        supporters[view.me.index()] = Some(view.ballot());
+        for (replica, vertex) in willing.clone() {
+            // One that has not heard this replica for a long while will not hear it stand.
+            if u64::from(vertex.edges[view.me.index()].held_us) < view.timing.silence_us {
+                supporters[replica.index()] = Some(ballot(vertex));
+            }
+        }
+        let since_us = *self.leaderless_since_us.get_or_insert(now_us);
+        self.settle_for_six = now_us >= since_us + view.timing.seventh_us;
+        let wins = |standing, vote| match elects(&supporters, Candidate { vote, ..self.candidate(view) }) {
+            Some(Start::Warm) => standing == Standing::Active,
+            start => start.is_some(),
+        };
+        let rank = (self.cost_us(now_us, view), view.me);
+        let rivals = willing
+            .filter(|(replica, vertex)| (vertex.cost, *replica) < rank && wins(vertex.standing, vertex.vote));
+        wins(view.standing, view.ballot().vote).then(|| rivals.count() as u64)
+    }
+
+    /// Whether the promises so far have elected this replica in its own term.
+    pub fn count(&self, view: &View) -> Option<Start> {
+        let term = view.chain.term();
+        let standing = term.leader == view.me && term.incarnation == view.incarnation;
+        if !standing || view.ballot().term != term || view.ballot().vote != view.chain.tip().id || self.won {
+            return None;
+        }
+        let promises =
+            view.peers.ballots(view.ballot()).map(|ballot| ballot.filter(|ballot| ballot.term == term));
+        elects(&promises, self.candidate(view))
+    }
+
+    /// For a leader: the replica that should take over, if one has been better placed for a while.
+    pub fn successor(&mut self, now_us: Micros, view: &View) -> Option<ReplicaId> {
+        let own_us = u64::from(self.cost_us(now_us, view));
+        let margin_us = 8_000 + view.timing.round_trip_us / 4 + 8 * view.timing.pace_us;
+        let committed = view.chain.committed().id;
+        let best = view
+            .peers
+            .heard(now_us)
+            .filter(|(_, vertex)| vertex.standing == Standing::Active && vertex.vote.term == committed.term)
+            .filter(|(_, vertex)| {
+                vertex.vote.index + view.timing.silence_us / view.timing.pace_us >= committed.index
+            })
+            .map(|(replica, vertex)| (u64::from(vertex.cost), replica))
+            .min()
+            .filter(|&(cost_us, _)| cost_us + margin_us < own_us && committed.term == view.chain.term());
+        let Some((cost_us, replica)) = best else {
+            self.outclassed_since_us = None;
+            return None;
+        };
+        let urgent = cost_us + HANDICAP_US / 2 < own_us;
+        (urgent || now_us >= *self.outclassed_since_us.get_or_insert(now_us) + OUTCLASSED_US)
+            .then_some(replica)
+    }
+
+    fn candidate(&self, view: &View) -> Candidate {
+        Candidate {
+            vote: view.ballot().vote,
+            members: view.chain.accepted().members,
+            unborn: view.chain.is_unborn(),
+            settle_for_six: self.settle_for_six,
+            forced: self.forced,
+        }
+    }
+}

@@ -1,0 +1,73 @@
+//! Hands committed anchors to this replica's executor, and keeps track of how far it has got.
+
+use std::collections::VecDeque;
+
+use tidewater_types::peer::ToExecutor;
+use tidewater_types::{Height, Micros};
+
+use crate::chain::Chain;
+
+/// Anchors sent and not yet reported as executed.
+const WINDOW: u64 = 4_096;
+const MAX_UNEXECUTED_BLOCKS: usize = 1_024;
+
+#[derive(Default)]
+pub struct Feed {
+    /// The newest anchor sent, once the executor has said where to start.
+    sent: Option<u64>,
+    told_active: bool,
+    executed: u64,
+    executed_height: Height,
+    snapshot: u64,
+    /// When each block that the executor has yet to run was committed.
+    unexecuted: VecDeque<(Height, Micros)>,
+}
+
+impl Feed {
+    pub fn follow(&mut self, after: u64) {
+        (self.sent, self.executed) = (Some(after), after);
+    }
+
+    pub fn stop(&mut self) {
+        self.sent = None;
+    }
+
+    pub fn record(&mut self, index: u64, height: Height, snapshot: u64) {
+        (self.executed, self.executed_height, self.snapshot) = (index, height, snapshot);
+        while self.unexecuted.pop_front_if(|(block, _)| *block <= height).is_some() {}
+    }
+
+    pub fn executed(&self) -> u64 {
+        self.executed
+    }
+
+    /// The anchor that the executor's newest stored snapshot covers.
+    pub fn snapshot(&self) -> u64 {
+        self.snapshot
+    }
+
+    pub fn backlog_us(&self, now_us: Micros) -> Micros {
+        self.unexecuted.front().map_or(0, |&(_, committed_us)| now_us - committed_us)
+    }
+
+    /// The next message for the executor, if there is anything new.
+    pub fn next(&mut self, now_us: Micros, chain: &Chain, active: bool) -> Option<ToExecutor> {
+        let (base, committed) = (chain.base().id.index, chain.committed());
+        let known = self.unexecuted.back().map_or(self.executed_height, |&(height, _)| height);
+        if committed.height > known && self.unexecuted.len() < MAX_UNEXECUTED_BLOCKS {
+            self.unexecuted.push_back((committed.height, now_us));
+        }
+        let (sent, newest) = (self.sent?, committed.id.index);
+        if sent < base {
+            self.sent = None;
+            return Some(ToExecutor::NeedSnapshot { base });
+        }
+        let count = newest.min(self.executed + WINDOW).saturating_sub(sent);
+        if count == 0 && active == self.told_active {
+            return None;
+        }
+        (self.sent, self.told_active) = (Some(sent + count), active);
+        let anchors = chain.from(sent + 1).take(count as usize).cloned().collect();
+        Some(ToExecutor::Committed { anchors, newest, active })
+    }
+}

@@ -1,0 +1,181 @@
+//! What this replica's workers have synced, and what they need to hear in return.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::dag::{Anchor, Cut};
+use tidewater_types::peer::{LaneProgress, Receipt};
+use tidewater_types::{Incarnation, Micros, ReplicaId, Shard};
+
+use crate::chain::Chain;
+use crate::peers::Peers;
+use crate::quorum::quorum_reaches;
+
+const REMEMBERED_RUNS: usize = 16;
+
+#[derive(Default)]
+struct Worker {
+    /// 0 while its link is down.
+    incarnation: Incarnation,
+    opened: bool,
+    heard_us: Micros,
+    receipts: BTreeMap<LaneId, Receipt>,
+}
+
+pub struct Holdings {
+    workers: Vec<Worker>,
+    /// The last run of each worker to be heard from, and the runs that it has displaced.
+    runs: Vec<Vec<Incarnation>>,
+    /// Lanes that have ended since the base: the last anchor that names each, and its tip there.
+    ended: Vec<(u64, LaneId, Tip)>,
+    /// The anchors up to here have been searched for such lanes.
+    searched: u64,
+}
+
+impl Holdings {
+    pub fn new(shards: u8) -> Self {
+        Self {
+            workers: (0..shards).map(|_| Worker::default()).collect(),
+            runs: vec![Vec::new(); usize::from(shards)],
+            ended: Vec::new(),
+            searched: 0,
+        }
+    }
+
+    /// A worker whose link has changed may come back with another disk, so its receipts are void.
+    pub fn forget(&mut self, shard: Shard) {
+        self.workers[usize::from(shard.0)] = Worker::default();
+    }
+
+    pub fn record(
+        &mut self,
+        now_us: Micros,
+        shard: Shard,
+        incarnation: Incarnation,
+        opened: bool,
+        receipts: &[Receipt],
+    ) {
+        let runs = &mut self.runs[usize::from(shard.0)];
+        if !runs.contains(&incarnation) {
+            runs.drain(..runs.len().saturating_sub(REMEMBERED_RUNS));
+            runs.push(incarnation);
+        }
+        let worker = &mut self.workers[usize::from(shard.0)];
+        (worker.incarnation, worker.opened, worker.heard_us) = (incarnation, opened, now_us);
+        for receipt in receipts {
+            match receipt.tip.seq {
+                0 => _ = worker.receipts.remove(&receipt.lane),
+                _ => _ = worker.receipts.insert(receipt.lane, *receipt),
+            }
+        }
+    }
+
+    /// The running workers, for the leader to open lanes for. One that has been replaced and is still
+    /// alive shows as down, since its lanes must never open twice.
+    pub fn incarnations(&self, replica: ReplicaId, cut: &Cut) -> Vec<Incarnation> {
+        let current = |(shard, (worker, runs)): (u8, (&Worker, &Vec<Incarnation>))| {
+            let lane = LaneId {
+                shard: Shard(shard),
+                replica,
+                kind: LaneKind::Cancels,
+                incarnation: worker.incarnation,
+            };
+            let replaced =
+                runs.last() != Some(&worker.incarnation) || (worker.opened && cut.tip(lane).is_none());
+            if replaced { Incarnation(0) } else { worker.incarnation }
+        };
+        (0..).zip(self.workers.iter().zip(&self.runs)).map(current).collect()
+    }
+
+    /// The shards whose worker has been heard from since `since_us`.
+    pub fn heard_since(&self, since_us: Micros) -> impl Iterator<Item = Shard> {
+        let heard = move |worker: &Worker| worker.incarnation.0 != 0 && worker.heard_us >= since_us;
+        (0..).zip(&self.workers).filter(move |(_, worker)| heard(worker)).map(|(shard, _)| Shard(shard))
+    }
+
+    pub fn receipt(&self, lane: LaneId) -> Option<&Receipt> {
+        self.workers[usize::from(lane.shard.0)].receipts.get(&lane)
+    }
+
+    pub fn tip(&self, lane: LaneId) -> Tip {
+        self.receipt(lane).map_or_else(Tip::default, |receipt| receipt.tip)
+    }
+
+    /// This replica's receipts for the lanes of `cut`.
+    pub fn receipts(&self, cut: &Cut) -> Cut {
+        let mut receipts = cut.clone();
+        for (lane, _) in cut.lanes() {
+            receipts.0[lane.worker_index()].tips[lane.kind as usize] = self.tip(lane);
+        }
+        receipts
+    }
+
+    /// The furthest tip of `lane` that four replicas have given receipts for.
+    pub fn certified(&self, peers: &Peers, lane: LaneId, cut: &Cut) -> Tip {
+        let others = ReplicaId::all().filter_map(|replica| peers.receipt(replica, lane, cut));
+        let tips = others.chain([self.tip(lane)]).map(|tip| (tip.seq, tip.digest));
+        quorum_reaches(tips).map_or_else(Tip::default, |(seq, digest)| Tip { seq, digest })
+    }
+
+    /// Whether each batch that `anchor` adds is on this replica's disks, or is certified without them.
+    /// If four replicas vote on these terms, four hold every batch.
+    pub fn allow_vote(&self, peers: &Peers, before: &Anchor, anchor: &Anchor) -> bool {
+        anchor.cut.lanes().all(|(lane, tip)| {
+            tip.seq <= before.cut.tip(lane).unwrap_or_default().seq
+                || tip.seq <= self.tip(lane).seq
+                || tip.seq <= self.certified(peers, lane, &anchor.cut).seq
+        })
+    }
+
+    /// How many batches up to `anchor` the running workers have yet to sync.
+    pub fn missing(&self, anchor: &Anchor) -> u64 {
+        let ended = self.ended.iter().filter(|(index, ..)| *index < anchor.id.index);
+        ended
+            .map(|&(_, lane, tip)| (lane, tip))
+            .chain(anchor.cut.lanes())
+            .filter(|(lane, _)| self.workers[usize::from(lane.shard.0)].incarnation.0 != 0)
+            .map(|(lane, tip)| tip.seq.saturating_sub(self.tip(lane).seq))
+            .sum()
+    }
+
+    /// Keeps the list of ended lanes in step with the chain.
+    pub fn follow(&mut self, chain: &Chain) {
+        let (base, committed) = (chain.base().id.index, chain.committed().id.index);
+        self.ended.retain(|&(index, ..)| index >= base);
+        let from = self.searched.max(base);
+        for (before, anchor) in chain.from(from).zip(chain.from(from + 1)).take((committed - from) as usize) {
+            let ended = before.cut.lanes().filter(|&(lane, _)| anchor.cut.tip(lane).is_none());
+            self.ended.extend(ended.map(|(lane, tip)| (before.id.index, lane, tip)));
+        }
+        self.searched = committed;
+    }
+
+    /// Every lane that an anchor of the chain names.
+    pub fn lanes(&self, chain: &Chain, peers: &Peers) -> BTreeMap<LaneId, LaneProgress> {
+        let mut lanes = BTreeMap::new();
+        let mut note = |lane: LaneId, tip: Tip, committed: bool| {
+            let progress = lanes.entry(lane).or_insert_with(|| LaneProgress {
+                lane,
+                floor: chain.base().cut.tip(lane).unwrap_or_default(),
+                committed: committed.then_some(tip.seq),
+                named: 0,
+                held: std::array::from_fn(|replica| {
+                    let vertex = peers.vertex(ReplicaId(replica as u8));
+                    vertex.and_then(|vertex| vertex.receipts.tip(lane)).map_or(0, |tip| tip.seq)
+                }),
+            });
+            progress.named = tip.seq;
+        };
+        self.ended.iter().for_each(|&(_, lane, tip)| note(lane, tip, true));
+        let committed = chain.committed();
+        committed.cut.lanes().for_each(|(lane, tip)| note(lane, tip, true));
+        // Tips only rise, so only the last anchor to name each lane matters.
+        for anchor in chain.from(committed.id.index) {
+            let next = chain.get(anchor.id.index + 1);
+            let last = |lane: LaneId| next.is_none_or(|next| next.cut.tip(lane).is_none());
+            anchor.cut.lanes().filter(|&(lane, _)| last(lane)).for_each(|(lane, tip)| note(lane, tip, false));
+        }
+        lanes.retain(|lane, _| lane.incarnation.0 != 0);
+        lanes
+    }
+}

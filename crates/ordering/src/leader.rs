@@ -1,0 +1,207 @@
+//! Writing anchors: which batches to name, and when to seal a block.
+//!
+//! Nothing here bears on safety. A bad choice can only fail to get votes, or cost time or fairness.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::dag::{Anchor, AnchorId, Cut, Standing, Start, Term, WorkerTips};
+use tidewater_types::machine::Now;
+use tidewater_types::marks::Marks;
+use tidewater_types::peer::Receipt;
+use tidewater_types::{Height, Incarnation, Micros, QUORUM, ReplicaId, Shard};
+
+use crate::view::View;
+
+/// Block `h` holds all that arrived before its gateway published `h - 2`, so a message that arrived
+/// after block `g` was published is in block `g + 3` at the latest.
+const MARK_DISTANCE: u64 = 2;
+/// Receipts remembered for a lane that cannot be named.
+const MAX_WAITING_RECEIPTS: usize = 1024;
+
+#[derive(Default)]
+struct Lane {
+    /// This replica's receipts that are not named yet, and when each came.
+    waiting: VecDeque<(Micros, Receipt)>,
+    /// The newest receipt that is named.
+    named: Option<Receipt>,
+}
+
+pub struct Leader {
+    term: Term,
+    start: Start,
+    lanes: BTreeMap<LaneId, Lane>,
+    /// By the place of a lane in a cut, so that a restarted worker inherits its record.
+    marks: Marks<(usize, LaneKind)>,
+    proposed_us: Option<Micros>,
+    sealed_us: Micros,
+}
+
+impl Leader {
+    pub fn new(now_us: Micros, start: Start, view: &View) -> Self {
+        let mut leader = Self {
+            term: view.chain.term(),
+            start,
+            lanes: BTreeMap::new(),
+            marks: Marks::new(view.timing.patience_us),
+            proposed_us: None,
+            sealed_us: now_us,
+        };
+        for (lane, _) in view.chain.tip().cut.lanes() {
+            leader.note_receipts(now_us, view.holdings.receipt(lane).copied().as_slice());
+        }
+        leader
+    }
+
+    pub fn note_receipts(&mut self, now_us: Micros, receipts: &[Receipt]) {
+        for receipt in receipts {
+            let waiting = &mut self.lanes.entry(receipt.lane).or_default().waiting;
+            waiting.truncate(MAX_WAITING_RECEIPTS - 1);
+            waiting.push_back((now_us, *receipt));
+        }
+    }
+
+    pub fn late_lanes(&self) -> usize {
+        self.marks.late()
+    }
+
+    /// The earliest time for the next anchor.
+    pub fn due_us(&self, view: &View) -> Micros {
+        self.proposed_us.map_or(0, |proposed_us| proposed_us + view.timing.pace_us)
+    }
+
+    /// The next anchor, if it is time for one and there is anything to say.
+    pub fn propose(&mut self, now: Now, view: &View) -> Option<Arc<Anchor>> {
+        let (now_us, timing, before) = (now.mono_us, view.timing, view.chain.tip());
+        // Running far ahead of the votes would only give the next leader more to settle.
+        let in_flight = before.id.index - view.chain.committed().id.index;
+        let crowded = self.proposed_us.is_some() && in_flight * timing.pace_us > timing.silence_us;
+        if now_us < self.due_us(view) || crowded {
+            return None;
+        }
+        let mut anchor = Anchor::clone(before);
+        self.admit_members(now_us, view, &mut anchor);
+        if self.start == Start::Warm {
+            self.name_batches(now_us, view, &mut anchor.cut);
+            self.open_lanes(now_us, view, &mut anchor);
+        }
+        if self.may_seal(now_us, view, &anchor) {
+            anchor.height.0 += 1;
+            self.sealed_us = now_us;
+        }
+        let overdue =
+            self.proposed_us.is_none_or(|proposed_us| now_us >= proposed_us + 2 * timing.heartbeat_us);
+        if anchor == **before && !overdue {
+            return None;
+        }
+        anchor.id = AnchorId { term: self.term, index: before.id.index + 1 };
+        anchor.parent = before.id.term;
+        anchor.time = before.time.max(view.peers.clock(now, &view.layout));
+        anchor.start = self.start;
+        self.proposed_us = Some(now_us);
+        Some(Arc::new(anchor))
+    }
+
+    /// Names each restarted primary's new incarnation, and ends a cold start once four are caught up.
+    fn admit_members(&mut self, now_us: Micros, view: &View, anchor: &mut Anchor) {
+        anchor.members[view.me.index()] = view.incarnation;
+        let mut active = usize::from(view.standing == Standing::Active);
+        for (replica, vertex) in view.peers.heard(now_us).filter(|(_, vertex)| vertex.term == self.term) {
+            let member = &mut anchor.members[replica.index()];
+            match vertex.standing {
+                Standing::Active => active += usize::from(*member == vertex.incarnation),
+                Standing::Blank | Standing::Recovering => *member = vertex.incarnation,
+            }
+        }
+        if active >= QUORUM {
+            self.start = Start::Warm;
+        }
+    }
+
+    /// Gives each restarted worker new lanes. Its old ones end where the anchor before left them.
+    fn open_lanes(&mut self, now_us: Micros, view: &View, anchor: &mut Anchor) {
+        let own = view.holdings.incarnations(view.me, &anchor.cut);
+        // A vertex that votes in this term is newer than any that an earlier leader acted on.
+        let others = view.peers.heard(now_us).filter(|(replica, vertex)| {
+            vertex.vote.term == self.term && vertex.incarnation == anchor.members[replica.index()]
+        });
+        let announced = others.map(|(replica, vertex)| (replica, &vertex.workers)).chain([(view.me, &own)]);
+        for (replica, workers) in announced {
+            for (shard, &incarnation) in (0..).map(Shard).zip(workers) {
+                let lane = LaneId { shard, replica, kind: LaneKind::Cancels, incarnation };
+                let worker = &mut anchor.cut.0[lane.worker_index()];
+                if incarnation != Incarnation(0) && incarnation != worker.incarnation {
+                    *worker = WorkerTips { incarnation, tips: Default::default() };
+                }
+            }
+        }
+        self.lanes.retain(|&lane, _| anchor.cut.tip(lane).is_some());
+    }
+
+    /// Moves each lane's tip as far as a quorum holds it, or is about to.
+    fn name_batches(&mut self, now_us: Micros, view: &View, cut: &mut Cut) {
+        let before = &view.chain.tip().cut;
+        let active: Vec<ReplicaId> = view.peers.active(now_us).map(|(replica, _)| replica).collect();
+        let farthest_us = active.iter().map(|&other| view.layout.round_trip_us(view.me, other)).max();
+        for (id, named) in before.lanes() {
+            let receipts = active.iter().filter_map(|&replica| view.peers.receipt(replica, id, before));
+            let committed = view.chain.committed().cut.tip(id).unwrap_or_default();
+            let keeping_up = receipts.clone().filter(|tip| tip.seq >= committed.seq).count();
+            let certified = view.holdings.certified(&view.peers, id, before);
+            // Every vote waits for a batch that is named early, so name it early only if it is known
+            // to have left its author, and enough replicas are taking its lane in.
+            let limit = if keeping_up + 1 < QUORUM {
+                certified.seq
+            } else if id.replica == view.me {
+                receipts.map(|tip| tip.seq).max().unwrap_or(0)
+            } else {
+                u64::MAX
+            };
+            // Orders wait until cancels sent at the same moment in the farthest region have come.
+            let hold_us = match id.kind {
+                LaneKind::Cancels => 0,
+                LaneKind::Orders => {
+                    let nearer_us = farthest_us
+                        .unwrap_or(0)
+                        .saturating_sub(view.layout.round_trip_us(view.me, id.replica));
+                    nearer_us / 2 + view.timing.order_margin_us
+                }
+            };
+            let lane = self.lanes.entry(id).or_default();
+            let ready = |(at_us, receipt): &mut (Micros, Receipt)| {
+                receipt.tip.seq <= named.seq || (receipt.tip.seq <= limit && *at_us + hold_us <= now_us)
+            };
+            while let Some((_, receipt)) = lane.waiting.pop_front_if(ready) {
+                lane.named = Some(receipt);
+            }
+            let own = lane.named.map_or_else(Tip::default, |receipt| receipt.tip);
+            // With this replica's worker behind or down, the others' receipts must do.
+            let others = if certified.seq > view.holdings.tip(id).seq { certified } else { named };
+            let furthest = [named, own, others].into_iter().max_by_key(|tip| tip.seq);
+            cut.0[id.worker_index()].tips[id.kind as usize] = furthest.unwrap_or(named);
+        }
+    }
+
+    fn may_seal(&mut self, now_us: Micros, view: &View, anchor: &Anchor) -> bool {
+        // Marks come from this replica's own receipts, so a shard whose worker is stuck has none.
+        let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
+        let shards: Vec<Shard> = view.holdings.heard_since(since_us).collect();
+        let others: Vec<_> = view.peers.active(now_us).collect();
+        for (id, tip) in anchor.cut.lanes() {
+            let running = id.replica == view.me
+                || others.iter().any(|(replica, vertex)| {
+                    *replica == id.replica && vertex.workers[usize::from(id.shard.0)] == id.incarnation
+                });
+            let mark = match self.lanes.get(&id).and_then(|lane| lane.named) {
+                Some(receipt) => receipt.mark,
+                None => (tip.seq > 0).then_some(Height(0)),
+            };
+            let waited_for = self.start == Start::Warm && running && shards.contains(&id.shard);
+            self.marks.set((id.worker_index(), id.kind), mark.filter(|_| waited_for));
+        }
+        let covered = self.marks.lowest(now_us).is_none_or(|mark| mark.0 + MARK_DISTANCE > anchor.height.0);
+        let open_us = now_us - self.sealed_us;
+        open_us >= if covered { view.timing.shortest_block_us } else { view.timing.longest_block_us }
+    }
+}

@@ -1,0 +1,25 @@
+//! The primary: it orders batch digests, and never sees a batch.
+//!
+//! Each primary sends a stream of vertices, without waiting for anyone's round. One of them, the
+//! leader, puts an anchor in each of its vertices: a cut of every lane. A primary votes for an anchor
+//! once the batches that it names are on its replica's disks, so four votes both certify the batches
+//! and commit their order. Every primary counts the votes for itself.
+//!
+//! No primary trusts its own disk. After every start it counts for nothing until the others have
+//! committed an anchor that names its new incarnation. `docs/ordering.md` has the whole argument.
+
+mod catch_up;
+mod chain;
+mod divergence;
+mod election;
+mod feed;
+mod holdings;
+mod leader;
+mod peers;
+mod primary;
+pub mod quorum;
+mod report;
+mod timing;
+mod view;
+
+pub use primary::Primary;

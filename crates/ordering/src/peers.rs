@@ -1,0 +1,144 @@
+//! The newest vertex of every replica, and what the DAG's edges say of the links between them.
+
+use tidewater_types::batch::{LaneId, Tip};
+use tidewater_types::dag::{Cut, Edge, Standing, Vertex};
+use tidewater_types::machine::Now;
+use tidewater_types::venue::Layout;
+use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis};
+
+use crate::quorum::{Ballot, Ballots};
+use crate::timing::Timing;
+
+/// A round trip is the shortest seen in this window and the one before, so queues do not inflate it.
+const ROUND_TRIP_WINDOW_US: Micros = 200_000;
+
+#[derive(Default)]
+struct Peer {
+    vertex: Option<Box<Vertex>>,
+    received_us: Micros,
+    linked: bool,
+    /// When the newest of our vertices that it has named was sent.
+    heard_us: Option<Micros>,
+    round_trips_us: [Option<Micros>; 2],
+    window: u64,
+}
+
+pub struct Peers {
+    me: ReplicaId,
+    incarnation: Incarnation,
+    timing: Timing,
+    peers: [Peer; REPLICAS],
+}
+
+impl Peers {
+    pub fn new(me: ReplicaId, incarnation: Incarnation, timing: Timing) -> Self {
+        Self { me, incarnation, timing, peers: Default::default() }
+    }
+
+    pub fn set_link(&mut self, replica: ReplicaId, up: bool) {
+        let peer = &mut self.peers[replica.index()];
+        (peer.linked, peer.heard_us) = (up, None);
+    }
+
+    pub fn record(&mut self, now_us: Micros, replica: ReplicaId, vertex: Box<Vertex>) {
+        let peer = &mut self.peers[replica.index()];
+        let edge = vertex.edges[self.me.index()];
+        if edge.incarnation == self.incarnation {
+            peer.heard_us = Some(edge.round);
+            if peer.window != now_us / ROUND_TRIP_WINDOW_US {
+                peer.window = now_us / ROUND_TRIP_WINDOW_US;
+                peer.round_trips_us = [None, peer.round_trips_us[0]];
+            }
+            let round_trip_us = now_us.saturating_sub(edge.round + u64::from(edge.held_us));
+            peer.round_trips_us[0] =
+                Some(peer.round_trips_us[0].map_or(round_trip_us, |least| least.min(round_trip_us)));
+        }
+        (peer.vertex, peer.received_us) = (Some(vertex), now_us);
+    }
+
+    /// The newest vertex of another replica, however old.
+    pub fn vertex(&self, replica: ReplicaId) -> Option<&Vertex> {
+        self.peers[replica.index()].vertex.as_deref()
+    }
+
+    pub fn is_linked(&self, replica: ReplicaId) -> bool {
+        self.peers[replica.index()].linked
+    }
+
+    /// The other replicas that hear this one and are heard by it, promptly.
+    pub fn live(&self, now_us: Micros) -> impl Iterator<Item = (ReplicaId, &Vertex)> + Clone {
+        ReplicaId::all().zip(&self.peers).filter_map(move |(replica, peer)| {
+            let prompt = peer.heard_us? + self.timing.silence_us + self.timing.round_trip_us > now_us;
+            let recent = peer.received_us + self.timing.silence_us > now_us;
+            Some((replica, peer.vertex.as_deref().filter(|_| prompt && recent)?))
+        })
+    }
+
+    /// The other replicas that are heard from, however slowly.
+    pub fn heard(&self, now_us: Micros) -> impl Iterator<Item = (ReplicaId, &Vertex)> + Clone {
+        ReplicaId::all().zip(&self.peers).filter_map(move |(replica, peer)| {
+            let recent = peer.linked && peer.received_us + self.timing.silence_us > now_us;
+            Some((replica, peer.vertex.as_deref().filter(|_| recent)?))
+        })
+    }
+
+    pub fn active(&self, now_us: Micros) -> impl Iterator<Item = (ReplicaId, &Vertex)> + Clone {
+        self.live(now_us).filter(|(_, vertex)| vertex.standing == Standing::Active)
+    }
+
+    /// Everyone's newest ballot, with `own` for this replica.
+    pub fn ballots(&self, own: Ballot) -> Ballots {
+        let mut ballots = self.peers.each_ref().map(|peer| peer.vertex.as_deref().map(ballot));
+        ballots[self.me.index()] = Some(own);
+        ballots
+    }
+
+    /// Another replica's receipt for `lane`. It counts only if it came from the run of that replica's
+    /// worker that `cut` names: an earlier run's disk may have been lost since.
+    pub fn receipt(&self, replica: ReplicaId, lane: LaneId, cut: &Cut) -> Option<Tip> {
+        let vertex = self.vertex(replica).filter(|vertex| vertex.standing == Standing::Active)?;
+        let worker = cut.0[LaneId { replica, ..lane }.worker_index()].incarnation;
+        vertex.receipts.tip(lane).filter(|_| vertex.workers[usize::from(lane.shard.0)] == worker)
+    }
+
+    pub fn edges(&self, now_us: Micros) -> [Edge; REPLICAS] {
+        self.peers.each_ref().map(|peer| {
+            peer.vertex.as_ref().map_or_else(Edge::default, |vertex| Edge {
+                incarnation: vertex.incarnation,
+                round: vertex.round,
+                held_us: u32::try_from(now_us - peer.received_us).unwrap_or(u32::MAX),
+            })
+        })
+    }
+
+    /// The sum of this replica's round trips, with a fixed price for each replica out of reach.
+    pub fn cost_us(&self, now_us: Micros, layout: &Layout) -> Micros {
+        let reachable = self.live(now_us).map(|(replica, _)| {
+            let measured = self.peers[replica.index()].round_trips_us.into_iter().flatten().min();
+            measured.unwrap_or(0).max(layout.round_trip_us(self.me, replica))
+        });
+        let unreachable = REPLICAS - 1 - reachable.clone().count();
+        reachable.sum::<Micros>() + unreachable as u64 * (self.timing.silence_us + self.timing.round_trip_us)
+    }
+
+    /// The median of the replicas' clocks, so that three wrong ones cannot move it far. A silent
+    /// replica's clock is run forward from its last vertex.
+    pub fn clock(&self, now: Now, layout: &Layout) -> UnixMillis {
+        let others = ReplicaId::all().zip(&self.peers).filter_map(|(replica, peer)| {
+            let age_us = now.mono_us - peer.received_us + layout.round_trip_us(self.me, replica) / 2;
+            Some(peer.vertex.as_ref()?.clock + age_us / 1_000)
+        });
+        let mut clocks: Vec<UnixMillis> = others.chain([now.wall_ms]).collect();
+        clocks.sort_unstable();
+        clocks[(clocks.len() - 1) / 2]
+    }
+}
+
+pub fn ballot(vertex: &Vertex) -> Ballot {
+    Ballot {
+        incarnation: vertex.incarnation,
+        standing: vertex.standing,
+        term: vertex.term,
+        vote: vertex.vote,
+    }
+}

@@ -1,0 +1,383 @@
+//! The primary's state machine. Messages only update what it knows; each poll then votes, commits,
+//! leads and speaks, in that order.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+
+use tidewater_types::dag::{Anchor, Standing, Term, Vertex};
+use tidewater_types::disk::Disk;
+use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
+use tidewater_types::venue::Layout;
+use tidewater_types::{Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
+
+use crate::catch_up::{self, CatchUp};
+use crate::chain::Chain;
+use crate::divergence::Divergence;
+use crate::election::Election;
+use crate::feed::Feed;
+use crate::holdings::Holdings;
+use crate::leader::Leader;
+use crate::peers::Peers;
+use crate::quorum::{Ballot, quorum_reaches};
+use crate::timing::Timing;
+use crate::view::View;
+
+pub(crate) enum Role {
+    /// A candidate follows too, until it has won.
+    Following,
+    Leading(Box<Leader>),
+    HandingOver(ReplicaId),
+}
+
+/// The part of a vertex that others act on at once.
+#[derive(Clone, Copy, PartialEq, Eq)]
+struct News {
+    ballot: Ballot,
+    leaderless: bool,
+    successor: Option<ReplicaId>,
+}
+
+pub struct Primary {
+    pub(crate) view: View,
+    pub(crate) role: Role,
+    pub(crate) election: Election,
+    pub(crate) feed: Feed,
+    catch_up: CatchUp,
+    divergence: Divergence,
+    /// The first committed anchor known to name this incarnation.
+    pub(crate) joined: Option<Arc<Anchor>>,
+    /// The newest commit that has been acted on, and when.
+    pub(crate) committed: (u64, Micros),
+    told: Option<News>,
+    spoke_us: Micros,
+    fresh_receipts: bool,
+    progress_due_us: Micros,
+    /// How many vertices of each size have been sent.
+    pub(crate) vertex_sizes: BTreeMap<usize, u64>,
+    halt: Option<Halt>,
+}
+
+impl Primary {
+    /// `incarnation` must be random, and not 0.
+    pub fn open(
+        me: ReplicaId,
+        layout: Layout,
+        incarnation: Incarnation,
+        disk: Box<dyn Disk>,
+    ) -> io::Result<Self> {
+        let (chain, whole) = Chain::open(disk, layout.shards)?;
+        let timing = Timing::new(&layout);
+        Ok(Self {
+            committed: (chain.committed().id.index, 0),
+            view: View {
+                me,
+                incarnation,
+                standing: if whole { Standing::Recovering } else { Standing::Blank },
+                peers: Peers::new(me, incarnation, timing),
+                holdings: Holdings::new(layout.shards),
+                layout,
+                timing,
+                chain,
+            },
+            role: Role::Following,
+            election: Election::default(),
+            feed: Feed::default(),
+            catch_up: CatchUp::default(),
+            divergence: Divergence::new(me),
+            joined: None,
+            told: None,
+            spoke_us: 0,
+            fresh_receipts: false,
+            progress_due_us: 0,
+            vertex_sizes: BTreeMap::new(),
+            halt: None,
+        })
+    }
+
+    /// Lets any four replicas start the venue. Whatever only the missing ones hold is lost.
+    pub fn force_start(&mut self) {
+        self.election.force();
+    }
+
+    fn handle(
+        &mut self,
+        now_us: Micros,
+        from: NodeId,
+        message: ToPrimary,
+        out: &mut Outbox,
+    ) -> Result<(), Halt> {
+        match (from, message) {
+            (NodeId::Primary(replica), ToPrimary::Vertex(mut vertex)) => {
+                if vertex.workers.len() != usize::from(self.view.layout.shards) {
+                    return Err(Halt::Unsafe(format!(
+                        "replica {replica} is configured with another number of workers"
+                    )));
+                }
+                if vertex.term > self.view.chain.term() {
+                    self.promise(now_us, vertex.term);
+                }
+                if let Some(anchor) =
+                    vertex.anchor.take().filter(|anchor| anchor.id.term == self.view.chain.term())
+                {
+                    self.catch_up.offer(&mut self.view.chain, anchor)?;
+                }
+                self.divergence.record(replica, vertex.checkpoint.0, vertex.checkpoint.1)?;
+                self.view.peers.record(now_us, replica, vertex);
+            }
+            (NodeId::Primary(_), ToPrimary::NeedAnchors { after }) => {
+                let leading = !matches!(self.role, Role::Following);
+                out.send(from, catch_up::answer(&self.view.chain, leading, after));
+            }
+            (NodeId::Primary(_), ToPrimary::Anchors { term, committed, anchors }) => {
+                self.catch_up.receive(&mut self.view.chain, term, committed, anchors)?;
+            }
+            (NodeId::Worker(replica, shard), ToPrimary::Receipts { incarnation, opened, lanes })
+                if replica == self.view.me =>
+            {
+                self.view.holdings.record(now_us, shard, incarnation, opened, &lanes);
+                self.fresh_receipts |= !lanes.is_empty();
+                if let Role::Leading(leader) = &mut self.role {
+                    leader.note_receipts(now_us, &lanes);
+                }
+            }
+            (NodeId::Worker(replica, shard), ToPrimary::Demand(demand)) if replica == self.view.me => {
+                out.multicast(
+                    self.workers().filter(|&worker| worker != from),
+                    ToWorker::Demand(shard, demand),
+                );
+            }
+            (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
+            (NodeId::Executor(_), ToPrimary::Executed { index, height, header, snapshot }) => {
+                self.feed.record(index, height, snapshot);
+                self.divergence.record(self.view.me, height, header)?;
+            }
+            _ => tracing::warn!(%from, "ignored a message that this peer should not send"),
+        }
+        Ok(())
+    }
+
+    fn workers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let me = self.view.me;
+        (0..self.view.layout.shards).map(move |shard| NodeId::Worker(me, Shard(shard)))
+    }
+
+    fn promise(&mut self, now_us: Micros, term: Term) {
+        self.view.chain.promise(term);
+        self.role = Role::Following;
+        self.election.note_term(now_us);
+        self.catch_up.note_term();
+    }
+
+    fn vote_and_commit(&mut self, now_us: Micros) {
+        let View { chain, peers, holdings, .. } = &mut self.view;
+        chain.accept_while(|before, anchor| holdings.allow_vote(peers, before, anchor));
+        let committed = self.view.newest_committed();
+        self.view.chain.commit(committed);
+        self.view.holdings.follow(&self.view.chain);
+        if committed > self.committed.0 {
+            self.committed = (committed, now_us);
+            self.election.note_commit(now_us);
+        }
+    }
+
+    /// A replica counts again once the others have committed its new incarnation, and its disks hold
+    /// all that was committed up to there: whatever an earlier incarnation vouched for is in that.
+    fn rejoin(&mut self) -> Result<(), Halt> {
+        let view = &mut self.view;
+        let committed = view.chain.committed();
+        if committed.members[view.me.index()] != view.incarnation {
+            return match self.joined {
+                Some(_) => {
+                    Err(Halt::Unsafe(format!("another process has taken over as replica {}", view.me)))
+                }
+                None => Ok(()),
+            };
+        }
+        let joined = self.joined.get_or_insert_with(|| committed.clone());
+        // Batches below the base have gone into snapshots.
+        let target = if joined.id.index < view.chain.base().id.index { view.chain.base() } else { joined };
+        if view.standing != Standing::Active
+            && view.chain.synced().1 >= target.id
+            && view.holdings.missing(target) == 0
+            && self.feed.executed() >= target.id.index
+            && self.feed.snapshot() >= view.chain.base().id.index
+        {
+            view.standing = Standing::Active;
+            tracing::info!(height = committed.height.0, "caught up");
+        }
+        Ok(())
+    }
+
+    /// Stands, leads or steps down. Returns a new anchor, if this replica has written one.
+    fn lead(&mut self, now: Now) -> Result<Option<Arc<Anchor>>, Halt> {
+        let now_us = now.mono_us;
+        if !matches!(self.role, Role::Following) && self.election.is_leaderless(now_us, &self.view) {
+            tracing::warn!(term = self.view.chain.term().number, "stepping down: no anchor is committing");
+            self.election.disgrace(now_us, &self.view);
+            self.role = Role::Following;
+        }
+        if matches!(self.role, Role::Following) {
+            if let Some(start) = self.election.count(&self.view) {
+                tracing::info!(term = self.view.chain.term().number, ?start, "leading");
+                self.election.note_win(now_us);
+                self.role = Role::Leading(Box::new(Leader::new(now_us, start, &self.view)));
+            } else if let Some(term) = self.election.stand(now_us, &self.view) {
+                self.promise(now_us, term);
+            }
+        }
+        let Role::Leading(leader) = &mut self.role else { return Ok(None) };
+        if let Some(successor) = self.election.successor(now_us, &self.view) {
+            tracing::info!(%successor, "handing over to a replica that is better placed");
+            self.role = Role::HandingOver(successor);
+            return Ok(None);
+        }
+        let Some(anchor) = leader.propose(now, &self.view) else { return Ok(None) };
+        assert!(self.view.chain.offer(anchor.clone())?, "a leader extends its own chain");
+        self.vote_and_commit(now_us);
+        Ok(Some(anchor))
+    }
+
+    /// Sends a vertex if there is news, and returns when the next is due.
+    fn speak(&mut self, now: Now, anchor: Option<Arc<Anchor>>, out: &mut Outbox) -> Micros {
+        let (now_us, view) = (now.mono_us, &self.view);
+        let ballot = view.ballot();
+        // Until a promise is on the disk, say nothing: `committed` would run ahead of the term shown.
+        if ballot.term != view.chain.term() {
+            return now_us + view.timing.heartbeat_us;
+        }
+        let successor = match self.role {
+            Role::HandingOver(successor) if ballot.vote == view.chain.tip().id => Some(successor),
+            _ => None,
+        };
+        let news = News { ballot, leaderless: self.election.is_leaderless(now_us, view), successor };
+        let wait_us = match self.told {
+            Some(told) if told == news && !self.fresh_receipts => view.timing.heartbeat_us,
+            Some(told) if told == news => 2 * view.timing.pace_us,
+            // A leader's vote can ride with its next anchor.
+            _ if matches!(self.role, Role::Leading(_)) => view.timing.pace_us,
+            _ => 0,
+        };
+        if anchor.is_none() && now_us < self.spoke_us + wait_us {
+            return self.spoke_us + wait_us;
+        }
+        let vertex = Vertex {
+            incarnation: ballot.incarnation,
+            round: now_us,
+            edges: view.peers.edges(now_us),
+            standing: ballot.standing,
+            term: ballot.term,
+            vote: ballot.vote,
+            committed: view.chain.committed().id.index,
+            leaderless: news.leaderless,
+            cost: self.election.cost_us(now_us, view),
+            successor,
+            clock: now.wall_ms,
+            workers: view.holdings.incarnations(view.me, &view.chain.tip().cut),
+            receipts: view.holdings.receipts(&view.chain.tip().cut),
+            snapshot: self.feed.snapshot(),
+            backlog_us: u32::try_from(self.feed.backlog_us(now_us)).unwrap_or(u32::MAX),
+            checkpoint: self.divergence.checkpoint(),
+            anchor,
+        };
+        *self
+            .vertex_sizes
+            .entry(borsh::object_length(&vertex).expect("a vertex fits in memory"))
+            .or_default() += 1;
+        let others = ReplicaId::all().filter(|&replica| replica != view.me).map(NodeId::Primary);
+        out.multicast(others, ToPrimary::Vertex(Box::new(vertex)));
+        (self.told, self.spoke_us, self.fresh_receipts) = (Some(news), now_us, false);
+        now_us + view.timing.heartbeat_us
+    }
+
+    /// Anchors and batches go only once four replicas, and this one, hold snapshots that cover them.
+    fn prune(&mut self, now_us: Micros) {
+        let own = self.feed.snapshot();
+        let others = self.view.peers.active(now_us).map(|(_, vertex)| vertex.snapshot);
+        self.view.chain.prune(quorum_reaches(others.chain([own])).unwrap_or(0).min(own));
+        self.view.holdings.follow(&self.view.chain);
+    }
+
+    fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
+        let view = &self.view;
+        let others = view.peers.active(now_us).map(|(_, vertex)| u64::from(vertex.backlog_us));
+        let mut backlogs_us: Vec<Micros> = others.chain([self.feed.backlog_us(now_us)]).collect();
+        backlogs_us.sort_unstable();
+        let lanes = view.holdings.lanes(&view.chain, &view.peers);
+        for shard in (0..view.layout.shards).map(Shard) {
+            let progress = Progress {
+                base: view.chain.base().id.index,
+                committed: view.chain.committed().id.index,
+                time: view.chain.committed().time,
+                idle_us: now_us - self.committed.1,
+                backlog_us: backlogs_us.get(QUORUM - 1).copied().unwrap_or(0),
+                active: view.standing == Standing::Active,
+                lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
+            };
+            out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));
+        }
+    }
+}
+
+impl Machine for Primary {
+    fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
+        if let Message::Primary(message) = message
+            && let Err(halt) = self.handle(now.mono_us, from, message, out)
+        {
+            self.halt = Some(halt);
+        }
+    }
+
+    fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
+        match peer {
+            NodeId::Primary(replica) => {
+                self.view.peers.set_link(replica, up);
+                self.catch_up.note_link(replica);
+            }
+            NodeId::Worker(replica, shard) if replica == self.view.me => self.view.holdings.forget(shard),
+            NodeId::Executor(_) => self.feed.stop(),
+            _ => {}
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
+        let now_us = now.mono_us;
+        if let Some(halt) = self.halt.take() {
+            return Err(halt);
+        }
+        if self.progress_due_us == 0 {
+            (0..self.view.me.0).for_each(|replica| out.dial(NodeId::Primary(ReplicaId(replica))));
+        }
+        self.view.chain.collect_syncs()?;
+        self.vote_and_commit(now_us);
+        self.rejoin()?;
+        if let Some(message) =
+            self.feed.next(now_us, &self.view.chain, self.view.standing == Standing::Active)
+        {
+            out.send(NodeId::Executor(self.view.me), message);
+        }
+        let anchor = self.lead(now)?;
+        self.view.chain.sync();
+        let mut wake_us = self.speak(now, anchor, out);
+        match &self.role {
+            Role::Following => self.catch_up.ask(now_us, &self.view, out),
+            Role::Leading(leader) => {
+                let due_us = leader.due_us(&self.view);
+                wake_us =
+                    wake_us.min(if due_us > now_us { due_us } else { now_us + self.view.timing.pace_us });
+            }
+            Role::HandingOver(_) => {}
+        }
+        if now_us >= self.progress_due_us {
+            self.progress_due_us = now_us + self.view.timing.heartbeat_us;
+            self.prune(now_us);
+            self.inform_workers(now_us, out);
+        }
+        Ok(wake_us.min(self.progress_due_us))
+    }
+
+    fn status(&self, now: Now) -> Status {
+        self.report(now.mono_us)
+    }
+}

@@ -1,0 +1,71 @@
+//! What a primary tells its operator.
+
+use tidewater_types::dag::Standing;
+use tidewater_types::machine::Status;
+use tidewater_types::{Micros, REPLICAS};
+
+use crate::primary::{Primary, Role};
+
+impl Primary {
+    pub(crate) fn report(&self, now_us: Micros) -> Status {
+        let (view, chain) = (&self.view, &self.view.chain);
+        let mut status = Status { waiting_for: self.waiting_for(now_us), ..Status::default() };
+        let late_lanes = if let Role::Leading(leader) = &self.role { leader.late_lanes() } else { 0 };
+        let sent: u64 = self.vertex_sizes.values().sum();
+        let mut counted = 0;
+        let median = self.vertex_sizes.iter().find(|&(_, count)| {
+            counted += count;
+            2 * counted >= sent
+        });
+        for (name, value) in [
+            ("leading", u64::from(matches!(self.role, Role::Leading(_)))),
+            ("term", chain.term().number),
+            ("committed_anchor", chain.committed().id.index),
+            ("committed_height", chain.committed().height.0),
+            ("oldest_anchor", chain.base().id.index),
+            ("live_replicas", view.peers.live(now_us).count() as u64 + 1),
+            ("late_lanes", late_lanes as u64),
+            ("vertices_total", sent),
+            ("consensus_message_bytes_p50", median.map_or(0, |(&size, _)| size as u64)),
+            (
+                "consensus_message_bytes_max",
+                self.vertex_sizes.keys().next_back().map_or(0, |&size| size as u64),
+            ),
+            ("log_bytes", chain.disk_bytes()),
+        ] {
+            status.add(name, &[], value as f64);
+        }
+        status.add("commit_idle_seconds", &[], (now_us - self.committed.1) as f64 / 1e6);
+        status.add("execution_backlog_seconds", &[], self.feed.backlog_us(now_us) as f64 / 1e6);
+        status
+    }
+
+    fn waiting_for(&self, now_us: Micros) -> Option<String> {
+        let (view, chain) = (&self.view, &self.view.chain);
+        let others = view.peers.heard(now_us);
+        if self.election.is_leaderless(now_us, view) {
+            let standings = others.map(|(_, vertex)| vertex.standing).chain([view.standing]);
+            let count = |standing| standings.clone().filter(|&other| other == standing).count();
+            return Some(format!(
+                "a leader: {} of {REPLICAS} replicas are in reach, {} of them caught up and {} with an empty or \
+                 damaged disk. It takes four that are caught up, or six with at most two such disks, or seven \
+                 with at most three, or seven for a new venue",
+                standings.clone().count(),
+                count(Standing::Active),
+                count(Standing::Blank),
+            ));
+        }
+        if view.standing == Standing::Active {
+            return None;
+        }
+        let newest = others.map(|(_, vertex)| vertex.committed).max().unwrap_or(0);
+        Some(format!(
+            "catching up: {} anchors to fetch, {} to execute and {} batches to store{}{}",
+            newest.saturating_sub(chain.committed().id.index),
+            newest.saturating_sub(self.feed.executed()),
+            view.holdings.missing(chain.committed()),
+            if self.feed.snapshot() < chain.base().id.index { "; a snapshot to fetch" } else { "" },
+            if self.joined.is_none() { "; not yet readmitted by the others" } else { "" },
+        ))
+    }
+}

@@ -1,0 +1,45 @@
+//! Every delay that a primary uses. None of them bears on safety.
+
+use tidewater_types::Micros;
+use tidewater_types::venue::Layout;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timing {
+    /// The least time between two anchors.
+    pub pace_us: Micros,
+    /// The most time between two vertices.
+    pub heartbeat_us: Micros,
+    /// The longest round trip between regions.
+    pub round_trip_us: Micros,
+    /// A replica that is silent this long is taken for dead, and so is a leader that commits nothing.
+    pub silence_us: Micros,
+    /// A primary's own worker is taken for stuck after this long.
+    pub worker_silence_us: Micros,
+    /// How long the seal waits for a lane that trails the others.
+    pub patience_us: Micros,
+    pub shortest_block_us: Micros,
+    /// A block is sealed after this long, whatever the marks say.
+    pub longest_block_us: Micros,
+    /// How long a cold start by six replicas waits for the seventh.
+    pub seventh_us: Micros,
+    /// Orders are named this much later than the slowest region's cancels would arrive.
+    pub order_margin_us: Micros,
+}
+
+impl Timing {
+    pub fn new(layout: &Layout) -> Self {
+        let (pace_us, round_trip_us) = (layout.pace_us, layout.longest_round_trip_us());
+        Self {
+            pace_us,
+            heartbeat_us: (2 * pace_us).max(8_000),
+            round_trip_us,
+            silence_us: 100_000 + 2 * round_trip_us + 10 * pace_us,
+            worker_silence_us: 50_000 + 10 * pace_us,
+            patience_us: 90_000 + round_trip_us + 4 * pace_us,
+            shortest_block_us: (3 * pace_us).max(10_000),
+            longest_block_us: (3 * round_trip_us).max(200_000),
+            seventh_us: 500_000 + 2 * round_trip_us,
+            order_margin_us: 2_000 + pace_us,
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! One of this worker's own lanes: the batch being filled, and those that wait for their commit.
+
+use std::collections::VecDeque;
+
+use bytes::Bytes;
+use tidewater_types::batch::{Batch, LaneId, Tip};
+use tidewater_types::{Height, Micros};
+
+/// A batch is cut early at this size.
+const FULL_BYTES: usize = 128 << 10;
+/// An idle lane still writes this often, so that its health is known before anyone depends on it.
+const PROBE_US: Micros = 50_000;
+
+pub struct Author {
+    pub lane: LaneId,
+    pace_us: Micros,
+    body: Vec<u8>,
+    tip: Tip,
+    mark: Option<Height>,
+    cut_us: Micros,
+    /// Each uncommitted batch's place, time and size.
+    uncommitted: VecDeque<(u64, Micros, usize)>,
+    uncommitted_bytes: usize,
+}
+
+impl Author {
+    pub fn new(lane: LaneId, pace_us: Micros) -> Self {
+        Self {
+            lane,
+            pace_us,
+            body: Vec::new(),
+            tip: Tip::default(),
+            mark: None,
+            cut_us: 0,
+            uncommitted: VecDeque::new(),
+            uncommitted_bytes: 0,
+        }
+    }
+
+    /// Adds one encoded [`tidewater_types::batch::Routed`].
+    pub fn push(&mut self, routed: &[u8]) {
+        self.body.extend_from_slice(routed);
+    }
+
+    /// When the next batch is due, given the mark that it would carry.
+    pub fn due_us(&self, mark: Option<Height>) -> Micros {
+        if self.body.len() >= FULL_BYTES {
+            0
+        } else if !self.body.is_empty() || mark != self.mark {
+            self.cut_us + self.pace_us
+        } else {
+            // A lane that is stuck has shown its health already.
+            self.cut_us + PROBE_US * (1 + self.uncommitted.len() as u64 / 64)
+        }
+    }
+
+    pub fn cut(&mut self, now_us: Micros, since: u64, mark: Option<Height>) -> Batch {
+        let batch = Batch::new(self.lane, since, self.tip, mark, Bytes::copy_from_slice(&self.body));
+        self.uncommitted.push_back((batch.tip.seq, now_us, self.body.len()));
+        self.uncommitted_bytes += self.body.len();
+        self.body.clear();
+        (self.tip, self.mark, self.cut_us) = (batch.tip, mark, now_us);
+        batch
+    }
+
+    pub fn commit(&mut self, seq: u64) {
+        while let Some((.., bytes)) = self.uncommitted.pop_front_if(|(cut, ..)| *cut <= seq) {
+            self.uncommitted_bytes -= bytes;
+        }
+    }
+
+    /// When the oldest uncommitted batch was cut.
+    pub fn waiting_since_us(&self) -> Option<Micros> {
+        self.uncommitted.front().map(|&(_, cut_us, _)| cut_us)
+    }
+
+    pub fn waiting_bytes(&self) -> usize {
+        self.uncommitted_bytes + self.body.len()
+    }
+}

@@ -1,0 +1,79 @@
+//! Whether gateways should send to this worker, judged by what its primary reports.
+
+use tidewater_types::Micros;
+use tidewater_types::peer::Progress;
+use tidewater_types::venue::Layout;
+
+use crate::author::Author;
+
+/// With no commit for this long on top of the usual limit, take nothing more in.
+const GIVE_UP_US: Micros = 1_000_000;
+const MAX_WAITING_BYTES: usize = 64 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Condition {
+    Healthy,
+    /// It still takes messages in, since every other worker may be as slow.
+    Slow(&'static str),
+    Unavailable(&'static str),
+}
+
+pub struct Health {
+    /// A batch that has waited this long while others commit is lagging.
+    lag_limit_us: Micros,
+    /// Longer than a change of leader takes.
+    idle_limit_us: Micros,
+    /// When an anchor last committed, as far as this worker has heard from a primary that is caught up.
+    commit_us: Option<Micros>,
+    /// When commits last stood still. A batch's wait before then was not this lane's fault.
+    stalled_us: Micros,
+}
+
+impl Health {
+    pub fn new(layout: &Layout) -> Self {
+        let lag_limit_us = 60_000 + 2 * layout.longest_round_trip_us() + 10 * layout.pace_us;
+        Self { lag_limit_us, idle_limit_us: 2 * lag_limit_us, commit_us: None, stalled_us: 0 }
+    }
+
+    pub fn record(&mut self, now_us: Micros, progress: &Progress) {
+        self.stalled_us = self.stalled_us(now_us);
+        self.commit_us = progress.active.then(|| now_us.saturating_sub(progress.idle_us));
+    }
+
+    pub fn lose_primary(&mut self) {
+        self.commit_us = None;
+    }
+
+    /// How long this worker's oldest batch has waited while others were committing.
+    pub fn lag_us(&self, now_us: Micros, authors: &[Author]) -> Micros {
+        let oldest_us = authors.iter().filter_map(Author::waiting_since_us).min();
+        oldest_us.map_or(0, |oldest_us| now_us - oldest_us.max(self.stalled_us(now_us)))
+    }
+
+    pub fn condition(&self, now_us: Micros, open: bool, authors: &[Author]) -> Condition {
+        let Some(commit_us) = self.commit_us else {
+            return Condition::Unavailable("a primary that is caught up");
+        };
+        let (idle_us, lag_us) = (now_us - commit_us, self.lag_us(now_us, authors));
+        if !open {
+            Condition::Unavailable("its lanes to be opened")
+        } else if idle_us > self.idle_limit_us + GIVE_UP_US {
+            Condition::Unavailable("a quorum")
+        } else if lag_us > self.lag_limit_us + GIVE_UP_US
+            || authors.iter().any(|author| author.waiting_bytes() > MAX_WAITING_BYTES)
+        {
+            Condition::Unavailable("its batches to reach a quorum")
+        } else if idle_us > self.idle_limit_us {
+            Condition::Slow("a quorum")
+        } else if lag_us > self.lag_limit_us {
+            Condition::Slow("its batches to reach a quorum")
+        } else {
+            Condition::Healthy
+        }
+    }
+
+    fn stalled_us(&self, now_us: Micros) -> Micros {
+        let flowing = self.commit_us.is_some_and(|commit_us| now_us - commit_us < self.lag_limit_us / 2);
+        if flowing { self.stalled_us } else { now_us }
+    }
+}

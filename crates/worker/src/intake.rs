@@ -1,0 +1,79 @@
+//! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
+
+use borsh::BorshDeserialize;
+use tidewater_admission::Admission;
+use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
+use tidewater_types::marks::Marks;
+use tidewater_types::peer::{Decline, Submission};
+use tidewater_types::venue::Layout;
+use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
+
+use crate::author::Author;
+use crate::seen::{self, Seen};
+
+/// An encoded [`Routed`] starts with its gateway, which is no part of the message.
+const GATEWAY_BYTES: usize = size_of::<GatewayId>();
+
+pub struct Intake {
+    pub admission: Admission,
+    pub authors: [Author; 2],
+    pub marks: Marks<GatewayId>,
+    pub seen: Seen,
+    pub duplicates: u64,
+    scratch: Vec<u8>,
+}
+
+impl Intake {
+    pub fn new(replica: ReplicaId, shard: Shard, layout: &Layout, incarnation: Incarnation) -> Self {
+        let author = |kind| {
+            // Orders wait for the seal anyway, so they can do with fewer batches.
+            let pace_us = layout.pace_us * if kind == LaneKind::Orders { 2 } else { 1 };
+            Author::new(LaneId { shard, replica, kind, incarnation }, pace_us)
+        };
+        Self {
+            admission: Admission::new(layout, replica, shard),
+            authors: LaneKind::ALL.map(author),
+            // Shorter than the leader's patience with a lane, so one slow gateway does not cost the
+            // others theirs.
+            marks: Marks::new(50_000 + layout.longest_round_trip_us() + 4 * layout.pace_us),
+            seen: Seen::default(),
+            duplicates: 0,
+            scratch: Vec::new(),
+        }
+    }
+
+    /// Puts one copy into its lane's next batch, or says why not.
+    pub fn take(&mut self, now_us: Micros, gateway: GatewayId, copy: &Submission) -> Result<(), Decline> {
+        let entry = &copy.entry;
+        self.scratch.clear();
+        codec::append(&mut self.scratch, &(gateway, entry));
+        let print = seen::print(&self.scratch[GATEWAY_BYTES..]);
+        if !copy.insist && self.seen.contains(entry.key, print) {
+            self.duplicates += 1;
+            return Err(Decline::Duplicate);
+        }
+        let class = entry.action.class();
+        if let Some(class) = class {
+            self.admission.admit(now_us, copy.holder, entry.sender, class).map_err(|throttle| {
+                Decline::Throttled {
+                    class,
+                    rate_per_s: throttle.rate_per_s,
+                    retry_after_ms: throttle.retry_after_ms,
+                }
+            })?;
+        }
+        self.seen.insert(entry.key, print);
+        self.authors[LaneKind::of(class) as usize].push(&self.scratch);
+        Ok(())
+    }
+
+    /// Learns the entries of another replica's batch.
+    pub fn observe(&mut self, batch: &Batch) {
+        let mut rest = &batch.body[..];
+        while !rest.is_empty() {
+            let start = rest;
+            let Ok(routed) = Routed::deserialize(&mut rest) else { return };
+            self.seen.insert(routed.entry.key, seen::print(&start[GATEWAY_BYTES..start.len() - rest.len()]));
+        }
+    }
+}

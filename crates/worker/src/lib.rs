@@ -1,0 +1,15 @@
+//! The worker: it admits one shard's messages, writes them into its two lanes, and stores that shard's
+//! lanes from every replica.
+//!
+//! A receipt only ever says what is on this disk now, so a worker needs no recovery protocol: after a
+//! start with an empty, old or damaged disk its receipts are simply lower until it has fetched the rest.
+
+mod author;
+mod health;
+mod intake;
+mod repair;
+mod seen;
+mod shelf;
+mod worker;
+
+pub use worker::Worker;

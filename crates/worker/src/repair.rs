@@ -1,0 +1,83 @@
+//! Fetching the batches that this worker lacks, from any replica that has them.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::batch::LaneId;
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::{LaneProgress, ToWorker};
+use tidewater_types::venue::Layout;
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
+
+use crate::shelf::Shelf;
+
+/// A named batch is usually on its way from its author. Ask for it only after this long.
+const GRACE_US: Micros = 8_000;
+/// On top of the round trip.
+const TIMEOUT_US: Micros = 60_000;
+
+/// A lane that lacks batches up to `through`.
+struct Need {
+    through: u64,
+    ask_us: Micros,
+    /// Sources that have failed, and so which to try next.
+    failures: usize,
+}
+
+pub struct Repair {
+    /// The other replicas, nearest first, with the round trip to each.
+    nearest: Vec<(ReplicaId, Micros)>,
+    linked: [bool; REPLICAS],
+    needs: BTreeMap<LaneId, Need>,
+    /// When each lane's request in flight is given up.
+    asked: BTreeMap<LaneId, Micros>,
+}
+
+impl Repair {
+    pub fn new(me: ReplicaId, layout: &Layout) -> Self {
+        let nearest =
+            layout.nearest(me)[1..].iter().map(|&other| (other, layout.round_trip_us(me, other))).collect();
+        Self { nearest, linked: Default::default(), needs: BTreeMap::new(), asked: BTreeMap::new() }
+    }
+
+    pub fn set_link(&mut self, replica: ReplicaId, up: bool) {
+        self.linked[replica.index()] = up;
+    }
+
+    pub fn note_answer(&mut self, now_us: Micros, lane: LaneId, empty: bool) {
+        self.asked.remove(&lane);
+        if let Some(need) = self.needs.get_mut(&lane).filter(|_| empty) {
+            (need.failures, need.ask_us) = (need.failures + 1, now_us + GRACE_US / 2);
+        }
+    }
+
+    pub fn ask(&mut self, now_us: Micros, lanes: &[LaneProgress], shelf: &Shelf, out: &mut Outbox) {
+        for (lane, _) in self.asked.extract_if(.., |_, until_us| *until_us <= now_us) {
+            self.needs.entry(lane).and_modify(|need| need.failures += 1);
+        }
+        self.needs.retain(|&lane, need| {
+            shelf.tip(lane) < need.through && lanes.iter().any(|listed| listed.lane == lane)
+        });
+        for listed in lanes {
+            let (lane, from) = (listed.lane, shelf.tip(listed.lane) + 1);
+            let gap_end = shelf.gap_end(lane);
+            let to = gap_end.unwrap_or(listed.named);
+            if to < from {
+                continue;
+            }
+            // A batch behind a gap, or from an author out of reach, is not on its way.
+            let coming = gap_end.is_none() && self.linked[lane.replica.index()];
+            let ask_us = now_us + if coming { GRACE_US } else { 0 };
+            let need = self.needs.entry(lane).or_insert(Need { through: to, ask_us, failures: 0 });
+            if now_us < need.ask_us || self.asked.contains_key(&lane) {
+                continue;
+            }
+            let mut sources: Vec<_> =
+                self.nearest.iter().filter(|(other, _)| self.linked[other.index()]).collect();
+            sources.sort_by_key(|(other, _)| listed.held[other.index()] < from);
+            if let Some(&&(source, round_trip_us)) = sources.get(need.failures % sources.len().max(1)) {
+                out.send(NodeId::Worker(source, lane.shard), ToWorker::Fetch { lane, from, to });
+                self.asked.insert(lane, now_us + round_trip_us + TIMEOUT_US);
+            }
+        }
+    }
+}

@@ -1,0 +1,52 @@
+//! The entries that this shard's batches hold, so that a retry costs no share and no batch space.
+//!
+//! It is only a filter. A gateway insists on a copy whose original does not commit, and the engine has
+//! the last word on duplicates.
+
+use std::collections::VecDeque;
+
+use hashbrown::HashTable;
+use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
+use tidewater_types::{Key, UnixMillis};
+
+/// Keys are grouped by creation time, so the table in use stays in the cache and old ones go whole.
+const BUCKET_MS: u64 = 64;
+const BUCKETS: usize = ((KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS) / BUCKET_MS) as usize;
+
+#[derive(Default)]
+pub struct Seen {
+    first: u64,
+    buckets: VecDeque<HashTable<u64>>,
+}
+
+/// Names an entry by all of its bytes: a key reused for other content must reach the engine.
+pub fn print(encoded_entry: &[u8]) -> u64 {
+    xxhash_rust::xxh3::xxh3_64(encoded_entry)
+}
+
+impl Seen {
+    /// Forgets the keys whose deadline has passed.
+    pub fn advance(&mut self, venue_time: UnixMillis) {
+        let first = (venue_time.saturating_sub(KEY_LIFETIME_MS) / BUCKET_MS).max(self.first);
+        self.buckets.drain(..((first - self.first) as usize).min(self.buckets.len()));
+        self.buckets.resize_with(BUCKETS, HashTable::new);
+        self.first = first;
+    }
+
+    pub fn contains(&self, key: Key, print: u64) -> bool {
+        self.buckets
+            .get(self.place(key))
+            .is_some_and(|bucket| bucket.find(print, |&held| held == print).is_some())
+    }
+
+    pub fn insert(&mut self, key: Key, print: u64) {
+        let place = self.place(key);
+        if let Some(bucket) = self.buckets.get_mut(place) {
+            bucket.entry(print, |&held| held == print, |&held| held).or_insert(print);
+        }
+    }
+
+    fn place(&self, key: Key) -> usize {
+        (key.created() / BUCKET_MS).wrapping_sub(self.first) as usize
+    }
+}

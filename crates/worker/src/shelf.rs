@@ -1,0 +1,241 @@
+//! Every lane of this shard, on disk: each an unbroken run of batches above a floor that snapshots cover.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_store::{Log, Position};
+use tidewater_types::Height;
+use tidewater_types::batch::{Batch, LaneId, Tip};
+use tidewater_types::disk::Disk;
+use tidewater_types::machine::Halt;
+use tidewater_types::peer::{Progress, Receipt};
+
+/// Batches that have arrived ahead of a gap.
+const EARLY_BYTES: usize = 32 << 20;
+/// What a batch is counted as, on top of its body.
+const BATCH_OVERHEAD_BYTES: usize = 128;
+/// The most that one read returns, so that it holds the worker up for well under a millisecond.
+const READ_BYTES: usize = 256 << 10;
+const READ_BATCHES: usize = 192;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+enum Record {
+    BatchV1(Batch),
+    /// Without these, a lane that has lost its start to damage would look like one that was pruned.
+    FloorsV1(Vec<(LaneId, Tip)>),
+}
+
+#[derive(Clone, Copy)]
+struct Slot {
+    position: Position,
+    digest: u64,
+    mark: Option<Height>,
+}
+
+#[derive(Default)]
+struct Lane {
+    since: u64,
+    floor: Tip,
+    /// The batches after the floor.
+    slots: VecDeque<Slot>,
+    /// The newest synced batch, and its mark.
+    synced: (Tip, Option<Height>),
+    early: BTreeMap<u64, Batch>,
+}
+
+impl Lane {
+    fn tip(&self) -> Tip {
+        let digest = self.slots.back().map_or(self.floor.digest, |slot| slot.digest);
+        Tip { seq: self.floor.seq + self.slots.len() as u64, digest }
+    }
+
+    fn slot(&self, seq: u64) -> Option<&Slot> {
+        self.slots.get(seq.checked_sub(self.floor.seq + 1)? as usize)
+    }
+}
+
+pub struct Shelf {
+    log: Log,
+    lanes: BTreeMap<LaneId, Lane>,
+    unsynced: VecDeque<(Position, Batch)>,
+    /// Lanes whose receipts the primary has not had.
+    changed: BTreeSet<LaneId>,
+    early_bytes: usize,
+    /// A record of the floors, and how far the log can be trimmed once that is synced.
+    trim: Option<(Position, Position)>,
+}
+
+impl Shelf {
+    pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
+        let mut found: BTreeMap<LaneId, (Lane, BTreeMap<u64, Slot>)> = BTreeMap::new();
+        let (log, _) = Log::open(disk, |position, record| match record {
+            Record::BatchV1(batch) => {
+                let (lane, slots) = found.entry(batch.lane).or_default();
+                lane.since = batch.since;
+                slots.insert(batch.tip.seq, Slot { position, digest: batch.tip.digest, mark: batch.mark });
+            }
+            Record::FloorsV1(floors) => {
+                floors.into_iter().for_each(|(id, floor)| found.entry(id).or_default().0.floor = floor);
+            }
+        })?;
+        let mut lanes = BTreeMap::new();
+        for (id, (mut lane, slots)) in found {
+            lane.slots = (lane.floor.seq + 1..).map_while(|seq| slots.get(&seq).copied()).collect();
+            lane.synced = (lane.tip(), lane.slots.back().and_then(|slot| slot.mark));
+            lanes.insert(id, lane);
+        }
+        Ok(Self {
+            log,
+            lanes,
+            unsynced: VecDeque::new(),
+            changed: BTreeSet::new(),
+            early_bytes: 0,
+            trim: None,
+        })
+    }
+
+    /// The newest batch stored without a gap, synced or not.
+    pub fn tip(&self, lane: LaneId) -> u64 {
+        self.lanes.get(&lane).map_or(0, |lane| lane.tip().seq)
+    }
+
+    /// The last batch of the first gap, if later ones have arrived.
+    pub fn gap_end(&self, lane: LaneId) -> Option<u64> {
+        self.lanes.get(&lane)?.early.keys().next().map(|seq| seq - 1)
+    }
+
+    /// Stores a batch, or keeps it until those before it come. Returns whether it was new.
+    pub fn store(&mut self, batch: &Batch) -> Result<bool, Halt> {
+        let lane = self.lanes.entry(batch.lane).or_default();
+        let next = lane.tip().seq + 1;
+        if batch.tip.seq < next || lane.early.contains_key(&batch.tip.seq) {
+            return Ok(false);
+        }
+        lane.since = batch.since;
+        if batch.tip.seq == next || self.early_bytes < EARLY_BYTES {
+            self.early_bytes += weight(batch);
+            lane.early.insert(batch.tip.seq, batch.clone());
+        }
+        self.extend(batch.lane).map(|()| true)
+    }
+
+    /// Moves waiting batches into the log, as far as they follow on.
+    fn extend(&mut self, id: LaneId) -> Result<(), Halt> {
+        let Some(lane) = self.lanes.get_mut(&id) else { return Ok(()) };
+        while let (tip, Some(first)) = (lane.tip(), lane.early.first_entry())
+            && *first.key() <= tip.seq + 1
+        {
+            let batch = first.remove();
+            self.early_bytes -= weight(&batch);
+            if batch.tip.seq <= tip.seq {
+                continue;
+            }
+            if batch.parent != tip.digest {
+                return Err(Halt::Unsafe(format!(
+                    "batch {} of {id:?} does not follow the one stored",
+                    batch.tip.seq
+                )));
+            }
+            let position = self.log.append(&Record::BatchV1(batch.clone()));
+            lane.slots.push_back(Slot { position, digest: batch.tip.digest, mark: batch.mark });
+            self.unsynced.push_back((position, batch));
+        }
+        Ok(())
+    }
+
+    /// The first batches of `from..=to`.
+    pub fn read(&self, id: LaneId, from: u64, to: u64) -> Result<Vec<Batch>, Halt> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let Some(lane) = self.lanes.get(&id) else { return Ok(batches) };
+        for slot in (from..=to).map_while(|seq| lane.slot(seq)).take(READ_BATCHES) {
+            let batch = match self.unsynced.binary_search_by_key(&slot.position, |(position, _)| *position) {
+                Ok(index) => self.unsynced[index].1.clone(),
+                Err(_) => match self.log.read(slot.position)? {
+                    Some(Record::BatchV1(batch)) => batch,
+                    _ => {
+                        return Err(Halt::Unsafe(
+                            "a stored batch is damaged; a restart repairs it from peers".into(),
+                        ));
+                    }
+                },
+            };
+            bytes += batch.body.len();
+            batches.push(batch);
+            if bytes >= READ_BYTES {
+                break;
+            }
+        }
+        Ok(batches)
+    }
+
+    /// Lets go of what snapshots cover, and of lanes that ended before the primary's oldest anchor.
+    pub fn prune(&mut self, progress: &Progress) -> Result<(), Halt> {
+        let mut moved = false;
+        let listed = |id: &LaneId| progress.lanes.iter().any(|listed| listed.lane == *id);
+        for (id, lane) in self.lanes.extract_if(.., |id, lane| lane.since <= progress.base && !listed(id)) {
+            self.early_bytes -= lane.early.values().map(weight).sum::<usize>();
+            self.changed.insert(id);
+            moved = true;
+        }
+        for listed in &progress.lanes {
+            let (lane, floor) = (self.lanes.entry(listed.lane).or_default(), listed.floor);
+            if floor.seq > lane.floor.seq {
+                lane.slots.drain(..((floor.seq - lane.floor.seq) as usize).min(lane.slots.len()));
+                lane.floor = floor;
+                if lane.synced.0.seq < floor.seq {
+                    lane.synced = (floor, None);
+                    self.changed.insert(listed.lane);
+                }
+                self.extend(listed.lane)?;
+                moved = true;
+            }
+        }
+        if moved {
+            let floors = self.lanes.iter().map(|(&id, lane)| (id, lane.floor)).collect();
+            let record = self.log.append(&Record::FloorsV1(floors));
+            let oldest =
+                self.lanes.values().filter_map(|lane| lane.slots.front()).map(|slot| slot.position).min();
+            self.trim = Some((record, oldest.map_or(record, |oldest| oldest.min(record))));
+        }
+        Ok(())
+    }
+
+    pub fn sync(&mut self) {
+        self.log.sync();
+    }
+
+    /// The receipts that have changed. A batch counts only once its sync has completed.
+    pub fn take_receipts(&mut self) -> io::Result<Vec<Receipt>> {
+        let durable = self.log.poll()?;
+        while let Some((_, batch)) = self.unsynced.pop_front_if(|(position, _)| *position <= durable) {
+            if let Some(lane) =
+                self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
+            {
+                lane.synced = (batch.tip, batch.mark);
+                self.changed.insert(batch.lane);
+            }
+        }
+        if let Some((_, keep)) = self.trim.take_if(|(record, _)| *record <= durable) {
+            self.log.trim(keep);
+        }
+        let receipt = |lane| {
+            let (tip, mark) = self.lanes.get(&lane).map_or_else(Default::default, |lane| lane.synced);
+            Receipt { lane, tip, mark }
+        };
+        Ok(std::mem::take(&mut self.changed).into_iter().map(receipt).collect())
+    }
+
+    /// Makes the next receipts cover every lane.
+    pub fn repeat_receipts(&mut self) {
+        self.changed.extend(self.lanes.keys());
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.log.disk_bytes()
+    }
+}
+
+fn weight(batch: &Batch) -> usize {
+    batch.body.len() + BATCH_OVERHEAD_BYTES
+}

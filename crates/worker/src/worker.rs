@@ -1,0 +1,335 @@
+//! The worker's state machine.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::io;
+
+use tidewater_types::batch::{Batch, LaneId};
+use tidewater_types::disk::Disk;
+use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::peer::{
+    Decline, LaneProgress, Message, Progress, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
+};
+use tidewater_types::venue::Layout;
+use tidewater_types::{GatewayId, Incarnation, Micros, NodeId, ReplicaId, Shard};
+
+use crate::author::Author;
+use crate::health::{Condition, Health};
+use crate::intake::Intake;
+use crate::repair::Repair;
+use crate::shelf::Shelf;
+
+const HEARTBEAT_US: Micros = 10_000;
+/// Admission's control step needs a poll this often.
+const POLL_US: Micros = 5_000;
+/// Fetches are served this far apart, so that a replica catching up cannot crowd out trading.
+const FETCH_GAP_US: Micros = 400;
+const MAX_FETCHES: usize = 1_024;
+/// Waiting batches count as a backlog only when they are large: a slow link is no reason to throttle.
+const BACKLOG_BYTES: usize = 2 << 20;
+
+struct Fetch {
+    asker: NodeId,
+    lane: LaneId,
+    from: u64,
+    to: u64,
+}
+
+pub struct Worker {
+    replica: ReplicaId,
+    shard: Shard,
+    incarnation: Incarnation,
+    pace_us: Micros,
+    intake: Intake,
+    shelf: Shelf,
+    repair: Repair,
+    health: Health,
+    /// A committed anchor that names this worker's lanes. It writes nothing before it knows one.
+    since: Option<u64>,
+    lanes: Vec<LaneProgress>,
+    gateways: BTreeSet<GatewayId>,
+    /// The executors that want each batch as it arrives, and the batches that they are owed.
+    streams: BTreeSet<NodeId>,
+    arrived: Vec<Batch>,
+    fetches: VecDeque<Fetch>,
+    fetch_due_us: Micros,
+    usage_due_us: Micros,
+    heartbeat_due_us: Micros,
+    dialled: bool,
+    halt: Option<Halt>,
+}
+
+impl Worker {
+    /// `incarnation` must be random, and not 0.
+    pub fn open(
+        replica: ReplicaId,
+        shard: Shard,
+        layout: Layout,
+        incarnation: Incarnation,
+        disk: Box<dyn Disk>,
+    ) -> io::Result<Self> {
+        Ok(Self {
+            replica,
+            shard,
+            incarnation,
+            pace_us: layout.pace_us,
+            intake: Intake::new(replica, shard, &layout, incarnation),
+            shelf: Shelf::open(disk)?,
+            repair: Repair::new(replica, &layout),
+            health: Health::new(&layout),
+            since: None,
+            lanes: Vec::new(),
+            gateways: BTreeSet::new(),
+            streams: BTreeSet::new(),
+            arrived: Vec::new(),
+            fetches: VecDeque::new(),
+            fetch_due_us: 0,
+            usage_due_us: 0,
+            heartbeat_due_us: 0,
+            dialled: false,
+            halt: None,
+        })
+    }
+
+    /// The same worker on the other replicas.
+    fn peers(&self) -> impl Iterator<Item = NodeId> + use<> {
+        let (me, shard) = (self.replica, self.shard);
+        ReplicaId::all()
+            .filter(move |&replica| replica != me)
+            .map(move |replica| NodeId::Worker(replica, shard))
+    }
+
+    fn condition(&self, now_us: Micros) -> Condition {
+        self.health.condition(now_us, self.since.is_some(), &self.intake.authors)
+    }
+
+    fn handle(
+        &mut self,
+        now_us: Micros,
+        from: NodeId,
+        message: ToWorker,
+        out: &mut Outbox,
+    ) -> Result<(), Halt> {
+        match (from, message) {
+            (NodeId::Gateway(gateway), ToWorker::Submit { copies, mark }) => {
+                self.submit(now_us, gateway, &copies, out);
+                self.intake.marks.set(gateway, mark);
+            }
+            (NodeId::Gateway(_), ToWorker::AskShare { id, holder }) => {
+                out.send(from, ToGateway::Share { id, rates_per_s: self.intake.admission.share(holder) });
+            }
+            (NodeId::Worker(..), ToWorker::Batch { batch }) => self.receive(batch, true)?,
+            (NodeId::Worker(..), ToWorker::Fetched { lane, batches }) => {
+                self.repair.note_answer(now_us, lane, batches.is_empty());
+                let committed =
+                    self.lanes.iter().find(|listed| listed.lane == lane).and_then(|listed| listed.committed);
+                for batch in batches {
+                    let current = Some(batch.tip.seq) > committed;
+                    self.receive(batch, current)?;
+                }
+                self.repair.ask(now_us, &self.lanes, &self.shelf, out);
+            }
+            (NodeId::Worker(replica, _), ToWorker::Usage(usage)) => {
+                self.intake.admission.apply_usage(now_us, replica, &usage)
+            }
+            (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Fetch { lane, from: first, to }) => {
+                // An asker that gets no answer tries elsewhere.
+                if self.fetches.len() < MAX_FETCHES {
+                    self.fetches.push_back(Fetch { asker: from, lane, from: first, to });
+                }
+            }
+            (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
+            (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
+            (NodeId::Executor(_), ToWorker::Policy(policy)) => self.intake.admission.set_policy(&policy),
+            (NodeId::Primary(_), ToWorker::Progress(progress)) => {
+                self.follow(now_us, *progress)?;
+                self.repair.ask(now_us, &self.lanes, &self.shelf, out);
+            }
+            (NodeId::Primary(_), ToWorker::Demand(shard, demand)) => {
+                self.intake.admission.apply_demand(now_us, shard, &demand)
+            }
+            _ => tracing::warn!(%from, "ignored a message that this peer should not send"),
+        }
+        Ok(())
+    }
+
+    fn submit(&mut self, now_us: Micros, gateway: GatewayId, copies: &[Submission], out: &mut Outbox) {
+        let unavailable = matches!(self.condition(now_us), Condition::Unavailable(_));
+        let mut decline = |copy| {
+            if unavailable {
+                Some(Decline::Unavailable)
+            } else {
+                self.intake.take(now_us, gateway, copy).err()
+            }
+        };
+        let declined: Vec<_> = copies.iter().filter_map(|copy| Some((copy.ticket, decline(copy)?))).collect();
+        if !declined.is_empty() {
+            out.send(NodeId::Gateway(gateway), ToGateway::Declined(declined));
+        }
+    }
+
+    /// Stores another replica's batch. Only a `current` one matters to the filter and the executors.
+    fn receive(&mut self, batch: Batch, current: bool) -> Result<(), Halt> {
+        if !batch.is_intact() || batch.lane.shard != self.shard {
+            tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch that is damaged or of another shard");
+        } else if self.shelf.store(&batch)? && current {
+            self.intake.observe(&batch);
+            self.arrived.push(batch);
+        }
+        Ok(())
+    }
+
+    fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
+        self.health.record(now_us, &progress);
+        self.intake.seen.advance(progress.time);
+        self.shelf.prune(&progress)?;
+        for author in &mut self.intake.authors {
+            let listed = progress.lanes.iter().find(|listed| listed.lane == author.lane);
+            if let Some(seq) = listed.and_then(|listed| listed.committed) {
+                self.since.get_or_insert(progress.committed);
+                author.commit(seq);
+            }
+        }
+        let authors = &self.intake.authors;
+        let crowded = authors.iter().map(Author::waiting_bytes).sum::<usize>() > BACKLOG_BYTES;
+        let replication_us = if crowded { self.health.lag_us(now_us, authors) / 2 } else { 0 };
+        self.intake.admission.set_backlog(progress.backlog_us.max(replication_us));
+        self.lanes = progress.lanes;
+        Ok(())
+    }
+
+    /// Cuts the batches that are due, and returns when the next is.
+    fn cut_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
+        let Some(since) = self.since else { return Ok(Micros::MAX) };
+        let mark = self.intake.marks.lowest(now_us);
+        let mut due_us = Micros::MAX;
+        for kind in 0..self.intake.authors.len() {
+            if self.intake.authors[kind].due_us(mark) <= now_us {
+                let batch = self.intake.authors[kind].cut(now_us, since, mark);
+                self.shelf.store(&batch)?;
+                self.arrived.push(batch.clone());
+                out.multicast(self.peers(), ToWorker::Batch { batch });
+                // Usage rides in the same packets.
+                if now_us >= self.usage_due_us {
+                    self.share_usage(now_us, out);
+                }
+            }
+            due_us = due_us.min(self.intake.authors[kind].due_us(mark));
+        }
+        Ok(due_us)
+    }
+
+    fn share_usage(&mut self, now_us: Micros, out: &mut Outbox) {
+        self.usage_due_us = now_us + self.pace_us;
+        if let Some(usage) = self.intake.admission.take_usage(now_us) {
+            out.multicast(self.peers(), ToWorker::Usage(usage));
+        }
+    }
+
+    fn serve_fetch(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
+        while now_us >= self.fetch_due_us
+            && let Some(Fetch { asker, lane, from, to }) = self.fetches.pop_front()
+        {
+            let batches = self.shelf.read(lane, from, to)?;
+            if batches.len() > 8 {
+                self.fetch_due_us = now_us + FETCH_GAP_US;
+            }
+            match asker {
+                NodeId::Worker(..) => out.send(asker, ToWorker::Fetched { lane, batches }),
+                _ => out.send(asker, ToExecutor::Fetched { lane, batches }),
+            }
+        }
+        Ok(if self.fetches.is_empty() { Micros::MAX } else { self.fetch_due_us })
+    }
+}
+
+impl Machine for Worker {
+    fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
+        if let Message::Worker(message) = message
+            && let Err(halt) = self.handle(now.mono_us, from, message, out)
+        {
+            self.halt = Some(halt);
+        }
+    }
+
+    fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
+        match peer {
+            NodeId::Primary(_) => {
+                self.health.lose_primary();
+                self.shelf.repeat_receipts();
+                self.heartbeat_due_us = 0;
+            }
+            NodeId::Worker(replica, _) => self.repair.set_link(replica, up),
+            NodeId::Gateway(gateway) if up => _ = self.gateways.insert(gateway),
+            NodeId::Gateway(gateway) => {
+                self.gateways.remove(&gateway);
+                self.intake.marks.set(gateway, None);
+            }
+            NodeId::Executor(_) | NodeId::Follower(_) => _ = self.streams.remove(&peer),
+        }
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
+        let (now_us, primary) = (now.mono_us, NodeId::Primary(self.replica));
+        if let Some(halt) = self.halt.take() {
+            return Err(halt);
+        }
+        if !std::mem::replace(&mut self.dialled, true) {
+            out.dial(primary);
+            self.peers().take(self.replica.index()).for_each(|peer| out.dial(peer));
+        }
+        let lanes = self.shelf.take_receipts()?;
+        let heartbeat = now_us >= self.heartbeat_due_us;
+        if heartbeat || !lanes.is_empty() {
+            out.send(
+                primary,
+                ToPrimary::Receipts { incarnation: self.incarnation, opened: self.since.is_some(), lanes },
+            );
+        }
+        let batch_due_us = self.cut_batches(now_us, out)?;
+        self.shelf.sync();
+        if !self.arrived.is_empty() {
+            out.multicast(
+                self.streams.iter().copied(),
+                ToExecutor::Batches(std::mem::take(&mut self.arrived)),
+            );
+        }
+        if now_us >= self.usage_due_us + self.pace_us {
+            self.share_usage(now_us, out);
+        }
+        if let Some(demand) = self.intake.admission.tick(now_us) {
+            out.send(primary, ToPrimary::Demand(demand));
+        }
+        if heartbeat {
+            self.heartbeat_due_us = now_us + HEARTBEAT_US;
+            let healthy = self.condition(now_us) == Condition::Healthy;
+            out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::Health { healthy });
+        }
+        let fetch_due_us = self.serve_fetch(now_us, out)?;
+        Ok(batch_due_us.min(fetch_due_us).min(self.heartbeat_due_us).min(now_us + POLL_US))
+    }
+
+    fn status(&self, now: Now) -> Status {
+        let mut status = Status::default();
+        let missing: u64 = self
+            .lanes
+            .iter()
+            .map(|listed| listed.committed.unwrap_or(0).saturating_sub(self.shelf.tip(listed.lane)))
+            .sum();
+        let condition = self.condition(now.mono_us);
+        if let Condition::Slow(cause) | Condition::Unavailable(cause) = condition {
+            status.waiting_for = Some(format!("{cause}; {missing} committed batches to fetch"));
+        }
+        status.add("lanes_healthy", &[], f64::from(u8::from(condition == Condition::Healthy)));
+        status.add(
+            "lane_lag_seconds",
+            &[],
+            self.health.lag_us(now.mono_us, &self.intake.authors) as f64 / 1e6,
+        );
+        status.add("missing_batches", &[], missing as f64);
+        status.add("late_gateways", &[], self.intake.marks.late() as f64);
+        status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
+        status.add("log_bytes", &[], self.shelf.disk_bytes() as f64);
+        self.intake.admission.report(now.mono_us, &mut status);
+        status
+    }
+}
