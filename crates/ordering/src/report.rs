@@ -20,7 +20,7 @@ impl Primary {
         for (name, value) in [
             ("leading", u64::from(matches!(self.role, Role::Leading(_)))),
             ("term", chain.term().number),
-            ("committed_anchor", chain.committed().id.index),
+            ("committed_index", chain.committed().id.index),
             ("committed_height", chain.committed().height.0),
             ("oldest_anchor", chain.base().id.index),
             ("live_replicas", view.peers.live(now_us).count() as u64 + 1),
