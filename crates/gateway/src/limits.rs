@@ -41,4 +41,4 @@ pub const MAX_SUBSCRIPTIONS_PER_HOLDER: u32 = 1024;
 /// Subscriptions end once their connection has been too full to take more for this long.
 pub const SLOW_READER_US: Micros = 5_000_000;
 /// A topic that has said nothing for between one and two times this many blocks sends an empty update.
-pub const CURSOR_EVERY_BLOCKS: u64 = 128;
+pub const CURSOR_EVERY_BLOCKS: u64 = 64;

@@ -4,6 +4,7 @@
 mod admin;
 mod data;
 mod driver;
+mod gateway;
 mod launcher;
 mod metrics;
 mod roles;

@@ -7,6 +7,9 @@ use tidewater_types::NodeId;
 use crate::Options;
 use crate::driver::Driver;
 
-pub(crate) fn run(_cluster: &ClusterFile, node: NodeId, _driver: Driver, _options: Options) -> Result<()> {
-    bail!("this build has no machine for {node}")
+pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, _options: Options) -> Result<()> {
+    match node {
+        NodeId::Gateway(id) => crate::gateway::run(cluster, id, driver),
+        _ => bail!("this build has no machine for {node}"),
+    }
 }

@@ -1,12 +1,9 @@
 //! Finds a topic's records in a block, and turns them into what its subscribers may see.
 
 use borsh::BorshDeserialize;
+use tidewater_types::Action;
 use tidewater_types::block::{Party, Record};
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::{AccountId, Action, Money};
-
-/// Stands for the other side of a fill.
-const STRANGER: Party = Party { account: AccountId(u32::MAX), order: None, fee: Money(0) };
 
 /// Each topic with the offset of each of its records in a block's body, in order. It is one flat
 /// allocation, so the trading thread spends nothing on topics that nobody follows, nor on dropping it.
@@ -73,7 +70,7 @@ pub fn update(topic: Topic, mut records: Vec<Record>) -> Update {
             for party in
                 [&mut fill.maker, &mut fill.taker].into_iter().filter(|party| party.account != account)
             {
-                *party = STRANGER;
+                *party = Party::HIDDEN;
             }
         }
         return Update::Account(records);

@@ -1,0 +1,60 @@
+//! Runs a gateway. One thread holds its machine, its links and its clients' sockets, so that a message
+//! crosses no queue between a client and a worker. Handshakes, signatures and the decoding of blocks
+//! are slow, and have threads of their own.
+
+mod bridged;
+mod doorman;
+mod pool;
+mod sockets;
+
+use std::net::TcpListener;
+
+use tidewater_config::{ClusterFile, tls};
+use tidewater_gateway::Gateway;
+use tidewater_net::{listen, mono_us};
+use tidewater_types::GatewayId;
+
+use self::bridged::Bridged;
+use self::pool::Pool;
+use self::sockets::Sockets;
+use crate::Driver;
+
+pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> anyhow::Result<()> {
+    let config = &cluster.gateways[usize::from(id.0)];
+    let tls = tls::gateway_config(&cluster.folder, id)?;
+    let mut gateway = Gateway::new(id, config.home, config.follower, cluster.layout(), rand::random());
+
+    let wake = driver.net.waker();
+    let arrivals = doorman::spawn(listen(config.clients.resolve()?)?, tls.clone(), wake.clone())?;
+    let mut sockets = Sockets::new(arrivals);
+    let pool = Pool::spawn(&wake)?;
+    let (bridge, port) = tidewater_bridge::new(move || wake());
+    let mut bridged = Bridged::new(port);
+    let _api = tidewater_api::serve(TcpListener::from(listen(config.http.resolve()?)?), tls, bridge)?;
+
+    let mut deadline_us = 0;
+    loop {
+        // Whatever a client had sent by this time, the wait reports.
+        let read_at_us = mono_us();
+        let now = driver.wait(&mut gateway, deadline_us)?;
+        sockets.admit(now, driver.net.registry(), &mut gateway);
+        sockets.notice(driver.net.ready());
+        let unread = sockets.read(now, &mut gateway) | bridged.read(now, &mut gateway);
+        gateway.set_input_read(read_at_us, unread);
+        pool.finished().for_each(|done| gateway.handle_done(now, done));
+
+        deadline_us = driver.settle(&mut gateway)?;
+
+        gateway.jobs().for_each(|job| pool.start(job));
+        for (connection, reply) in gateway.replies() {
+            match bridged::virtual_id(connection) {
+                Some(id) => bridged.send(id, reply),
+                None => sockets.send(now, connection, &reply),
+            }
+        }
+        bridged.review(now, &mut gateway);
+        if sockets.write(now, &mut gateway) || unread {
+            deadline_us = 0;
+        }
+    }
+}

@@ -1,0 +1,90 @@
+//! The JSON API's connections, which reach the gateway through the bridge.
+
+use foldhash::{HashMap, HashSet};
+use tidewater_bridge::{Event, MAX_UNREAD_REPLIES, Port, VirtualId};
+use tidewater_gateway::{ConnectionId, Gateway};
+use tidewater_types::Micros;
+use tidewater_types::client::Reply;
+use tidewater_types::machine::Now;
+use tokio::sync::mpsc::Sender;
+
+const EVENTS_PER_TURN: usize = 1024;
+/// A connection is congested while it has this many replies unread.
+const CONGESTED_REPLIES: usize = 1024;
+const REVIEW_EVERY_US: Micros = 1_000;
+/// Sets these connections' ids apart from those of sockets.
+const VIRTUAL: u64 = 1 << 63;
+
+pub fn virtual_id(connection: ConnectionId) -> Option<VirtualId> {
+    connection.0.checked_sub(VIRTUAL).map(VirtualId)
+}
+
+fn connection_id(id: VirtualId) -> ConnectionId {
+    ConnectionId(VIRTUAL + id.0)
+}
+
+pub struct Bridged {
+    port: Port,
+    open: HashMap<VirtualId, Sender<Reply>>,
+    congested: HashSet<VirtualId>,
+    review_at_us: Micros,
+}
+
+fn unread(replies: &Sender<Reply>) -> usize {
+    MAX_UNREAD_REPLIES - replies.capacity()
+}
+
+impl Bridged {
+    pub fn new(port: Port) -> Self {
+        Self { port, open: HashMap::default(), congested: HashSet::default(), review_at_us: 0 }
+    }
+
+    /// Says whether input is left.
+    pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
+        self.port.take(EVENTS_PER_TURN, |id, event| match event {
+            Event::Opened(replies) => {
+                self.open.insert(id, replies);
+                gateway.open(now, connection_id(id));
+            }
+            Event::Request(request) => gateway.handle_request(now, connection_id(id), request),
+            Event::Vouched(public_key) => gateway.vouch(now, connection_id(id), public_key),
+            Event::Closed => {
+                self.open.remove(&id);
+                gateway.close(connection_id(id));
+            }
+        })
+    }
+
+    pub fn send(&mut self, id: VirtualId, mut reply: Reply) {
+        let Some(replies) = self.open.get(&id) else { return };
+        // The last place is kept for saying why.
+        if replies.capacity() == 1 {
+            reply = Reply::Goodbye { reason: format!("slow: {MAX_UNREAD_REPLIES} replies were left unread") };
+        }
+        let is_last = matches!(reply, Reply::Goodbye { .. });
+        let ended = replies.try_send(reply).is_err() || is_last;
+        if ended || unread(replies) >= CONGESTED_REPLIES {
+            self.congested.insert(id);
+        }
+        if ended {
+            self.open.remove(&id);
+        }
+    }
+
+    /// Tells the gateway which connections have filled up, emptied or ended.
+    pub fn review(&mut self, now: Now, gateway: &mut Gateway) {
+        if now.mono_us < self.review_at_us {
+            return;
+        }
+        self.review_at_us = now.mono_us + REVIEW_EVERY_US;
+        self.congested.retain(|&id| {
+            let Some(replies) = self.open.get(&id) else {
+                gateway.close(connection_id(id));
+                return false;
+            };
+            let congested = unread(replies) >= CONGESTED_REPLIES;
+            gateway.set_congested(connection_id(id), congested);
+            congested
+        });
+    }
+}

@@ -1,0 +1,251 @@
+//! Clients' sockets. Reading and writing each have a budget for one turn of the loop and two queues,
+//! so that neither a noisy connection nor a crowd of feeds keeps a quiet sender waiting.
+
+use std::collections::VecDeque;
+
+use crossbeam_channel::Receiver;
+use foldhash::{HashMap, HashSet};
+use mio::{Interest, Registry, Token};
+use tidewater_gateway::{ConnectionId, Gateway};
+use tidewater_net::{Readiness, TlsStream};
+use tidewater_types::Micros;
+use tidewater_types::client::{Reply, Update, append_frame};
+use tidewater_types::machine::Now;
+
+/// One read: about 350 cancels.
+pub const READ_BYTES: usize = 16 * 1024;
+/// A system call costs about as much as handling this many bytes.
+const CALL_BYTES: usize = 1024;
+/// The budgets of one turn, for the first queue and the second.
+const READ_BUDGET_BYTES: [usize; 2] = [96 * 1024, 32 * 1024];
+const WRITE_BUDGET_BYTES: [usize; 2] = [128 * 1024, 16 * 1024];
+const ARRIVALS_PER_TURN: usize = 16;
+
+/// With this much unsent, a connection's feeds pause.
+const CONGESTED_BYTES: usize = 256 * 1024;
+/// With this much unsent, besides its one largest reply, a connection is closed.
+const MAX_BACKLOG_BYTES: usize = 16 << 20;
+/// With this much unsent in all, every congested connection is closed.
+const MAX_TOTAL_BACKLOG_BYTES: usize = 512 << 20;
+/// A connection whose socket takes nothing for this long is closed.
+const STUCK_US: Micros = 15_000_000;
+/// How long a client has to read its `Goodbye`. Closing with its input unread would destroy that.
+const LINGER_US: Micros = 3_000_000;
+const REVIEW_EVERY_US: Micros = 100_000;
+
+/// Two queues of connections. The first is served first, and the second is never starved.
+type Turns = [VecDeque<ConnectionId>; 2];
+
+struct Client {
+    stream: TlsStream,
+    awaits_read: bool,
+    awaits_write: [bool; 2],
+    congested: bool,
+    /// The longest reply since the backlog was last empty.
+    largest_bytes: usize,
+    /// When the socket last took something.
+    wrote_us: Micros,
+    /// Set once it has been sent a `Goodbye`.
+    close_at_us: Option<Micros>,
+}
+
+impl Client {
+    fn queue_write(&mut self, id: ConnectionId, queue: usize, writers: &mut Turns) {
+        if !std::mem::replace(&mut self.awaits_write[queue], true) {
+            writers[queue].push_back(id);
+        }
+    }
+}
+
+pub struct Sockets {
+    arrivals: Receiver<TlsStream>,
+    admitted: u64,
+    clients: HashMap<ConnectionId, Client>,
+    /// Those that have just become readable, then those that one read did not empty.
+    readers: Turns,
+    /// Those with an answer or a header to send, then those with only other feeds or old backlog.
+    writers: Turns,
+    /// Those with a full socket, or that are closing.
+    watched: HashSet<ConnectionId>,
+    review_at_us: Micros,
+}
+
+impl Sockets {
+    pub fn new(arrivals: Receiver<TlsStream>) -> Self {
+        Self {
+            arrivals,
+            admitted: 0,
+            clients: HashMap::default(),
+            readers: Turns::default(),
+            writers: Turns::default(),
+            watched: HashSet::default(),
+            review_at_us: 0,
+        }
+    }
+
+    pub fn admit(&mut self, now: Now, registry: &Registry, gateway: &mut Gateway) {
+        for mut stream in self.arrivals.try_iter().take(ARRIVALS_PER_TURN) {
+            self.admitted += 1;
+            let (id, token) = (ConnectionId(self.admitted), Token(self.admitted as usize));
+            if let Err(error) = registry.register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)
+            {
+                tracing::warn!(%error, "cannot take on a client");
+                continue;
+            }
+            let client = Client {
+                stream,
+                awaits_read: true,
+                awaits_write: [false; 2],
+                congested: false,
+                largest_bytes: 0,
+                wrote_us: now.mono_us,
+                close_at_us: None,
+            };
+            self.clients.insert(id, client);
+            // Requests may have come in with the end of the handshake.
+            self.readers[0].push_back(id);
+            gateway.open(now, id);
+        }
+    }
+
+    pub fn notice(&mut self, ready: &[Readiness]) {
+        for &readiness in ready {
+            let id = ConnectionId(readiness.token.0 as u64);
+            let Some(client) = self.clients.get_mut(&id) else { continue };
+            let was_blocked = !client.stream.can_flush();
+            client.stream.notice(readiness);
+            if client.stream.is_readable() && !std::mem::replace(&mut client.awaits_read, true) {
+                self.readers[0].push_back(id);
+            }
+            if was_blocked && client.stream.can_flush() {
+                client.queue_write(id, 1, &mut self.writers);
+            }
+        }
+    }
+
+    /// Says whether input is left.
+    pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
+        for (queue, mut budget_bytes) in READ_BUDGET_BYTES.into_iter().enumerate() {
+            while budget_bytes > 0
+                && let Some(id) = self.readers[queue].pop_front()
+            {
+                budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + self.read_one(now, id, gateway));
+            }
+        }
+        self.readers.iter().any(|queue| !queue.is_empty())
+    }
+
+    fn read_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) -> usize {
+        let Some(client) = self.clients.get_mut(&id) else { return 0 };
+        let result = client.stream.receive_at_most(READ_BYTES);
+        let received = client.stream.received();
+        let used = match client.close_at_us {
+            Some(_) => received.len(),
+            None => gateway.handle_bytes(now, id, received),
+        };
+        client.stream.consume(used);
+        client.awaits_read = client.stream.is_readable();
+        if result.is_err() {
+            self.close(id, gateway);
+        } else if client.awaits_read {
+            self.readers[1].push_back(id);
+        }
+        used
+    }
+
+    fn close(&mut self, id: ConnectionId, gateway: &mut Gateway) {
+        self.clients.remove(&id);
+        gateway.close(id);
+    }
+
+    pub fn send(&mut self, now: Now, id: ConnectionId, reply: &Reply) {
+        let Some(client) = self.clients.get_mut(&id) else { return };
+        let before_bytes = client.stream.backlog_bytes();
+        append_frame(client.stream.outbound(), reply);
+        client.largest_bytes = client.largest_bytes.max(client.stream.backlog_bytes() - before_bytes);
+        if let Reply::Goodbye { .. } = reply {
+            client.close_at_us = Some(now.mono_us + LINGER_US);
+            self.watched.insert(id);
+        }
+        let can_wait =
+            matches!(reply, Reply::Feed { update, .. } if !matches!(update, Update::Header { .. }));
+        // One that is filling up goes first too, so that the gateway learns of it in this turn.
+        let queue = usize::from(can_wait && client.stream.backlog_bytes() < CONGESTED_BYTES);
+        client.queue_write(id, queue, &mut self.writers);
+    }
+
+    /// Says whether there is work for another turn.
+    pub fn write(&mut self, now: Now, gateway: &mut Gateway) -> bool {
+        let mut more = !self.arrivals.is_empty();
+        for (queue, mut budget_bytes) in WRITE_BUDGET_BYTES.into_iter().enumerate() {
+            while budget_bytes > 0
+                && let Some(id) = self.writers[queue].pop_front()
+            {
+                let Some(client) = self.clients.get_mut(&id) else { continue };
+                client.awaits_write[queue] = false;
+                let (before_bytes, was_congested) = (client.stream.backlog_bytes(), client.congested);
+                let written_bytes = before_bytes - self.write_one(now, id, gateway);
+                budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + written_bytes);
+                // Its feeds may be able to go on.
+                more |= was_congested;
+            }
+        }
+        if now.mono_us >= self.review_at_us {
+            self.review(now.mono_us, gateway);
+        }
+        more || self.writers.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Returns the backlog that is left.
+    fn write_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) -> usize {
+        let client = self.clients.get_mut(&id).expect("the caller found it");
+        if client.stream.can_flush() {
+            client.wrote_us = now.mono_us;
+        }
+        if client.stream.flush_chunk().is_err() {
+            self.close(id, gateway);
+            return 0;
+        }
+        let backlog_bytes = client.stream.backlog_bytes();
+        if client.stream.can_flush() {
+            client.queue_write(id, 1, &mut self.writers);
+        } else if backlog_bytes > 0 {
+            self.watched.insert(id);
+        } else {
+            client.largest_bytes = 0;
+        }
+        if client.congested != (backlog_bytes >= CONGESTED_BYTES) {
+            client.congested = !client.congested;
+            gateway.set_congested(id, client.congested);
+        }
+        if backlog_bytes > MAX_BACKLOG_BYTES + client.largest_bytes {
+            gateway
+                .dismiss(id, &format!("slow: {} MiB of replies were left unread", MAX_BACKLOG_BYTES >> 20));
+        }
+        backlog_bytes
+    }
+
+    /// Closes the connections that have lingered long enough, and dismisses those that do not read.
+    fn review(&mut self, now_us: Micros, gateway: &mut Gateway) {
+        self.review_at_us = now_us + REVIEW_EVERY_US;
+        let watched = self.watched.iter().filter_map(|id| self.clients.get(id));
+        let crowded =
+            watched.map(|client| client.stream.backlog_bytes()).sum::<usize>() > MAX_TOTAL_BACKLOG_BYTES;
+        self.watched.retain(|&id| {
+            let Some(client) = self.clients.get(&id) else { return false };
+            match client.close_at_us {
+                Some(at_us) if now_us >= at_us || crowded => drop(self.clients.remove(&id)),
+                Some(_) => {}
+                None if client.stream.backlog_bytes() == 0 => return false,
+                None if crowded && client.congested => {
+                    gateway.dismiss(id, "slow: too many replies were left unread")
+                }
+                None if now_us >= client.wrote_us + STUCK_US => {
+                    gateway.dismiss(id, &format!("slow: nothing was read for {} s", STUCK_US / 1_000_000));
+                }
+                None => {}
+            }
+            true
+        });
+    }
+}
