@@ -2,11 +2,14 @@
 
 mod init;
 mod node;
+mod up;
 
 use std::process::ExitCode;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Run a seven-replica venue on this machine, with demo markets and accounts
+    Up(up::Args),
     /// Turn a list of hosts into a cluster file, keys and a folder for each host
     Init(init::Args),
     /// Run one node of a venue
@@ -16,6 +19,7 @@ pub enum Command {
 impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
+            Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
         }

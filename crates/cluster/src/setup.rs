@@ -6,8 +6,9 @@ use std::thread;
 use anyhow::{Result, ensure};
 use tidewater_config::tls::Authority;
 use tidewater_config::{
-    ClusterFile, Folder, FollowerHost, GatewayHost, History, HostList, ReplicaHosts, Topology, VERSION,
+    ClusterFile, Folder, FollowerHost, GatewayHost, HostList, ReplicaHosts, Topology, VERSION,
 };
+use tidewater_types::retention::Retention;
 use tidewater_types::{Micros, ReplicaId};
 
 use crate::ports::Ports;
@@ -23,7 +24,7 @@ pub struct Options {
     /// By default it suits the number of cores.
     pub pace_us: Option<Micros>,
     /// By default, what the folder's cluster file said before.
-    pub history: Option<History>,
+    pub history: Option<Retention>,
     /// Prefers the same ports at every start to random ones.
     pub steady_ports: bool,
     /// The `tidewater` binary, if the running one is not.

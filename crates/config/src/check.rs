@@ -2,11 +2,13 @@
 
 use std::collections::HashMap;
 
+use tidewater_types::retention::Retention;
 use tidewater_types::{FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
 
-use crate::{Address, ClusterFile, History, HostList, Mistake};
+use crate::{Address, ClusterFile, HostList, Mistake};
 
 const MAX_SHARDS: u8 = 64;
+const MAX_HISTORY_MB: u64 = 1_000_000_000;
 const MAX_REGIONS: usize = 16;
 /// Of gateways, and of followers.
 const MAX_EDGE_NODES: usize = 4096;
@@ -69,11 +71,23 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
     Ok(())
 }
 
-fn settings(shards: u8, pace_us: Micros, history: History) -> Result<(), Mistake> {
+fn settings(shards: u8, pace_us: Micros, history: Retention) -> Result<(), Mistake> {
     Mistake::unless((1..=MAX_SHARDS).contains(&shards), "shards", format!("must be from 1 to {MAX_SHARDS}"))?;
     Mistake::unless((100..=50_000).contains(&pace_us), "pace_us", "must be from 100 to 50000")?;
-    Mistake::unless(history.keep_s >= 30, "history.keep_s", "must be at least 30")?;
-    Mistake::unless(history.keep_mb >= 64, "history.keep_mb", "must be at least 64")
+    for (key, mb) in [
+        ("blocks_mb", history.blocks_mb),
+        ("keys_mb", history.keys_mb),
+        ("replays_mb", history.replays_mb),
+        ("write_mb_per_s", history.write_mb_per_s),
+    ] {
+        Mistake::unless(
+            mb <= MAX_HISTORY_MB,
+            format!("history.{key}"),
+            format!("the limit is {MAX_HISTORY_MB}"),
+        )?;
+    }
+    let often = (1..=60_000).contains(&history.snapshot_every_ms);
+    Mistake::unless(often, "history.snapshot_every_ms", "must be from 1 to 60000")
 }
 
 fn round_trips(round_trips_ms: &[Vec<f64>]) -> Result<(), Mistake> {

@@ -5,6 +5,7 @@ use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Digest, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec};
 
@@ -32,7 +33,7 @@ pub struct ClusterFile {
     pub emulate: bool,
     pub genesis: GenesisKeys,
     #[serde(default)]
-    pub history: History,
+    pub history: Retention,
     #[serde(rename = "replica")]
     pub replicas: Vec<Replica>,
     #[serde(default, rename = "gateway", skip_serializing_if = "Vec::is_empty")]
@@ -48,20 +49,6 @@ pub struct GenesisKeys {
     pub operator: PublicKey,
     #[serde(with = "hex_key")]
     pub oracle: PublicKey,
-}
-
-/// How much of the past a node keeps. The oldest blocks go when either limit is passed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(default, deny_unknown_fields)]
-pub struct History {
-    pub keep_s: u64,
-    pub keep_mb: u64,
-}
-
-impl Default for History {
-    fn default() -> Self {
-        Self { keep_s: 3600, keep_mb: 4096 }
-    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

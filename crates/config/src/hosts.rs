@@ -5,12 +5,13 @@ use std::fs;
 use std::path::Path;
 
 use serde::Deserialize;
+use tidewater_types::retention::Retention;
 use tidewater_types::{FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::tls::Authority;
 use crate::{
-    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, History, NodeName, Replica, VERSION,
-    Worker, check, keys, read_toml,
+    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, VERSION, Worker,
+    check, keys, read_toml,
 };
 
 /// How many followers one node feeds while all is well.
@@ -31,7 +32,7 @@ pub struct HostList {
     #[serde(default)]
     pub open_admin: bool,
     #[serde(default)]
-    pub history: History,
+    pub history: Retention,
     #[serde(rename = "replica")]
     pub replicas: Vec<ReplicaHosts>,
     #[serde(default, rename = "gateway")]

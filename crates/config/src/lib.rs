@@ -13,7 +13,7 @@ mod topology;
 
 pub use address::Address;
 pub use error::Error;
-pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, History, NodeName, Replica, VERSION, Worker};
+pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, NodeName, Replica, VERSION, Worker};
 pub use folder::Folder;
 pub use hosts::{FollowerHost, GatewayHost, HostList, ReplicaHosts};
 pub use toml_file::{Mistake, read_toml};

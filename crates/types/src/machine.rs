@@ -4,7 +4,7 @@
 use serde::{Deserialize, Serialize};
 
 use crate::peer::{Message, ToExecutor, ToGateway, ToPrimary, ToWorker};
-use crate::{Class, HolderId, Micros, NodeId, UnixMillis};
+use crate::{Class, Height, HolderId, Micros, NodeId, UnixMillis};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Now {
@@ -89,6 +89,8 @@ pub struct Status {
     pub metrics: Vec<Metric>,
     /// A worker's busiest holders. They stay out of the metrics, which have no label per holder.
     pub holders: Vec<HolderLoad>,
+    /// An executor's state hashes, in hex, at a few recent heights that every replica picks alike.
+    pub hashes: Vec<(Height, String)>,
 }
 
 /// A counter if its name ends in `_total`, otherwise a gauge.
