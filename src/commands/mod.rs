@@ -3,6 +3,7 @@
 mod init;
 mod node;
 mod up;
+mod verify;
 
 use std::process::ExitCode;
 
@@ -14,6 +15,8 @@ pub enum Command {
     Init(init::Args),
     /// Run one node of a venue
     Node(node::Args),
+    /// Run a node's kept blocks again and confirm their hashes
+    Verify(verify::Args),
 }
 
 impl Command {
@@ -22,6 +25,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
+            Self::Verify(args) => verify::run(args),
         }
     }
 }

@@ -1,5 +1,6 @@
 //! The machine that joins the parts.
 
+use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
@@ -23,6 +24,9 @@ use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
 const HEARTBEAT_US: Micros = 10_000;
 /// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
 const ENTRIES_PER_POLL: usize = 2_048;
+/// The status shows the state hashes of a few round heights, so that those of different nodes overlap.
+const SHOWN_HASHES: usize = 4;
+const SHOWN_EVERY_BLOCKS: u64 = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Role {
@@ -50,6 +54,7 @@ pub struct Executor {
     replay_streams: Streams,
     /// When the next heartbeat is due, and whether the last said that this node serves.
     heartbeat: (Micros, bool),
+    shown: VecDeque<BlockHeader>,
     executed: u64,
     duplicates: u64,
 }
@@ -101,6 +106,7 @@ impl Executor {
             block_streams: Streams::default(),
             replay_streams: Streams::default(),
             heartbeat: (0, false),
+            shown: VecDeque::new(),
             executed: 0,
             duplicates: 0,
         })
@@ -139,6 +145,10 @@ impl Executor {
         let header = block.header;
         self.executed += u64::from(header.executed);
         self.duplicates += u64::from(header.duplicates);
+        if header.height.0.is_multiple_of(SHOWN_EVERY_BLOCKS) {
+            self.shown.push_front(header);
+            self.shown.truncate(SHOWN_HASHES);
+        }
         let pinned = self.replay_streams.pinned().into_iter().chain(self.lender.pinned(now_us)).min();
         self.history.replays.push(Arc::new(replay), pinned);
         self.history.blocks.push(block, self.block_streams.pinned());
@@ -290,16 +300,20 @@ impl Machine for Executor {
         if let Some(download) = &self.download {
             status.waiting_for = Some(download.describe());
         }
+        for header in self.shown.iter().rev() {
+            let (height, hash) = (header.height.to_string(), header.state.to_string());
+            status.add("header_hash", &[("height", &height), ("hash", &hash)], 1.0);
+        }
         let snapshot = self.snapshots.newest();
         for (name, value) in [
-            ("executor_height", self.runner.anchor.height.0),
-            ("executor_anchor", self.runner.anchor.id.index),
-            ("executor_serving", self.feed.is_caught_up().into()),
-            ("executor_executed_total", self.executed),
-            ("executor_duplicates_total", self.duplicates),
-            ("executor_queries_total", self.requests.answered),
-            ("executor_snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
-            ("executor_snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),
+            ("height", self.runner.anchor.height.0),
+            ("anchor", self.runner.anchor.id.index),
+            ("serving", self.feed.is_caught_up().into()),
+            ("executed_total", self.executed),
+            ("duplicates_total", self.duplicates),
+            ("queries_total", self.requests.answered),
+            ("snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
+            ("snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),
         ] {
             status.add(name, &[], value as f64);
         }

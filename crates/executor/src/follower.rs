@@ -147,7 +147,7 @@ impl Feed for FollowerFeed {
     }
 
     fn describe(&self, status: &mut Status) {
-        status.add("follower_lag_blocks", &[], self.lag().unwrap_or(0) as f64);
+        status.add("lag_blocks", &[], self.lag().unwrap_or(0) as f64);
         status.waiting_for = (!self.caught_up).then(|| match self.lag() {
             Some(lag) => format!("{lag} blocks to run"),
             None => format!("block {} from an upstream", self.received.0 + 1),

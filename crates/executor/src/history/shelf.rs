@@ -139,8 +139,8 @@ impl Shelf {
     }
 
     pub fn describe(&self, status: &mut Status) {
-        status.add("executor_history_bytes", &[("kind", self.kind)], self.bytes as f64);
-        status.add("executor_history_skipped_total", &[("kind", self.kind)], self.skipped as f64);
+        status.add("history_bytes", &[("kind", self.kind)], self.bytes as f64);
+        status.add("history_skipped_total", &[("kind", self.kind)], self.skipped as f64);
     }
 
     fn covering(&self, point: u64) -> Option<(u64, File)> {

@@ -261,11 +261,11 @@ impl Feed for ReplicaFeed {
     }
 
     fn describe(&self, status: &mut Status) {
-        status.add("executor_lag_anchors", &[], self.lag() as f64);
-        status.add("executor_cached_batch_bytes", &[], self.lanes.bytes() as f64);
+        status.add("lag_anchors", &[], self.lag() as f64);
+        status.add("cached_batch_bytes", &[], self.lanes.bytes() as f64);
         for source in &self.sources {
             let shard = source.shard.to_string();
-            status.add("executor_source_changes_total", &[("shard", &shard)], source.changes as f64);
+            status.add("source_changes_total", &[("shard", &shard)], source.changes as f64);
         }
         status.waiting_for = (!self.caught_up).then(|| match self.lag() {
             0..=NEAR_ANCHORS => "its primary to catch up".to_owned(),

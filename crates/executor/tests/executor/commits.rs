@@ -98,12 +98,12 @@ fn batches_that_never_commit_do_not_run_and_are_dropped() {
     let lost = world.junk(2, 100);
     world.restart_worker(2);
     world.commit(true);
-    assert!(world.metric(executor(0), "executor_cached_batch_bytes") > 0.0);
+    assert!(world.metric(executor(0), "cached_batch_bytes") > 0.0);
     let kept = world.junk(2, 1);
     world.run_ms(3_000);
     assert_eq!(world.fate(executor(0), lost), Fate::Unseen);
     assert!(matches!(world.fate(executor(0), kept), Fate::Ran { .. }));
-    assert_eq!(world.metric(executor(0), "executor_cached_batch_bytes"), 0.0);
+    assert_eq!(world.metric(executor(0), "cached_batch_bytes"), 0.0);
 }
 
 #[test]

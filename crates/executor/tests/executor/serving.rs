@@ -85,7 +85,7 @@ fn a_flood_of_queries_waits_or_is_refused_while_trading_goes_on() {
     world.junk(1, 1);
     world.commit(true);
     world.assert_agreed();
-    assert!(world.metric(NODE, "executor_queries_total") < 1_000.0);
+    assert!(world.metric(NODE, "queries_total") < 1_000.0);
 
     world.wait_ms(1_000);
     let answers = world.take_inbox();
