@@ -1,15 +1,46 @@
-//! Opens each role's machine on its disk.
+//! Opens each role's machine on its disk, and runs it.
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use tidewater_config::ClusterFile;
+use tidewater_executor::{Executor, Role};
+use tidewater_ordering::Primary;
+use tidewater_store::RealDisk;
 use tidewater_types::NodeId;
+use tidewater_types::retention::Retention;
+use tidewater_worker::Worker;
 
-use crate::Options;
 use crate::driver::Driver;
+use crate::{Options, gateway, incarnation};
 
-pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, _options: Options) -> Result<()> {
+pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: Options) -> Result<()> {
+    let (layout, wake) = (cluster.layout(), driver.net.waker());
+    let disk = || RealDisk::open(&cluster.folder.data(node), wake).map(Box::new);
     match node {
-        NodeId::Gateway(id) => crate::gateway::run(cluster, id, driver),
-        _ => bail!("this build has no machine for {node}"),
+        NodeId::Primary(replica) => {
+            let mut primary = Primary::open(replica, layout, incarnation(), disk()?)?;
+            if options.force_start {
+                tracing::warn!("forcing a start: whatever only the missing replicas hold will be lost");
+                primary.force_start();
+            }
+            driver.run(primary)
+        }
+        NodeId::Executor(replica) => driver.run(Executor::open(
+            Role::Replica(replica),
+            layout,
+            &cluster.genesis(),
+            cluster.history,
+            disk()?,
+        )?),
+        NodeId::Worker(replica, shard) => {
+            driver.run(Worker::open(replica, shard, layout, incarnation(), disk()?)?)
+        }
+        NodeId::Gateway(id) => gateway::run(cluster, id, driver),
+        NodeId::Follower(id) => {
+            let follower = cluster.follower(id);
+            let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
+            let history =
+                Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
+            driver.run(Executor::open(role, layout, &cluster.genesis(), history, disk()?)?)
+        }
     }
 }

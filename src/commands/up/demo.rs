@@ -21,7 +21,7 @@ const QUOTED_LEVELS: u32 = 5;
 
 /// Symbol, tick and lot in millionths, and price in ticks.
 const MAJORS: [(&str, u64, u64, u32); 3] =
-    [("BTC", 1_000_000, 1_000, 100_000), ("ETH", 100_000, 10_000, 40_000), ("SOL", 10_000, 100_000, 20_000)];
+    [("BTC", 1_000_000, 1_000, 50_000), ("ETH", 100_000, 10_000, 40_000), ("SOL", 10_000, 100_000, 20_000)];
 
 pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Result<()> {
     let operate = |operation| Action::Operate(Box::new(operation));
@@ -63,9 +63,10 @@ pub async fn keep_prices_fresh(oracle: &Sender) {
 }
 
 fn spec(number: usize) -> MarketSpec {
-    let major = MAJORS.get(number).map(|&(symbol, tick, lot, price)| (symbol.to_owned(), tick, lot, price));
+    let major =
+        MAJORS.get(number).map(|&(symbol, tick, lot, price)| (format!("{symbol}-PERP"), tick, lot, price));
     let (symbol, tick_micros, lot_micros, price) =
-        major.unwrap_or((format!("DEMO{number}"), 10_000, 100_000, 10_000));
+        major.unwrap_or((format!("DEMO{number}-PERP"), 10_000, 100_000, 10_000));
     MarketSpec {
         symbol,
         tick_micros,
