@@ -25,7 +25,7 @@ const HEARTBEAT_US: Micros = 10_000;
 /// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
 const ENTRIES_PER_POLL: usize = 2_048;
 /// The status shows the state hashes of a few round heights, so that those of different nodes overlap.
-const SHOWN_HASHES: usize = 4;
+const SHOWN_HASHES: usize = 8;
 const SHOWN_EVERY_BLOCKS: u64 = 16;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -300,10 +300,8 @@ impl Machine for Executor {
         if let Some(download) = &self.download {
             status.waiting_for = Some(download.describe());
         }
-        for header in self.shown.iter().rev() {
-            let (height, hash) = (header.height.to_string(), header.state.to_string());
-            status.add("header_hash", &[("height", &height), ("hash", &hash)], 1.0);
-        }
+        status.hashes =
+            self.shown.iter().rev().map(|header| (header.height, header.state.to_string())).collect();
         let snapshot = self.snapshots.newest();
         for (name, value) in [
             ("height", self.runner.anchor.height.0),
