@@ -113,7 +113,7 @@ impl LocalCluster {
         primaries.retain(|node| matches!(node, NodeId::Primary(_)));
         let reports = status::fetch(&self.file, &primaries, PATIENCE).into_iter().flatten().flatten();
         let rank = |report: &Report| {
-            ["leading", "committed_anchor"].map(|name| status::metric(report, name).map(|it| it as u64))
+            ["leading", "committed_index"].map(|name| status::metric(report, name).map(|it| it as u64))
         };
         reports.max_by_key(rank).and_then(|report| report.node.0.replica()).context("no replica is running")
     }
