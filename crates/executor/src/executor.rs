@@ -65,7 +65,7 @@ impl Executor {
         role: Role,
         layout: Layout,
         genesis: &Genesis,
-        retention: Retention,
+        mut retention: Retention,
         mut disk: Box<dyn Disk>,
     ) -> io::Result<Self> {
         let every_ms = retention.snapshot_every_ms;
@@ -79,6 +79,9 @@ impl Executor {
             Role::Follower { .. } => every_ms / (2 * REPLICAS as u64),
             Role::Replica(replica) => every_ms * u64::from(replica.0) / REPLICAS as u64,
         };
+        if matches!(role, Role::Replica(_)) && !retention.replays_on_replicas {
+            retention.replays_mb = 0;
+        }
         let listing = disk.list()?;
         let schedule = Schedule { every_ms, offset_ms };
         let (snapshots, runner) = Snapshots::open(&mut *disk, &listing, genesis, layout.shards, schedule)?;

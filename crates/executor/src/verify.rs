@@ -15,10 +15,8 @@ use crate::snapshot::{self, LoadError, Name};
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
     #[error("the folder cannot be read: {0}")]
-    Folder(#[from] io::Error),
-    #[error(
-        "this folder holds no block inputs; a node keeps them when its retention sets `replays_mb` or `everything`"
-    )]
+    Folder(io::Error),
+    #[error("it holds no block inputs; followers keep them, and so do replicas with `replays_on_replicas`")]
     NoReplays,
     #[error("there is no block from {0} to {1}")]
     EmptyRange(Height, Height),
@@ -42,7 +40,7 @@ pub fn verify(
     to: Option<Height>,
     mut progress: impl FnMut(&BlockHeader, Height),
 ) -> Result<RangeInclusive<Height>, VerifyError> {
-    let listing = disk.list()?;
+    let listing = disk.list().map_err(VerifyError::Folder)?;
     let History { blocks, replays, .. } = History::open(&listing, &Retention::everything());
     let newest = replays.shelf.stored_end().checked_sub(1).ok_or(VerifyError::NoReplays)?;
     let to = to.unwrap_or(Height(newest));

@@ -11,6 +11,8 @@ pub struct Retention {
     pub keys_mb: u64,
     /// Disk space for the inputs of old blocks, which `verify` and late followers read.
     pub replays_mb: u64,
+    /// Followers always keep replays. On a replica they compete with the logs for the disk.
+    pub replays_on_replicas: bool,
     /// How fast each of the three may be written. What comes faster than this for long is not kept.
     pub write_mb_per_s: u64,
     /// Keep all three for ever, and wait for the disk rather than leave a gap. Overrides the above.
@@ -24,7 +26,8 @@ impl Default for Retention {
         Self {
             blocks_mb: 1024,
             keys_mb: 512,
-            replays_mb: 0,
+            replays_mb: 1024,
+            replays_on_replicas: false,
             write_mb_per_s: 12,
             everything: false,
             snapshot_every_ms: 20_000,

@@ -124,3 +124,17 @@ fn verify_says_when_no_inputs_are_kept() {
     let disk = world.kill(executor(0));
     assert!(matches!(verify(&*disk.handle(), None, None, |_, _| {}), Err(VerifyError::NoReplays)));
 }
+
+#[test]
+fn a_late_follower_is_fed_from_its_upstreams_disk() {
+    let upstream = Retention { replays_on_replicas: true, ..frequent() };
+    let mut world = World::with_venue(1, upstream);
+    world.trade_ms(2_500, 5);
+    let disk = world.kill(executor(0));
+    world.start_replica(0, upstream, disk);
+    follow(&mut world, FIRST, &[executor(0)], archive(), FakeDisk::default());
+    world.trade_ms(1_000, 5);
+    world.assert_agreed();
+    let disk = world.kill(FIRST);
+    assert_eq!(*verify(&*disk.handle(), None, None, |_, _| {}).unwrap().start(), Height(1));
+}

@@ -89,7 +89,8 @@ fn blocks_survive_a_restart_and_still_chain() {
 
 #[test]
 fn the_disk_stays_within_its_limits() {
-    let retention = Retention { blocks_mb: 1, keys_mb: 1, replays_mb: 1, ..frequent() };
+    let retention =
+        Retention { blocks_mb: 1, keys_mb: 1, replays_mb: 1, replays_on_replicas: true, ..frequent() };
     let mut world = World::with_venue(1, retention);
     let mut used = Vec::new();
     for _ in 0..6 {
