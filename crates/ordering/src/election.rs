@@ -1,10 +1,10 @@
 //! When to stand for leader, and when to hand over. [`crate::quorum::elects`] decides who has won.
 
 use tidewater_types::dag::{Standing, Start, Term};
-use tidewater_types::{Micros, ReplicaId};
+use tidewater_types::{Micros, REPLICAS, ReplicaId};
 
 use crate::peers::ballot;
-use crate::quorum::{Ballots, Candidate, elects};
+use crate::quorum::{Candidate, elects};
 use crate::view::View;
 
 /// A leader that failed lets others stand first for this many silences.
@@ -106,7 +106,7 @@ impl Election {
         let willing = view.peers.heard(now_us).filter(|(_, vertex)| {
             vertex.leaderless && vertex.edges[view.me.index()].incarnation == view.incarnation
         });
-        let mut supporters = Ballots::default();
+        let mut supporters = [None; REPLICAS];
         supporters[view.me.index()] = Some(view.ballot());
         for (replica, vertex) in willing.clone() {
             // One that has not heard this replica for a long while will not hear it stand.
@@ -116,10 +116,12 @@ impl Election {
         }
         let since_us = *self.leaderless_since_us.get_or_insert(now_us);
         self.settle_for_six = now_us >= since_us + view.timing.seventh_us;
-        let wins = |standing, vote| match elects(&supporters, Candidate { vote, ..self.candidate(view) }) {
-            Some(Start::Warm) => standing == Standing::Active,
-            start => start.is_some(),
-        };
+        let members = &view.chain.accepted().members;
+        let wins =
+            |standing, vote| match elects(&supporters, members, Candidate { vote, ..self.candidate(view) }) {
+                Some(Start::Warm) => standing == Standing::Active,
+                start => start.is_some(),
+            };
         let rank = (self.cost_us(now_us, view), view.me);
         let rivals = willing
             .filter(|(replica, vertex)| (vertex.cost, *replica) < rank && wins(vertex.standing, vertex.vote));
@@ -135,7 +137,7 @@ impl Election {
         }
         let promises =
             view.peers.ballots(view.ballot()).map(|ballot| ballot.filter(|ballot| ballot.term == term));
-        elects(&promises, self.candidate(view))
+        elects(&promises, &view.chain.accepted().members, self.candidate(view))
     }
 
     /// For a leader: the replica that should take over, if one has been better placed for a while.
@@ -165,7 +167,6 @@ impl Election {
     fn candidate(&self, view: &View) -> Candidate {
         Candidate {
             vote: view.ballot().vote,
-            members: view.chain.accepted().members,
             unborn: view.chain.is_unborn(),
             settle_for_six: self.settle_for_six,
             forced: self.forced,

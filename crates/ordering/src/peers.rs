@@ -6,7 +6,7 @@ use tidewater_types::machine::Now;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis};
 
-use crate::quorum::{Ballot, Ballots};
+use crate::quorum::Ballot;
 use crate::timing::Timing;
 
 /// A round trip is the shortest seen in this window and the one before, so queues do not inflate it.
@@ -87,7 +87,7 @@ impl Peers {
     }
 
     /// Everyone's newest ballot, with `own` for this replica.
-    pub fn ballots(&self, own: Ballot) -> Ballots {
+    pub fn ballots(&self, own: Ballot) -> [Option<Ballot>; REPLICAS] {
         let mut ballots = self.peers.each_ref().map(|peer| peer.vertex.as_deref().map(ballot));
         ballots[self.me.index()] = Some(own);
         ballots

@@ -39,7 +39,7 @@ impl View {
         // Votes are cumulative, so only the anchors that they name need testing.
         let voted = ballots.iter().flatten().map(|ballot| ballot.vote.index.min(matched));
         let anchors = voted.filter(|&index| index > known).filter_map(|index| self.chain.get(index));
-        let committed = anchors.filter(|anchor| commits(&ballots, anchor.id, &anchor.members, anchor.start));
+        let committed = anchors.filter(|anchor| commits(&ballots, &anchor.members, anchor.id, anchor.start));
         committed.map(|anchor| anchor.id.index).max().unwrap_or(known)
     }
 }

@@ -1,0 +1,271 @@
+//! The voting protocol in the abstract, around the real counting rules.
+//!
+//! Every ballot ever sent stays in flight for ever, and a counter may pick any one from each replica.
+//! That covers loss, delay, reordering and messages from dead incarnations. Timers are left out: a
+//! replica may stand, or stop waiting for a last replica, at any moment. Batches are left to the simulator.
+
+use tidewater_ordering::quorum::{Ballot, Candidate, commits, elects};
+use tidewater_types::dag::{AnchorId, Standing, Start, Term};
+use tidewater_types::{Incarnation, ReplicaId};
+
+/// One rule taken out.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Flaw {
+    /// A restarted replica carries on as if its disk were good.
+    TrustsDisk,
+    /// Promises count from incarnations that have been replaced.
+    CountsReplaced,
+    /// A vote counts even if it was cast in a later term than its anchor's.
+    CountsLateVotes,
+    /// A candidate need not have the newest vote.
+    ElectsAnyChain,
+    /// Any majority may make a cold start.
+    ColdMajority,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Disk {
+    Kept,
+    Empty,
+    /// As it was in the first state.
+    Old,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Anchor<const N: usize> {
+    pub term: Term,
+    members: [Incarnation; N],
+    start: Start,
+}
+
+type Chain<const N: usize> = Vec<Anchor<N>>;
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Replica<const N: usize> {
+    pub incarnation: Incarnation,
+    pub standing: Standing,
+    pub term: Term,
+    pub chain: Chain<N>,
+    /// It has lost something, and has not caught up since.
+    pub bad: bool,
+    sent: Vec<Ballot>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Venue<const N: usize> {
+    pub replicas: [Replica<N>; N],
+    /// Every term that has been stood in, in order, with its leader's chain and rule once it has won.
+    pub terms: Vec<(Term, Option<(Chain<N>, Start)>)>,
+    pub committed: Chain<N>,
+    pub forked: bool,
+}
+
+fn tip<const N: usize>(chain: &Chain<N>) -> AnchorId {
+    AnchorId {
+        term: chain.last().map_or_else(Term::default, |anchor| anchor.term),
+        index: chain.len() as u64,
+    }
+}
+
+impl<const N: usize> Replica<N> {
+    fn first() -> Self {
+        let term = Term { number: 1, leader: ReplicaId(0), incarnation: Incarnation(1) };
+        let chain = vec![Anchor { term, members: [Incarnation(1); N], start: Start::Warm }];
+        let mut first = Self {
+            incarnation: Incarnation(1),
+            standing: Standing::Active,
+            term,
+            chain,
+            bad: false,
+            sent: vec![],
+        };
+        first.speak();
+        first
+    }
+
+    pub fn ballot(&self) -> Ballot {
+        Ballot {
+            incarnation: self.incarnation,
+            standing: self.standing,
+            term: self.term,
+            vote: tip(&self.chain),
+        }
+    }
+
+    fn speak(&mut self) {
+        if !self.sent.contains(&self.ballot()) {
+            self.sent.push(self.ballot());
+        }
+    }
+}
+
+impl<const N: usize> Venue<N> {
+    /// All replicas are caught up, and replica 0 leads.
+    pub fn new() -> Self {
+        let first = Replica::first();
+        let terms = vec![(first.term, Some((first.chain.clone(), Start::Warm)))];
+        Self {
+            committed: first.chain.clone(),
+            replicas: std::array::from_fn(|_| first.clone()),
+            terms,
+            forked: false,
+        }
+    }
+
+    pub fn stand(&mut self, at: usize) {
+        let replica = &self.replicas[at];
+        let term = Term {
+            number: replica.term.number + 1,
+            leader: ReplicaId(at as u8),
+            incarnation: replica.incarnation,
+        };
+        if let Err(place) = self.terms.binary_search_by_key(&term, |(term, _)| *term) {
+            self.terms.insert(place, (term, None));
+        }
+        self.promise(at, term);
+    }
+
+    pub fn promise(&mut self, at: usize, term: Term) {
+        self.replicas[at].term = self.replicas[at].term.max(term);
+        self.replicas[at].speak();
+    }
+
+    /// The place in `terms` of the replica's own term, if that is the one it is in.
+    fn own_term(&self, at: usize) -> Option<usize> {
+        let replica = &self.replicas[at];
+        let own = replica.term.leader.index() == at && replica.term.incarnation == replica.incarnation;
+        self.terms.iter().position(|(term, _)| own && *term == replica.term)
+    }
+
+    /// Whether `test` holds for some choice of one ballot of `term` from each replica.
+    fn any_count(
+        &self,
+        term: Term,
+        flaw: Option<Flaw>,
+        mut test: impl FnMut(&[Option<Ballot>; N]) -> bool,
+    ) -> bool {
+        let options = self.replicas.each_ref().map(|replica| {
+            let late = |ballot: &Ballot| flaw == Some(Flaw::CountsLateVotes) && ballot.vote.term == term;
+            let sent = replica.sent.iter().filter(|ballot| ballot.term == term || late(ballot));
+            sent.map(|ballot| Ballot { term, ..*ballot }).collect::<Vec<_>>()
+        });
+        (0..options.iter().map(|sent| sent.len().max(1)).product()).any(|mut choice: usize| {
+            test(&options.each_ref().map(|sent| {
+                let pick = choice % sent.len().max(1);
+                choice /= sent.len().max(1);
+                sent.get(pick).copied()
+            }))
+        })
+    }
+
+    pub fn win(&mut self, at: usize, start: Start, flaw: Option<Flaw>) {
+        let Some(place) = self.own_term(at).filter(|&place| self.terms[place].1.is_none()) else { return };
+        let replica = &self.replicas[at];
+        let bad = self.replicas.iter().filter(|replica| replica.bad).count();
+        let candidate = Candidate {
+            vote: match flaw {
+                Some(Flaw::ElectsAnyChain) => AnchorId { term: replica.term, index: 0 },
+                _ => tip(&replica.chain),
+            },
+            unborn: replica.chain.is_empty(),
+            // The fault model allows one bad disk fewer when a cold start lacks a replica.
+            settle_for_six: bad < N / 2,
+            forced: flaw == Some(Flaw::ColdMajority),
+        };
+        let members = replica.chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
+        let won = self.any_count(replica.term, None, |promises| {
+            let promised = promises.map(|ballot| ballot.map_or(Incarnation(0), |ballot| ballot.incarnation));
+            let members = if flaw == Some(Flaw::CountsReplaced) { promised } else { members };
+            elects(promises, &members, candidate) == Some(start)
+        });
+        if won {
+            self.terms[place].1 = Some((replica.chain.clone(), start));
+        }
+    }
+
+    /// The leader writes an anchor. If it `listens`, the anchor takes in the newest incarnations.
+    pub fn propose(&mut self, at: usize, listens: bool) {
+        let Some(place) = self.own_term(at) else { return };
+        let (term, Some((chain, start))) = &mut self.terms[place] else { return };
+        let mut members = chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
+        members[at] = term.incarnation;
+        let mut active = 0;
+        for (replica, member) in
+            self.replicas.iter().zip(&mut members).filter(|(r, _)| listens && r.term == *term)
+        {
+            match replica.standing {
+                Standing::Active => active += usize::from(*member == replica.incarnation),
+                _ => *member = replica.incarnation,
+            }
+        }
+        if active > N / 2 {
+            *start = Start::Warm;
+        }
+        chain.push(Anchor { term: *term, members, start: *start });
+    }
+
+    /// The replica votes for the next anchor of its leader's chain, giving up any that conflict.
+    pub fn vote(&mut self, at: usize, flaw: Option<Flaw>) {
+        let replica = &mut self.replicas[at];
+        let Some((_, Some((chain, _)))) = self.terms.iter().find(|(term, _)| *term == replica.term) else {
+            return;
+        };
+        let shared = chain.iter().zip(&replica.chain).take_while(|(a, b)| a == b).count();
+        if shared < chain.len() {
+            replica.chain = chain[..=shared].to_vec();
+            replica.speak();
+            self.commit(at, flaw);
+        }
+    }
+
+    /// The replica copies one committed anchor that it lacks from a peer in its own term.
+    pub fn fetch(&mut self, at: usize) {
+        let term = self.replicas[at].term;
+        let shared = self.committed.iter().zip(&self.replicas[at].chain).take_while(|(a, b)| a == b).count();
+        let Some(wanted) = self.committed.get(..=shared) else { return };
+        if self.replicas.iter().any(|peer| peer.term == term && peer.chain.starts_with(wanted)) {
+            self.replicas[at].chain = wanted.to_vec();
+            self.replicas[at].speak();
+        }
+    }
+
+    pub fn catch_up(&mut self, at: usize, flaw: Option<Flaw>) {
+        let replica = &mut self.replicas[at];
+        let mut held = self.committed.iter().zip(&replica.chain).take_while(|(a, b)| a == b);
+        if held.any(|(anchor, _)| anchor.members[at] == replica.incarnation) {
+            (replica.standing, replica.bad) = (Standing::Active, false);
+            replica.speak();
+            self.commit(at, flaw);
+        }
+    }
+
+    /// Commits whatever the replica's newest ballot lets any observer commit.
+    fn commit(&mut self, at: usize, flaw: Option<Flaw>) {
+        let chain = &self.replicas[at].chain;
+        let decided = (1..=chain.len()).rev().find(|&length| {
+            let anchor = &chain[length - 1];
+            let id = AnchorId { term: anchor.term, index: length as u64 };
+            self.any_count(anchor.term, flaw, |ballots| commits(ballots, &anchor.members, id, anchor.start))
+        });
+        let decided = &chain[..decided.unwrap_or(0)];
+        self.forked |= decided.iter().zip(&self.committed).any(|(a, b)| a != b);
+        if decided.len() > self.committed.len() {
+            self.committed = decided.to_vec();
+        }
+    }
+
+    pub fn restart(&mut self, at: usize, disk: Disk, flaw: Option<Flaw>) {
+        let replica = &mut self.replicas[at];
+        match disk {
+            Disk::Kept => {}
+            Disk::Empty => (replica.term, replica.chain) = Default::default(),
+            Disk::Old => (replica.term, replica.chain) = (Replica::<N>::first().term, Replica::first().chain),
+        }
+        replica.bad |= disk != Disk::Kept;
+        if flaw != Some(Flaw::TrustsDisk) {
+            replica.incarnation.0 += 1;
+            replica.standing = if disk == Disk::Empty { Standing::Blank } else { Standing::Recovering };
+        }
+        replica.speak();
+    }
+}
