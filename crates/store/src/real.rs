@@ -14,6 +14,8 @@ use tidewater_types::disk::{Disk, Producer, Ticket};
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
 const PIECE_BYTES: usize = 512 << 10;
+/// They are freed piece by piece too: discarding one at once holds up every sync on the device.
+const FREE_BYTES: u64 = 4 << 20;
 const PARTIAL_SUFFIX: &str = ".partial";
 
 type Wake = Arc<dyn Fn() + Send + Sync>;
@@ -195,20 +197,43 @@ impl Writer {
                 Ok(())
             }
             Request::Put(producer) => {
-                let mut partial = path.as_os_str().to_owned();
-                partial.push(PARTIAL_SUFFIX);
+                let partial = partial(path);
                 let mut file = BufWriter::with_capacity(PIECE_BYTES, SyncedPieces(File::create(&partial)?));
                 producer(&mut file)?;
                 file.into_inner()?.0.sync_all()?;
                 fs::rename(partial, path)?;
                 File::open(&self.folder)?.sync_all()
             }
-            Request::Remove => match fs::remove_file(path) {
+            Request::Remove => match self.remove(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
                 result => result,
             },
         }
     }
+
+    fn remove(&self, path: &Path) -> io::Result<()> {
+        let mut length = fs::metadata(path)?.len();
+        if length <= SEGMENT_BYTES {
+            return fs::remove_file(path);
+        }
+        // Renamed first, so that a crash leaves no part of the file under its name.
+        let partial = partial(path);
+        fs::rename(path, &partial)?;
+        File::open(&self.folder)?.sync_all()?;
+        let file = OpenOptions::new().write(true).open(&partial)?;
+        while length > 0 {
+            length = length.saturating_sub(FREE_BYTES);
+            file.set_len(length)?;
+            file.sync_data()?;
+        }
+        fs::remove_file(partial)
+    }
+}
+
+fn partial(path: &Path) -> PathBuf {
+    let mut partial = path.as_os_str().to_owned();
+    partial.push(PARTIAL_SUFFIX);
+    partial.into()
 }
 
 struct SyncedPieces(File);
