@@ -2,6 +2,7 @@
 
 mod init;
 mod node;
+mod trade;
 mod up;
 mod verify;
 
@@ -17,6 +18,8 @@ pub enum Command {
     Node(node::Args),
     /// Run a node's kept blocks again and confirm their hashes
     Verify(verify::Args),
+    #[command(flatten)]
+    Trade(trade::Command),
 }
 
 impl Command {
@@ -26,6 +29,7 @@ impl Command {
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
             Self::Verify(args) => verify::run(args),
+            Self::Trade(command) => trade::run(command),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use tidewater_config::{ClusterFile, tls};
 use tidewater_types::key::KEY_LIFETIME_MS;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -38,5 +39,14 @@ impl Options {
             silence: Duration::from_secs(2),
             window: 4096,
         }
+    }
+
+    /// Every gateway of a cluster file, trusting the `ca.pem` beside it.
+    pub fn from_cluster(cluster: &ClusterFile) -> Result<Self, tidewater_config::Error> {
+        let gateways = cluster.gateways.iter().map(|gateway| Endpoint {
+            address: gateway.clients.to_string(),
+            server_name: tls::GATEWAY_NAME.into(),
+        });
+        Ok(Self::new(gateways.collect(), tls::client_config(&cluster.folder.ca_certificate())?))
     }
 }

@@ -195,7 +195,7 @@ impl Reply {
 }
 
 impl Update {
-    fn describe(update: &client::Update, topic: Option<Topic>, catalog: &Catalog) -> Result<Self> {
+    pub fn describe(update: &client::Update, topic: Option<Topic>, catalog: &Catalog) -> Result<Self> {
         use client::Update as U;
         let spec = || match topic {
             Some(Topic::Book(market) | Topic::Trades(market)) => Ok(catalog.spec(market)?),

@@ -202,7 +202,7 @@ impl Query {
 }
 
 impl Topic {
-    fn resolve(&self, catalog: &Catalog) -> Result<client::Topic> {
+    pub fn resolve(&self, catalog: &Catalog) -> Result<client::Topic> {
         use client::Topic as T;
         Ok(match self {
             Self::Headers => T::Headers,

@@ -1,0 +1,212 @@
+//! The messages that owners and agents send.
+
+use std::process::ExitCode;
+
+use clap::builder::{PossibleValuesParser, TypedValueParser};
+use serde::de::DeserializeOwned;
+use tidewater_json::{self as json, Action, Decimal, SelfTrade, Side, TimeInForce};
+use tidewater_types::Key;
+
+use super::session::{DEFAULT_TRADER, Venue};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Place an order, such as `place buy 0.1 BTC-PERP 49000`
+    Place {
+        #[command(flatten)]
+        order: Order,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Cancel an order by its key
+    Cancel {
+        order: Key,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Cancel an order and place another, as one event
+    Replace {
+        old: Key,
+        #[command(flatten)]
+        order: Order,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Cancel all of your orders
+    CancelAll {
+        /// Only on this account. If you own it, its agents' orders go too
+        #[arg(long)]
+        account: Option<u32>,
+        /// Only in this market
+        #[arg(long)]
+        market: Option<String>,
+        /// Only this agent's, on an account that you own
+        #[arg(long, requires = "account")]
+        agent: Option<String>,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Cancel all of your orders after a time, unless this is sent again
+    DeadMan {
+        #[arg(required_unless_present = "off")]
+        seconds: Option<u32>,
+        /// Disarm the switch
+        #[arg(long, conflicts_with = "seconds")]
+        off: bool,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Let an agent trade your account
+    Grant {
+        /// A sender's number, or the name of its key file
+        agent: String,
+        #[command(flatten)]
+        on: OnAccount,
+        /// Only these markets, separated by commas
+        #[arg(long, value_delimiter = ',')]
+        markets: Vec<String>,
+        /// End the grant after this many seconds
+        #[arg(long, value_name = "SECONDS")]
+        expires_in: Option<u32>,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// End an agent's grant, and cancel its orders on your account
+    Revoke {
+        /// A sender's number, or the name of its key file
+        agent: String,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Register an agent key that draws on your own share
+    MintAgent {
+        /// 64 hex digits, or the name of a key file
+        public_key: String,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Take money out of your account
+    Withdraw {
+        amount: String,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Sending {
+    /// Send under this key again. If it has run, you get that first outcome
+    #[arg(long, global = true)]
+    pub key: Option<Key>,
+    #[command(flatten)]
+    pub venue: Venue,
+}
+
+#[derive(clap::Args)]
+pub struct OnAccount {
+    /// The account's number
+    #[arg(long, env = "TIDEWATER_ACCOUNT", default_value_t = 0)]
+    pub account: u32,
+}
+
+#[derive(clap::Args)]
+pub struct Order {
+    #[arg(value_parser = word::<Side>(&["buy", "sell"]))]
+    side: Side,
+    /// A multiple of the market's lot
+    size: String,
+    /// A symbol from `tidewater markets`
+    market: String,
+    /// A multiple of the market's tick
+    #[arg(required_unless_present = "max_slippage_bps")]
+    price: Option<String>,
+    #[command(flatten)]
+    on: OnAccount,
+    /// Time in force [default: good-till-cancelled]
+    #[arg(long, value_parser = word::<TimeInForce>(&["good-till-cancelled", "post-only", "immediate-or-cancel", "fill-or-kill"]))]
+    tif: Option<TimeInForce>,
+    /// Make it a market order that trades at most this far from the mark
+    #[arg(long, value_name = "BPS", conflicts_with_all = ["price", "tif"])]
+    max_slippage_bps: Option<u32>,
+    /// Never increase the position
+    #[arg(long)]
+    reduce_only: bool,
+    /// What gives way when it meets an order of the same account [default: cancel-resting]
+    #[arg(long, value_parser = word::<SelfTrade>(&["cancel-resting", "cancel-incoming", "cancel-both"]))]
+    self_trade: Option<SelfTrade>,
+}
+
+/// One of the JSON API's words, spelt with hyphens.
+fn word<T: DeserializeOwned + Clone + Send + Sync + 'static>(
+    words: &'static [&str],
+) -> impl TypedValueParser<Value = T> {
+    PossibleValuesParser::new(words).try_map(|word| serde_json::from_value(word.replace('-', "_").into()))
+}
+
+impl From<Order> for json::Order {
+    fn from(order: Order) -> Self {
+        Self {
+            account: order.on.account,
+            market: order.market,
+            side: order.side,
+            size: Decimal(order.size),
+            price: order.price.map(Decimal),
+            max_slippage_bps: order.max_slippage_bps,
+            time_in_force: order.max_slippage_bps.map(|_| TimeInForce::Market).or(order.tif),
+            reduce_only: order.reduce_only,
+            self_trade: order.self_trade,
+        }
+    }
+}
+
+impl Command {
+    fn sending(&self) -> &Sending {
+        match self {
+            Self::Place { sending, .. }
+            | Self::Cancel { sending, .. }
+            | Self::Replace { sending, .. }
+            | Self::CancelAll { sending, .. }
+            | Self::DeadMan { sending, .. }
+            | Self::Grant { sending, .. }
+            | Self::Revoke { sending, .. }
+            | Self::MintAgent { sending, .. }
+            | Self::Withdraw { sending, .. } => sending,
+        }
+    }
+}
+
+pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
+    let Sending { key, venue } = command.sending();
+    let (key, session) = (*key, venue.clone().login(DEFAULT_TRADER).await?);
+    let after = |seconds: u32| session.sender.client().now() + u64::from(seconds) * 1000;
+    let action = match command {
+        Command::Place { order, .. } => Action::Place { order: order.into() },
+        Command::Cancel { order, .. } => Action::Cancel { order: json::Key(order) },
+        Command::Replace { old, order, .. } => Action::Replace { old: json::Key(old), order: order.into() },
+        Command::CancelAll { account, market, agent: None, .. } => {
+            Action::CancelAll { account, market, agent: None }
+        }
+        Command::CancelAll { account, market, agent: Some(agent), .. } => {
+            Action::CancelAll { account, market, agent: Some(session.sender_number(&agent).await?) }
+        }
+        Command::DeadMan { seconds, .. } => Action::DeadMan { at_ms: seconds.map(after) },
+        Command::Grant { agent, on, markets, expires_in, .. } => {
+            let agent = session.sender_number(&agent).await?;
+            Action::Grant { account: on.account, agent, markets, expires_ms: expires_in.map(after) }
+        }
+        Command::Revoke { agent, on, .. } => {
+            Action::Revoke { account: on.account, agent: session.sender_number(&agent).await? }
+        }
+        Command::MintAgent { public_key, .. } => {
+            Action::MintAgent { public_key: session.venue.place.public_key(&public_key)? }
+        }
+        Command::Withdraw { amount, on, .. } => {
+            Action::Withdraw { account: on.account, amount: Decimal(amount) }
+        }
+    };
+    session.send(action, key).await
+}

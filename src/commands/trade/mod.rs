@@ -1,0 +1,53 @@
+//! The commands that talk to a running venue as a client.
+
+mod actions;
+mod operator;
+mod session;
+mod show;
+mod table;
+mod views;
+
+use std::process::ExitCode;
+
+use tidewater_config::keys;
+
+use self::session::Place;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Action(actions::Command),
+    #[command(flatten)]
+    View(views::Command),
+    /// Onboard holders, fund accounts, list markets and set admission's policy
+    Operator {
+        #[command(subcommand)]
+        command: operator::Command,
+        #[command(flatten)]
+        sending: actions::Sending,
+    },
+    /// Make a key pair, and print its public key
+    Keygen {
+        /// A name for the venue folder's secrets/NAME.key, or a path that ends in .key
+        name: String,
+        #[command(flatten)]
+        place: Place,
+    },
+}
+
+pub fn run(command: Command) -> anyhow::Result<ExitCode> {
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
+        match command {
+            Command::Action(command) => actions::run(command).await,
+            Command::View(command) => views::run(command).await.map(|()| ExitCode::SUCCESS),
+            Command::Operator { command, sending } => operator::run(command, sending).await,
+            Command::Keygen { name, place } => {
+                let (key, path) = (keys::generate(), place.key_file(&name));
+                keys::write(&path, &key)?;
+                eprintln!("wrote {}", path.display());
+                table::print(hex::encode(keys::public(&key).0))?;
+                Ok(ExitCode::SUCCESS)
+            }
+        }
+    })
+}

@@ -1,0 +1,173 @@
+//! Finds the venue and the user's key, logs in, and sends one message.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use serde_json::json;
+use tidewater_client::{Client, Failure, Options, Sender};
+use tidewater_config::{ClusterFile, Folder, keys};
+use tidewater_json as json;
+use tidewater_types::units::Catalog;
+use tidewater_types::{Action, Effect, Key, PublicKey};
+
+use super::table::print;
+
+/// The first demo key that `tidewater up` makes.
+pub const DEFAULT_TRADER: &str = "alice";
+const PATIENCE: Duration = Duration::from_secs(5);
+/// The exit code when a message may or may not have run.
+const UNKNOWN_FATE: u8 = 3;
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Venue")]
+pub struct Place {
+    /// The folder with the venue's cluster.toml and ca.pem
+    #[arg(long, env = "TIDEWATER_DIR", default_value = "tidewater-data", global = true)]
+    dir: PathBuf,
+}
+
+#[derive(Clone, clap::Args)]
+#[command(next_help_heading = "Venue")]
+pub struct Venue {
+    #[command(flatten)]
+    pub place: Place,
+    /// Whose key signs: a name in the folder's secrets/, or a path that ends in .key
+    /// [default: alice, or the operator or oracle for their commands]
+    #[arg(long = "as", value_name = "NAME", global = true)]
+    signer: Option<String>,
+    /// The gateway to try first
+    #[arg(long, value_name = "NUMBER", default_value_t = 0, global = true)]
+    gateway: usize,
+    /// Print JSON, in the forms of the JSON API
+    #[arg(long, global = true)]
+    pub json: bool,
+}
+
+pub struct Session {
+    pub venue: Venue,
+    pub sender: Sender,
+    pub public_key: PublicKey,
+}
+
+impl Place {
+    pub fn key_file(&self, name: &str) -> PathBuf {
+        if name.ends_with(".key") { name.into() } else { Folder::new(&self.dir).sender_key(name) }
+    }
+
+    /// From 64 hex digits, or the name of a key file.
+    pub fn public_key(&self, text: &str) -> anyhow::Result<json::Hex> {
+        let public_key = if text.len() >= 32 && text.bytes().all(|digit| digit.is_ascii_hexdigit()) {
+            keys::parse_public(text).map_err(anyhow::Error::msg)?
+        } else {
+            keys::public(&keys::read(&self.key_file(text))?)
+        };
+        Ok(json::Hex(public_key.0))
+    }
+}
+
+impl Venue {
+    pub async fn login(self, default_signer: &str) -> anyhow::Result<Session> {
+        let path = Folder::new(&self.place.dir).cluster_file();
+        ensure!(
+            path.exists(),
+            "{} does not exist: start a venue with `tidewater up`, or pass --dir",
+            path.display()
+        );
+        let mut options =
+            Options { patience: PATIENCE, ..Options::from_cluster(&ClusterFile::load(&path)?)? };
+        ensure!(self.gateway < options.gateways.len(), "the venue has no gateway {}", self.gateway);
+        options.gateways.rotate_left(self.gateway);
+        let key = keys::read(&self.place.key_file(self.signer.as_deref().unwrap_or(default_signer)))?;
+        let public_key = keys::public(&key);
+        let sender = Client::connect(options).await?.login(key).await?;
+        Ok(Session { venue: self, sender, public_key })
+    }
+}
+
+impl Session {
+    /// A sender's number, given as such or as the name of its key file.
+    pub async fn sender_number(&self, text: &str) -> anyhow::Result<u32> {
+        if let Ok(number) = text.parse() {
+            return Ok(number);
+        }
+        let key = keys::read(&self.venue.place.key_file(text))?;
+        Ok(self.sender.client().login(key).await.with_context(|| format!("looking up {text}"))?.id().0)
+    }
+
+    /// Runs `translate`, fetching the markets only if it needs them: a cancel must not wait for a query.
+    pub async fn translate<T>(
+        &self,
+        translate: impl Fn(&Catalog) -> Result<T, json::Invalid>,
+    ) -> anyhow::Result<T> {
+        match translate(&Catalog::default()) {
+            Err(invalid) if invalid.is_unknown_market() => Ok(translate(&self.catalog().await?)?),
+            translated => Ok(translated?),
+        }
+    }
+
+    pub async fn catalog(&self) -> anyhow::Result<Catalog> {
+        Ok(self.sender.markets().await?.into_iter().map(|market| market.spec).collect())
+    }
+
+    /// Sends a message and prints its fate. The exit code is 0 if it did what was asked.
+    pub async fn send(&self, action: json::Action, key: Option<Key>) -> anyhow::Result<ExitCode> {
+        let (action, spec) = self
+            .translate(|catalog| {
+                let action = action.resolve(catalog)?;
+                let spec = match &action {
+                    Action::Place(order) | Action::Replace { order, .. } => {
+                        Some(catalog.spec(order.market)?.clone())
+                    }
+                    _ => None,
+                };
+                Ok((action, spec))
+            })
+            .await?;
+        let pending = match key {
+            Some(key) => self.sender.resubmit(key, action).await,
+            None => self.sender.submit(action).await,
+        };
+        let key = json::Key(pending.key());
+        if !self.venue.json {
+            // Before the wait, so that a user who gives up can still look the key up.
+            print(format_args!("key {}", key.0))?;
+        }
+        let fate = pending.await;
+        match (&fate, self.venue.json) {
+            (Ok(outcome), true) => print(json!({ "key": key, "outcome": json::Outcome::from(*outcome) })),
+            (Err(failure), true) => print(json!({ "key": key, "failure": failure.to_string() })),
+            (Ok(outcome), false) => {
+                let size = |lots| {
+                    spec.as_ref().map_or_else(|| format!("{lots} lots"), |spec| spec.format_lots(lots))
+                };
+                print(format_args!("block {}: {}", outcome.height, explain(&outcome.effect.into(), size)))
+            }
+            (Err(failure), false) => print(failure),
+        }?;
+        Ok(match fate {
+            Ok(outcome) if !matches!(outcome.effect, Effect::Rejected(_)) => ExitCode::SUCCESS,
+            Err(Failure::Unknown) => ExitCode::from(UNKNOWN_FATE),
+            _ => ExitCode::FAILURE,
+        })
+    }
+}
+
+/// An effect in words. `size` puts a number of lots in words.
+pub fn explain(effect: &json::Effect, size: impl Fn(u32) -> String) -> String {
+    use json::Effect as E;
+    match *effect {
+        E::Placed { filled_lots, resting_lots } => {
+            format!("filled {}, resting {}", size(filled_lots), size(resting_lots))
+        }
+        E::Cancelled { lots: 0 } => "cancelled: that order had not run, and now never will".into(),
+        E::Cancelled { lots } => format!("cancelled {}", size(lots)),
+        E::Swept { orders } => format!("done; orders cancelled: {orders}"),
+        E::Registered { sender } => format!("registered as sender {sender}"),
+        E::Opened { account } => format!("opened account {account}"),
+        E::Listed { market_id } => format!("listed as market {market_id}"),
+        E::Done => "done".into(),
+        E::Rejected { ref message, .. } => format!("rejected: {message}"),
+    }
+}

@@ -1,0 +1,165 @@
+//! Answers, laid out for people.
+
+use std::io;
+
+use serde::Serialize;
+use serde_json::json;
+use tidewater_json::{Account, Answer, Book, Fate, Header, Level, Market};
+
+use super::session::explain;
+use super::table::{facts, print, table};
+
+pub fn show(answer: Answer) -> io::Result<()> {
+    match answer {
+        Answer::Fate { fate } => print(match fate {
+            Fate::Ran { outcome, .. } => {
+                format!(
+                    "block {}: {}",
+                    outcome.height,
+                    explain(&outcome.effect, |lots| format!("{lots} lots"))
+                )
+            }
+            Fate::Committed { .. } => "committed: it runs when its block is sealed".into(),
+            Fate::Unseen => "not seen so far: it may still run".into(),
+            Fate::NeverRan => "it never ran and never will".into(),
+            Fate::TooOld => "older than the history that the venue keeps".into(),
+        }),
+        Answer::Markets { markets } => table(
+            ["market", "mark", "tick", "lot", "min size", "leverage", "open interest", "state"],
+            markets.into_iter().map(market_row),
+        ),
+        Answer::Book { book } => show_book(book),
+        Answer::Account { account } => show_account(account),
+        Answer::OpenOrders { orders, .. } => table(
+            ["key", "sender", "market", "side", "price", "remaining", "reduce only"],
+            orders.into_iter().map(|open| {
+                let (key, sender) = (open.order.key.0.to_string(), open.order.sender.to_string());
+                [
+                    key,
+                    sender,
+                    open.market,
+                    word(open.side),
+                    open.price.0,
+                    open.remaining.0,
+                    open.reduce_only.to_string(),
+                ]
+            }),
+        ),
+        Answer::Fills { fills, .. } => table(
+            ["block", "market", "side", "price", "size", "role", "fee"],
+            fills.into_iter().map(|at| {
+                let is_taker = at.fill.taker.is_some();
+                let side = if is_taker == (at.fill.taker_side == tidewater_json::Side::Buy) {
+                    "buy"
+                } else {
+                    "sell"
+                };
+                let role = if is_taker { "taker" } else { "maker" };
+                let fee = at.fill.taker.or(at.fill.maker).map(|party| party.fee.0).unwrap_or_default();
+                [
+                    at.height.to_string(),
+                    at.fill.market,
+                    side.into(),
+                    at.fill.price.0,
+                    at.fill.size.0,
+                    role.into(),
+                    fee,
+                ]
+            }),
+        ),
+        Answer::Share { share } => table(
+            ["class", "messages a second"],
+            [("exit", share.exit), ("cancel", share.cancel), ("make", share.make), ("take", share.take)]
+                .map(|(class, rate)| [class.into(), rate.to_string()]),
+        ),
+        Answer::Header { header } => show_header(&header),
+        Answer::Block { block } => {
+            show_header(&block.header)?;
+            block.records.iter().try_for_each(|record| print(json!(record)))
+        }
+        Answer::Policy { policy } => {
+            let percent = policy.budgets;
+            let budgets = format!(
+                "exit {}%, cancel {}%, make {}%, take {}%",
+                percent.exit, percent.cancel, percent.make, percent.take
+            );
+            facts(&[("capacity", &format!("{} messages a second", policy.capacity)), ("budgets", &budgets)])?;
+            policy
+                .weights
+                .iter()
+                .try_for_each(|it| print(format_args!("holder {} has weight {}", it.holder, it.weight)))
+        }
+        Answer::Audit { .. } | Answer::Error { .. } => print(json!(answer)),
+    }
+}
+
+/// An enum as the JSON API spells it.
+fn word(value: impl Serialize) -> String {
+    json!(value).as_str().unwrap_or_default().into()
+}
+
+fn market_row(Market { spec, mark, halted, stale, open_interest, .. }: Market) -> [String; 8] {
+    let state = match (halted, stale) {
+        (true, _) => "halted",
+        (_, true) => "stale oracle",
+        _ => "open",
+    };
+    [
+        spec.symbol,
+        mark.0,
+        spec.tick.0,
+        spec.lot.0,
+        spec.min_size.0,
+        spec.max_leverage.to_string(),
+        open_interest.0,
+        state.into(),
+    ]
+}
+
+fn show_book(book: Book) -> io::Result<()> {
+    print(format_args!("{} at block {}", book.market, book.height))?;
+    let row = |side: &'static str| move |level: Level| [side.into(), level.price.0, level.size.0];
+    let asks = book.asks.into_iter().rev().map(row("ask"));
+    table(["side", "price", "size"], asks.chain(book.bids.into_iter().map(row("bid"))))
+}
+
+fn show_account(account: Account) -> io::Result<()> {
+    facts(&[
+        ("account", &format!("{} at block {}", account.id, account.height)),
+        ("owner", &format!("sender {}", account.owner)),
+        ("balance", &account.balance.0),
+        ("equity", &account.equity.0),
+        ("initial margin", &account.initial_margin.0),
+        ("maintenance margin", &account.maintenance_margin.0),
+        ("open orders", &account.open_orders),
+    ])?;
+    if !account.positions.is_empty() {
+        print("")?;
+        table(
+            ["position", "size", "cost"],
+            account.positions.into_iter().map(|it| [it.market, it.size.0, it.cost.0]),
+        )?;
+    }
+    if !account.grants.is_empty() {
+        print("")?;
+        let rows = account.grants.into_iter().map(|grant| {
+            let markets = if grant.markets.is_empty() { "all".into() } else { grant.markets.join(",") };
+            [grant.agent.to_string(), markets, grant.expires_ms.map_or("never".into(), |ms| ms.to_string())]
+        });
+        table(["agent", "markets", "expires (Unix ms)"], rows)?;
+    }
+    Ok(())
+}
+
+fn show_header(header: &Header) -> io::Result<()> {
+    facts(&[
+        ("block", &header.height),
+        ("time (Unix ms)", &header.time_ms),
+        ("executed", &header.executed),
+        ("duplicates", &header.duplicates),
+        ("hash", &word(header.hash)),
+        ("parent", &word(header.parent)),
+        ("body", &word(header.body)),
+        ("state", &word(header.state)),
+    ])
+}

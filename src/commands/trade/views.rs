@@ -1,0 +1,177 @@
+//! The commands that only read.
+
+use serde_json::json;
+use tidewater_json::{self as json, Answer, Query, Topic};
+use tidewater_types::{AccountId, Height, Key, query};
+
+use super::actions::OnAccount;
+use super::session::{DEFAULT_TRADER, Session, Venue};
+use super::show::show;
+use super::table::{facts, print};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the markets, with their ticks, lots and marks
+    Markets(Venue),
+    /// Show a market's book
+    Book {
+        market: String,
+        /// Levels on each side
+        #[arg(long, default_value_t = 10)]
+        depth: u16,
+        #[command(flatten)]
+        venue: Venue,
+    },
+    /// Show an account's money, positions and grants
+    Account(OfAccount),
+    /// List an account's open orders
+    Orders(OfAccount),
+    /// List an account's fills
+    Fills {
+        /// The first block to look in [default: 10,000 blocks ago]
+        #[arg(long)]
+        from: Option<u64>,
+        #[command(flatten)]
+        of: OfAccount,
+    },
+    /// Show a block's header and hashes
+    Block {
+        /// [default: the newest]
+        height: Option<u64>,
+        /// Also show all that happened in it, with the operator's key
+        #[arg(long)]
+        records: bool,
+        #[command(flatten)]
+        venue: Venue,
+    },
+    /// Show what became of one of your keys
+    Fate {
+        key: Key,
+        #[command(flatten)]
+        venue: Venue,
+    },
+    /// Show your current share of each class
+    Share(Venue),
+    /// Show the venue's capacity, budgets and weights
+    Policy(Venue),
+    /// Show your sender number, holder and public key
+    Whoami(Venue),
+    /// Follow a stream, as one line of JSON for each block
+    Watch {
+        #[command(subcommand)]
+        topic: Watched,
+        /// Resume from this block
+        #[arg(long, global = true)]
+        from: Option<u64>,
+        #[command(flatten)]
+        venue: Venue,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct OfAccount {
+    #[command(flatten)]
+    on: OnAccount,
+    #[command(flatten)]
+    venue: Venue,
+}
+
+#[derive(clap::Subcommand)]
+pub enum Watched {
+    /// Every block's header
+    Headers,
+    /// A snapshot of a book, and then its changes
+    Book { market: String },
+    /// A market's trades
+    Trades { market: String },
+    /// An account's orders and fills
+    Account(OnAccount),
+}
+
+const RECENT_BLOCKS: u64 = 10_000;
+
+pub async fn run(command: Command) -> anyhow::Result<()> {
+    let (venue, query) = match command {
+        Command::Markets(venue) => (venue, Query::Markets),
+        Command::Book { market, depth, venue } => (venue, Query::Book { market, depth: Some(depth) }),
+        Command::Account(OfAccount { on, venue }) => (venue, Query::Account { account: on.account }),
+        Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
+        Command::Fate { key, venue } => (venue, Query::Fate { key: json::Key(key) }),
+        Command::Share(venue) => (venue, Query::Share),
+        Command::Policy(venue) => (venue, Query::Policy),
+        Command::Block { height, records: true, venue } => {
+            return block(venue.login("operator").await?, height).await;
+        }
+        Command::Orders(of) => {
+            return orders(of.venue.login(DEFAULT_TRADER).await?, AccountId(of.on.account)).await;
+        }
+        Command::Fills { from, of } => {
+            return fills(of.venue.login(DEFAULT_TRADER).await?, AccountId(of.on.account), from).await;
+        }
+        Command::Whoami(venue) => return whoami(&venue.login(DEFAULT_TRADER).await?),
+        Command::Watch { topic, from, venue } => {
+            return watch(venue.login(DEFAULT_TRADER).await?, topic, from).await;
+        }
+    };
+    let session = venue.login(DEFAULT_TRADER).await?;
+    let query = session.translate(|catalog| query.resolve(catalog)).await?;
+    present(&session, session.sender.query(query).await?).await
+}
+
+async fn present(session: &Session, answer: query::Answer) -> anyhow::Result<()> {
+    let answer = Answer::describe(&answer, &session.catalog().await?)?;
+    Ok(if session.venue.json { print(json!(answer)) } else { show(answer) }?)
+}
+
+async fn block(session: Session, height: Option<u64>) -> anyhow::Result<()> {
+    let header = session.sender.header(height.map(Height)).await?;
+    present(&session, query::Answer::Block(session.sender.block(header.height).await?)).await
+}
+
+async fn orders(session: Session, account: AccountId) -> anyhow::Result<()> {
+    let orders = session.sender.open_orders(account).await?;
+    present(&session, query::Answer::OpenOrders { orders, more: false }).await
+}
+
+async fn fills(session: Session, account: AccountId, from: Option<u64>) -> anyhow::Result<()> {
+    let newest = session.sender.header(None).await?.height;
+    let (mut fills, mut next) =
+        (Vec::new(), Height(from.unwrap_or(newest.0.saturating_sub(RECENT_BLOCKS)).max(1)));
+    while next <= newest {
+        let page = session.sender.fills(account, next).await?;
+        fills.extend(page.0);
+        next = page.1;
+    }
+    present(&session, query::Answer::Fills { fills, next }).await
+}
+
+fn whoami(session: &Session) -> anyhow::Result<()> {
+    let (identity, public_key) = (session.sender.identity(), hex::encode(session.public_key.0));
+    Ok(if session.venue.json {
+        print(json!({ "sender": identity.sender, "holder": identity.holder, "public_key": public_key }))
+    } else {
+        facts(&[("sender", &identity.sender), ("holder", &identity.holder), ("public key", &public_key)])
+    }?)
+}
+
+async fn watch(session: Session, watched: Watched, from: Option<u64>) -> anyhow::Result<()> {
+    let topic = match watched {
+        Watched::Headers => Topic::Headers,
+        Watched::Book { market } => Topic::Book { market },
+        Watched::Trades { market } => Topic::Trades { market },
+        Watched::Account(on) => Topic::Account { account: on.account },
+    };
+    let mut catalog = session.catalog().await?;
+    let topic = topic.resolve(&catalog)?;
+    let mut subscription = session.sender.subscribe(topic, from.map(Height)).await?;
+    loop {
+        let (height, update) = subscription.next().await?;
+        let describe = |catalog: &_| json::Update::describe(&update, Some(topic), catalog);
+        let mut described = describe(&catalog);
+        if described.is_err() {
+            catalog = session.catalog().await?;
+            described = describe(&catalog);
+        }
+        print(json!({ "height": height, "update": described? }))?;
+    }
+}
