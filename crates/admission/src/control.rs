@@ -19,7 +19,7 @@ const CHEAP_BURST: f64 = 20_000.0;
 const MEMORY_S: f64 = 0.5;
 /// How slowly the trim moves. It must be well above the longest delay between replicas.
 const TRIM_S: f64 = 0.4;
-const TRIM_RANGE: (f64, f64) = (0.7, 8.0);
+const TRIM_RANGE: (f64, f64) = (0.5, 8.0);
 /// The trim works only while copies are refused at least this often.
 const REFUSAL_GAP_S: f64 = 0.12;
 /// The time over which the rates of [`Load`] are averaged.

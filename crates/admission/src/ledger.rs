@@ -4,6 +4,8 @@ mod account;
 mod deficit;
 mod first_come;
 
+use rand::SeedableRng;
+use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, Micros, SenderId};
 
@@ -25,6 +27,8 @@ const FAST_HALF_US: Micros = 20_000;
 const SLOW_HALF_US: Micros = 400_000;
 /// How far ahead of the floor a holder may be: the promised 100 ms, and room for bunching on the way in.
 const FLOOR_LEAD_S: f64 = 0.15;
+/// How far back a single copy counts against the floor: the promised second, less the same room.
+const FLOOR_MEMORY_S: f64 = 0.88;
 
 /// One holder in one class.
 #[derive(Default)]
@@ -40,6 +44,8 @@ struct Holder {
     senders: Pair<u32>,
     /// When the copies of each slow window would all be through, if served at the floor.
     floor_done_s: Pair<f64>,
+    /// When its newest copy came, or 0.
+    last_s: f64,
     /// Charged for what any replica admitted.
     deficit: Deficit,
     /// Charged for what this replica admitted, scaled up by the part of the copies that go elsewhere.
@@ -74,11 +80,12 @@ pub struct Ledger {
     weights: Vec<(HolderId, u32)>,
     classes: [ClassLedger; 4],
     unreported: Vec<Used>,
+    dice: Xoshiro256PlusPlus,
     first_come: FirstCome,
 }
 
 impl Ledger {
-    pub fn new(shards: u8, delay_us: Micros) -> Self {
+    pub fn new(shards: u8, delay_us: Micros, seed: u64) -> Self {
         let capacity_per_s = f64::from(Policy::default().capacity);
         let class = |_| ClassLedger {
             holders: Table::default(),
@@ -95,6 +102,7 @@ impl Ledger {
             weights: Vec::new(),
             classes: std::array::from_fn(class),
             unreported: Vec::new(),
+            dice: Xoshiro256PlusPlus::seed_from_u64(seed),
             first_come: FirstCome::default(),
         }
     }
@@ -173,7 +181,7 @@ impl Ledger {
         } else if account.refill.enforced {
             // Copies that went elsewhere were counted late, which makes them look bunched.
             let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
-            account.judge(now_us, lead_s <= FLOOR_LEAD_S + late_s)
+            account.judge(now_us, lead_s <= FLOOR_LEAD_S + late_s, &mut self.dice)
         } else {
             Ok(Grant::Plain)
         };
@@ -232,13 +240,20 @@ impl ClassLedger {
         holder.senders.old += u32::from(halves > 1);
 
         let now_s = seconds(now_us);
-        let lead_s = holder.floor_done_s.old - now_s;
-        let takes_s = f64::from(used.offered) * self.floor_s * f64::from(holder.weight.inverse);
+        let each_s = self.floor_s * f64::from(holder.weight.inverse);
+        // The window may have dropped the last copy sooner than the promise does.
+        let gap_s = now_s - std::mem::replace(&mut holder.last_s, now_s);
+        let after_last_s = if gap_s < FLOOR_MEMORY_S.min(now_s) { each_s - gap_s } else { 0.0 };
+        let lead_s = after_last_s.max(holder.floor_done_s.old - now_s);
+        let takes_s = f64::from(used.offered) * each_s;
         for done_s in [&mut holder.floor_done_s.old, &mut holder.floor_done_s.young] {
             *done_s = done_s.max(now_s) + takes_s;
         }
         let is_owner = used.sender.0 == used.holder.0;
-        (Account { holder, sender, is_owner, refill: &self.refill, fast: &self.fast }, lead_s)
+        (
+            Account { holder, sender, is_owner, refill: &self.refill, fast: &self.fast, slow: &self.slow },
+            lead_s,
+        )
     }
 }
 

@@ -71,7 +71,7 @@ impl Admission {
             stepped_us: None,
             reported_us: 0,
             limits_are_news: false,
-            ledger: Ledger::new(layout.shards, delay_us),
+            ledger: Ledger::new(layout.shards, delay_us, u64::from(replica.0)),
             controller: Controller::new(delay_us),
             shard_flow: Flow::default(),
             sibling_flow: Flow::default(),

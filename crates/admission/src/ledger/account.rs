@@ -1,5 +1,6 @@
 //! The verdict on one copy while its class is limited.
 
+use rand::Rng;
 use tidewater_types::Micros;
 
 use super::deficit::{Refill, Share};
@@ -10,6 +11,8 @@ use crate::window::{Pair, Windows};
 
 /// How much more than its part of a holder's share one replica may admit.
 const LOCAL_LEEWAY: f64 = 1.25;
+/// How many times its share of a spread holder's copies are even considered.
+const DRAWN_SHARES: f64 = 2.5;
 /// The part of a holder's share that its owner's key can always have, and the part that its starved
 /// minted keys can have between them. Together they are no more than the share, so neither adds to it.
 const RESERVED_PART: f64 = 0.5;
@@ -30,11 +33,17 @@ pub struct Account<'a> {
     pub is_owner: bool,
     pub refill: &'a Refill,
     pub fast: &'a Windows,
+    pub slow: &'a Windows,
 }
 
 impl Account<'_> {
     #[inline]
-    pub fn judge(&mut self, now_us: Micros, within_floor: bool) -> Result<Grant, Throttle> {
+    pub fn judge(
+        &mut self,
+        now_us: Micros,
+        within_floor: bool,
+        dice: &mut impl Rng,
+    ) -> Result<Grant, Throttle> {
         let holder = &*self.holder;
         let share = self.refill.share(now_us, holder.weight);
         let hot = f64::from(holder.fast.old) > share.allows(self.fast.age_s(now_us));
@@ -50,7 +59,18 @@ impl Account<'_> {
         let credit = held.credit(holder.deficit);
         let credit = local.map_or(credit, |local| credit.min(local.credit(holder.local)));
 
-        let grant = if within_floor || credit >= 1.0 { Some(Grant::Plain) } else { self.rescue(share) };
+        // That is too coarse for a share of a few messages, where all seven would take the next one
+        // at the same instant. Considering only a random few of the copies puts them out of step.
+        let mut is_drawn = || {
+            let drawn = DRAWN_SHARES * share.rate_per_s * self.slow.age_s(now_us) + 1.0;
+            !holder.is_spread() || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
+        };
+
+        let grant = if within_floor || (credit >= 1.0 && is_drawn()) {
+            Some(Grant::Plain)
+        } else {
+            self.rescue(share)
+        };
         let Some(grant) = grant else {
             let wait_ms = 1e3 * (1.0 - credit) / share.rate_per_s;
             let retry_after_ms = (wait_ms as u32).min(999) + 1;
@@ -69,9 +89,9 @@ impl Account<'_> {
         let share = self.refill.share(now_us, self.holder.weight);
         share.charge(&mut self.holder.deficit, f64::from(used.admitted));
         self.charge_sender(share, used.admitted, used.relieved);
-        // Replicas' levels differ a little, most as an overload begins. A debt run up from that alone
-        // would be held against the holder if it ever moved here.
-        if self.holder.slow_here.old == 0 {
+        // Replicas' levels differ widely as an overload begins, and a little ever after. A debt run up
+        // from that alone must not be held against the holder, now or if it ever moves here.
+        if self.holder.slow_here.old == 0 || share.is_settling() {
             share.forgive(&mut self.holder.deficit);
         }
     }

@@ -9,13 +9,15 @@ use crate::control::Limit;
 use crate::seconds;
 use crate::window::Weight;
 
-/// What a deficit can save up: this many messages, and this much time at its rate. That is 5% of the
+/// What a deficit can save up: this many messages, and this much time at its rate. That is 7.5% of the
 /// two seconds over which fairness is judged.
 const SAVED: f64 = 2.0;
-const SAVED_S: f64 = 0.1;
+const SAVED_S: f64 = 0.15;
 /// The most that it can owe: what seven replicas can each admit from savings, and this time at its rate.
 const OWED: f64 = 7.0 * SAVED;
 const OWED_S: f64 = 1.0;
+/// How long replicas take to agree on the level, once an overload begins.
+const SETTLING_S: f64 = 0.5;
 
 #[derive(Clone, Copy, Default)]
 pub struct Deficit {
@@ -90,6 +92,11 @@ impl Share {
     #[inline]
     pub fn allows(self, span_s: f64) -> f64 {
         SAVED + self.rate_per_s * span_s
+    }
+
+    #[inline]
+    pub fn is_settling(self) -> bool {
+        self.limited_s < SETTLING_S
     }
 
     #[inline]

@@ -4,13 +4,14 @@ use std::ops::Range;
 
 use tidewater_types::Class;
 
-use crate::cluster::check_everywhere;
+use crate::cluster::{Cluster, GLOBAL, check_everywhere};
 use crate::load::*;
 use crate::record::Record;
 
 const CAPACITY: u32 = 60_000;
 const RUN_MS: u64 = 4_600;
-const STEADY_MS: Range<u32> = 2_000..4_600;
+/// A whole number of periods of every pulse.
+const STEADY_MS: Range<u32> = 1_600..4_600;
 const HONEST: Range<u32> = 2..12;
 const CHEATS: Range<u32> = 12..22;
 
@@ -54,10 +55,21 @@ fn hopping_between_regions_gains_nothing() {
 }
 
 #[test]
-fn pulsing_gains_nothing() {
-    for (on_ms, every_ms) in [(5, 50), (30, 300), (100, 1_000)] {
-        let pulses = Load::new(CHEATS, 1_000_000.0, CANCELS).pulsing(on_ms, every_ms);
-        assert_gains_nothing(pulses.route(Route::Everywhere));
+fn fast_pulsing_gains_nothing() {
+    assert_gains_nothing(Load::new(CHEATS, 1_000_000.0, CANCELS).pulsing(5, 50).route(Route::Everywhere));
+}
+
+/// A share cannot be banked, so slow pulses get less than an equal part of any two seconds.
+#[test]
+fn slow_pulsing_loses() {
+    for (on_ms, every_ms) in [(30, 300), (100, 1_000)] {
+        let pulses =
+            Load::new(CHEATS, 1_000_000.0, CANCELS).pulsing(on_ms, every_ms).route(Route::Everywhere);
+        let mut cluster = Cluster::new(GLOBAL, CAPACITY, &with_bystanders([honest(), pulses]));
+        cluster.run_until(RUN_MS);
+        cluster.record.assert_none_wrongly_throttled(Class::Cancel);
+        let gain = gain(&cluster.record, CHEATS);
+        assert!(gain < 1.0, "the cheat got {gain} times the honest share");
     }
 }
 

@@ -5,5 +5,6 @@ mod cluster;
 mod faults;
 mod load;
 mod operator;
+mod random;
 mod record;
 mod standard;

@@ -102,7 +102,7 @@ impl Record {
         listed.map_or(1.0, |&(_, weight)| f64::from(weight))
     }
 
-    fn assert_none_wrongly_throttled(&self, class: Class) {
+    pub fn assert_none_wrongly_throttled(&self, class: Class) {
         // The floor in each slice. It counts slightly too few holders, which makes the test stricter.
         let guarantee_per_s =
             f64::from(self.policy.capacity) * f64::from(self.policy.budgets.0[class as usize]) / 100.0;
@@ -151,19 +151,14 @@ impl Record {
             self.holders(class).map(|(holder, all)| (holder, self.weight(holder), during(all, span_ms)));
         let holders: Vec<_> = holders.collect();
         let admitted = holders.iter().map(|holder| count_admitted(holder.2)).sum();
-        let offered_level = level(admitted, holders.iter().map(|holder| (holder.1, holder.2.len() as f64)));
+        let level = level(admitted, holders.iter().map(|holder| (holder.1, holder.2.len() as f64)));
         let stayed_over = |weight: f64, copies: &[Copy]| {
-            let share = offered_level * weight * f64::from(SLICE_MS) / f64::from(SPAN_MS);
+            let share = level * weight * f64::from(SLICE_MS) / f64::from(SPAN_MS);
             let mut starts_ms = span_ms.clone().step_by(SLICE_MS as usize);
             starts_ms.all(|from_ms| during(copies, &(from_ms..from_ms + SLICE_MS)).len() as f64 > share)
         };
-        // A share is a rate: what a holder leaves between its pulses goes to those who are there.
-        let demands = holders.iter().map(|&(_, weight, copies)| {
-            (weight, if stayed_over(weight, copies) { copies.len() as f64 } else { count_admitted(copies) })
-        });
-        let level = level(admitted, demands);
         for &(holder, weight, copies) in holders.iter().filter(|holder| stayed_over(holder.1, holder.2)) {
-            let (got, part) = (count_admitted(copies), (level * weight).min(copies.len() as f64));
+            let (got, part) = (count_admitted(copies), level * weight);
             assert!(
                 (got - part).abs() <= (0.1 * part).max(5.0),
                 "holder {holder} got {got} in {class:?} where its part was {part:.1} in {span_ms:?}"
