@@ -1,5 +1,7 @@
 //! One module for each command.
 
+mod bench;
+mod demo;
 mod init;
 mod node;
 mod trade;
@@ -12,6 +14,12 @@ use std::process::ExitCode;
 pub enum Command {
     /// Run a seven-replica venue on this machine, with demo markets and accounts
     Up(up::Args),
+    /// Start a cluster, play a signal burst sized to this machine, and show who was served
+    Demo,
+    /// Run a workload file against a cluster, and check every promise
+    Bench(bench::Args),
+    #[command(name = tidewater_bench::local::GENERATOR_COMMAND, hide = true)]
+    BenchGenerator,
     /// Turn a list of hosts into a cluster file, keys and a folder for each host
     Init(init::Args),
     /// Run one node of a venue
@@ -26,6 +34,9 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Up(args) => up::run(args),
+            Self::BenchGenerator => tidewater_bench::local::serve_as_generator().map(|()| ExitCode::SUCCESS),
+            Self::Demo => demo::run(),
+            Self::Bench(args) => bench::run(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
             Self::Verify(args) => verify::run(args),

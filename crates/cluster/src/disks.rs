@@ -8,7 +8,8 @@ use anyhow::{Context, Result, ensure};
 use tidewater_config::Folder;
 use tidewater_types::NodeId;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Disk {
     #[default]
     Kept,

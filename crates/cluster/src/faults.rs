@@ -9,7 +9,8 @@ use tidewater_types::{Micros, NodeId};
 use crate::Target;
 
 /// Which of a target's traffic is cut.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Deserialize)]
+#[serde(rename_all = "lowercase")]
 pub enum Direction {
     #[default]
     Both,

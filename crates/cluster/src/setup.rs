@@ -20,6 +20,8 @@ pub struct Options {
     pub shards: u8,
     /// Gateway `g` is beside replica `g % 7`.
     pub gateways_per_replica: u16,
+    /// One more gateway after those, beside the last replica.
+    pub spare_gateway: bool,
     pub followers: u16,
     /// By default it suits the number of cores.
     pub pace_us: Option<Micros>,
@@ -37,6 +39,7 @@ impl Default for Options {
             topology: Topology::Local,
             shards: 2,
             gateways_per_replica: 1,
+            spare_gateway: false,
             followers: 0,
             pace_us: None,
             history: None,
@@ -66,6 +69,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
 
     let host = || "127.0.0.1".to_owned();
     let homes = (0..options.gateways_per_replica).flat_map(|_| ReplicaId::all());
+    let homes = homes.chain(ReplicaId::all().last().filter(|_| options.spare_gateway));
     let regions = (0..options.followers).map(|follower| (follower % 3) as u8);
     let hosts = HostList {
         version: VERSION,

@@ -16,11 +16,13 @@ pub enum Target {
     /// With its gateways and followers.
     Region(u8),
     All,
+    /// One process. Files and commands cannot name this.
+    Node(NodeId),
 }
 
 impl Target {
     /// `Leader` covers nothing until it is resolved to a replica.
-    pub(crate) fn covers(self, cluster: &ClusterFile, node: NodeId) -> bool {
+    pub fn covers(self, cluster: &ClusterFile, node: NodeId) -> bool {
         match self {
             Self::Replica(replica) => node.replica() == Some(replica),
             Self::Leader => false,
@@ -28,6 +30,7 @@ impl Target {
             Self::Gateway(replica) => node == NodeId::Gateway(GatewayId(replica.0.into())),
             Self::Region(region) => cluster.region(node) == region,
             Self::All => true,
+            Self::Node(own) => node == own,
         }
     }
 }
@@ -65,6 +68,7 @@ impl fmt::Display for Target {
             Self::Gateway(replica) => write!(f, "gateway:{replica}"),
             Self::Region(region) => write!(f, "region:{region}"),
             Self::All => write!(f, "all"),
+            Self::Node(node) => node.fmt(f),
         }
     }
 }

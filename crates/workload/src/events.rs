@@ -117,6 +117,8 @@ fn fault(table: Table, harm: Harm, workers: u8) -> Result<Fault> {
     let target = table.need::<String>("target")?.parse().map_err(|problem| table.error("target", problem))?;
     let exists = !matches!(target, Target::Worker(_, shard) if shard.0 >= workers);
     table.ensure(exists, "target", format!("a replica has {workers} workers, numbered from 0"))?;
+    let exists = !matches!(target, Target::Region(region) if usize::from(region) >= REGIONS);
+    table.ensure(exists, "target", "the regions are 0, 1 and 2")?;
     let lasts_us = span_us(table, "for_ms", 0.0)?;
     if !matches!(harm, Harm::Kill(_)) {
         table.present("for_ms", lasts_us)?;

@@ -1,11 +1,9 @@
 //! What a valid workload file says.
 
-use std::fmt;
-use std::str::FromStr;
-
 use serde::Deserialize;
+pub use tidewater_cluster::{Direction, Disk, Target};
 use tidewater_config::Topology;
-use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
+use tidewater_types::{Micros, ReplicaId, Shard};
 
 pub const REGIONS: usize = 3;
 
@@ -19,6 +17,8 @@ pub struct Workload {
     pub groups: Vec<Group>,
     /// In order of time, with each repeat as an event of its own.
     pub events: Vec<Event>,
+    /// The file as written.
+    pub text: String,
 }
 
 #[derive(Clone, Debug)]
@@ -211,73 +211,17 @@ pub enum Harm {
     Lag { delay_us: Micros },
 }
 
-/// What a killed process finds when it starts again.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Disk {
-    Kept,
-    Empty,
-    Old,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Direction {
-    Both,
-    Out,
-    In,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Target {
-    Replica(ReplicaId),
-    Leader,
-    Worker(ReplicaId, Shard),
-    /// A gateway beside this replica.
-    Gateway(ReplicaId),
-    Region(u8),
-    All,
-}
-
-impl FromStr for Target {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let below = |number: &str, limit: usize, what: &str| {
-            let number = number.parse().ok().filter(|&number| usize::from(number) < limit);
-            number.ok_or_else(|| format!("in {text:?}, the {what} must be a number from 0 to {}", limit - 1))
-        };
-        let replica = |number| below(number, REPLICAS, "replica").map(ReplicaId);
-        match text.split_once(':') {
-            None if text == "leader" => Ok(Self::Leader),
-            None if text == "all" => Ok(Self::All),
-            Some(("replica", number)) => replica(number).map(Self::Replica),
-            Some(("gateway", number)) => replica(number).map(Self::Gateway),
-            Some(("region", number)) => below(number, REGIONS, "region").map(Self::Region),
-            Some(("worker", numbers)) if let Some((number, shard)) = numbers.split_once('.') => {
-                Ok(Self::Worker(replica(number)?, Shard(below(shard, 256, "worker")?)))
-            }
-            _ => {
-                Err(format!("{text:?} is none of replica:N, leader, worker:N.K, gateway:N, region:N and all"))
-            }
-        }
-    }
-}
-
-impl fmt::Display for Target {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match self {
-            Self::Replica(replica) => write!(f, "replica:{replica}"),
-            Self::Leader => write!(f, "leader"),
-            Self::Worker(replica, shard) => write!(f, "worker:{replica}.{shard}"),
-            Self::Gateway(replica) => write!(f, "gateway:{replica}"),
-            Self::Region(region) => write!(f, "region:{region}"),
-            Self::All => write!(f, "all"),
-        }
-    }
-}
-
 impl Workload {
+    /// About how many messages a run sends, with the resting quotes and without retries.
+    pub fn expected_messages(&self) -> f64 {
+        let of_group = |group: &Group| {
+            group.rate_per_s * self.duration_us as f64 / 1e6
+                + f64::from(group.senders) * f64::from(group.resting_each)
+        };
+        let bursts = self.bursts().map(|(_, burst)| f64::from(burst.messages));
+        self.groups.iter().map(of_group).chain(bursts).sum()
+    }
+
     /// Each burst with its start.
     pub fn bursts(&self) -> impl Iterator<Item = (Micros, &Burst)> {
         self.events.iter().filter_map(|event| match &event.happening {

@@ -37,6 +37,7 @@ impl Workload {
             venue: venue(root.present("venue", root.table("venue")?)?)?,
             groups: Vec::new(),
             events: Vec::new(),
+            text: text.into(),
         };
         let mut accounts_taken = 0;
         for table in root.tables("group")? {

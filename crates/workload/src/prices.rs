@@ -41,8 +41,9 @@ impl Prices {
         self.current[usize::from(market.0)]
     }
 
-    pub fn all(&self) -> Vec<(MarketId, Price)> {
-        (0..).map(MarketId).zip(self.current.iter().copied()).collect()
+    /// In order of market.
+    pub fn all(&self) -> impl Iterator<Item = Price> {
+        self.current.iter().copied()
     }
 }
 

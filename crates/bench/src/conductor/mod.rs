@@ -1,0 +1,196 @@
+//! The part of a run that needs the operator's and the oracle's keys: prices, capacity, and the record
+//! of headers, blocks and the final audit.
+
+mod blocks;
+mod oracle;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_check::history::{BlockRecorder, Event, Recorder};
+use tidewater_types::action::Operation;
+use tidewater_types::query::{Answer, Audit, Query};
+use tidewater_types::venue::Policy;
+use tidewater_types::{Action, GatewayId, Height, Micros, ReplicaId};
+use tidewater_workload::{Population, Workload};
+use tokio::runtime::Runtime;
+use tokio::sync::watch;
+use tokio::task::JoinSet;
+
+use self::blocks::BlockReader;
+pub(crate) use self::oracle::Oracle;
+use crate::generator::DRAIN_US;
+use crate::setup::succeeded;
+use crate::site::log_in;
+use crate::{Roster, Site, clock, facts, headers};
+
+/// The quiet before the clock starts, in which admission forgets the traffic of set-up.
+pub const LEAD_IN_US: Micros = 1_000_000;
+/// How long the venue gets to serve again after the last fault.
+const RECOVERY: Duration = Duration::from_secs(30);
+
+/// The conductor's whole step, for a venue whose faults come from elsewhere.
+pub fn run(site: &Arc<Site>, population: &Population, history: &Path, start_us: Micros) -> Result<()> {
+    let workload = &population.workload;
+    let roster = Roster::load(site, workload)?;
+    let mut conductor = Conductor::start(site, workload, &roster, history, false)?;
+    ensure!(clock::now_us() + LEAD_IN_US < start_us, "the start time must be at least a second from now");
+    std::thread::sleep(clock::until(start_us - LEAD_IN_US));
+    let policy = conductor.set_capacity()?;
+    conductor.begin_at(start_us);
+    // Generators have finished by then, so the audit is above every outcome that they saw.
+    std::thread::sleep(clock::until(start_us + workload.duration_us + DRAIN_US + LEAD_IN_US));
+    conductor.finish()?;
+    let mut facts = facts::of_run(site, population, &roster, &policy, start_us);
+    facts.faults = facts::scheduled_faults(site, workload, start_us);
+    Ok(facts.save(history)?)
+}
+
+pub(crate) struct Conductor {
+    site: Arc<Site>,
+    history: PathBuf,
+    capacity: Option<u32>,
+    oracle: Oracle,
+    /// Empty once the record is closed.
+    events: Arc<Mutex<Option<Recorder>>>,
+    last_block: watch::Sender<Option<Height>>,
+    block_readers: JoinSet<Result<()>>,
+    runtime: Runtime,
+    _headers: Runtime,
+}
+
+impl Conductor {
+    /// With `every_replica`, it also records the blocks of a gateway beside each replica.
+    pub fn start(
+        site: &Arc<Site>,
+        workload: &Workload,
+        roster: &Roster,
+        history: &Path,
+        every_replica: bool,
+    ) -> Result<Self> {
+        let (runtime, headers) = (Runtime::new()?, headers::runtime()?);
+        let events = Arc::new(Mutex::new(Some(Recorder::create(history, "conductor")?)));
+        for gateway in site.gateways() {
+            let events = events.clone();
+            headers.spawn(headers::follow(
+                site.clone(),
+                gateway,
+                site.operator_key()?,
+                move |source, header| {
+                    record(
+                        &events,
+                        &Event::Header { at_us: clock::now_us(), gateway: Some(gateway), source, header },
+                    );
+                },
+            ));
+        }
+        let mut conductor = Self {
+            site: site.clone(),
+            history: history.into(),
+            capacity: workload.venue.capacity,
+            oracle: runtime.block_on(Oracle::start(site, workload, roster))?,
+            events,
+            last_block: watch::Sender::new(None),
+            block_readers: JoinSet::new(),
+            runtime,
+            _headers: headers,
+        };
+        conductor.read_blocks(every_replica)?;
+        Ok(conductor)
+    }
+
+    /// Comes last in set-up, which a low capacity would slow. Returns the policy that the run is held to.
+    pub fn set_capacity(&self) -> Result<Policy> {
+        self.runtime.block_on(async {
+            let operator = log_in(self.site.options(self.site.gateways()), self.site.operator_key()?).await?;
+            if let Some(per_second) = self.capacity {
+                let action = Action::Operate(Box::new(Operation::SetCapacity { per_second }));
+                succeeded(operator.execute(action).await).context("setting the capacity")?;
+            }
+            Ok(operator.policy().await?)
+        })
+    }
+
+    pub fn begin_at(&mut self, start_us: Micros) {
+        self.oracle.begin_at(start_us);
+    }
+
+    /// Audits the venue, once every generator has drained, and records the blocks up to the audit.
+    pub fn finish(self) -> Result<()> {
+        let audit = self.runtime.block_on(self.audit()).context("the venue gave no audit after the run")?;
+        self.last_block.send_replace(Some(audit.height));
+        record(&self.events, &Event::Audited(Box::new(audit)));
+        self.runtime.block_on(self.block_readers.join_all()).into_iter().collect::<Result<()>>()?;
+        let recorder = self.events.lock().expect("recording does not panic").take();
+        recorder.map(Recorder::finish).transpose()?;
+        Ok(())
+    }
+
+    /// Blocks are read as they come, since a busy venue does not keep them all.
+    fn read_blocks(&mut self, every_replica: bool) -> Result<()> {
+        self.spawn_reader(
+            "venue",
+            self.site.observer.into_iter().chain(self.site.gateways()).collect(),
+            true,
+        )?;
+        for replica in ReplicaId::all().filter(|_| every_replica) {
+            if let Some(gateway) = self.site.gateways().find(|&it| self.site.file.gateway(it).home == replica)
+            {
+                // A replica that is gone, or that was wiped, has fewer blocks to give.
+                self.spawn_reader(&format!("replica-{replica}"), vec![gateway], false)?;
+            }
+        }
+        Ok(())
+    }
+
+    fn spawn_reader(&mut self, name: &str, gateways: Vec<GatewayId>, must_be_whole: bool) -> Result<()> {
+        let reader = BlockReader {
+            site: self.site.clone(),
+            gateways,
+            recorder: BlockRecorder::create(&self.history, name)?,
+            last: self.last_block.subscribe(),
+            patience: if must_be_whole { RECOVERY } else { Duration::from_secs(1) },
+        };
+        let task = async move {
+            let whole = reader.run().await?;
+            if must_be_whole { whole } else { Ok(()) }
+        };
+        self.block_readers.spawn_on(task, self.runtime.handle());
+        Ok(())
+    }
+
+    async fn audit(&self) -> Result<Audit> {
+        let began = Instant::now();
+        for turn in 0.. {
+            match self.audit_at(turn).await {
+                Err(_) if began.elapsed() < RECOVERY => tokio::time::sleep(Duration::from_millis(200)).await,
+                result => return result,
+            }
+        }
+        unreachable!("the loop returns")
+    }
+
+    async fn audit_at(&self, turn: usize) -> Result<Audit> {
+        let options = self.site.options(self.site.gateways_from(turn));
+        let operator = log_in(options, self.site.operator_key()?).await?;
+        // A message that changes nothing, but is ordered after all that any client has an outcome for.
+        let per_second = operator.policy().await?.capacity;
+        let barrier =
+            operator.execute(Action::Operate(Box::new(Operation::SetCapacity { per_second }))).await?;
+        loop {
+            match operator.query(Query::Audit).await? {
+                Answer::Audit(audit) if audit.height >= barrier.height => return Ok(audit),
+                Answer::Audit(_) => tokio::time::sleep(Duration::from_millis(50)).await,
+                other => bail!("unexpected answer {other:?}"),
+            }
+        }
+    }
+}
+
+fn record(events: &Mutex<Option<Recorder>>, event: &Event) {
+    if let Some(recorder) = events.lock().expect("recording does not panic").as_mut() {
+        recorder.record(event);
+    }
+}

@@ -1,0 +1,121 @@
+//! What the checker must be told about a run.
+
+use tidewater_check::history::{self, Facts};
+use tidewater_types::venue::Policy;
+use tidewater_types::{Micros, NodeId, ReplicaId};
+use tidewater_workload::{Direction, Disk, Expect, Fault, Happening, Harm, Population, Target, Workload};
+
+use crate::{Roster, Site};
+
+/// A node that lags by less than the longest allowed gap between blocks still counts as healthy.
+const CRIPPLING_LAG_US: Micros = 250_000;
+
+/// All but the faults and the resources.
+pub(crate) fn of_run(
+    site: &Site,
+    population: &Population,
+    roster: &Roster,
+    policy: &Policy,
+    start_us: Micros,
+) -> Facts {
+    let workload = &population.workload;
+    let groups = workload.groups.iter().map(|group| history::Group {
+        name: group.name.clone(),
+        expect: match group.expect {
+            Expect::Any => history::Expect::Any,
+            Expect::Served => history::Expect::Served,
+            Expect::Throttled => history::Expect::Throttled,
+        },
+        reads: group.reads,
+    });
+    let bursts = workload.bursts().map(|(at_us, burst)| history::Burst {
+        start_us: start_us + at_us,
+        end_us: start_us + at_us + burst.over_us,
+        cancels: burst.mix.has_cancels(),
+    });
+    Facts {
+        name: workload.name.clone(),
+        seed: workload.seed,
+        start_us,
+        end_us: start_us + workload.duration_us,
+        capacity: policy.capacity,
+        budgets: policy.budgets.0,
+        topology: workload.venue.topology.to_string(),
+        longest_round_trip_us: site.file.layout().longest_round_trip_us(),
+        groups: groups.collect(),
+        senders: senders(population, roster),
+        weights: policy.weights.clone(),
+        gateways: site.gateways().map(|id| history::Gateway { id, region: site.region(id) }).collect(),
+        bursts: bursts.collect(),
+        ..Facts::default()
+    }
+}
+
+fn senders(population: &Population, roster: &Roster) -> Vec<history::Sender> {
+    let revoked = |index| {
+        let revokes =
+            |happening: &Happening| matches!(*happening, Happening::Revoke { group, .. } if group == index);
+        population.workload.events.iter().any(|event| revokes(&event.happening))
+    };
+    let revoked: Vec<bool> = (0..population.workload.groups.len()).map(revoked).collect();
+    let mut senders = Vec::new();
+    for (member, signers) in population.members().zip(&roster.senders) {
+        let traders = signers.iter().map(|signer| (signer.identity, Some(member.group as u16)));
+        let owners = population.accounts(member).map(|place| roster.accounts[place as usize].1.identity);
+        let revokers = owners.filter(|&owner| revoked[member.group] && owner != signers[0].identity);
+        let listed = traders.chain(revokers.map(|owner| (owner, None)));
+        senders.extend(listed.map(|(it, group)| history::Sender { id: it.sender, holder: it.holder, group }));
+    }
+    senders
+}
+
+/// The file's faults, for a venue where something else inflicts them on time. Which replica led is not
+/// known here, so replica 0 stands in for it.
+pub(crate) fn scheduled_faults(site: &Site, workload: &Workload, start_us: Micros) -> Vec<history::Fault> {
+    let describe = |(at_us, spec): (Micros, Fault)| {
+        let struck = if spec.target == Target::Leader { Target::Replica(ReplicaId(0)) } else { spec.target };
+        let end_us = end_of(workload, at_us, spec).map(|end_us| start_us + end_us);
+        history::Fault { end_us, ..fault(site, spec, struck, start_us + at_us) }
+    };
+    workload.faults().map(describe).collect()
+}
+
+/// A fault that ends at all ends by the end of the measured time, so that the drain has a quorum.
+pub(crate) fn end_of(workload: &Workload, at_us: Micros, fault: Fault) -> Option<Micros> {
+    fault.lasts_us.map(|lasts_us| workload.duration_us.min(at_us + lasts_us))
+}
+
+/// A fault that has not ended. `struck` is its target, with a leader named.
+pub(crate) fn fault(site: &Site, spec: Fault, struck: Target, start_us: Micros) -> history::Fault {
+    let mut fault = history::Fault {
+        label: label(spec, struck),
+        start_us,
+        killed: matches!(spec.harm, Harm::Kill(_)),
+        ..history::Fault::default()
+    };
+    let cripples = !matches!(spec.harm, Harm::Lag { delay_us } if delay_us < CRIPPLING_LAG_US);
+    for node in site.file.nodes().filter(|&node| cripples && struck.covers(&site.file, node)) {
+        match node {
+            NodeId::Primary(replica) => fault.primaries.push(replica),
+            NodeId::Worker(replica, shard) => fault.workers.push((replica, shard)),
+            NodeId::Gateway(gateway) => fault.gateways.push(gateway),
+            NodeId::Executor(_) | NodeId::Follower(_) => {}
+        }
+    }
+    fault
+}
+
+fn label(spec: Fault, struck: Target) -> String {
+    let target =
+        if spec.target == struck { struck.to_string() } else { format!("{} ({struck})", spec.target) };
+    match spec.harm {
+        Harm::Kill(Disk::Kept) => format!("kill {target}"),
+        Harm::Kill(Disk::Empty) => format!("kill {target}, disk wiped"),
+        Harm::Kill(Disk::Old) => format!("kill {target}, disk rolled back"),
+        Harm::Pause => format!("pause {target}"),
+        Harm::Isolate(Direction::Both) => format!("isolate {target}"),
+        Harm::Isolate(Direction::Out) => format!("isolate {target}, outbound"),
+        Harm::Isolate(Direction::In) => format!("isolate {target}, inbound"),
+        Harm::Lag { delay_us } => format!("lag {target} by {} ms", delay_us / 1000),
+    }
+}

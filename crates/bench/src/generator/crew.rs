@@ -1,0 +1,152 @@
+//! Divides a process's senders over threads, and lays out each thread's senders and connections.
+
+use std::sync::Arc;
+
+use tidewater_types::client::Topic;
+use tidewater_types::{Action, Micros, SenderId};
+use tidewater_workload::{Api, Happening, Member, Population, Role};
+
+use super::gateways::Route;
+use super::line::{Feed, Line};
+use super::trader::{Trader, Voice};
+use crate::roster::{Roster, Signer};
+use crate::wiring::Bundle;
+
+/// A bundle whose peak rate is above this never shares a thread with one below it, so that a burst
+/// cannot move a quiet sender's sends or timestamps.
+const HEAVY_PER_S: f64 = 1_000.0;
+/// What one thread carries with ease. A quiet sender's every message costs system calls of its own.
+const HEAVY_PER_THREAD_PER_S: f64 = 400_000.0;
+const LIGHT_PER_THREAD_PER_S: f64 = 20_000.0;
+/// The least time between a thread's rounds of writes. Messages due in it share a write.
+const HEAVY_TURN_US: Micros = 300;
+const LIGHT_TURN_US: Micros = 100;
+
+/// All that one thread drives.
+#[derive(Default)]
+pub(super) struct Crew {
+    pub members: Vec<Member>,
+    pub traders: Vec<Trader>,
+    pub lines: Vec<Line>,
+    /// In order of time.
+    pub cues: Vec<(Micros, Cue)>,
+    pub peak_per_s: f64,
+    pub turn_us: Micros,
+}
+
+pub(super) enum Cue {
+    Reconnect { group: usize },
+    Send { line: u32, sender: SenderId, action: Action },
+}
+
+/// Uses at most about a quarter of `cores`, since the venue may be on the same machine.
+pub(super) fn crews(
+    population: &Population,
+    roster: &Roster,
+    bundles: Vec<Bundle>,
+    cores: usize,
+) -> Vec<Crew> {
+    let peak =
+        |bundle: &Bundle| bundle.members.iter().map(|&member| population.peak_rate_per_s(member)).sum();
+    let bundles = bundles.into_iter().map(|bundle| (peak(&bundle), bundle));
+    let (heavy, light): (Vec<(f64, Bundle)>, Vec<_>) = bundles.partition(|(peak, _)| *peak > HEAVY_PER_S);
+    let mut all = Vec::new();
+    for (mut bundles, per_thread, most, turn_us) in [
+        (heavy, HEAVY_PER_THREAD_PER_S, cores / 5, HEAVY_TURN_US),
+        (light, LIGHT_PER_THREAD_PER_S, cores / 8, LIGHT_TURN_US),
+    ] {
+        let total: f64 = bundles.iter().map(|(peak, _)| peak).sum();
+        let threads = ((total / per_thread).ceil() as usize).clamp(1, most.max(1)).min(bundles.len());
+        let mut crews: Vec<Crew> = (0..threads).map(|_| Crew { turn_us, ..Crew::default() }).collect();
+        bundles.sort_by(|a, b| b.0.total_cmp(&a.0));
+        for (peak, bundle) in bundles {
+            let idlest = crews.iter_mut().min_by(|a, b| a.peak_per_s.total_cmp(&b.peak_per_s));
+            idlest.expect("there is a thread for a bundle").add(population, roster, &bundle, peak);
+        }
+        all.append(&mut crews);
+    }
+    for crew in &mut all {
+        for event in &population.workload.events {
+            if let Happening::Reconnect { group } = event.happening {
+                crew.cues.push((event.at_us, Cue::Reconnect { group }));
+            }
+        }
+        crew.cues.sort_by_key(|&(at_us, _)| at_us);
+    }
+    all
+}
+
+impl Crew {
+    fn add(&mut self, population: &Population, roster: &Roster, bundle: &Bundle, peak_per_s: f64) {
+        let (index, group) = (bundle.members[0].group, population.group(bundle.members[0]));
+        let (first_line, connections) = (self.lines.len(), bundle.connections.len());
+        let mut logins = vec![Vec::new(); connections];
+        let mut feeds = Vec::new();
+        for &member in &bundle.members {
+            let signers = &roster.senders[population.number(member) as usize];
+            // Minted keys share out the connections, so that logins do not grow with their product.
+            let stride = (signers.len() - 1).clamp(1, connections);
+            let voices = signers.iter().enumerate().map(|(number, &signer)| {
+                let own = (number.saturating_sub(1) % stride..connections).step_by(stride);
+                let lines = own.inspect(|&place| logins[place].push(signer));
+                Voice {
+                    sender: signer.identity.sender,
+                    lines: lines.map(|place| (first_line + place) as u32).collect(),
+                }
+            });
+            self.traders.push(Trader::new(voices.collect()));
+            self.members.push(member);
+            for market in if group.feed { population.markets(member) } else { Vec::new() } {
+                let (asker, market) = (signers[0].identity.sender, roster.markets[usize::from(market.0)]);
+                let feed = |topic| Feed { asker, topic, next: None, subscribed: false };
+                feeds.extend([Topic::Book(market), Topic::Trades(market)].map(feed));
+            }
+        }
+        for (signers, &(home, _)) in logins.into_iter().zip(&bundle.connections) {
+            let route = route(group.api, signers);
+            self.lines.push(Line::new(route, home, Some(index), group.reads));
+        }
+        self.lines[first_line].feeds = feeds;
+        for (line, &(_, other)) in (first_line..).zip(&bundle.connections) {
+            let Some(other) = other else { continue };
+            let spare = Line::new(self.lines[line].route.clone(), other, Some(index), group.reads);
+            self.lines[line].partner = Some(self.lines.len() as u32);
+            self.lines.push(Line { partner: Some(line as u32), ..spare });
+        }
+        self.add_revocations(population, roster, bundle);
+        self.peak_per_s += peak_per_s;
+    }
+
+    /// The owners that revoke a bundle's agents share a connection of their own.
+    fn add_revocations(&mut self, population: &Population, roster: &Roster, bundle: &Bundle) {
+        let line = self.lines.len() as u32;
+        let mut owners: Vec<Signer> = Vec::new();
+        for event in &population.workload.events {
+            let Happening::Revoke { group, agents } = event.happening else { continue };
+            for &member in bundle.members.iter().filter(|member| member.group == group) {
+                let signers = &roster.senders[population.number(member) as usize];
+                let own = if population.group(member).role == Role::Agent { signers } else { &signers[1..] };
+                let busier = member.rank * own.len() as u32;
+                for agent in own.iter().take(agents.saturating_sub(busier) as usize) {
+                    for (account, owner) in population.accounts(member).map(|it| roster.accounts[it as usize])
+                    {
+                        let action = Action::Revoke { account, agent: agent.identity.sender };
+                        self.cues
+                            .push((event.at_us, Cue::Send { line, sender: owner.identity.sender, action }));
+                        owners.push(owner);
+                    }
+                }
+            }
+        }
+        owners.sort_unstable_by_key(|owner| owner.number);
+        owners.dedup_by_key(|owner| owner.number);
+        if !owners.is_empty() {
+            let route = route(Api::Binary, owners);
+            self.lines.push(Line::new(route, bundle.connections[0].0, None, true));
+        }
+    }
+}
+
+fn route(api: Api, signers: Vec<Signer>) -> Arc<Route> {
+    Arc::new(Route { api, signers, scatter: rand::random::<u16>().into() })
+}

@@ -1,0 +1,216 @@
+//! One generator thread: it places its senders' resting quotes, and then sends each message when it is
+//! due, whatever has or has not been answered.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use anyhow::{Result, bail, ensure};
+use tidewater_check::history::Recorder;
+use tidewater_types::{Effect, Entry, Micros, Size};
+use tidewater_workload::{Intent, Retry, RetryTo, RetryUntil, Schedule};
+
+use super::crew::{Crew, Cue};
+use super::ledger::{End, Ledger};
+use super::switchboard::Switchboard;
+use super::trader::{Message, Traders};
+use super::{DRAIN_US, Progress, Shared};
+use crate::clock;
+
+/// How resting quotes and revocations are retried, whatever their group does.
+const INSIST: Retry = Retry { after_us: 500_000, copies: 18, to: RetryTo::Same, until: RetryUntil::Outcome };
+const RESTING_IN_FLIGHT: usize = 8192;
+/// Bounds on one turn, so that a thread that is behind still reads its replies.
+const DRAWS_PER_TURN: usize = 4096;
+const LOOK_UPS_PER_TURN: usize = 8;
+const HANG_UPS_PER_TURN: usize = 64;
+const TENDING_US: Micros = 5_000;
+
+pub(super) struct Driver {
+    shared: Arc<Shared>,
+    published: Arc<Mutex<Progress>>,
+    schedule: Schedule,
+    senders: usize,
+    traders: Traders,
+    board: Switchboard,
+    cues: VecDeque<(Micros, Cue)>,
+    to_hang_up: Vec<u32>,
+    turn_us: Micros,
+    next_tending_us: Micros,
+}
+
+impl Driver {
+    pub fn new(
+        shared: Arc<Shared>,
+        crew: Crew,
+        thread: u32,
+        recorder: Recorder,
+        published: Arc<Mutex<Progress>>,
+    ) -> Result<Self> {
+        let groups = &shared.population.workload.groups;
+        let policies = groups.iter().map(|group| group.retry).chain([Some(INSIST)]);
+        let ledger = Ledger::new(policies, (crew.peak_per_s as usize).clamp(1 << 16, 1 << 22));
+        Ok(Self {
+            schedule: Schedule::new(shared.population.clone(), &crew.members),
+            senders: crew.members.len(),
+            traders: Traders::new(shared.roster.clone(), crew.traders, thread),
+            board: Switchboard::new(crew.lines, ledger, shared.gateways.clone(), recorder)?,
+            cues: crew.cues.into(),
+            to_hang_up: Vec::new(),
+            turn_us: crew.turn_us,
+            next_tending_us: 0,
+            published,
+            shared,
+        })
+    }
+
+    pub fn run(mut self) -> Result<()> {
+        while !self.board.all_up() {
+            self.turn(clock::now_us(), Micros::MAX)?;
+        }
+        self.place_resting_quotes()?;
+        self.board.progress = Progress { ready: true, ..Progress::default() };
+        let start_us = loop {
+            let (now_us, start_us) = (clock::now_us(), self.shared.start_us.get().copied());
+            match start_us {
+                Some(start_us) if start_us <= now_us => break start_us,
+                _ => self.turn(now_us, start_us.unwrap_or(Micros::MAX))?,
+            }
+        };
+        self.board.measuring = true;
+        self.play(start_us)?;
+        self.publish();
+        self.board.finish()
+    }
+
+    fn place_resting_quotes(&mut self) -> Result<()> {
+        let quotes: Vec<_> = (0..self.senders).map(|sender| self.schedule.resting(sender)).collect();
+        let mut quotes = quotes.into_iter().flatten().peekable();
+        let mut in_flight = 0;
+        while in_flight > 0 || quotes.peek().is_some() {
+            let now_us = clock::now_us();
+            for quote in quotes.by_ref().take(RESTING_IN_FLIGHT - in_flight) {
+                self.act(quote, now_us);
+                in_flight += 1;
+            }
+            self.turn(now_us, Micros::MAX)?;
+            for (_, end) in self.board.ledger.ended.drain(..) {
+                match end {
+                    End::Ran(Effect::Rejected(cause)) => bail!("a resting quote was rejected: {cause}"),
+                    End::Ran(_) => in_flight -= 1,
+                    End::NeverRan | End::Unknowable => bail!("a resting quote was refused until it expired"),
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn play(&mut self, start_us: Micros) -> Result<()> {
+        let give_up_us = start_us + self.shared.population.workload.duration_us + DRAIN_US;
+        loop {
+            let now_us = clock::now_us();
+            self.take_cues(start_us, now_us);
+            for _ in 0..DRAWS_PER_TURN {
+                if self.schedule.next_due_us().is_some_and(|due_us| start_us + due_us <= now_us)
+                    && let Some(intent) = self.schedule.next()
+                {
+                    self.act(intent, start_us + intent.due_us);
+                } else {
+                    break;
+                }
+            }
+            let next_cue_us = self.cues.front().map(|&(at_us, _)| at_us);
+            let next_us = self.schedule.next_due_us().into_iter().chain(next_cue_us).min();
+            if now_us >= give_up_us || next_us.is_none() && self.board.ledger.is_empty() {
+                ensure!(next_us.is_none(), "this machine cannot generate the workload's load");
+                return Ok(());
+            }
+            self.turn(now_us, next_us.map_or(Micros::MAX, |next_us| start_us + next_us))?;
+            self.learn();
+        }
+    }
+
+    /// Writes what is queued, and then reads until the next turn: at `wanted_us`, or sooner for timers.
+    fn turn(&mut self, now_us: Micros, wanted_us: Micros) -> Result<()> {
+        self.follow_up(now_us);
+        if now_us >= self.next_tending_us {
+            self.next_tending_us = now_us + TENDING_US;
+            self.board.tend(now_us);
+            self.publish();
+        }
+        self.board.write()?;
+        let wanted_us = wanted_us.min(self.board.ledger.next_timer_us()).min(self.next_tending_us);
+        loop {
+            let urgent = self.board.has_work() || !self.to_hang_up.is_empty();
+            let deadline_us = (now_us + self.turn_us).max(if urgent { 0 } else { wanted_us });
+            self.board.wait(deadline_us)?;
+            // A thread that is behind shares its time between reading and writing.
+            self.board.read(deadline_us.max(clock::now_us() + self.turn_us / 2))?;
+            if clock::now_us() >= deadline_us {
+                return Ok(());
+            }
+        }
+    }
+
+    #[inline]
+    fn act(&mut self, intent: Intent, due_us: Micros) {
+        self.traders.act(intent, &self.schedule, due_us, |message| {
+            send(&self.shared, &mut self.board, message, due_us)
+        });
+    }
+
+    fn take_cues(&mut self, start_us: Micros, now_us: Micros) {
+        while let Some((at_us, cue)) = self.cues.pop_front_if(|(at_us, _)| start_us + *at_us <= now_us) {
+            match cue {
+                Cue::Reconnect { group } => self.to_hang_up.extend(self.board.group_lines(group)),
+                Cue::Send { line, sender, action } => {
+                    let entry = Entry { sender, key: self.traders.fresh_key(start_us + at_us), action };
+                    send(
+                        &self.shared,
+                        &mut self.board,
+                        Message { entry, line, removes: None },
+                        start_us + at_us,
+                    );
+                }
+            }
+        }
+        for line in self.to_hang_up.drain(self.to_hang_up.len().saturating_sub(HANG_UPS_PER_TURN)..) {
+            self.board.hang_up(line);
+        }
+    }
+
+    fn follow_up(&mut self, now_us: Micros) {
+        while let Some((slot, due_us)) = self.board.ledger.next_retry(now_us) {
+            let first = self.board.ledger.message(slot).line;
+            let line = self.board.usable(self.board.line(first).partner.unwrap_or(first));
+            self.board.queue(line, slot, due_us);
+        }
+        for _ in 0..LOOK_UPS_PER_TURN {
+            let Some(slot) = self.board.ledger.next_look_up(now_us) else { break };
+            self.board.look_up(slot);
+        }
+    }
+
+    /// Tells the senders which of their orders are not live after all.
+    fn learn(&mut self) {
+        for (message, end) in self.board.ledger.ended.drain(..) {
+            match end {
+                End::NeverRan => self.traders.never_ran(&message),
+                End::Ran(Effect::Placed { resting: Size(1..), .. }) | End::Unknowable => {}
+                End::Ran(_) => self.traders.order_is_gone(message.entry.key),
+            }
+        }
+    }
+
+    fn publish(&self) {
+        *self.published.lock().expect("no holder panics") = self.board.progress;
+    }
+}
+
+#[inline]
+fn send(shared: &Shared, board: &mut Switchboard, message: Message, due_us: Micros) {
+    let insist = shared.population.workload.groups.len();
+    let policy = board.line(message.line).group.filter(|_| board.measuring).unwrap_or(insist);
+    let line = board.usable(message.line);
+    let slot = board.ledger.open(Message { line, ..message }, policy, due_us);
+    board.queue(line, slot, due_us);
+}

@@ -1,0 +1,201 @@
+//! What a generator process knows of each gateway, and how it connects to them.
+//!
+//! Handshakes and logins cost a hundred times what a message does, so they run here, on threads of their
+//! own. A storm of reconnections then moves no other sender's sends or timestamps.
+
+use std::io;
+use std::net::SocketAddr;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex, Once};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use ed25519_dalek::Signer as _;
+use mio::Token;
+use tidewater_config::{keys, tls};
+use tidewater_net::{Readiness, TlsStream};
+use tidewater_types::block::BlockHeader;
+use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, login_message};
+use tidewater_types::units::Catalog;
+use tidewater_types::{GatewayId, Height};
+use tidewater_workload::Api;
+use tokio::io::Interest;
+use tokio::io::unix::AsyncFd;
+use tokio::runtime::{Handle, Runtime};
+use tokio::sync::Semaphore;
+use tokio::time::{sleep, timeout};
+
+use super::link::Link;
+use crate::roster::{Roster, Signer};
+use crate::{Site, headers};
+
+const DIALS_PER_GATEWAY: usize = 256;
+const SILENCE: Duration = Duration::from_secs(5);
+const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
+
+/// What one of a workload's connections is made from, however often it is made.
+pub(super) struct Route {
+    pub api: Api,
+    pub signers: Vec<Signer>,
+    /// Scatters the connections of a dead gateway over the live ones.
+    pub scatter: usize,
+}
+
+struct Gateway {
+    binary: SocketAddr,
+    websocket: SocketAddr,
+    dials: Semaphore,
+    /// The newest sealed height that this process has received from it.
+    seen: AtomicU64,
+    followed: Once,
+}
+
+pub(super) struct Gateways {
+    site: Arc<Site>,
+    roster: Arc<Roster>,
+    catalog: Arc<Catalog>,
+    gateways: Vec<Gateway>,
+    pub dialling: Handle,
+    following: Handle,
+    last_error: Mutex<String>,
+}
+
+impl Gateways {
+    pub fn new(
+        site: Arc<Site>,
+        roster: Arc<Roster>,
+        catalog: Catalog,
+        dialling: &Runtime,
+        following: &Runtime,
+    ) -> Result<Self> {
+        let gateways = site.file.gateways.iter().map(|gateway| {
+            Ok(Gateway {
+                binary: gateway.clients.resolve().with_context(|| gateway.clients.to_string())?,
+                websocket: gateway.http.resolve().with_context(|| gateway.http.to_string())?,
+                dials: Semaphore::new(DIALS_PER_GATEWAY),
+                seen: AtomicU64::new(0),
+                followed: Once::new(),
+            })
+        });
+        let gateways = gateways.collect::<Result<_>>()?;
+        Ok(Self {
+            site,
+            roster,
+            catalog: Arc::new(catalog),
+            gateways,
+            dialling: dialling.handle().clone(),
+            following: following.handle().clone(),
+            last_error: Mutex::new("none".into()),
+        })
+    }
+
+    #[inline]
+    pub fn seen(&self, gateway: GatewayId) -> Height {
+        Height(self.gateway(gateway).seen.load(Relaxed))
+    }
+
+    #[inline]
+    pub fn saw(&self, gateway: GatewayId, height: Height) {
+        if height > self.seen(gateway) {
+            self.gateway(gateway).seen.fetch_max(height.0, Relaxed);
+        }
+    }
+
+    pub fn last_error(&self) -> String {
+        self.last_error.lock().expect("no holder panics").clone()
+    }
+
+    /// Tries `home`, and the other gateways too if it `may_move`, until one has logged the whole route in.
+    /// `shunned` comes last.
+    pub async fn connect(
+        self: Arc<Self>,
+        route: Arc<Route>,
+        home: GatewayId,
+        shunned: Option<GatewayId>,
+        may_move: bool,
+    ) -> (GatewayId, Link) {
+        loop {
+            let others = self.site.gateways_from(route.scatter).filter(|&it| may_move && it != home);
+            let mut candidates: Vec<GatewayId> = [home].into_iter().chain(others).collect();
+            candidates.sort_by_key(|&gateway| may_move && Some(gateway) == shunned);
+            for gateway in candidates {
+                match self.dial(&route, gateway).await {
+                    Ok(link) => return (self.follow(gateway), link),
+                    Err(error) => {
+                        *self.last_error.lock().expect("no holder panics") =
+                            format!("gateway {gateway}: {error:#}");
+                    }
+                }
+            }
+            sleep(PAUSE_BETWEEN_ROUNDS).await;
+        }
+    }
+
+    fn gateway(&self, gateway: GatewayId) -> &Gateway {
+        &self.gateways[usize::from(gateway.0)]
+    }
+
+    fn follow(self: &Arc<Self>, gateway: GatewayId) -> GatewayId {
+        self.gateway(gateway).followed.call_once(|| {
+            let (this, key) = (self.clone(), self.roster.secret.key(self.roster.house.number));
+            let published = move |_, header: BlockHeader| this.saw(gateway, header.height);
+            self.following.spawn(headers::follow(self.site.clone(), gateway, key, published));
+        });
+        gateway
+    }
+
+    async fn dial(&self, route: &Route, id: GatewayId) -> Result<Link> {
+        let gateway = self.gateway(id);
+        let _turn = gateway.dials.acquire().await?;
+        let address = if route.api == Api::Binary { gateway.binary } else { gateway.websocket };
+        let socket = mio::net::TcpStream::connect(address)?;
+        let stream = TlsStream::connect(socket, self.site.tls.clone(), tls::GATEWAY_NAME.try_into()?)?;
+        let mut link = AsyncFd::new(match route.api {
+            Api::Binary => Link::binary(stream),
+            Api::WebSocket => Link::websocket(stream, address, self.catalog.clone())?,
+        })?;
+        let mut awaited = route.signers.len();
+        while awaited > 0 {
+            for reply in timeout(SILENCE, exchange(&mut link)).await.context("it is silent")?? {
+                match reply {
+                    Reply::Hello { version, challenge, height, .. } => {
+                        ensure!(version == PROTOCOL_VERSION, "it speaks version {version}");
+                        self.saw(id, height);
+                        for signer in &route.signers {
+                            link.get_mut().send(&self.login(signer, &challenge));
+                        }
+                    }
+                    Reply::LoggedIn { .. } => awaited -= 1,
+                    Reply::LoginFailed { reason, .. } | Reply::Goodbye { reason } => bail!(reason),
+                    other => bail!("unexpected reply {other:?}"),
+                }
+            }
+        }
+        Ok(link.into_inner())
+    }
+
+    fn login(&self, signer: &Signer, challenge: &[u8; 32]) -> Request {
+        let key = self.roster.secret.key(signer.number);
+        let signature = key.sign(&login_message(challenge)).to_bytes();
+        Request::Login { version: PROTOCOL_VERSION, public_key: keys::public(&key), signature }
+    }
+}
+
+/// Sends what is waiting, and returns the next replies.
+async fn exchange(link: &mut AsyncFd<Link>) -> io::Result<Vec<Reply>> {
+    let mut replies = Vec::new();
+    while replies.is_empty() {
+        link.get_mut().stream.flush()?;
+        if !link.get_ref().stream.is_readable() {
+            let mut guard = link.ready_mut(Interest::READABLE | Interest::WRITABLE).await?;
+            let ready = guard.ready();
+            // The stream remembers each edge until the socket would block.
+            guard.clear_ready();
+            let (readable, writable, closed) =
+                (ready.is_readable(), ready.is_writable(), ready.is_read_closed());
+            guard.get_inner_mut().stream.notice(Readiness { token: Token(0), readable, writable, closed });
+        }
+        link.get_mut().receive(&mut replies)?;
+    }
+    Ok(replies)
+}

@@ -1,0 +1,242 @@
+//! Follows each key from its first copy until nothing more can be learned of it: replies, retries and
+//! look-ups.
+
+use std::cmp::Reverse;
+use std::collections::{BinaryHeap, VecDeque};
+
+use slab::Slab;
+use tidewater_check::history::CopyId;
+use tidewater_types::client::Verdict;
+use tidewater_types::{Effect, Fate, Key, Micros};
+use tidewater_workload::{Retry, RetryUntil};
+
+use super::trader::Message;
+
+/// A key's place in the ledger. It is used again once the key is closed.
+pub(super) type Slot = u32;
+
+const LOOK_UP_AGAIN_US: Micros = 500_000;
+
+struct Flight {
+    message: Message,
+    /// Copies that are queued or unanswered, and timers. The key is closed when the last goes.
+    holds: u16,
+    retries_left: u8,
+    look_ups: u8,
+    /// A copy was acknowledged or refused.
+    heard: bool,
+    /// A copy may have run without its outcome coming back.
+    in_doubt: bool,
+    refused: bool,
+    end: Option<End>,
+}
+
+#[derive(Clone, Copy)]
+pub(super) enum End {
+    Ran(Effect),
+    NeverRan,
+    Unknowable,
+}
+
+/// Keys wait for their retry in order of time, because a policy's delay is fixed.
+struct RetryQueue {
+    policy: Retry,
+    timers: VecDeque<(Micros, Slot)>,
+}
+
+pub(super) struct Ledger {
+    flights: Slab<Flight>,
+    /// The key and the line of each unanswered copy, from `first_copy` on.
+    copies: VecDeque<Option<(Slot, u32)>>,
+    first_copy: u32,
+    retries: Vec<Option<RetryQueue>>,
+    look_ups: BinaryHeap<Reverse<(Micros, Slot)>>,
+    /// Keys whose end has just become known, for the driver to take.
+    pub ended: Vec<(Message, End)>,
+}
+
+impl Ledger {
+    /// Room for `capacity` keys is reserved at once, since growing would pause the thread.
+    pub fn new(policies: impl IntoIterator<Item = Option<Retry>>, capacity: usize) -> Self {
+        let queue = |policy: Retry| RetryQueue { policy, timers: VecDeque::with_capacity(capacity / 2) };
+        Self {
+            flights: Slab::with_capacity(capacity),
+            copies: VecDeque::with_capacity(capacity),
+            first_copy: 0,
+            retries: policies
+                .into_iter()
+                .map(|policy| policy.filter(|it| it.copies > 0).map(queue))
+                .collect(),
+            look_ups: BinaryHeap::new(),
+            ended: Vec::new(),
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.flights.is_empty()
+    }
+
+    #[inline]
+    pub fn message(&self, slot: Slot) -> &Message {
+        &self.flights[slot as usize].message
+    }
+
+    /// The caller must queue the first copy.
+    #[inline]
+    pub fn open(&mut self, message: Message, policy: usize, due_us: Micros) -> Slot {
+        let retry = self.retries[policy].as_mut();
+        let slot = self.flights.insert(Flight {
+            message,
+            holds: 1 + u16::from(retry.is_some()),
+            retries_left: retry.as_ref().map_or(0, |queue| queue.policy.copies),
+            look_ups: 0,
+            heard: false,
+            in_doubt: false,
+            refused: false,
+            end: None,
+        }) as Slot;
+        if let Some(queue) = retry {
+            queue.timers.push_back((due_us + queue.policy.after_us, slot));
+        }
+        slot
+    }
+
+    /// A queued copy got the next [`CopyId`]. Without a line, nobody will read its reply.
+    #[inline]
+    pub fn sent(&mut self, slot: Slot, line: Option<u32>) {
+        self.copies.push_back(line.map(|line| (slot, line)));
+        if line.is_none() {
+            self.release(slot);
+            self.trim();
+        }
+    }
+
+    /// A reply to a copy that already had its last one changes nothing here. The checker judges it.
+    #[inline]
+    pub fn replied(&mut self, copy: CopyId, verdict: &Verdict) {
+        let place = copy.0.wrapping_sub(self.first_copy) as usize;
+        let Some(&Some((slot, _))) = self.copies.get(place) else { return };
+        let flight = &mut self.flights[slot as usize];
+        match verdict {
+            Verdict::Ack => return flight.heard = true,
+            Verdict::Refused(_) => (flight.heard, flight.refused) = (true, true),
+            Verdict::InDoubt => flight.in_doubt = true,
+            Verdict::Outcome { outcome, .. } => self.end(slot, End::Ran(outcome.effect)),
+            Verdict::Expired => self.end(slot, End::NeverRan),
+            Verdict::KeyReused | Verdict::TooOld => self.end(slot, End::Unknowable),
+        }
+        self.copies[place] = None;
+        self.release(slot);
+        self.trim();
+    }
+
+    /// Puts in doubt every unanswered copy on a line that is down.
+    pub fn lose_copies(&mut self, is_down: impl Fn(u32) -> bool) {
+        for place in 0..self.copies.len() {
+            if let Some((slot, _)) = self.copies[place].take_if(|(_, line)| is_down(*line)) {
+                self.flights[slot as usize].in_doubt = true;
+                self.release(slot);
+            }
+        }
+        self.trim();
+    }
+
+    pub fn next_timer_us(&self) -> Micros {
+        let retries = self.retries.iter().flatten().filter_map(|queue| queue.timers.front());
+        let timers = retries.chain(self.look_ups.peek().map(|Reverse(timer)| timer));
+        timers.map(|&(due_us, _)| due_us).min().unwrap_or(Micros::MAX)
+    }
+
+    /// A key that is due another copy, and when it was due. The caller must queue the copy.
+    #[inline]
+    pub fn next_retry(&mut self, now_us: Micros) -> Option<(Slot, Micros)> {
+        for index in 0..self.retries.len() {
+            while let Some(RetryQueue { policy, timers }) = &mut self.retries[index]
+                && let Some((due_us, slot)) = timers.pop_front_if(|timer| timer.0 <= now_us)
+            {
+                let flight = &mut self.flights[slot as usize];
+                let satisfied = match policy.until {
+                    RetryUntil::Ack => flight.heard || flight.end.is_some(),
+                    RetryUntil::Outcome => flight.end.is_some(),
+                    RetryUntil::Always => false,
+                };
+                if satisfied {
+                    self.release(slot);
+                    continue;
+                }
+                flight.retries_left -= 1;
+                if flight.retries_left > 0 {
+                    flight.holds += 1;
+                    // Behind first copies that are already waiting, if this thread is late.
+                    let place = timers.partition_point(|timer| timer.0 <= due_us + policy.after_us);
+                    timers.insert(place, (due_us + policy.after_us, slot));
+                }
+                return Some((slot, due_us));
+            }
+        }
+        None
+    }
+
+    /// A key to look up now. It comes up again until an answer ends it, so a lost question does no harm.
+    pub fn next_look_up(&mut self, now_us: Micros) -> Option<Slot> {
+        while let Some(&Reverse((due_us, slot))) = self.look_ups.peek()
+            && due_us <= now_us
+        {
+            self.look_ups.pop();
+            let flight = &mut self.flights[slot as usize];
+            if flight.end.is_some() {
+                self.release(slot);
+                continue;
+            }
+            flight.look_ups = flight.look_ups.saturating_add(1);
+            // A key that is still unseen after a few tries will stay so until its deadline decides it.
+            let deadline_us =
+                if flight.look_ups > 3 { flight.message.entry.key.deadline() * 1000 } else { 0 };
+            self.look_ups.push(Reverse((deadline_us.max(now_us) + LOOK_UP_AGAIN_US, slot)));
+            return Some(slot);
+        }
+        None
+    }
+
+    pub fn looked_up(&mut self, slot: Slot, key: Key, fate: Fate) {
+        if self.flights.get(slot as usize).is_some_and(|flight| flight.message.entry.key == key) {
+            match fate {
+                Fate::Ran { outcome, .. } => self.end(slot, End::Ran(outcome.effect)),
+                Fate::NeverRan => self.end(slot, End::NeverRan),
+                Fate::TooOld => self.end(slot, End::Unknowable),
+                Fate::Committed { .. } | Fate::Unseen => {}
+            }
+        }
+    }
+
+    #[inline]
+    fn end(&mut self, slot: Slot, end: End) {
+        let flight = &mut self.flights[slot as usize];
+        if flight.end.is_none() {
+            flight.end = Some(end);
+            self.ended.push((flight.message.clone(), end));
+        }
+    }
+
+    #[inline]
+    fn release(&mut self, slot: Slot) {
+        let flight = &mut self.flights[slot as usize];
+        if flight.holds > 1 {
+            flight.holds -= 1;
+        } else if flight.end.is_none() && flight.in_doubt {
+            self.look_ups.push(Reverse((0, slot)));
+        } else {
+            let Flight { message, end, refused, .. } = self.flights.remove(slot as usize);
+            if end.is_none() {
+                self.ended.push((message, if refused { End::NeverRan } else { End::Unknowable }));
+            }
+        }
+    }
+
+    #[inline]
+    fn trim(&mut self) {
+        while self.copies.pop_front_if(|copy| copy.is_none()).is_some() {
+            self.first_copy += 1;
+        }
+    }
+}

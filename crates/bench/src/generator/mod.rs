@@ -1,0 +1,144 @@
+//! The open-loop load generator: one process, which plays one slice of a workload's senders.
+//!
+//! Each [`driver`] thread owns some senders and their connections outright, and writes its own stream of
+//! the history. While the clock runs it takes no shared lock and does no checking.
+
+mod crew;
+mod driver;
+mod gateways;
+mod ledger;
+mod line;
+mod link;
+mod switchboard;
+mod trader;
+mod websocket;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex, OnceLock};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use anyhow::{Result, anyhow, ensure};
+use nix::sys::resource::{Resource, getrlimit};
+use serde::{Deserialize, Serialize};
+use tidewater_check::history::Recorder;
+use tidewater_types::Micros;
+use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::units::Catalog;
+use tidewater_workload::Population;
+
+use self::driver::Driver;
+use self::gateways::Gateways;
+use crate::site::log_in;
+use crate::{Roster, Site, Slice, clock, headers, wiring};
+
+/// How long after the measured time a generator waits for replies: past the last key's deadline.
+pub const DRAIN_US: Micros = KEY_LIFETIME_MS * 1000 + 10_000_000;
+const PREPARATION: Duration = Duration::from_secs(300);
+const REPORTING: Duration = Duration::from_millis(50);
+/// Open files that a process needs besides its senders' connections.
+pub(crate) const SPARE_FILES: usize = 500;
+
+/// Totals since the clock started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Every sender is logged in and has its resting quotes.
+    pub ready: bool,
+    pub copies: u64,
+    pub outcomes: u64,
+    pub refusals: u64,
+    pub feed_updates: u64,
+}
+
+impl std::iter::Sum for Progress {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        parts.fold(Self { ready: true, ..Self::default() }, |a, b| Self {
+            ready: a.ready && b.ready,
+            copies: a.copies + b.copies,
+            outcomes: a.outcomes + b.outcomes,
+            refusals: a.refusals + b.refusals,
+            feed_updates: a.feed_updates + b.feed_updates,
+        })
+    }
+}
+
+struct Shared {
+    population: Arc<Population>,
+    roster: Arc<Roster>,
+    gateways: Arc<Gateways>,
+    start_us: Arc<OnceLock<Micros>>,
+}
+
+pub struct Job<'a> {
+    pub site: Arc<Site>,
+    pub population: Arc<Population>,
+    pub slice: Slice,
+    pub history: &'a Path,
+    /// It may be set as late as when every slice is ready.
+    pub start_us: Arc<OnceLock<Micros>>,
+    /// The cores that this process may count on.
+    pub cores: usize,
+}
+
+pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<()> {
+    let Job { site, population, slice, history, start_us, cores } = job;
+    let roster = Arc::new(Roster::load(&site, &population.workload)?);
+    let crews =
+        crew::crews(&population, &roster, wiring::bundles(&population.workload, &site, slice)?, cores);
+    let (connections, files) = (crews.iter().map(|crew| crew.lines.len()).sum::<usize>(), most_open_files()?);
+    ensure!(
+        connections + SPARE_FILES <= files,
+        "slice {slice} has {connections} connections, and a process may open {files} files: use more slices"
+    );
+
+    let mut dialling = tokio::runtime::Builder::new_multi_thread();
+    let dialling = dialling.worker_threads(cores.div_ceil(4)).thread_name("dialling").enable_all().build()?;
+    let following = headers::runtime()?;
+    let catalog = dialling.block_on(open_markets(&site, &roster))?;
+    let gateways = Gateways::new(site, roster.clone(), catalog, &dialling, &following)?;
+    let shared = Arc::new(Shared { population, roster, gateways: Arc::new(gateways), start_us });
+
+    let (mut threads, mut published) = (Vec::<JoinHandle<Result<()>>>::new(), Vec::new());
+    for (crew, number) in crews.into_iter().zip(0..) {
+        let recorder = Recorder::create(history, &format!("slice-{}-thread-{number}", slice.index))?;
+        let (shared, progress) = (shared.clone(), Arc::new(Mutex::new(Progress::default())));
+        published.push(progress.clone());
+        let drive =
+            move || Driver::new(shared, crew, (slice.index as u32) << 8 | number, recorder, progress)?.run();
+        threads.push(thread::Builder::new().name(format!("generator-{number}")).spawn(drive)?);
+    }
+    let began = Instant::now();
+    while !threads.is_empty() {
+        thread::sleep(REPORTING);
+        for thread in threads.extract_if(.., |thread| thread.is_finished()) {
+            thread.join().map_err(|_| anyhow!("a generator thread panicked"))??;
+        }
+        let progress: Progress = published.iter().map(|part| *part.lock().expect("no holder panics")).sum();
+        let overdue = shared.start_us.get().map_or(began.elapsed() > PREPARATION, |&it| clock::now_us() > it);
+        let error = || shared.gateways.last_error();
+        ensure!(progress.ready || !overdue, "slice {slice} was not ready in time; last error: {}", error());
+        report(progress)?;
+    }
+    Ok(())
+}
+
+/// Raises the limit as far as it goes, and returns it.
+pub(crate) fn most_open_files() -> Result<usize> {
+    tidewater_cluster::raise_open_file_limit()?;
+    Ok(getrlimit(Resource::RLIMIT_NOFILE)?.0.try_into().unwrap_or(usize::MAX))
+}
+
+/// Waits until the markets take orders, which needs the conductor's oracle.
+async fn open_markets(site: &Site, roster: &Roster) -> Result<Catalog> {
+    let options = site.options(site.gateways_from(rand::random::<u16>().into()));
+    let house = log_in(options, roster.secret.key(roster.house.number)).await?;
+    let began = Instant::now();
+    loop {
+        let markets = house.markets().await?;
+        if !markets.iter().any(|market| market.stale && roster.markets.contains(&market.id)) {
+            return Ok(markets.into_iter().map(|market| market.spec).collect());
+        }
+        ensure!(began.elapsed() < PREPARATION, "the markets have no oracle price: is the conductor running?");
+        tokio::time::sleep(Duration::from_millis(200)).await;
+    }
+}

@@ -1,0 +1,319 @@
+//! One thread's connections: it writes their queued copies, reads their replies, records both, and
+//! connects again when one is lost.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use anyhow::{Result, bail};
+use crossbeam_channel::{Receiver, Sender};
+use mio::{Interest, Token};
+use tidewater_check::history::{ConnectionId, CopyId, Event, Recorder, Sent};
+use tidewater_net::{Poller, Readiness};
+use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::query::{Answer, QueryError};
+use tidewater_types::{GatewayId, Height, Micros};
+
+use super::Progress;
+use super::gateways::Gateways;
+use super::ledger::{Ledger, Slot};
+use super::line::{Health, Line, Session};
+use super::link::Link;
+use crate::clock;
+
+/// Copies beyond this stay queued, so that time spent behind a full socket shows as generator lag.
+const UNSENT_BYTES: usize = 128 * 1024;
+/// Every line is tended once in this many calls of [`Switchboard::tend`].
+const TENDING_STEPS: usize = 100;
+
+type Connected = (u32, GatewayId, Link);
+
+pub(super) struct Switchboard {
+    pub ledger: Ledger,
+    pub progress: Progress,
+    /// While the venue is being set up, a line stays at its own gateway and always reads.
+    pub measuring: bool,
+    lines: Vec<Line>,
+    lines_up: usize,
+    sessions_made: u32,
+    to_write: Vec<u32>,
+    to_read: VecDeque<u32>,
+    tended: usize,
+    has_lost_copies: bool,
+    gateways: Arc<Gateways>,
+    connected: (Sender<Connected>, Receiver<Connected>),
+    recorder: Recorder,
+    copies_sent: u32,
+    poller: Poller,
+    ready: Vec<Readiness>,
+    replies: Vec<Reply>,
+}
+
+impl Switchboard {
+    pub fn new(
+        lines: Vec<Line>,
+        ledger: Ledger,
+        gateways: Arc<Gateways>,
+        recorder: Recorder,
+    ) -> Result<Self> {
+        let board = Self {
+            ledger,
+            progress: Progress::default(),
+            measuring: false,
+            connected: crossbeam_channel::bounded(lines.len()),
+            lines,
+            lines_up: 0,
+            sessions_made: 0,
+            to_write: Vec::new(),
+            to_read: VecDeque::new(),
+            tended: 0,
+            has_lost_copies: false,
+            gateways,
+            recorder,
+            copies_sent: 0,
+            poller: Poller::new()?,
+            ready: Vec::new(),
+            replies: Vec::new(),
+        };
+        (0..board.lines.len() as u32).for_each(|line| board.connect(line));
+        Ok(board)
+    }
+
+    pub fn all_up(&self) -> bool {
+        self.lines_up == self.lines.len()
+    }
+
+    #[inline]
+    pub fn line(&self, line: u32) -> &Line {
+        &self.lines[line as usize]
+    }
+
+    /// `line`, or its partner if only that one is up.
+    #[inline]
+    pub fn usable(&self, line: u32) -> u32 {
+        let is_up = |&line: &u32| self.line(line).session.is_some();
+        if is_up(&line) { line } else { self.line(line).partner.filter(is_up).unwrap_or(line) }
+    }
+
+    #[inline]
+    pub fn queue(&mut self, line: u32, slot: Slot, due_us: Micros) {
+        self.lines[line as usize].waiting.push_back((slot, due_us));
+        self.must_write(line);
+    }
+
+    pub fn look_up(&mut self, slot: Slot) {
+        let message = self.ledger.message(slot);
+        let line = self.usable(message.line);
+        if let Some(session) = &mut self.lines[line as usize].session {
+            session.look_up(slot, message.entry.sender, message.entry.key);
+            self.must_write(line);
+        }
+    }
+
+    /// Gives each line with something to send one write.
+    pub fn write(&mut self) -> Result<()> {
+        // This comes before any line is up again, so that only the lost connection's copies are in doubt.
+        if std::mem::take(&mut self.has_lost_copies) {
+            self.ledger.lose_copies(|line| self.lines[line as usize].session.is_none());
+        }
+        while let Ok((line, gateway, link)) = self.connected.1.try_recv() {
+            self.adopt(line, gateway, link)?;
+        }
+        for line in std::mem::take(&mut self.to_write) {
+            self.write_line(line);
+        }
+        Ok(())
+    }
+
+    pub fn has_work(&self) -> bool {
+        !self.to_write.is_empty() || self.has_lost_copies || !self.connected.1.is_empty()
+    }
+
+    /// Sleeps until a socket is ready or `deadline_us`, unless one is ready already.
+    pub fn wait(&mut self, deadline_us: Micros) -> Result<()> {
+        let deadline_us = if self.to_read.is_empty() { clock::to_mono_us(deadline_us) } else { 0 };
+        self.poller.wait(deadline_us, &mut self.ready)?;
+        while let Some(readiness) = self.ready.pop() {
+            let index = readiness.token.0 as u32;
+            let line = &mut self.lines[index as usize];
+            let Some(Session { link: Link { stream, .. }, .. }) = &mut line.session else { continue };
+            stream.notice(readiness);
+            let can_write = stream.can_flush() || !line.waiting.is_empty();
+            if line.reads || !self.measuring {
+                if stream.is_readable() && !std::mem::replace(&mut line.queued_to_read, true) {
+                    self.to_read.push_back(index);
+                }
+            } else if readiness.closed {
+                self.hang_up(index);
+            }
+            if can_write {
+                self.must_write(index);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads ready sockets in turn, at least one, until none is left or `deadline_us`.
+    pub fn read(&mut self, deadline_us: Micros) -> Result<()> {
+        while let Some(line) = self.to_read.pop_front() {
+            if self.read_line(line)? >= deadline_us {
+                break;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn tend(&mut self, now_us: Micros) {
+        self.tended = (self.tended + 1) % TENDING_STEPS;
+        for line in (self.tended as u32..self.lines.len() as u32).step_by(TENDING_STEPS) {
+            match self.lines[line as usize].tend(now_us) {
+                Health::Quiet => {}
+                Health::MustWrite => self.must_write(line),
+                Health::Gone => self.hang_up(line),
+            }
+        }
+    }
+
+    pub fn group_lines(&self, group: usize) -> impl Iterator<Item = u32> {
+        self.lines.iter().zip(0..).filter(move |(line, _)| line.group == Some(group)).map(|(_, index)| index)
+    }
+
+    /// Drops the line's connection, if it has one, and starts on the next.
+    pub fn hang_up(&mut self, index: u32) {
+        let line = &mut self.lines[index as usize];
+        let Some(session) = line.session.take() else { return };
+        line.feeds.iter_mut().for_each(|feed| feed.subscribed = false);
+        self.recorder.record(&Event::Disconnected { connection: session.id, at_us: clock::now_us() });
+        self.lines_up -= 1;
+        self.has_lost_copies = true;
+        // Closing a socket takes as long as many messages do.
+        self.gateways.dialling.spawn(async move { drop(session) });
+        self.connect(index);
+    }
+
+    /// Copies that never reached a socket are recorded on a connection that was never up, so that the
+    /// report counts them as missed.
+    pub fn finish(mut self) -> Result<()> {
+        let (connection, at_us) = (ConnectionId(self.sessions_made), clock::now_us());
+        for line in &self.lines {
+            for &(slot, due_us) in &line.waiting {
+                let (gateway, entry) = (line.gateway, self.ledger.message(slot).entry.clone());
+                let seen = self.gateways.seen(gateway);
+                self.recorder.sent(Sent { due_us, sent_us: at_us, gateway, connection, seen, entry });
+            }
+        }
+        self.recorder.record(&Event::Disconnected { connection, at_us });
+        self.recorder.finish()?;
+        Ok(())
+    }
+
+    fn connect(&self, index: u32) {
+        let line = self.line(index);
+        let shunned = line.partner.map(|partner| self.line(partner).gateway);
+        let connecting =
+            self.gateways.clone().connect(line.route.clone(), line.home, shunned, self.measuring);
+        let (connected, wake) = (self.connected.0.clone(), self.poller.waker());
+        self.gateways.dialling.spawn(async move {
+            let (gateway, link) = connecting.await;
+            if connected.send((index, gateway, link)).is_ok() {
+                wake();
+            }
+        });
+    }
+
+    fn adopt(&mut self, index: u32, gateway: GatewayId, mut link: Link) -> Result<()> {
+        let interest = Interest::READABLE | Interest::WRITABLE;
+        self.poller.registry().register(&mut link.stream, Token(index as usize), interest)?;
+        let (line, now_us) = (&mut self.lines[index as usize], clock::now_us());
+        line.session = Some(Session::new(link, ConnectionId(self.sessions_made), now_us));
+        line.gateway = gateway;
+        line.tend(now_us);
+        self.sessions_made += 1;
+        self.lines_up += 1;
+        self.must_write(index);
+        Ok(())
+    }
+
+    #[inline]
+    fn must_write(&mut self, line: u32) {
+        if !std::mem::replace(&mut self.lines[line as usize].queued_to_write, true) {
+            self.to_write.push(line);
+        }
+    }
+
+    fn write_line(&mut self, index: u32) {
+        let line = &mut self.lines[index as usize];
+        line.queued_to_write = false;
+        let Some(session) = &mut line.session else { return };
+        let (gateway, connection, reads) = (line.gateway, session.id, line.reads || !self.measuring);
+        let (seen, sent_us) = (self.gateways.seen(gateway), clock::now_us());
+        while session.link.stream.backlog_bytes() < UNSENT_BYTES
+            && let Some((slot, due_us)) = line.waiting.pop_front()
+        {
+            let entry = self.ledger.message(slot).entry.clone();
+            session.link.send(&Request::Submit { id: self.copies_sent, entry: entry.clone() });
+            self.recorder.sent(Sent { due_us, sent_us, gateway, connection, seen, entry });
+            self.ledger.sent(slot, reads.then_some(index));
+            self.copies_sent += 1;
+            self.progress.copies += 1;
+            if reads {
+                session.unanswered_since_us.get_or_insert(sent_us);
+            }
+        }
+        session.wrote_us = sent_us;
+        if session.link.stream.flush().is_err() {
+            // A reader still takes the replies that came before the end, and then finds the end itself.
+            if !reads {
+                self.hang_up(index);
+            }
+        } else if !line.waiting.is_empty() && session.link.stream.backlog_bytes() == 0 {
+            self.must_write(index);
+        }
+    }
+
+    /// Returns the time of the read.
+    fn read_line(&mut self, index: u32) -> Result<Micros> {
+        let line = &mut self.lines[index as usize];
+        line.queued_to_read = false;
+        let Some(session) = &mut line.session else { return Ok(0) };
+        let result = session.link.receive(&mut self.replies);
+        let at_us = clock::now_us();
+        let (mut newest, mut open) = (Height(0), result.is_ok());
+        for reply in self.replies.drain(..) {
+            session.unanswered_since_us = None;
+            match reply {
+                Reply::Copy { id, arrived, verdict } => {
+                    newest = newest.max(arrived);
+                    self.progress.outcomes += u64::from(matches!(verdict, Verdict::Outcome { .. }));
+                    self.progress.refusals += u64::from(matches!(verdict, Verdict::Refused(_)));
+                    self.ledger.replied(CopyId(id), &verdict);
+                    self.recorder.record(&Event::Replied { copy: CopyId(id), at_us, arrived, verdict });
+                }
+                Reply::Answer { id, answer } => {
+                    if let (Some((slot, sender, key)), Answer::Fate(fate)) = (session.answered(id), answer) {
+                        self.ledger.looked_up(slot, key, fate);
+                        self.recorder.record(&Event::LookedUp { sender, key, at_us, fate });
+                    }
+                }
+                Reply::Feed { id, height, .. } if let Some(feed) = line.feeds.get_mut(id as usize) => {
+                    feed.next = Some(Height(height.0 + 1));
+                    self.progress.feed_updates += 1;
+                }
+                Reply::FeedEnded { id, next, reason } if let Some(feed) = line.feeds.get_mut(id as usize) => {
+                    feed.next = feed.next.and(Some(next)).filter(|_| reason != QueryError::TooOld);
+                    feed.subscribed = false;
+                }
+                Reply::Pong { .. } => {}
+                Reply::Goodbye { .. } => open = false,
+                other => bail!("gateway {} sent an unexpected reply: {other:?}", line.gateway),
+            }
+        }
+        self.gateways.saw(line.gateway, newest);
+        if !open {
+            self.hang_up(index);
+        } else if session.link.stream.is_readable() {
+            line.queued_to_read = true;
+            self.to_read.push_back(index);
+        }
+        Ok(at_us)
+    }
+}

@@ -1,0 +1,230 @@
+//! Turns the schedule's draws into messages, and remembers which orders each sender has live.
+
+use std::sync::Arc;
+
+use tidewater_types::action::SelfTrade;
+use tidewater_types::{
+    AccountId, Action, Entry, Key, MarketId, Micros, Order, Price, SenderId, Side, Size, TimeInForce,
+};
+use tidewater_workload::{Intent, Kind, Schedule};
+
+use crate::Roster;
+
+/// Beyond this a sender forgets orders, which then stay on the book.
+const MOST_REMEMBERED: usize = 1 << 21;
+
+/// One of a sender's keys, and the connections that it is logged in on.
+pub(super) struct Voice {
+    pub sender: SenderId,
+    pub lines: Vec<u32>,
+}
+
+pub(super) struct Trader {
+    /// Its own key, and then those that it minted.
+    voices: Vec<Voice>,
+    live: Vec<Live>,
+    last_gone: Option<Live>,
+    turn: usize,
+}
+
+impl Trader {
+    pub fn new(voices: Vec<Voice>) -> Self {
+        Self { voices, live: Vec::new(), last_gone: None, turn: 0 }
+    }
+
+    /// An owner that minted agents trades through them only.
+    fn voice(&self, pick: u32) -> u32 {
+        match self.voices.len() as u32 {
+            1 => 0,
+            voices => 1 + pick % (voices - 1),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+pub(super) struct Live {
+    key: Key,
+    voice: u32,
+    account: AccountId,
+    /// As the workload numbers it.
+    market: MarketId,
+    side: Side,
+}
+
+#[derive(Clone)]
+pub(super) struct Message {
+    pub entry: Entry,
+    pub line: u32,
+    /// The sender and the order that this message takes away, which is live again if it never runs.
+    pub removes: Option<(u32, Live)>,
+}
+
+pub(super) struct Traders {
+    roster: Arc<Roster>,
+    traders: Vec<Trader>,
+    /// Tells this thread's keys from those of the others.
+    thread: u32,
+    keys_made: u32,
+    /// A bit for each key made: set once it is known not to name a live order.
+    gone: Vec<u64>,
+}
+
+impl Traders {
+    pub fn new(roster: Arc<Roster>, traders: Vec<Trader>, thread: u32) -> Self {
+        Self { roster, traders, thread, keys_made: 0, gone: Vec::with_capacity(1 << 22) }
+    }
+
+    /// A UUIDv7. Each is above the one before, which a cancel-all relies on.
+    pub fn fresh_key(&mut self, created_us: Micros) -> Key {
+        const VERSION_AND_VARIANT: u128 = 7 << 76 | 2 << 62;
+        if self.keys_made.is_multiple_of(64) {
+            self.gone.push(0);
+        }
+        let serial = u128::from(self.thread) << 32 | u128::from(self.keys_made);
+        self.keys_made += 1;
+        Key::new(created_us / 1000, VERSION_AND_VARIANT | serial)
+    }
+
+    /// The order with this key is off the book, or never reached it.
+    #[inline]
+    pub fn order_is_gone(&mut self, key: Key) {
+        let (word, bit) = position(key);
+        self.gone[word] |= bit;
+    }
+
+    pub fn never_ran(&mut self, message: &Message) {
+        self.order_is_gone(message.entry.key);
+        if let Some((sender, order)) = message.removes {
+            self.traders[sender as usize].live.push(order);
+        }
+    }
+
+    /// Calls `send` with the message that `intent` stands for, or the two of a flash.
+    #[inline]
+    pub fn act(
+        &mut self,
+        intent: Intent,
+        schedule: &Schedule,
+        due_us: Micros,
+        mut send: impl FnMut(Message),
+    ) {
+        let Intent { sender, kind, market, side, size, ticks_behind, pick, .. } = intent;
+        let key = self.fresh_key(due_us);
+        let account = self.roster.accounts[intent.account as usize].0;
+        let drawn = Live { key, voice: self.traders[sender].voice(pick), account, market, side };
+        let price = |order: Live| schedule.price(order.market, order.side, ticks_behind);
+        let (voice, action, removes) = match kind {
+            Kind::Take => {
+                let order = self.order(drawn, TimeInForce::ImmediateOrCancel, price(drawn), size);
+                (drawn.voice, Action::Place(order), None)
+            }
+            Kind::Flash => {
+                let order = self.order(drawn, TimeInForce::PostOnly, price(drawn), size);
+                let quote = self.message(sender, drawn.voice, key, Action::Place(order), None);
+                let (line, cancel_key) = (quote.line, self.fresh_key(due_us));
+                send(quote);
+                let cancel =
+                    self.message(sender, drawn.voice, cancel_key, Action::Cancel { order: key }, Some(drawn));
+                return send(Message { line, ..cancel });
+            }
+            Kind::Cancel if let Some(order) = self.take_live(sender, pick) => {
+                (order.voice, Action::Cancel { order: order.key }, Some(order))
+            }
+            Kind::Cancel if let Some(order) = self.traders[sender].last_gone => {
+                (order.voice, Action::Cancel { order: order.key }, None)
+            }
+            Kind::Cancel | Kind::JunkCancel => (drawn.voice, Action::Cancel { order: never_used(key) }, None),
+            Kind::Replace if let Some(old) = self.take_live(sender, pick) => {
+                self.remember(sender, Live { key, ..old });
+                let order = self.order(old, TimeInForce::PostOnly, price(old), size);
+                (old.voice, Action::Replace { old: old.key, order }, Some(old))
+            }
+            // With nothing to move, a replace becomes a quote.
+            Kind::Quote | Kind::Replace | Kind::Limit => {
+                self.remember(sender, drawn);
+                let lasts =
+                    if kind == Kind::Limit { TimeInForce::GoodTillCancelled } else { TimeInForce::PostOnly };
+                (drawn.voice, Action::Place(self.order(drawn, lasts, price(drawn), size)), None)
+            }
+            Kind::CancelAll => {
+                // One message reaches an owner's agents only by naming an account.
+                let trader = &mut self.traders[sender];
+                let account = (trader.voices.len() > 1).then_some(account);
+                let covered =
+                    trader.live.extract_if(.., |order| account.is_none_or(|it| order.account == it));
+                trader.last_gone = covered.last().or(trader.last_gone);
+                (0, Action::CancelAll { account, market: None, agent: None }, None)
+            }
+        };
+        send(self.message(sender, voice, key, action, removes));
+    }
+
+    #[inline]
+    fn message(
+        &mut self,
+        sender: usize,
+        voice: u32,
+        key: Key,
+        action: Action,
+        removes: Option<Live>,
+    ) -> Message {
+        let trader = &mut self.traders[sender];
+        let voice = &trader.voices[voice as usize];
+        trader.turn += 1;
+        Message {
+            entry: Entry { sender: voice.sender, key, action },
+            line: voice.lines[trader.turn % voice.lines.len()],
+            removes: removes.map(|order| (sender as u32, order)),
+        }
+    }
+
+    #[inline]
+    fn order(&self, of: Live, time_in_force: TimeInForce, price: Price, size: Size) -> Order {
+        Order {
+            account: of.account,
+            market: self.roster.markets[usize::from(of.market.0)],
+            side: of.side,
+            time_in_force,
+            reduce_only: false,
+            self_trade: SelfTrade::default(),
+            price,
+            size,
+        }
+    }
+
+    #[inline]
+    fn remember(&mut self, sender: usize, order: Live) {
+        let live = &mut self.traders[sender].live;
+        if live.len() < MOST_REMEMBERED {
+            live.push(order);
+        } else {
+            live[order.key.as_u128() as usize % MOST_REMEMBERED] = order;
+        }
+    }
+
+    /// Takes any one of the sender's live orders off its list, with those found gone on the way.
+    #[inline]
+    fn take_live(&mut self, sender: usize, pick: u32) -> Option<Live> {
+        let trader = &mut self.traders[sender];
+        while !trader.live.is_empty() {
+            let order = trader.live.swap_remove(pick as usize % trader.live.len());
+            trader.last_gone = Some(order);
+            let (word, bit) = position(order.key);
+            if self.gone[word] & bit == 0 {
+                return Some(order);
+            }
+        }
+        None
+    }
+}
+
+#[inline]
+fn position(key: Key) -> (usize, u64) {
+    let serial = key.as_u128() as u32;
+    ((serial / 64) as usize, 1 << (serial % 64))
+}
+
+/// No key that is sent has this bit.
+fn never_used(key: Key) -> Key {
+    Key((key.as_u128() | 1 << 70).to_be_bytes())
+}

@@ -1,0 +1,120 @@
+//! Inflicts a workload's faults on a local cluster, on time, and notes what really happened.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use tidewater_check::history;
+use tidewater_cluster::LocalCluster;
+use tidewater_types::{Micros, NodeId};
+use tidewater_workload::{Disk, Fault, Harm, Target, Workload};
+
+use crate::{Meter, Site, clock, facts};
+
+pub(super) struct Saboteur<'a> {
+    pub cluster: &'a LocalCluster,
+    pub site: &'a Site,
+    pub workload: &'a Workload,
+    pub meter: &'a Mutex<Meter>,
+}
+
+/// Faults may overlap. A process runs again only when the last fault that holds it has ended.
+#[derive(Default)]
+struct Holds {
+    killed: Vec<Target>,
+    paused: Vec<Target>,
+    /// The killed processes that come back with another disk than they had.
+    disks: BTreeMap<NodeId, Disk>,
+}
+
+impl Saboteur<'_> {
+    /// Saves the disks that a fault will roll back to.
+    pub fn prepare(&self) -> Result<()> {
+        for (_, fault) in self.workload.faults().filter(|(_, fault)| fault.harm == Harm::Kill(Disk::Old)) {
+            self.cluster.save_disks(if fault.target == Target::Leader {
+                Target::All
+            } else {
+                fault.target
+            })?;
+        }
+        Ok(())
+    }
+
+    /// Returns when the last fault has ended. Each has a thread, so that a slow restart delays no other.
+    pub fn run(&self, start_us: Micros) -> Result<Vec<history::Fault>> {
+        let holds = &Mutex::default();
+        thread::scope(|scope| {
+            let threads = self.workload.faults().map(|(at_us, fault)| {
+                thread::sleep(clock::until(start_us + at_us));
+                let end_us = facts::end_of(self.workload, at_us, fault).map(|end_us| start_us + end_us);
+                scope.spawn(move || self.inflict(fault, end_us, holds))
+            });
+            let threads: Vec<_> = threads.collect();
+            threads.into_iter().map(|thread| thread.join().expect("a fault does not panic")).collect()
+        })
+    }
+
+    fn inflict(&self, fault: Fault, end_us: Option<Micros>, holds: &Mutex<Holds>) -> Result<history::Fault> {
+        let holds = || holds.lock().expect("a fault does not panic");
+        let target = self.cluster.resolve(fault.target)?;
+        let record = facts::fault(self.site, fault, target, clock::now_us());
+        let mut cut = None;
+        match fault.harm {
+            Harm::Kill(disk) => {
+                let mut holds = holds();
+                holds.killed.push(target);
+                let file = &self.site.file;
+                let struck = file.processes().filter(|&node| disk != Disk::Kept && target.covers(file, node));
+                holds.disks.extend(struck.map(|node| (node, disk)));
+                drop(holds);
+                self.cluster.kill(target)?;
+            }
+            Harm::Pause => {
+                holds().paused.push(target);
+                self.cluster.pause(target)?;
+            }
+            Harm::Isolate(direction) => cut = Some(self.cluster.isolate(target, direction)?),
+            Harm::Lag { delay_us } => cut = Some(self.cluster.lag(target, Duration::from_micros(delay_us))?),
+        }
+        self.announce(&record.label);
+        let Some(end_us) = end_us else { return Ok(record) };
+        thread::sleep(clock::until(end_us));
+        match cut {
+            Some(cut) => self.cluster.heal(cut),
+            None if fault.harm == Harm::Pause => self.resume(target, &mut holds())?,
+            None => self.restart(target, &mut holds())?,
+        }
+        self.announce(&format!("end of: {}", record.label));
+        Ok(history::Fault { end_us: Some(clock::now_us()), ..record })
+    }
+
+    fn resume(&self, target: Target, holds: &mut Holds) -> Result<()> {
+        self.release(target, &mut holds.paused)
+            .into_iter()
+            .try_for_each(|node| self.cluster.resume(Target::Node(node)))
+    }
+
+    fn restart(&self, target: Target, holds: &mut Holds) -> Result<()> {
+        for node in self.release(target, &mut holds.killed) {
+            self.cluster.restart(Target::Node(node), holds.disks.remove(&node).unwrap_or(Disk::Kept))?;
+        }
+        Ok(())
+    }
+
+    /// Ends one hold on `target`, and returns its processes that no other hold covers.
+    fn release(&self, target: Target, holds: &mut Vec<Target>) -> Vec<NodeId> {
+        let file = &self.site.file;
+        if let Some(place) = holds.iter().position(|&held| held == target) {
+            holds.swap_remove(place);
+        }
+        let free =
+            |&node: &NodeId| target.covers(file, node) && !holds.iter().any(|held| held.covers(file, node));
+        file.processes().filter(free).collect()
+    }
+
+    fn announce(&self, what: &str) {
+        self.meter.lock().expect("printing does not panic").step(what);
+    }
+}

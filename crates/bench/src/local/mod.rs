@@ -1,0 +1,176 @@
+//! A whole run on one machine: start a cluster, set it up, play the load and the faults, and check.
+
+mod children;
+mod faults;
+mod scratch;
+
+use std::path::Path;
+use std::sync::{Arc, Mutex};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use tidewater_check::history::Resources;
+use tidewater_check::{History, Report};
+use tidewater_cluster::{LocalCluster, Options, Usage, status};
+use tidewater_types::{Micros, REPLICAS};
+use tidewater_workload::{Placement, Population, Workload};
+
+use self::children::{Briefing, Children};
+pub use self::children::{GENERATOR_COMMAND, serve_as_generator};
+use self::faults::Saboteur;
+use self::scratch::Scratch;
+use crate::conductor::{Conductor, LEAD_IN_US};
+use crate::generator::{SPARE_FILES, most_open_files};
+use crate::{Meter, Site, clock, facts, setup, wiring};
+
+const STARTING: Duration = Duration::from_secs(60);
+const WATCHING: Duration = Duration::from_millis(50);
+
+pub struct Run<'a> {
+    pub workload: Workload,
+    /// Where to keep the history, with every replica's blocks.
+    pub history: Option<&'a Path>,
+    /// Where to keep the cluster's logs and data.
+    pub keep: Option<&'a Path>,
+}
+
+pub fn run(run: Run) -> Result<Report> {
+    let meter = Mutex::new(Meter::new(run.workload.duration_us));
+    let scratch = Scratch::new(&run)?;
+    let population = Population::new(run.workload.clone());
+    let (slices, gateways_per_replica) = processes_needed(&run.workload)?;
+    let venue = &run.workload.venue;
+
+    step(&meter, &format!("starting seven replicas on `{}`", venue.topology));
+    let options = Options {
+        topology: venue.topology,
+        shards: venue.workers,
+        gateways_per_replica,
+        spare_gateway: true,
+        ..Options::default()
+    };
+    let cluster = LocalCluster::start(&scratch.cluster, &options)?;
+    let played = play(&run, &population, &cluster, &scratch, slices, &meter);
+    // A node that stopped by itself explains more than whatever went wrong because of it.
+    let casualties: Vec<String> =
+        cluster.exited().iter().map(|(node, words)| format!("{node} ended with {words}")).collect();
+    drop(cluster);
+    match played {
+        Err(error) if !casualties.is_empty() => bail!("{error:#}\n{}", casualties.join("\n")),
+        played => played?,
+    }
+
+    step(&meter, "checking every promise");
+    let mut report = tidewater_check::check(&History::open(&scratch.history)?)?;
+    report.ok &= casualties.is_empty();
+    report.unmet.extend(casualties);
+    step(&meter, "done");
+    Ok(report)
+}
+
+fn play(
+    run: &Run,
+    population: &Population,
+    cluster: &LocalCluster,
+    scratch: &Scratch,
+    slices: usize,
+    meter: &Mutex<Meter>,
+) -> Result<()> {
+    let workload = &population.workload;
+    cluster.wait_ready(STARTING)?;
+    let site = Arc::new(Site::open(&scratch.cluster)?.with_observer());
+
+    step(
+        meter,
+        &format!("opening {} markets and {} accounts", workload.venue.markets, workload.venue.accounts),
+    );
+    let roster = setup::run(&site, population)?;
+    let mut conductor = Conductor::start(&site, workload, &roster, &scratch.history, run.history.is_some())?;
+
+    step(meter, "connecting the senders and placing their resting quotes");
+    let briefing = Briefing {
+        text: workload.text.clone(),
+        seed: workload.seed,
+        cluster: scratch.cluster.clone(),
+        history: scratch.history.clone(),
+        cores: thread::available_parallelism()?.get().div_ceil(slices.div_ceil(2)),
+    };
+    let mut children = Children::spawn(&briefing, slices)?;
+    while !children.have_finished()? && !children.progress().ready {
+        thread::sleep(WATCHING);
+    }
+    let policy = conductor.set_capacity()?;
+    let saboteur = Saboteur { cluster, site: &site, workload, meter };
+    saboteur.prepare()?;
+
+    let start_us = clock::now_us() + LEAD_IN_US;
+    conductor.begin_at(start_us);
+    children.begin_at(start_us)?;
+    let mut facts = facts::of_run(&site, population, &roster, &policy, start_us);
+    step(meter, &format!("playing `{}` with seed {}", workload.name, workload.seed));
+    (facts.faults, facts.resources) = thread::scope(|scope| {
+        let faults = scope.spawn(|| saboteur.run(start_us));
+        let resources = watch(cluster, &mut children, meter, start_us, facts.end_us)?;
+        anyhow::Ok((faults.join().expect("a fault does not panic")?, resources))
+    })?;
+
+    step(meter, "reading the audit and the blocks");
+    conductor.finish()?;
+    Ok(facts.save(&scratch.history)?)
+}
+
+/// Shows progress until the generators have drained, and measures the cluster over the measured time.
+fn watch(
+    cluster: &LocalCluster,
+    children: &mut Children,
+    meter: &Mutex<Meter>,
+    start_us: Micros,
+    end_us: Micros,
+) -> Result<Resources> {
+    thread::sleep(clock::until(start_us));
+    let before = cluster.usage();
+    let mut resources = None;
+    loop {
+        thread::sleep(WATCHING);
+        meter.lock().expect("printing does not panic").update(start_us, children.progress());
+        let finished = children.have_finished()?;
+        if clock::now_us() >= end_us {
+            let resources = *resources.get_or_insert_with(|| measure(cluster, &before, start_us));
+            if finished {
+                return Ok(resources);
+            }
+        }
+    }
+}
+
+fn measure(cluster: &LocalCluster, before: &[Usage; REPLICAS], start_us: Micros) -> Resources {
+    let (after, seconds) = (cluster.usage(), (clock::now_us() - start_us) as f64 / 1e6);
+    let reports = cluster.statuses();
+    let largest =
+        |name| reports.iter().filter_map(|report| status::metric(report, name)).fold(0.0, f64::max) as u64;
+    let cpu_s = after.iter().zip(before).map(|(after, before)| after.cpu_s - before.cpu_s);
+    Resources {
+        consensus_message_p50_bytes: largest("consensus_message_bytes_p50"),
+        consensus_message_max_bytes: largest("consensus_message_bytes_max"),
+        replica_peak_rss_mb: after.iter().map(|usage| usage.peak_rss_bytes as f64 / 1e6).fold(0.0, f64::max),
+        replica_cpu_cores: cpu_s.fold(0.0, f64::max) / seconds,
+    }
+}
+
+/// The generator processes, and the gateways beside each replica, that the limit on open files calls for.
+fn processes_needed(workload: &Workload) -> Result<(usize, u16)> {
+    let each = (most_open_files()?.saturating_sub(SPARE_FILES) * 3 / 4).clamp(100, 15_000);
+    let connections: usize = workload.groups.iter().map(wiring::connection_count).sum();
+    let beside_busiest_replica = workload.groups.iter().map(|group| match group.placement {
+        Placement::Gateway(_) => wiring::connection_count(group),
+        Placement::Region(_) => wiring::connection_count(group) / 2,
+        Placement::Spread | Placement::Everywhere => wiring::connection_count(group) / 6,
+    });
+    let gateways = beside_busiest_replica.sum::<usize>().div_ceil(each).max(1);
+    Ok((connections.div_ceil(each), gateways.try_into()?))
+}
+
+fn step(meter: &Mutex<Meter>, what: &str) {
+    meter.lock().expect("printing does not panic").step(what);
+}

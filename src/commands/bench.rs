@@ -1,0 +1,129 @@
+use std::fs;
+use std::path::{Path, PathBuf};
+use std::process::ExitCode;
+use std::sync::Arc;
+use std::thread::available_parallelism;
+
+use anyhow::{Context, Result};
+use tidewater_bench::generator::{self, Job};
+use tidewater_bench::{Meter, Roster, Site, Slice, conductor, local, setup};
+use tidewater_check::{History, Report};
+use tidewater_workload::{Population, Workload};
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The workload file
+    file: PathBuf,
+    /// Write the report here, as JSON
+    #[arg(long, value_name = "FILE")]
+    report: Option<PathBuf>,
+    /// Write a page of charts here
+    #[arg(long, value_name = "FILE")]
+    html: Option<PathBuf>,
+    /// Keep all that each client sent and got, and each replica's blocks, in this empty folder
+    #[arg(long, value_name = "DIR")]
+    #[arg(required_if_eq_any([("step", "conduct"), ("step", "generate"), ("step", "check")]))]
+    history: Option<PathBuf>,
+    /// Use this seed in place of the file's
+    #[arg(long, value_name = "N")]
+    seed: Option<u64>,
+    /// Keep the local cluster's logs and data in this empty folder
+    #[arg(long, value_name = "DIR", conflicts_with = "step")]
+    keep: Option<PathBuf>,
+    /// Do only this step, against a cluster that is already running
+    #[arg(long, help_heading = "On many machines")]
+    step: Option<Step>,
+    /// The folder with that cluster's cluster.toml and ca.pem
+    #[arg(long, value_name = "DIR", requires = "step", help_heading = "On many machines")]
+    #[arg(required_if_eq_any([("step", "setup"), ("step", "conduct"), ("step", "generate")]))]
+    cluster: Option<PathBuf>,
+    /// When the measured time begins, in seconds since the Unix epoch
+    #[arg(long, value_name = "TIME", requires = "step", help_heading = "On many machines")]
+    #[arg(required_if_eq_any([("step", "conduct"), ("step", "generate")]))]
+    start: Option<u32>,
+    /// The part of the senders that this generator plays
+    #[arg(
+        long,
+        value_name = "I/N",
+        default_value = "0/1",
+        requires = "step",
+        help_heading = "On many machines"
+    )]
+    slice: Slice,
+}
+
+#[derive(Clone, Copy, clap::ValueEnum)]
+enum Step {
+    /// Make the markets, senders and accounts
+    Setup,
+    /// Be the oracle, and record the blocks
+    Conduct,
+    /// Send one slice of the load
+    Generate,
+    /// Judge the records of the conductor and every generator
+    Check,
+}
+
+pub fn run(args: Args) -> Result<ExitCode> {
+    let mut workload = Workload::load(&args.file)?;
+    workload.seed = args.seed.unwrap_or(workload.seed);
+    // Finding out now that a path is bad spares the whole run.
+    for path in args.report.iter().chain(&args.html) {
+        write(path, "")?;
+    }
+    let history = || args.history.as_deref().context("this step needs --history");
+    let site = || Site::open(args.cluster.as_deref().context("this step needs --cluster")?).map(Arc::new);
+    let start_us = u64::from(args.start.unwrap_or(0)) * 1_000_000;
+    match args.step {
+        None => {
+            let run = local::Run { workload, history: args.history.as_deref(), keep: args.keep.as_deref() };
+            return conclude(&args, &local::run(run)?);
+        }
+        Some(Step::Check) => return conclude(&args, &tidewater_check::check(&History::open(history()?)?)?),
+        Some(Step::Setup) => {
+            let site = site()?;
+            setup::run(&site, &Population::new(workload))?;
+            println!("Copy {} to every generator's cluster folder.", Roster::path(&site).display());
+        }
+        Some(Step::Conduct) => {
+            conductor::run(&site()?, &Population::new(workload), made(history()?)?, start_us)?
+        }
+        Some(Step::Generate) => {
+            let mut meter = Meter::new(workload.duration_us);
+            let job = Job {
+                site: site()?,
+                population: Arc::new(Population::new(workload)),
+                slice: args.slice,
+                history: made(history()?)?,
+                start_us: Arc::new(start_us.into()),
+                // A generator takes about a quarter of these, and here it has the machine to itself.
+                cores: 3 * available_parallelism()?.get(),
+            };
+            generator::run(job, |progress| {
+                meter.update(start_us, progress);
+                Ok(())
+            })?;
+        }
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+fn conclude(args: &Args, report: &Report) -> Result<ExitCode> {
+    if let Some(path) = &args.report {
+        write(path, &(serde_json::to_string_pretty(report)? + "\n"))?;
+    }
+    if let Some(path) = &args.html {
+        write(path, &report.html())?;
+    }
+    println!("\n{report}");
+    Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn write(path: &Path, text: &str) -> Result<()> {
+    fs::write(path, text).with_context(|| format!("cannot write {}", path.display()))
+}
+
+fn made(folder: &Path) -> Result<&Path> {
+    fs::create_dir_all(folder).with_context(|| format!("cannot make {}", folder.display()))?;
+    Ok(folder)
+}

@@ -1,0 +1,85 @@
+//! A signal burst in small, on a venue whose capacity is set low enough for the burst to overload it.
+
+use std::process::ExitCode;
+use std::thread::available_parallelism;
+
+use anyhow::Result;
+use tidewater_bench::local::{self, Run};
+use tidewater_workload::Workload;
+
+pub fn run() -> Result<ExitCode> {
+    let scale = available_parallelism()?.get().clamp(2, 32) / 2;
+    let workload = Workload::parse("the demo", &workload(scale * scale.min(4)))?;
+    let report = local::run(Run { workload, history: None, keep: None })?;
+    println!("\n{report}");
+    Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn workload(scale: usize) -> String {
+    format!(
+        r#"
+name = "demo"
+seed = 1
+seconds = 6
+
+[venue]
+markets = 150
+accounts = {accounts}
+market_skew = 1.1
+topology = "continental"
+capacity = {capacity}
+
+[[group]]
+name = "makers"
+senders = 40
+role = "agent"
+rate = {makers_rate}
+mix = {{ quote = 45, cancel = 44, replace = 10, take = 1 }}
+accounts_each = 5
+markets_each = 30
+resting_each = {resting_each}
+expect = "throttled"
+
+[[group]]
+name = "quiet"
+senders = {quiet}
+role = "agent"
+rate = {quiet_rate}
+mix = {{ quote = 44, cancel = 44, replace = 6, take = 6 }}
+markets_each = 3
+resting_each = 3
+senders_per_connection = 10
+expect = "served"
+
+[[event]]
+at = 3.0
+do = "price_jump"
+percent = 0.3
+markets = 20
+
+[[event]]
+at = 3.0
+do = "burst"
+group = "makers"
+messages = {burst}
+over_ms = 200
+mix = {{ cancel = 1 }}
+
+[[event]]
+at = 3.0
+do = "burst"
+group = "quiet"
+messages = {quiet_burst}
+over_ms = 200
+mix = {{ cancel = 1 }}
+"#,
+        accounts = 200 + 300 * scale,
+        capacity = 5_000 * scale,
+        makers_rate = 600 * scale,
+        resting_each = 120 * scale,
+        quiet = 300 * scale,
+        quiet_rate = 200 * scale,
+        burst = 4_500 * scale,
+        quiet_burst = 60 * scale,
+    )
+}
