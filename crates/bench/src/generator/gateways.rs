@@ -5,6 +5,7 @@
 
 use std::io;
 use std::net::SocketAddr;
+use std::os::fd::AsFd;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
@@ -20,7 +21,7 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{GatewayId, Height};
 use tidewater_workload::Api;
 use tokio::io::Interest;
-use tokio::io::unix::AsyncFd;
+use tokio::net::TcpStream;
 use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
@@ -29,7 +30,7 @@ use super::link::Link;
 use crate::roster::{Roster, Signer};
 use crate::{Site, headers};
 
-const DIALS_PER_GATEWAY: usize = 256;
+const DIALS_PER_GATEWAY: usize = 64;
 const SILENCE: Duration = Duration::from_secs(5);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 
@@ -148,21 +149,23 @@ impl Gateways {
         let gateway = self.gateway(id);
         let _turn = gateway.dials.acquire().await?;
         let address = if route.api == Api::Binary { gateway.binary } else { gateway.websocket };
-        let socket = mio::net::TcpStream::connect(address)?;
-        let stream = TlsStream::connect(socket, self.site.tls.clone(), tls::GATEWAY_NAME.try_into()?)?;
-        let mut link = AsyncFd::new(match route.api {
+        let socket = timeout(SILENCE, TcpStream::connect(address)).await.context("it is silent")??;
+        // The link outlives this task, so it gets a handle of its own. `socket` only reports readiness.
+        let own = mio::net::TcpStream::from(socket.as_fd().try_clone_to_owned()?);
+        let stream = TlsStream::connect(own, self.site.tls.clone(), tls::GATEWAY_NAME.try_into()?)?;
+        let mut link = match route.api {
             Api::Binary => Link::binary(stream),
             Api::WebSocket => Link::websocket(stream, address, self.catalog.clone())?,
-        })?;
+        };
         let mut awaited = route.signers.len();
         while awaited > 0 {
-            for reply in timeout(SILENCE, exchange(&mut link)).await.context("it is silent")?? {
+            for reply in timeout(SILENCE, exchange(&socket, &mut link)).await.context("it is silent")?? {
                 match reply {
                     Reply::Hello { version, challenge, height, .. } => {
                         ensure!(version == PROTOCOL_VERSION, "it speaks version {version}");
                         self.saw(id, height);
                         for signer in &route.signers {
-                            link.get_mut().send(&self.login(signer, &challenge));
+                            link.send(&self.login(signer, &challenge));
                         }
                     }
                     Reply::LoggedIn { .. } => awaited -= 1,
@@ -171,7 +174,7 @@ impl Gateways {
                 }
             }
         }
-        Ok(link.into_inner())
+        Ok(link)
     }
 
     fn login(&self, signer: &Signer, challenge: &[u8; 32]) -> Request {
@@ -182,20 +185,20 @@ impl Gateways {
 }
 
 /// Sends what is waiting, and returns the next replies.
-async fn exchange(link: &mut AsyncFd<Link>) -> io::Result<Vec<Reply>> {
+async fn exchange(socket: &TcpStream, link: &mut Link) -> io::Result<Vec<Reply>> {
     let mut replies = Vec::new();
     while replies.is_empty() {
-        link.get_mut().stream.flush()?;
-        if !link.get_ref().stream.is_readable() {
-            let mut guard = link.ready_mut(Interest::READABLE | Interest::WRITABLE).await?;
-            let ready = guard.ready();
-            // The stream remembers each edge until the socket would block.
-            guard.clear_ready();
-            let (readable, writable, closed) =
-                (ready.is_readable(), ready.is_writable(), ready.is_read_closed());
-            guard.get_inner_mut().stream.notice(Readiness { token: Token(0), readable, writable, closed });
+        link.stream.flush()?;
+        if !link.stream.is_readable() {
+            let ready = socket.ready(Interest::READABLE | Interest::WRITABLE).await?;
+            // The stream remembers each edge until the socket would block, so tokio is told to forget it.
+            for interest in [Interest::READABLE, Interest::WRITABLE] {
+                let _: io::Result<()> = socket.try_io(interest, || Err(io::ErrorKind::WouldBlock.into()));
+            }
+            let closed = ready.is_read_closed();
+            link.stream.notice(Readiness { token: Token(0), readable: true, writable: true, closed });
         }
-        link.get_mut().receive(&mut replies)?;
+        link.receive(&mut replies)?;
     }
     Ok(replies)
 }

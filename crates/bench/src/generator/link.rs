@@ -2,7 +2,6 @@
 
 use std::io;
 use std::net::SocketAddr;
-use std::os::fd::{AsRawFd, RawFd};
 use std::sync::Arc;
 
 use tidewater_net::TlsStream;
@@ -59,10 +58,4 @@ fn decode_frames(stream: &mut TlsStream, replies: &mut Vec<Reply>) -> io::Result
     }
     stream.consume(stream.received().len() - unread.len());
     Ok(())
-}
-
-impl AsRawFd for Link {
-    fn as_raw_fd(&self) -> RawFd {
-        self.stream.as_raw_fd()
-    }
 }
