@@ -177,7 +177,7 @@ impl Ledger {
         account.holder.fast_here.add(1);
         account.holder.slow_here.add(1);
         let verdict = if cfg!(feature = "first-come") {
-            self.first_come.judge()
+            self.first_come.judge(now_us)
         } else if account.refill.enforced {
             // Copies that went elsewhere were counted late, which makes them look bunched.
             let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
