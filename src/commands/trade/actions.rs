@@ -202,7 +202,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::Revoke { account: on.account, agent: session.sender_number(&agent).await? }
         }
         Command::MintAgent { public_key, .. } => {
-            Action::MintAgent { public_key: session.venue.place.public_key(&public_key)? }
+            Action::MintAgent { public_key: session.venue.dir.public_key(&public_key)? }
         }
         Command::Withdraw { amount, on, .. } => {
             Action::Withdraw { account: on.account, amount: Decimal(amount) }

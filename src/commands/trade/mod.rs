@@ -11,7 +11,7 @@ use std::process::ExitCode;
 
 use tidewater_config::keys;
 
-use self::session::Place;
+use self::session::VenueDir;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -31,7 +31,7 @@ pub enum Command {
         /// A name for the venue folder's secrets/NAME.key, or a path that ends in .key
         name: String,
         #[command(flatten)]
-        place: Place,
+        dir: VenueDir,
     },
 }
 
@@ -41,8 +41,8 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Action(command) => actions::run(command).await,
             Command::View(command) => views::run(command).await.map(|()| ExitCode::SUCCESS),
             Command::Operator { command, sending } => operator::run(command, sending).await,
-            Command::Keygen { name, place } => {
-                let (key, path) = (keys::generate(), place.key_file(&name));
+            Command::Keygen { name, dir } => {
+                let (key, path) = (keys::generate(), dir.key_file(&name));
                 keys::write(&path, &key)?;
                 eprintln!("wrote {}", path.display());
                 table::print(hex::encode(keys::public(&key).0))?;

@@ -74,7 +74,7 @@ pub async fn run(command: Command, Sending { key, venue }: Sending) -> anyhow::R
         venue.login(if matches!(command, Command::Price { .. }) { "oracle" } else { "operator" }).await?;
     let action = match command {
         Command::Onboard { public_key, weight } => {
-            Action::Onboard { public_key: session.venue.place.public_key(&public_key)?, weight }
+            Action::Onboard { public_key: session.venue.dir.public_key(&public_key)?, weight }
         }
         Command::OpenAccount { owner, deposit } => {
             Action::OpenAccount { owner: session.sender_number(&owner).await?, deposit: Decimal(deposit) }

@@ -22,17 +22,23 @@ const UNKNOWN_FATE: u8 = 3;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Venue")]
-pub struct Place {
+pub struct VenueDir {
     /// The folder with the venue's cluster.toml and ca.pem
-    #[arg(long, env = "TIDEWATER_DIR", default_value = "tidewater-data", global = true)]
-    dir: PathBuf,
+    #[arg(
+        long = "dir",
+        value_name = "DIR",
+        env = "TIDEWATER_DIR",
+        default_value = "tidewater-data",
+        global = true
+    )]
+    path: PathBuf,
 }
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Venue")]
 pub struct Venue {
     #[command(flatten)]
-    pub place: Place,
+    pub dir: VenueDir,
     /// Whose key signs: a name in the folder's secrets/, or a path that ends in .key
     /// [default: alice, or the operator or oracle for their commands]
     #[arg(long = "as", value_name = "NAME", global = true)]
@@ -51,9 +57,9 @@ pub struct Session {
     pub public_key: PublicKey,
 }
 
-impl Place {
+impl VenueDir {
     pub fn key_file(&self, name: &str) -> PathBuf {
-        if name.ends_with(".key") { name.into() } else { Folder::new(&self.dir).sender_key(name) }
+        if name.ends_with(".key") { name.into() } else { Folder::new(&self.path).sender_key(name) }
     }
 
     /// From 64 hex digits, or the name of a key file.
@@ -69,7 +75,7 @@ impl Place {
 
 impl Venue {
     pub async fn login(self, default_signer: &str) -> anyhow::Result<Session> {
-        let path = Folder::new(&self.place.dir).cluster_file();
+        let path = Folder::new(&self.dir.path).cluster_file();
         ensure!(
             path.exists(),
             "{} does not exist: start a venue with `tidewater up`, or pass --dir",
@@ -79,7 +85,7 @@ impl Venue {
             Options { patience: PATIENCE, ..Options::from_cluster(&ClusterFile::load(&path)?)? };
         ensure!(self.gateway < options.gateways.len(), "the venue has no gateway {}", self.gateway);
         options.gateways.rotate_left(self.gateway);
-        let key = keys::read(&self.place.key_file(self.signer.as_deref().unwrap_or(default_signer)))?;
+        let key = keys::read(&self.dir.key_file(self.signer.as_deref().unwrap_or(default_signer)))?;
         let public_key = keys::public(&key);
         let sender = Client::connect(options).await?.login(key).await?;
         Ok(Session { venue: self, sender, public_key })
@@ -92,7 +98,7 @@ impl Session {
         if let Ok(number) = text.parse() {
             return Ok(number);
         }
-        let key = keys::read(&self.venue.place.key_file(text))?;
+        let key = keys::read(&self.venue.dir.key_file(text))?;
         Ok(self.sender.client().login(key).await.with_context(|| format!("looking up {text}"))?.id().0)
     }
 

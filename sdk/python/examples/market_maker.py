@@ -1,0 +1,81 @@
+"""Quotes both sides of one market around its mark, leaning against its position.
+
+    python market_maker.py --as alice --account 0 --market BTC-PERP
+
+It prints a line for each fill, and for each round of quotes. It stops at Ctrl-C or after --rounds.
+"""
+
+import argparse
+import asyncio
+import contextlib
+from decimal import Decimal
+from pathlib import Path
+
+from tidewater import CancelAll, Client, DeadMan, Options, Order, Place, Sender, SigningKey, streams
+from tidewater.actions import Action
+
+HALF_SPREAD_TICKS = 5
+QUOTE_EVERY_S = 0.1
+DEAD_MAN_MS = 15_000
+
+
+class Maker:
+    def __init__(self, client: Client, sender: Sender, account: int, market: str) -> None:
+        self.client, self.sender, self.account, self.market = client, sender, account, market
+        self.position = Decimal(0)
+
+    async def run(self, rounds: int) -> None:
+        account = await self.sender.account(self.account)
+        self.position = sum((it.size for it in account.positions if it.market == self.market), Decimal(0))
+        async with asyncio.TaskGroup() as tasks:
+            # The stream takes up where the query left off, so every fill is counted once.
+            fills = tasks.create_task(self.follow_fills(account.height + 1))
+            try:
+                for number in range(rounds):
+                    print(f"round {number}: {await self.quote()} orders ran", flush=True)
+                    await asyncio.sleep(QUOTE_EVERY_S)
+            finally:
+                await self.sender.execute_all([CancelAll(market=self.market), DeadMan(None)])
+                fills.cancel()
+
+    async def quote(self) -> int:
+        market = (await self.sender.markets())[self.market]
+        tick, size = market.spec.tick, market.spec.min_size
+        centre = market.mark - tick * max(-HALF_SPREAD_TICKS, min(HALF_SPREAD_TICKS, int(self.position / size)))
+        spread = HALF_SPREAD_TICKS * tick
+        # A cancel-all covers smaller keys only, so it spares the quotes behind it even if it lands last.
+        actions: list[Action] = [
+            DeadMan(self.client.now_ms() + DEAD_MAN_MS),
+            CancelAll(market=self.market),
+            Place(Order(self.account, self.market, "buy", size, centre - spread, "post_only")),
+            Place(Order(self.account, self.market, "sell", size, centre + spread, "post_only")),
+        ]
+        fates = await self.sender.execute_all(actions)
+        return sum(not isinstance(fate, Exception) for fate in fates[2:])
+
+    async def follow_fills(self, start: int) -> None:
+        async for _, update in await self.sender.watch_account(self.account, start):
+            for record in update.records:
+                if isinstance(record, streams.Fill) and record.fill.market == self.market:
+                    fill = record.fill
+                    bought = (fill.taker_side == "buy") == (fill.taker is not None)
+                    self.position += fill.size if bought else -fill.size
+                    print(f"filled {fill.size} at {fill.price}: position {self.position}", flush=True)
+
+
+async def main() -> None:
+    parser = argparse.ArgumentParser(description="A market maker for a Tidewater venue")
+    parser.add_argument("--dir", type=Path, default=Path("tidewater-data"))
+    parser.add_argument("--as", dest="name", default="alice")
+    parser.add_argument("--account", type=int, default=0)
+    parser.add_argument("--market", default="BTC-PERP")
+    parser.add_argument("--rounds", type=int, default=10**12)
+    args = parser.parse_args()
+    async with Client(Options.from_folder(args.dir)) as client:
+        sender = await client.login(SigningKey.read(args.dir / "secrets" / f"{args.name}.key"))
+        await Maker(client, sender, args.account, args.market).run(args.rounds)
+
+
+if __name__ == "__main__":
+    with contextlib.suppress(KeyboardInterrupt):
+        asyncio.run(main())

@@ -1,0 +1,57 @@
+"""The async SDK of a Tidewater venue.
+
+A `Client` keeps one WebSocket up, moving to another gateway when its own fails. Any number of `Sender`s
+log in on it. Each message is retried under the same key until it has exactly one fate: an `Outcome`, or
+a `Failure`.
+"""
+
+from . import actions, outcomes, streams, views
+from ._client import Client
+from ._keys import SigningKey
+from ._options import Options
+from ._sender import Pending, Sender
+from ._subscription import Subscription
+from .actions import Cancel, CancelAll, DeadMan, Grant, Order, Place, Replace, Revoke
+from .errors import (
+    Expired,
+    Failure,
+    FateUnknown,
+    KeyReused,
+    LoginFailed,
+    QueryFailed,
+    Refused,
+    TidewaterError,
+    Unreachable,
+)
+from .outcomes import Outcome
+
+__all__ = [
+    "Cancel",
+    "CancelAll",
+    "Client",
+    "DeadMan",
+    "Expired",
+    "Failure",
+    "FateUnknown",
+    "Grant",
+    "KeyReused",
+    "LoginFailed",
+    "Options",
+    "Order",
+    "Outcome",
+    "Pending",
+    "Place",
+    "QueryFailed",
+    "Refused",
+    "Replace",
+    "Revoke",
+    "Sender",
+    "SigningKey",
+    "Subscription",
+    "TidewaterError",
+    "Unreachable",
+    "actions",
+    "outcomes",
+    "streams",
+    "views",
+]

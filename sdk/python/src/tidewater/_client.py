@@ -1,0 +1,64 @@
+import asyncio
+from collections import defaultdict
+from typing import Self
+from uuid import UUID
+
+from ._keys import SigningKey
+from ._link import Link
+from ._options import Options
+from ._sender import Sender, Shared
+
+_QUERIES_IN_FLIGHT = 32
+
+
+class Client:
+    """A connection to a venue. Use it with `async with`, or call `connect` and `close`."""
+
+    def __init__(self, options: Options) -> None:
+        self._link = Link(options)
+        self._shared = Shared(
+            windows=defaultdict(lambda: asyncio.Semaphore(options.window)),
+            queries=asyncio.Semaphore(_QUERIES_IN_FLIGHT),
+            tasks=set(),
+        )
+
+    async def connect(self) -> Self:
+        """Connects to the first gateway that answers."""
+        if not self._shared.tasks:
+            self._shared.tasks.add(asyncio.create_task(self._link.keep_connected()))
+        try:
+            async with self._link.patiently():
+                await self._link.connection()
+        except BaseException:
+            await self.close()
+            raise
+        return self
+
+    async def close(self) -> None:
+        """Disconnects for good. A message that has no fate yet gets `FateUnknown`."""
+        for task in self._shared.tasks:
+            task.cancel()
+        await asyncio.gather(*self._shared.tasks, return_exceptions=True)
+
+    async def __aenter__(self) -> Self:
+        return await self.connect()
+
+    async def __aexit__(self, *_exception: object) -> None:
+        await self.close()
+
+    async def login(self, key: SigningKey) -> Sender:
+        """Logs a sender in, now and on every later connection."""
+        reply = await self._link.login(key)
+        return Sender(self._link, self._shared, reply.sender, reply.holder)
+
+    async def height(self) -> int:
+        """The newest block that the gateway has published."""
+        return await self._link.height()
+
+    def now_ms(self) -> int:
+        """The venue's time, whatever the local clock says."""
+        return self._link.clock.now_ms()
+
+    def fresh_key(self) -> UUID:
+        """A key that is above all earlier ones from this client."""
+        return self._link.clock.fresh_key()

@@ -1,0 +1,127 @@
+"""One WebSocket to one gateway: it matches replies to requests, and retries nothing. When it ends,
+everyone who waits on it is given `None`."""
+
+import asyncio
+from collections import deque
+from typing import Any, NoReturn, TypeAlias
+
+from websockets.asyncio.client import ClientConnection
+
+from . import _wire as wire
+from ._keys import SigningKey
+
+# Updates held for a subscriber that is not reading. Past that, it resumes from its cursor.
+_FEED_DEPTH = 1024
+
+Request: TypeAlias = dict[str, Any]
+Feed: TypeAlias = asyncio.Queue[wire.Feed | wire.FeedEnded | None]
+
+
+class LeaveGateway(Exception):
+    """This gateway is of no use now."""
+
+
+class Connection:
+    def __init__(self, socket: ClientConnection, challenge: str) -> None:
+        self.closed = False
+        self.heard = False
+        """Set by every reply."""
+        self.unavailable = asyncio.Event()
+        """Set when the gateway says that it cannot serve."""
+        self._socket = socket
+        self._challenge = challenge
+        self._last_id = 0
+        # Bounded by the client's windows, since each message has a caller that waits for its reply.
+        self._unsent: deque[bytes] = deque()
+        self._has_unsent = asyncio.Event()
+        self._calls: dict[int | str, asyncio.Future[wire.Reply | None]] = {}
+        self._feeds: dict[int, Feed] = {}
+
+    def call(self, request: Request) -> asyncio.Future[wire.Reply | None]:
+        """Sends a request that has one final reply."""
+        call_id = self._next_id()
+        return self._call(call_id, {**request, "id": call_id})
+
+    async def login(self, key: SigningKey) -> wire.Reply | None:
+        reply = self._calls.get(key.public_key)
+        if reply is None:
+            signature = key.sign_login(self._challenge)
+            reply = self._call(
+                key.public_key, {"type": "login", "public_key": key.public_key, "signature": signature}
+            )
+        return await asyncio.shield(reply)
+
+    def subscribe(self, request: Request) -> tuple[int, Feed]:
+        feed_id = self._next_id()
+        self._send({**request, "id": feed_id})
+        self._feeds[feed_id] = feed = Feed()
+        return feed_id, feed
+
+    def unsubscribe(self, feed_id: int) -> None:
+        if (feed := self._feeds.pop(feed_id, None)) is not None:
+            feed.put_nowait(None)
+            self._send({"type": "unsubscribe", "id": feed_id})
+
+    def close(self) -> None:
+        self.closed = True
+        for name in list(self._calls):
+            self._finish(name, None)
+        for feed_id in list(self._feeds):
+            self.unsubscribe(feed_id)
+
+    async def read(self) -> NoReturn:
+        while True:
+            reply = wire.decoder.decode(await self._socket.recv(decode=False))
+            self.heard = True
+            self._deliver(reply)
+
+    async def write(self) -> NoReturn:
+        while True:
+            await self._has_unsent.wait()
+            while self._unsent:
+                await self._socket.send(self._unsent.popleft(), text=True)
+            self._has_unsent.clear()
+
+    def _next_id(self) -> int:
+        while True:
+            self._last_id = (self._last_id + 1) % 2**32
+            if self._last_id not in self._calls and self._last_id not in self._feeds:
+                return self._last_id
+
+    def _call(self, name: int | str, request: Request) -> asyncio.Future[wire.Reply | None]:
+        self._send(request)
+        self._calls[name] = reply = asyncio.get_running_loop().create_future()
+        if self.closed:
+            self._finish(name, None)
+        return reply
+
+    def _send(self, request: Request) -> None:
+        message = wire.encode(request)
+        if len(message) > wire.MAX_MESSAGE_BYTES:
+            # The gateway would close the connection, on every other message too.
+            raise ValueError(f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
+        self._unsent.append(message)
+        self._has_unsent.set()
+
+    def _finish(self, name: int | str, reply: wire.Reply | None) -> None:
+        caller = self._calls.pop(name, None)
+        if caller is not None and not caller.done():
+            caller.set_result(reply)
+
+    def _deliver(self, reply: wire.Reply) -> None:
+        match reply:
+            case wire.Copy():
+                if reply.verdict.type != "ack":
+                    self._finish(reply.id, reply)
+            case wire.Feed() | wire.FeedEnded():
+                feed = self._feeds.get(reply.id)
+                if feed is not None and feed.qsize() < _FEED_DEPTH:
+                    feed.put_nowait(reply)
+                else:
+                    self.unsubscribe(reply.id)
+            case wire.Answer() | wire.Pong():
+                self._finish(reply.id, reply)
+            case wire.LoggedIn() | wire.LoginFailed():
+                self._finish(reply.public_key, reply)
+            case _:
+                raise LeaveGateway(f"it said {reply}")

@@ -1,0 +1,161 @@
+"""Folds the copies of one key into one fate.
+
+One copy is in flight at a time. A copy that is not explicitly refused may have entered a batch, and from
+then on only the venue's replicated word settles the key: an outcome, or "never ran"."""
+
+import asyncio
+from typing import NamedTuple, TypeAlias
+from uuid import UUID
+
+import msgspec
+
+from . import _wire as wire
+from ._connection import Connection
+from ._link import Link
+from ._reader import Reader
+from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
+from .actions import Action, TrafficClass, traffic_class
+from .errors import Expired, Failure, FateUnknown, KeyReused, Refused, TidewaterError, Unreachable
+from .outcomes import NeverRan, Outcome, Problem, Ran, TooOld
+
+_NEVER_SENT = Problem("unavailable", "no gateway could be reached")
+_WORTH_RETRYING = ("throttled", "unavailable", "key_in_future")
+_IN_DOUBT = wire.Verdict("in_doubt")
+# The most that a submit adds to its action's JSON.
+_ENVELOPE_BYTES = 128
+
+
+class Pause(NamedTuple):
+    """After a throttle, the sender sends nothing in that class for as long as the venue asked."""
+
+    until_s: float
+    cause: Problem
+
+
+Pauses: TypeAlias = dict[TrafficClass | None, Pause]
+_Copy: TypeAlias = tuple[Connection, asyncio.Future[wire.Reply | None]]
+
+
+class Tracker:
+    def __init__(
+        self, link: Link, reader: Reader, pauses: Pauses, action: Action, used_key: UUID | None
+    ) -> None:
+        """Sends the first copy at once if it can, so that messages leave in the order of their keys."""
+        self.key = used_key or link.clock.fresh_key()
+        self._link, self._reader, self._pauses = link, reader, pauses
+        self._class = traffic_class(action)
+        # Encoded once, so that no later change to `action` can make a retry differ.
+        encoded = msgspec.Raw(wire.encode(action))
+        self._request = {"type": "submit", "sender": reader.id, "key": self.key, "action": encoded}
+        self._key_was_used = used_key is not None
+        self._in_doubt = self._key_was_used
+        self._last_refusal = _NEVER_SENT
+        self._now_s = asyncio.get_running_loop().time
+        life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
+        self._deadline_s = self._now_s() + life_ms / 1000
+        self._retry_until_s = min(self._now_s() + link.options.retry_for_s, self._deadline_s)
+        self._in_flight: _Copy | None = None
+        if len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES:
+            self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
+        elif link.current is not None and self._pause() is None:
+            self._in_flight = (link.current, link.current.call(self._request))
+
+    async def settle(self) -> Outcome | Failure:
+        backoff = Backoff()
+        due_s = self._now_s()
+        while copy := await self._next_copy(due_s):
+            connection, reply = copy
+            verdict = await self._verdict(reply, self._deadline_s)
+            if fate := self._fate_of(verdict):
+                return fate
+            due_s = self._now_s() + backoff.next_wait_s()
+            if verdict.error is None:
+                self._in_doubt = True
+                continue
+            self._last_refusal = verdict.error
+            if throttle := verdict.error.throttle:
+                wait_s = throttle.retry_after_ms / 1000
+                self._pauses[self._class] = Pause(self._now_s() + wait_s, verdict.error)
+                due_s += wait_s
+            elif verdict.error.code == "unavailable":
+                connection.unavailable.set()
+        if not self._in_doubt:
+            return Refused(self.key, self._last_refusal)
+        try:
+            give_up_s = max(self._deadline_s, self._now_s()) + self._link.options.patience_s
+            async with asyncio.timeout_at(give_up_s):
+                return await self._look_up()
+        except TimeoutError:
+            return FateUnknown(self.key)
+
+    def _pause(self) -> Pause | None:
+        pause = self._pauses.get(self._class)
+        return pause if pause and pause.until_s > self._now_s() else None
+
+    async def _next_copy(self, due_s: float) -> _Copy | None:
+        """The next copy to wait for, or `None` when sending again is useless or too late."""
+        if copy := self._in_flight:
+            self._in_flight = None
+            return copy
+        if self._last_refusal.code not in _WORTH_RETRYING:
+            return None
+        # A throttle on another message delays each copy once. Heeding those that follow could starve it.
+        if pause := self._pause():
+            due_s, self._last_refusal = max(due_s, pause.until_s), pause.cause
+        if due_s >= self._retry_until_s:
+            return None
+        await asyncio.sleep(due_s - self._now_s())
+        try:
+            async with asyncio.timeout_at(self._retry_until_s):
+                connection = await self._link.connection()
+        except (TimeoutError, Unreachable):
+            return None
+        return connection, connection.call(self._request)
+
+    async def _verdict(self, reply: asyncio.Future[wire.Reply | None], until_s: float | None) -> wire.Verdict:
+        try:
+            async with asyncio.timeout_at(until_s):
+                copy = await reply
+        except TimeoutError:
+            return _IN_DOUBT
+        return copy.verdict if isinstance(copy, wire.Copy) else _IN_DOUBT
+
+    def _fate_of(self, verdict: wire.Verdict) -> Outcome | Failure | None:
+        match verdict.type:
+            case "outcome":
+                return verdict.outcome
+            case "expired":
+                return Expired(self.key)
+            case "key_reused":
+                return KeyReused(self.key)
+            case "too_old":
+                return FateUnknown(self.key) if self._in_doubt else Expired(self.key)
+        return None
+
+    async def _look_up(self) -> Outcome | Failure:
+        """Asks until the answer is final, which it is at the latest once the deadline has passed."""
+        backoff = Backoff()
+        while True:
+            try:
+                match await self._reader.fate(self.key):
+                    case Ran(outcome) if not self._key_was_used:
+                        return outcome
+                    case Ran():
+                        if fate := await self._compare_content():
+                            return fate
+                    case NeverRan():
+                        return Expired(self.key)
+                    case TooOld():
+                        return FateUnknown(self.key)
+            except TidewaterError:
+                pass
+            await asyncio.sleep(backoff.next_wait_s())
+
+    async def _compare_content(self) -> Outcome | Failure | None:
+        """The key has run, so one more copy can do nothing but show whether it ran with this action."""
+        verdict = _IN_DOUBT
+        if self._last_refusal.code != "invalid":
+            verdict = await self._verdict((await self._link.connection()).call(self._request), None)
+        if (verdict.error or self._last_refusal).code == "invalid":
+            return KeyReused(self.key)
+        return self._fate_of(verdict)

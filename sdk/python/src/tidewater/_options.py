@@ -1,0 +1,44 @@
+import os
+import ssl
+import tomllib
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+
+@dataclass(frozen=True)
+class Options:
+    """Where a client connects, and how long it keeps trying."""
+
+    gateways: Sequence[str]
+    """The `host:port` of each gateway's JSON API. They are tried in turn, so put the nearest first."""
+    ca_file: str | os.PathLike[str] | None = None
+    """The venue's `ca.pem`. Without it, the system's authorities are trusted."""
+    patience_s: float = 10
+    """How long connecting, a login, a query, or a look-up after a key's deadline may take."""
+    retry_for_s: float = 10
+    """How long a message is sent again. Shorten it for orders that are worthless when late."""
+    silence_s: float = 2
+    """A gateway that is silent, or shows no new block, for this long is left for the next."""
+    window: int = 1024
+    """Messages of one class that may be without a fate. Submitting more waits."""
+
+    def __post_init__(self) -> None:
+        if isinstance(self.gateways, str) or not self.gateways:
+            raise ValueError('gateways must be a list such as ["127.0.0.1:7400"]')
+        if self.window < 1:
+            raise ValueError("window must be at least 1")
+
+    @classmethod
+    def from_folder(cls, folder: str | os.PathLike[str] = "tidewater-data") -> Self:
+        """Every gateway of the folder's `cluster.toml`, trusting its `ca.pem`."""
+        cluster = tomllib.loads(Path(folder, "cluster.toml").read_text(encoding="utf-8-sig"))
+        return cls([gateway["http"] for gateway in cluster.get("gateway", [])], Path(folder, "ca.pem"))
+
+    def tls_context(self) -> ssl.SSLContext:
+        if self.ca_file is None:
+            return ssl.create_default_context()
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(self.ca_file)
+        return context

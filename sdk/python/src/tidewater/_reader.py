@@ -1,0 +1,108 @@
+"""Queries and subscriptions: all that a sender can read."""
+
+import asyncio
+from typing import TypeVar
+from uuid import UUID
+
+from . import _wire as wire
+from . import streams, views
+from ._link import Link
+from ._subscription import Subscription
+from ._time import Backoff
+from .actions import PerClass
+from .errors import QueryFailed, TidewaterError
+from .outcomes import Fate
+
+T = TypeVar("T")
+
+
+def _present(value: T | None) -> T:
+    if value is None:
+        raise TidewaterError("the gateway's answer does not fit the question")
+    return value
+
+
+class Reader:
+    def __init__(self, link: Link, queries: asyncio.Semaphore, sender: int) -> None:
+        self.id = sender
+        self._link = link
+        self._queries = queries
+
+    async def fate(self, key: UUID) -> Fate:
+        """What the venue knows of one of this sender's keys."""
+        return _present((await self._ask("fate", key=key)).fate)
+
+    async def markets(self) -> dict[str, views.Market]:
+        """Every market, by symbol."""
+        return {market.spec.symbol: market for market in _present((await self._ask("markets")).markets)}
+
+    async def book(self, market: str, depth: int = 20) -> views.Book:
+        return _present((await self._ask("book", market=market, depth=depth)).book)
+
+    async def account(self, account: int) -> views.Account:
+        return _present((await self._ask("account", account=account)).account)
+
+    async def open_orders(self, account: int) -> list[views.OpenOrder]:
+        """Every open order of an account. Pages are read one after another, not at one instant."""
+        orders: list[views.OpenOrder] = []
+        while True:
+            page = await self._ask("open_orders", account=account, after=orders[-1].order if orders else None)
+            orders += _present(page.orders)
+            if not page.more:
+                return orders
+
+    async def fills(self, account: int, start: int) -> tuple[list[views.FillAt], int]:
+        """One page of an account's fills from block `start` on, and the block to ask from next."""
+        page = await self._ask("fills", account=account, **{"from": start})
+        return _present(page.fills), _present(page.next)
+
+    async def share(self) -> PerClass:
+        """This sender's share of each class, in messages a second."""
+        return _present((await self._ask("share")).share)
+
+    async def header(self, height: int | None = None) -> views.Header:
+        """A kept block's header, or the newest."""
+        return _present((await self._ask("header", height=height)).header)
+
+    async def block(self, height: int) -> streams.WholeBlock:
+        """A whole kept block. Operator only."""
+        return _present((await self._ask("block", height=height)).block)
+
+    async def policy(self) -> views.Policy:
+        return _present((await self._ask("policy")).policy)
+
+    async def watch_book(
+        self, market: str, start: int | None = None
+    ) -> Subscription[streams.BookSnapshot | streams.Levels]:
+        """A snapshot and then changes, or the changes from block `start`."""
+        return await Subscription.open(self._link, self.id, {"type": "book", "market": market}, start)
+
+    async def watch_trades(self, market: str, start: int | None = None) -> Subscription[streams.Trades]:
+        return await Subscription.open(self._link, self.id, {"type": "trades", "market": market}, start)
+
+    async def watch_account(self, account: int, start: int | None = None) -> Subscription[streams.Account]:
+        """An account's orders and fills."""
+        return await Subscription.open(self._link, self.id, {"type": "account", "account": account}, start)
+
+    async def watch_headers(self, start: int | None = None) -> Subscription[streams.Header]:
+        return await Subscription.open(self._link, self.id, {"type": "headers"}, start)
+
+    async def watch_blocks(self, start: int | None = None) -> Subscription[streams.Block]:
+        """Every whole block. Operator only."""
+        return await Subscription.open(self._link, self.id, {"type": "blocks"}, start)
+
+    async def _ask(self, kind: str, **fields: object) -> wire.AnswerBody:
+        request = {"type": "query", "sender": self.id, "query": {"type": kind, **fields}}
+        backoff = Backoff()
+        async with self._queries, self._link.patiently():
+            while True:
+                connection = await self._link.connection()
+                if isinstance(reply := await connection.call(request), wire.Answer):
+                    problem = reply.answer.error
+                    if problem is None:
+                        return reply.answer
+                    if problem.code == "unavailable":
+                        connection.unavailable.set()
+                    elif problem.code != "busy":
+                        raise QueryFailed(problem)
+                await asyncio.sleep(backoff.next_wait_s())

@@ -1,0 +1,88 @@
+"""Streams that carry on from their cursor, at any gateway, with no gap or repeat."""
+
+import asyncio
+from typing import Any, Generic, Self, TypeVar, cast
+
+from . import _wire as wire
+from ._connection import Connection, Feed
+from ._link import Link
+from ._time import Backoff
+from .errors import QueryFailed
+
+U = TypeVar("U")
+
+
+class Subscription(Generic[U]):
+    """Iterate over it with `async for height, update in subscription`, and close it when done.
+
+    It waits through any outage, and a wait is safe to cancel. A book that has fallen behind the kept
+    history starts again with a snapshot; any other topic then raises `QueryFailed`."""
+
+    def __init__(self, link: Link, sender: int, topic: dict[str, Any], cursor: int | None) -> None:
+        self.cursor = cursor
+        """The first block not delivered yet. `None` while a book waits for its snapshot."""
+        self._link = link
+        self._request = {"type": "subscribe", "sender": sender, "topic": topic}
+        self._is_book = topic["type"] == "book"
+        self._stream: tuple[Connection, int, Feed] | None = None
+        self._closed = False
+
+    @classmethod
+    async def open(cls, link: Link, sender: int, topic: dict[str, Any], start: int | None) -> Self:
+        self = cls(link, sender, topic, start)
+        if start is None and not self._is_book:
+            # "Now" is pinned here: a connection may end before the first update tells us where we are.
+            self.cursor = await link.height() + 1
+        async with link.patiently():
+            self._subscribe(await link.connection())
+        return self
+
+    def close(self) -> None:
+        self._closed = True
+        self._unsubscribe()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        self.close()
+
+    def __aiter__(self) -> Self:
+        return self
+
+    async def __anext__(self) -> tuple[int, U]:
+        backoff = Backoff()
+        while not self._closed:
+            if self._stream is None:
+                await asyncio.sleep(backoff.next_wait_s())
+                self._subscribe(await self._link.connection())
+                continue
+            connection, _, feed = self._stream
+            reply = await feed.get()
+            if isinstance(reply, wire.Feed):
+                self.cursor = reply.height + 1
+                return reply.height, cast(U, reply.update)
+            self._unsubscribe()
+            if reply is not None:
+                self._heed(reply, connection)
+        raise StopAsyncIteration
+
+    def _heed(self, ended: wire.FeedEnded, connection: Connection) -> None:
+        if ended.error.code == "too_old" and self._is_book:
+            self.cursor = None
+        elif ended.error.code not in ("busy", "unavailable"):
+            raise QueryFailed(ended.error)
+        elif self.cursor is not None and ended.next is not None:
+            self.cursor = max(self.cursor, ended.next)
+        if ended.error.code == "unavailable":
+            connection.unavailable.set()
+
+    def _subscribe(self, connection: Connection) -> None:
+        if not self._closed:
+            self._stream = (connection, *connection.subscribe({**self._request, "from": self.cursor}))
+
+    def _unsubscribe(self) -> None:
+        if self._stream is not None:
+            connection, feed_id, _ = self._stream
+            connection.unsubscribe(feed_id)
+            self._stream = None

@@ -1,0 +1,11 @@
+import re
+
+from msgspec import Struct
+
+
+def _snake_case(name: str) -> str:
+    return re.sub(r"(?<!^)(?=[A-Z])", "_", name).lower()
+
+
+class Tagged(Struct, tag=_snake_case):
+    """A JSON object whose `type` is the name of its class, in snake case."""

@@ -1,0 +1,60 @@
+"""The venue's clock, the keys made from it, and the waits between retries."""
+
+import random
+import secrets
+import time
+from uuid import UUID
+
+KEY_LIFETIME_MS = 10_000
+KEY_FUTURE_MS = 1_000
+# The local clock is used while it is this near the venue's, so that the keys of two processes on one
+# host stay in order. A cancel-all relies on that order.
+_TOLERANCE_MS = KEY_FUTURE_MS // 2
+_VERSION_AND_VARIANT = 0x7 << 76 | 0b10 << 62
+
+
+def created_ms(key: UUID) -> int:
+    return key.int >> 80
+
+
+class Clock:
+    def __init__(self) -> None:
+        self._height = 0
+        self._venue_less_monotonic_ms: int | None = None
+        self._last_key = 0
+
+    def observe(self, height: int, time_ms: int) -> None:
+        """Takes a gateway's reading. One without a newer block comes from a stopped clock."""
+        if height > self._height:
+            self._height = height
+            self._venue_less_monotonic_ms = time_ms - time.monotonic_ns() // 1_000_000
+
+    def now_ms(self) -> int:
+        local = time.time_ns() // 1_000_000
+        if self._venue_less_monotonic_ms is None:
+            return local
+        venue = self._venue_less_monotonic_ms + time.monotonic_ns() // 1_000_000
+        return local if abs(local - venue) <= _TOLERANCE_MS else venue
+
+    def fresh_key(self) -> UUID:
+        """A UUIDv7 above every earlier key, except those so far ahead that the venue refuses them."""
+        now = self.now_ms()
+        if now <= self._last_key >> 80 <= now + KEY_FUTURE_MS:
+            self._last_key += 1
+        else:
+            self._last_key = (
+                now << 80 | _VERSION_AND_VARIANT | secrets.randbits(12) << 64 | secrets.randbits(61)
+            )
+        return UUID(int=self._last_key)
+
+
+class Backoff:
+    """Waits that double, each drawn at random so that clients which failed together don't return together."""
+
+    def __init__(self) -> None:
+        self._ceiling_s = 0.01
+
+    def next_wait_s(self) -> float:
+        wait_s = self._ceiling_s * random.uniform(0.5, 1)
+        self._ceiling_s = min(self._ceiling_s * 2, 1)
+        return wait_s

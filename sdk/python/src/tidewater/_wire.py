@@ -1,0 +1,96 @@
+"""The messages that a gateway sends over WebSocket."""
+
+from typing import TypeAlias
+
+import msgspec
+
+from . import outcomes, streams, views
+from ._tagged import Tagged
+from .actions import PerClass
+
+PROTOCOL_VERSION = 1
+MAX_MESSAGE_BYTES = 64 * 1024
+
+
+class Verdict(msgspec.Struct):
+    type: str
+    outcome: outcomes.Outcome | None = None
+    error: outcomes.Problem | None = None
+
+
+class AnswerBody(msgspec.Struct):
+    """Every kind of answer in one. The query decides which fields are set."""
+
+    error: outcomes.Problem | None = None
+    fate: outcomes.Fate | None = None
+    markets: list[views.Market] | None = None
+    book: views.Book | None = None
+    account: views.Account | None = None
+    orders: list[views.OpenOrder] | None = None
+    more: bool = False
+    fills: list[views.FillAt] | None = None
+    next: int | None = None
+    share: PerClass | None = None
+    header: views.Header | None = None
+    block: streams.WholeBlock | None = None
+    policy: views.Policy | None = None
+
+
+class Hello(Tagged):
+    version: int
+    challenge: str
+    time_ms: int
+    height: int
+
+
+class LoggedIn(Tagged):
+    public_key: str
+    sender: int
+    holder: int
+
+
+class LoginFailed(Tagged):
+    public_key: str
+    reason: str
+
+
+class Copy(Tagged):
+    id: int
+    verdict: Verdict
+
+
+class Answer(Tagged):
+    id: int
+    answer: AnswerBody
+
+
+class Feed(Tagged):
+    id: int
+    height: int
+    update: streams.Update
+
+
+class FeedEnded(Tagged):
+    id: int
+    next: int | None
+    error: outcomes.Problem
+
+
+class Pong(Tagged):
+    id: int
+    time_ms: int
+    height: int
+
+
+class Error(Tagged):
+    error: outcomes.Problem
+
+
+class Goodbye(Tagged):
+    reason: str
+
+
+Reply: TypeAlias = Hello | LoggedIn | LoginFailed | Copy | Answer | Feed | FeedEnded | Pong | Error | Goodbye
+
+decoder: msgspec.json.Decoder[Reply] = msgspec.json.Decoder(Reply)
+encode = msgspec.json.Encoder().encode

@@ -1,0 +1,210 @@
+"""What a sender can ask the venue to do. Prices, sizes and money are `Decimal`s, and are never rounded."""
+
+from decimal import Decimal
+from typing import Literal, TypeAlias
+from uuid import UUID
+
+from msgspec import Struct
+
+from ._tagged import Tagged
+
+Side: TypeAlias = Literal["buy", "sell"]
+TimeInForce: TypeAlias = Literal[
+    "good_till_cancelled", "post_only", "immediate_or_cancel", "fill_or_kill", "market"
+]
+SelfTrade: TypeAlias = Literal["cancel_resting", "cancel_incoming", "cancel_both"]
+TrafficClass: TypeAlias = Literal["exit", "cancel", "make", "take"]
+
+
+def _plain(value: Decimal) -> Decimal:
+    """The same number without an exponent, which `normalize()` and division can leave."""
+    if isinstance(value, float):
+        raise TypeError(f"{value!r} is a float, which is not exact: use a Decimal")
+    return Decimal(format(Decimal(value), "f"))
+
+
+class Order(Struct):
+    account: int
+    market: str
+    side: Side
+    size: Decimal
+    price: Decimal | None = None
+    time_in_force: TimeInForce = "good_till_cancelled"
+    max_slippage_bps: int | None = None
+    """In place of `price`, when `time_in_force` is "market"."""
+    reduce_only: bool = False
+    self_trade: SelfTrade = "cancel_resting"
+
+    def __post_init__(self) -> None:
+        self.size = _plain(self.size)
+        if self.price is not None:
+            self.price = _plain(self.price)
+
+
+class Place(Tagged):
+    """Places an order, which is named by this message's key."""
+
+    order: Order
+
+
+class Cancel(Tagged):
+    """Cancels the sender's order with this key, even one that has not arrived yet."""
+
+    order: UUID
+
+
+class Replace(Tagged):
+    """Cancels `old` and places `order` under this message's key."""
+
+    old: UUID
+    order: Order
+
+
+class CancelAll(Tagged):
+    """Cancels the sender's earlier orders. On an `account` that it owns, its agents' too, or `agent`'s."""
+
+    account: int | None = None
+    market: str | None = None
+    agent: int | None = None
+
+
+class DeadMan(Tagged):
+    """Cancels all of the sender's orders once the venue's clock passes `at_ms`. `None` disarms it."""
+
+    at_ms: int | None
+
+
+class Grant(Tagged):
+    """Lets `agent` trade `account` from the next block on. No `markets` means all of them."""
+
+    account: int
+    agent: int
+    markets: tuple[str, ...] = ()
+    expires_ms: int | None = None
+
+
+class Revoke(Tagged):
+    """Ends a grant, and cancels the agent's orders on the account in the same block."""
+
+    account: int
+    agent: int
+
+
+class MintAgent(Tagged):
+    """Registers an agent key that draws on the sender's own share."""
+
+    public_key: str
+
+
+class _Payment(Tagged, kw_only=True):
+    amount: Decimal
+
+    def __post_init__(self) -> None:
+        self.amount = _plain(self.amount)
+
+
+class Withdraw(_Payment):
+    account: int
+
+
+class Prices(Tagged):
+    """Oracle only."""
+
+    prices: dict[str, Decimal]
+
+    def __post_init__(self) -> None:
+        self.prices = {market: _plain(price) for market, price in self.prices.items()}
+
+
+class Onboard(Tagged):
+    """Operator only, as are all that follow. Registers a sender as a holder of its own."""
+
+    public_key: str
+    weight: int = 1
+
+
+class OpenAccount(Tagged):
+    owner: int
+    deposit: Decimal
+
+    def __post_init__(self) -> None:
+        self.deposit = _plain(self.deposit)
+
+
+class Deposit(_Payment):
+    account: int
+
+
+class FundInsurance(_Payment):
+    pass
+
+
+class MarketSpec(Struct):
+    symbol: str
+    tick: Decimal
+    lot: Decimal
+    min_size: Decimal
+    band_bps: int
+    max_leverage: int
+    maker_fee_ppm: int
+    taker_fee_ppm: int
+    first_price: Decimal
+
+    def __post_init__(self) -> None:
+        self.tick, self.lot = _plain(self.tick), _plain(self.lot)
+        self.min_size, self.first_price = _plain(self.min_size), _plain(self.first_price)
+
+
+class ListMarket(Tagged):
+    spec: MarketSpec
+
+
+class Halt(Tagged):
+    market: str
+
+
+class Resume(Tagged):
+    market: str
+
+
+class SetWeight(Tagged):
+    holder: int
+    weight: int
+
+
+class SetCapacity(Tagged):
+    per_second: int
+
+
+class PerClass(Struct):
+    exit: int
+    cancel: int
+    make: int
+    take: int
+
+
+class SetBudgets(Tagged):
+    """Each class's guaranteed percentage of capacity. They sum to 100."""
+
+    budgets: PerClass
+
+
+Action: TypeAlias = (
+    Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
+    | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
+    | SetCapacity | SetBudgets
+)  # fmt: skip
+
+
+def traffic_class(action: Action) -> TrafficClass | None:
+    """The budget that an action draws on. The oracle's and the operator's draw on none."""
+    match action:
+        case Cancel():
+            return "cancel"
+        case Place() | Replace():
+            return "make" if action.order.time_in_force == "post_only" else "take"
+        case Revoke() | CancelAll() | DeadMan():
+            return "exit"
+        case Grant() | MintAgent() | Withdraw():
+            return "take"
+    return None

@@ -1,0 +1,94 @@
+"""What becomes of a message. An outcome names no market, so its sizes are whole numbers of lots."""
+
+from typing import TypeAlias
+
+from msgspec import Struct
+
+from ._tagged import Tagged
+from .actions import TrafficClass
+
+
+class Placed(Tagged):
+    filled_lots: int
+    resting_lots: int
+
+
+class Cancelled(Tagged):
+    lots: int
+    """0 if the order had not run yet, and now never will."""
+
+
+class Swept(Tagged):
+    """A cancel-all or a revocation took this many orders off the books."""
+
+    orders: int
+
+
+class Registered(Tagged):
+    sender: int
+
+
+class Opened(Tagged):
+    account: int
+
+
+class Listed(Tagged):
+    market_id: int
+
+
+class Done(Tagged):
+    pass
+
+
+class Rejected(Tagged):
+    """The engine ran the message and said no. `reason` is a word such as "margin" or "would_take"."""
+
+    reason: str
+    message: str
+
+
+Effect: TypeAlias = Placed | Cancelled | Swept | Registered | Opened | Listed | Done | Rejected
+
+
+class Outcome(Struct):
+    """Final, replicated and the same from every gateway."""
+
+    height: int
+    effect: Effect
+
+
+class Ran(Tagged):
+    outcome: Outcome
+
+
+class Committed(Tagged):
+    """The key runs when its block is sealed."""
+
+
+class Unseen(Tagged):
+    """Not seen so far. The key may still run."""
+
+
+class NeverRan(Tagged):
+    """The key's deadline has passed. It never ran and never will."""
+
+
+class TooOld(Tagged):
+    """The key is older than the history that the venue keeps."""
+
+
+Fate: TypeAlias = Ran | Committed | Unseen | NeverRan | TooOld
+
+
+class Throttle(Struct, rename={"traffic_class": "class"}):
+    traffic_class: TrafficClass
+    rate_per_s: int
+    retry_after_ms: int
+
+
+class Problem(Struct):
+    """Why a gateway said no. `code` is a word such as "throttled", "invalid" or "forbidden"."""
+
+    code: str
+    message: str
+    throttle: Throttle | None = None

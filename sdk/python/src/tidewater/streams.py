@@ -1,0 +1,119 @@
+"""What subscriptions deliver: one update for each block that holds something for the topic."""
+
+from decimal import Decimal
+from typing import TypeAlias
+from uuid import UUID
+
+from msgspec import Struct
+
+from . import views
+from ._tagged import Tagged
+from .actions import Action, Side
+from .outcomes import Effect
+
+
+class Ran(Tagged):
+    """A message ran. The fills and removals that it caused come before this."""
+
+    sender: int
+    key: UUID
+    action: Action | None
+    account: int | None
+    effect: Effect
+
+
+class Duplicate(Tagged):
+    sender: int
+    key: UUID
+
+
+class Expired(Tagged):
+    sender: int
+    key: UUID
+
+
+class Fill(Tagged):
+    fill: views.Fill
+
+
+class Cause(Struct):
+    type: str
+    """A word such as "replaced", "revoked" or "margin"."""
+    by: UUID | None = None
+    """The order that replaced it."""
+
+
+class Removed(Tagged):
+    """A resting order left the book, other than by filling or by a cancel of that one order."""
+
+    order: views.OrderName
+    account: int
+    market: str
+    size: Decimal
+    cause: Cause
+
+
+class Level(Tagged):
+    market: str
+    side: Side
+    price: Decimal
+    size: Decimal
+
+
+class Funding(Tagged):
+    market: str
+    per_lot: Decimal
+
+
+class Insurance(Tagged):
+    account: int
+    amount: Decimal
+
+
+Record: TypeAlias = Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance
+
+
+class WholeBlock(Struct):
+    header: views.Header
+    records: list[Record]
+
+
+class Quantity(Struct):
+    side: Side
+    price: Decimal
+    size: Decimal
+
+
+class Header(Tagged):
+    header: views.Header
+
+
+class Block(Tagged):
+    block: WholeBlock
+
+
+class BookSnapshot(Tagged):
+    """Replaces all that is known of the book."""
+
+    book: views.Book
+
+
+class Levels(Tagged):
+    """The new size at each changed price. 0 means that the level is gone."""
+
+    market: str
+    levels: list[Quantity]
+
+
+class Trades(Tagged):
+    """Each trade's side is its taker's."""
+
+    market: str
+    trades: list[Quantity]
+
+
+class Account(Tagged):
+    records: list[Record]
+
+
+Update: TypeAlias = Header | Block | BookSnapshot | Levels | Trades | Account
