@@ -91,6 +91,7 @@ impl Copies {
             connection,
             id,
             arrived,
+            arrived_us: cx.now.mono_us,
             holder,
             entry,
             stage: if overdue { Stage::Overdue } else { Stage::Held },
@@ -132,7 +133,7 @@ impl Copies {
             Decline::Unavailable => self.hold(ticket, cx),
             Decline::Throttled { class, rate_per_s, retry_after_ms } if !copy.in_doubt => {
                 let refusal = Refusal::Throttled { class, rate_per_s, retry_after_ms };
-                self.finish(ticket, Verdict::Refused(refusal), cx.sessions);
+                self.finish(ticket, Verdict::Refused(refusal), cx);
             }
             // A throttled copy that an earlier worker may have batched waits like any other duplicate.
             Decline::Throttled { .. } | Decline::Duplicate => {
@@ -168,7 +169,7 @@ impl Copies {
                     continue;
                 }
             };
-            self.finish(ticket, verdict, cx.sessions);
+            self.finish(ticket, verdict, cx);
         }
         self.same_key = tickets;
     }
@@ -208,13 +209,16 @@ impl Copies {
         }
     }
 
-    fn finish(&mut self, ticket: Ticket, verdict: Verdict, sessions: &mut Sessions) {
+    fn finish(&mut self, ticket: Ticket, verdict: Verdict, cx: &mut Context) {
         let copy = self.pending.remove(ticket).expect("the caller found it");
         assert!(!(copy.in_doubt && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
         self.tally.count(&verdict);
-        if let Some(session) = sessions.get(copy.connection) {
+        if let Verdict::Outcome { duplicate: false, .. } = verdict {
+            self.tally.time(copy.entry.action.class(), cx.now.mono_us.saturating_sub(copy.arrived_us));
+        }
+        if let Some(session) = cx.sessions.get(copy.connection) {
             session.pending -= 1;
-            sessions
+            cx.sessions
                 .replies
                 .push((copy.connection, Reply::Copy { id: copy.id, arrived: copy.arrived, verdict }));
         }
@@ -265,7 +269,7 @@ impl Copies {
             if stranded || !cx.venue.is_live(cx.now) {
                 let verdict =
                     if copy.may_run() { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
-                self.finish(ticket, verdict, cx.sessions);
+                self.finish(ticket, verdict, cx);
             } else {
                 self.look_up(ticket);
                 self.checks.push_back((now_us + cx.venue.patience_us, ticket));

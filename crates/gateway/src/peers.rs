@@ -144,7 +144,10 @@ impl Peers {
             Some(index) => {
                 self.peers[..index].iter().position(|peer| peer.has_been_good(now_us, PROBATION_US)).or(kept)
             }
-            None => self.peers.iter().position(|peer| peer.good_since_us.is_some()),
+            // After an outage all recover within a round trip or so, and the first is not the best.
+            None => self.peers.iter().enumerate().position(|(index, peer)| {
+                peer.has_been_good(now_us, if index == 0 || peer.owes { 0 } else { self.timing.overlap_us })
+            }),
         };
 
         let mut change = Change::default();

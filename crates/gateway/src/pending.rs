@@ -40,6 +40,7 @@ pub struct Copy {
     pub connection: ConnectionId,
     pub id: u32,
     pub arrived: Height,
+    pub arrived_us: Micros,
     pub holder: HolderId,
     pub entry: Entry,
     pub stage: Stage,

@@ -1,8 +1,9 @@
 //! Counts of what became of copies, for the operator.
 
-use tidewater_types::Refusal;
+use tidewater_types::batch::LaneKind;
 use tidewater_types::client::Verdict;
 use tidewater_types::machine::Status;
+use tidewater_types::{Class, Micros, Refusal};
 
 const VERDICTS: [&str; 9] = [
     "outcome",
@@ -16,6 +17,8 @@ const VERDICTS: [&str; 9] = [
     "too_old",
 ];
 
+const WITHIN_MS: [u64; 14] = [1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 75, 100, 250, 1000];
+
 #[derive(Default)]
 pub struct Tally {
     pub received: u64,
@@ -23,6 +26,8 @@ pub struct Tally {
     pub looked_up: u64,
     /// In the order of [`VERDICTS`].
     verdicts: [u64; VERDICTS.len()],
+    /// For cancels and for orders: outcomes by the first of [`WITHIN_MS`] that they met, or none.
+    latencies: [[u64; WITHIN_MS.len() + 1]; 2],
 }
 
 impl Tally {
@@ -42,12 +47,32 @@ impl Tally {
         self.verdicts[index] += 1;
     }
 
+    /// Counts the time from a copy's arrival to its outcome.
+    pub fn time(&mut self, class: Option<Class>, took_us: Micros) {
+        if class.is_some() {
+            let bucket = WITHIN_MS.partition_point(|&within_ms| within_ms * 1000 < took_us);
+            self.latencies[LaneKind::of(class) as usize][bucket] += 1;
+        }
+    }
+
     pub fn report(&self, status: &mut Status) {
         status.add("gateway_copies_total", &[], self.received as f64);
         status.add("gateway_resent_total", &[], self.resent as f64);
         status.add("gateway_lookups_total", &[], self.looked_up as f64);
         for (verdict, count) in VERDICTS.into_iter().zip(self.verdicts) {
             status.add("gateway_verdicts_total", &[("verdict", verdict)], count as f64);
+        }
+        for (class, buckets) in ["cancel", "order"].into_iter().zip(self.latencies) {
+            let mut total = 0;
+            for (bucket, count) in buckets.into_iter().enumerate() {
+                total += count;
+                let within_ms = WITHIN_MS.get(bucket).map_or("+Inf".to_owned(), u64::to_string);
+                status.add(
+                    "gateway_latency_total",
+                    &[("class", class), ("within_ms", &within_ms)],
+                    total as f64,
+                );
+            }
         }
     }
 }

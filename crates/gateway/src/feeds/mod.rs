@@ -165,6 +165,9 @@ impl Feeds {
         {
             work += WORK_PER_STEP + self.step(id, from, cx);
         }
+        if work > 0 {
+            self.serve_waiting(cx);
+        }
         !self.ready.is_empty()
     }
 

@@ -1,0 +1,156 @@
+//! What becomes of a copy while no node fails.
+
+use tidewater_gateway::limits::MAX_COPIES_PER_KEY;
+use tidewater_types::action::Operation;
+use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::peer::Decline;
+use tidewater_types::*;
+
+use crate::rig::*;
+
+#[test]
+fn a_copy_is_acked_once_at_its_commit_and_answered_when_it_runs() {
+    let mut rig = Rig::new();
+    let arrived = rig.height();
+    let entry = rig.submit_cancel(1);
+    assert_eq!(rig.submission().0, worker(0));
+    rig.run_ms(20);
+    rig.notify(&entry, Fate::Committed { content: entry.action.fingerprint() });
+    rig.run_ms(500);
+    rig.notify(&entry, ran(&entry));
+    rig.notify(&entry, ran(&entry));
+    let reply = |verdict| Reply::Copy { id: 1, arrived, verdict };
+    assert_eq!(rig.take_replies(), [reply(Verdict::Ack), reply(outcome(false))]);
+    assert_eq!(rig.submissions, []);
+}
+
+#[test]
+fn a_copy_goes_to_its_holders_shard() {
+    let mut rig = Rig::new();
+    let connection = tidewater_gateway::ConnectionId(2);
+    rig.connect(connection, &[BOB]);
+    let entry = Entry { sender: BOB, ..rig.cancel() };
+    rig.send(connection, Request::Submit { id: 1, entry });
+    assert_eq!(rig.submission().0, NodeId::Worker(ReplicaId(0), Shard(1)));
+}
+
+#[test]
+fn a_throttle_refuses_only_the_copy_that_it_names() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    let first = rig.submission();
+    rig.submit(2, &entry);
+    rig.decline(&first, THROTTLED);
+    rig.notify(&entry, ran(&entry));
+    let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 };
+    assert_eq!(rig.verdicts(), [(1, Verdict::Refused(refusal)), (2, outcome(false))]);
+}
+
+#[test]
+fn copies_of_one_key_share_its_outcome_unless_their_content_differs() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    rig.submit(2, &Entry { action: Action::DeadMan { at: None }, ..entry.clone() });
+    rig.submit(3, &entry);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false)), (2, Verdict::KeyReused), (3, outcome(true))]);
+}
+
+#[test]
+fn a_duplicate_is_answered_at_the_next_block_after_another_gateways_copy_runs() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    let sent = rig.submission();
+    rig.decline(&sent, Decline::Duplicate);
+    rig.run_ms(20);
+    rig.fates.insert((ALICE, entry.key), ran(&entry));
+    rig.run_ms(10);
+    assert_eq!(rig.verdicts(), [(1, outcome(true))]);
+    assert_eq!(rig.submissions, []);
+}
+
+#[test]
+fn a_duplicate_insists_when_its_original_is_not_committed_in_time() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    let sent = rig.submission();
+    assert!(!sent.1.insist);
+    rig.decline(&sent, Decline::Duplicate);
+    rig.run_ms(80);
+    assert_eq!(rig.submissions, []);
+    rig.run_ms(40);
+    assert!(rig.submission().1.insist);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+#[test]
+fn a_key_past_its_deadline_is_answered_by_look_up() {
+    let mut rig = Rig::new();
+    let created = rig.venue_ms() - 11_000;
+    let [first, second, third] = [1, 2, 3].map(|n| Entry { key: Key::new(created, n), ..rig.cancel() });
+    rig.fates.insert((ALICE, first.key), ran(&first));
+    rig.fates.insert((ALICE, third.key), Fate::TooOld);
+    for (id, entry) in (1..).zip([first, second, third]) {
+        rig.submit(id, &entry);
+    }
+    rig.run_ms(5);
+    assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, Verdict::Expired), (3, Verdict::TooOld)]);
+    assert_eq!(rig.submissions, []);
+}
+
+#[test]
+fn the_future_is_judged_by_the_venues_clock() {
+    let mut rig = Rig::new();
+    rig.run_ms(7);
+    for (id, ahead_ms) in [(1, 1_000), (2, 1_001)] {
+        let entry = Entry { key: Key::new(rig.venue_ms() + ahead_ms, 0), ..rig.cancel() };
+        rig.submit(id, &entry);
+    }
+    assert_eq!(rig.verdicts(), [(2, Verdict::Refused(Refusal::KeyInFuture))]);
+    rig.submission();
+}
+
+#[test]
+fn nobody_sends_as_another_or_goes_round_admission() {
+    let mut rig = Rig::new();
+    let entry = rig.cancel();
+    rig.submit(1, &Entry { sender: BOB, ..entry.clone() });
+    assert_eq!(rig.verdicts(), [(1, Verdict::Refused(Refusal::NotLoggedIn))]);
+    let operate = Action::Operate(Box::new(Operation::SetCapacity { per_second: 1 }));
+    for action in [operate, Action::Prices(Vec::new())] {
+        rig.submit(2, &Entry { action, ..entry.clone() });
+        assert!(matches!(rig.verdicts()[..], [(2, Verdict::Refused(Refusal::Invalid(_)))]));
+    }
+    assert_eq!(rig.submissions, []);
+}
+
+#[test]
+fn only_so_many_copies_of_one_key_may_wait() {
+    let mut rig = Rig::new();
+    let entry = rig.cancel();
+    for id in 0..=MAX_COPIES_PER_KEY {
+        rig.submit(id as u32, &entry);
+    }
+    assert!(matches!(rig.verdicts()[..], [(64, Verdict::Refused(Refusal::Invalid(_)))]));
+}
+
+#[test]
+fn a_mark_trails_its_block_and_waits_a_little_for_unread_input() {
+    let mut rig = Rig::new();
+    let marked = |rig: &Rig| rig.marks[&worker(0)].unwrap().0;
+    let height = rig.height().0;
+    rig.run_ms(2);
+    assert_eq!(marked(&rig), height - 1);
+    rig.run_ms(1);
+    assert_eq!(marked(&rig), height);
+
+    rig.run_ms(7);
+    let mut marks = Vec::new();
+    for _ in 0..8 {
+        rig.gateway.set_input_read(rig.now.mono_us + 1000, true);
+        rig.run_ms(1);
+        marks.push(marked(&rig) - height);
+    }
+    assert_eq!(marks, [0, 0, 0, 0, 0, 0, 1, 1]);
+}

@@ -1,0 +1,172 @@
+//! Workers and executors fail, and the client does nothing.
+
+use tidewater_types::client::Verdict;
+use tidewater_types::machine::Machine;
+use tidewater_types::peer::Decline;
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const UNAVAILABLE: Verdict = Verdict::Refused(Refusal::Unavailable);
+
+fn replicas_dialled(rig: &Rig) -> Vec<u8> {
+    (0..7).filter(|&replica| rig.dialled.contains(&worker(replica))).collect()
+}
+
+#[test]
+fn a_failed_worker_is_left_and_its_copies_are_sent_again() {
+    for (fault, within_ms) in [(Fault::Down, 1), (Fault::Unfit, 10), (Fault::Silent, 80)] {
+        let mut rig = Rig::new();
+        let entry = rig.submit_cancel(1);
+        let acked = rig.submit_cancel(2);
+        rig.notify(&acked, Fate::Committed { content: acked.action.fingerprint() });
+        rig.submissions.clear();
+        rig.faults.insert(worker(0), fault);
+        rig.run_ms(within_ms);
+        let (to, copy) = rig.submission();
+        assert_eq!((to, copy.insist, &copy.entry), (worker(1), true, &entry), "{fault:?}");
+        assert!(rig.marks[&worker(1)].is_some());
+        assert!(fault == Fault::Down || rig.marks[&worker(0)].is_none());
+    }
+}
+
+#[test]
+fn a_copy_that_a_silent_worker_may_hold_is_never_refused() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    rig.submission();
+    rig.faults.insert(worker(0), Fault::Silent);
+    rig.run_ms(100);
+    let again = rig.submission();
+    rig.decline(&again, THROTTLED);
+    assert_eq!(rig.verdicts(), []);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+#[test]
+fn a_copy_that_a_worker_turned_away_can_still_be_throttled_by_the_next() {
+    let mut rig = Rig::new();
+    rig.submit_cancel(1);
+    let first = rig.submission();
+    rig.decline(&first, Decline::Unavailable);
+    let second = rig.submission();
+    assert_eq!(second.0, worker(1));
+    rig.decline(&second, THROTTLED);
+    assert!(matches!(rig.verdicts()[..], [(1, Verdict::Refused(Refusal::Throttled { .. }))]));
+}
+
+#[test]
+fn traffic_goes_home_after_its_marks_and_nothing_is_sent_twice() {
+    let mut rig = Rig::new();
+    rig.faults.insert(worker(0), Fault::Unfit);
+    rig.run_ms(20);
+    rig.faults.clear();
+    rig.run_ms(980);
+    assert!(rig.marks[&worker(0)].is_some());
+    rig.submit_cancel(1);
+    assert_eq!(rig.submission().0, worker(1));
+    rig.run_ms(50);
+    rig.submit_cancel(2);
+    assert_eq!(rig.submission().0, worker(0));
+    assert!(rig.marks[&worker(1)].is_some());
+    rig.run_ms(100);
+    assert_eq!(rig.marks[&worker(1)], None);
+    assert_eq!(rig.submissions, []);
+}
+
+#[test]
+fn more_replicas_are_dialled_only_while_the_warm_ones_are_gone() {
+    let mut rig = Rig::new();
+    rig.run_ms(2_000);
+    assert_eq!(replicas_dialled(&rig), [0, 1, 3]);
+    rig.faults.extend([0, 1, 3].map(|replica| (worker(replica), Fault::Down)));
+    rig.submit_cancel(1);
+    rig.submissions.clear();
+    rig.run_ms(900);
+    assert_eq!(rig.submission().0, worker(2));
+    assert_eq!(replicas_dialled(&rig), [0, 1, 2, 3, 4]);
+    rig.faults.clear();
+    rig.run_ms(1_500);
+    assert_eq!(replicas_dialled(&rig), [0, 1, 3]);
+}
+
+#[test]
+fn outcomes_missed_while_changing_executor_are_looked_up() {
+    for fault in [Fault::Down, Fault::Silent, Fault::Unfit, Fault::StuckAt(Height(20))] {
+        let mut rig = Rig::new();
+        let entry = rig.submit_cancel(1);
+        rig.faults.insert(executor(0), fault);
+        while !rig.attached.contains(&executor(1)) {
+            assert!(rig.now.mono_us < 320_000, "{fault:?} went unnoticed");
+            rig.fates.insert((ALICE, entry.key), ran(&entry));
+            rig.run_ms(1);
+        }
+        rig.run_ms(10);
+        assert_eq!(rig.verdicts(), [(1, outcome(false))], "{fault:?}");
+        assert_eq!(rig.metric("height"), rig.height().0 as f64);
+    }
+}
+
+#[test]
+fn a_change_of_leader_moves_nothing_even_if_a_spare_recovers_first() {
+    let mut rig = Rig::new();
+    let first = rig.submit_cancel(1);
+    rig.submission();
+    rig.sealing = false;
+    rig.faults.extend((0..7).map(|replica| (worker(replica), Fault::Unfit)));
+    rig.run_ms(300);
+    let second = rig.submit_cancel(2);
+    rig.sealing = true;
+    rig.faults.remove(&worker(3));
+    rig.run_ms(20);
+    rig.faults.clear();
+    rig.run_ms(20);
+    let (to, copy) = rig.submission();
+    assert_eq!((to, &copy.entry), (worker(0), &second));
+    rig.notify(&first, ran(&first));
+    assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+#[test]
+fn without_a_quorum_every_copy_is_answered() {
+    let mut rig = Rig::new();
+    rig.sealing = false;
+    rig.submit_cancel(1);
+    rig.faults.extend((0..7).map(|replica| (worker(replica), Fault::Unfit)));
+    rig.run_ms(10);
+    rig.submit_cancel(2);
+    rig.run_ms(1_000);
+    assert_eq!(rig.verdicts(), []);
+    rig.run_ms(200);
+    rig.submit_cancel(3);
+    assert_eq!(rig.verdicts(), [(1, Verdict::InDoubt), (2, UNAVAILABLE), (3, UNAVAILABLE)]);
+    assert!(rig.gateway.status(rig.now).waiting_for.is_some());
+
+    rig.submissions.clear();
+    rig.faults.clear();
+    rig.sealing = true;
+    rig.run_ms(50);
+    assert_eq!(rig.submissions, [], "a refused copy was sent after all");
+    assert_eq!(rig.gateway.status(rig.now).waiting_for, None);
+}
+
+#[test]
+fn a_gateway_that_was_paused_blames_nobody() {
+    let mut rig = Rig::new();
+    rig.submit_cancel(1);
+    rig.submission();
+    rig.now.mono_us += 3_000_000;
+    rig.settle();
+    rig.run_ms(20);
+    assert_eq!(rig.verdicts(), []);
+    assert_eq!(rig.metric("gateway_moves_total"), 0.0);
+}
+
+#[test]
+fn a_gateway_with_no_executor_withdraws_its_marks() {
+    let mut rig = Rig::new();
+    rig.faults.extend((0..7).map(|replica| (executor(replica), Fault::Down)));
+    rig.run_ms(1);
+    assert_eq!(rig.marks[&worker(0)], None);
+}

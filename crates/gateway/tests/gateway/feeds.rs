@@ -1,0 +1,242 @@
+//! Topics, cursors and privacy.
+
+use tidewater_gateway::ConnectionId;
+use tidewater_gateway::limits::*;
+use tidewater_types::block::{Fill, OrderRef, Party, Record};
+use tidewater_types::client::{Reply, Request, Topic, Update};
+use tidewater_types::query::{GrantView, QueryError};
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const MARKET: MarketId = MarketId(0);
+const ACCOUNT: AccountId = AccountId(5);
+const AGENT: ConnectionId = ConnectionId(2);
+
+fn subscribe(rig: &mut Rig, topic: Topic, from: Option<Height>) {
+    rig.send(CLIENT, Request::Subscribe { id: 1, asker: ALICE, topic, from });
+}
+
+fn party(account: u32) -> Party {
+    let order = OrderRef { sender: SenderId(account), key: Key::new(1, 1) };
+    Party { account: AccountId(account), order: Some(order), fee: Money(3) }
+}
+
+fn fill(size: u32) -> Fill {
+    let (price, size) = (Price(9), Size(size));
+    Fill { market: MARKET, price, size, taker_side: Side::Buy, maker: party(ACCOUNT.0), taker: party(6) }
+}
+
+/// Seals one block for each size, with a fill of that size.
+fn trade(rig: &mut Rig, sizes: impl IntoIterator<Item = u32>) {
+    for size in sizes {
+        rig.records.push(Record::Fill(fill(size)));
+        rig.run_ms(10);
+    }
+}
+
+/// The sizes of the fills received, and how the feed ended, if it did.
+fn received(rig: &mut Rig) -> (Vec<u32>, Option<(Height, QueryError)>) {
+    let (mut sizes, mut end) = (Vec::new(), None);
+    for reply in rig.take_replies() {
+        assert_eq!(end, None, "{reply:?} came after the end");
+        match reply {
+            Reply::Feed { update: Update::Trades(trades), .. } => sizes.extend(trades.iter().map(|t| t.2.0)),
+            Reply::Feed { update: Update::Account(records), .. } => {
+                let size = |record| if let Record::Fill(fill) = record { Some(fill.size.0) } else { None };
+                sizes.extend(records.into_iter().filter_map(size));
+            }
+            Reply::FeedEnded { next, reason, .. } => end = Some((next, reason)),
+            other => panic!("unexpected {other:?}"),
+        }
+    }
+    (sizes, end)
+}
+
+fn heights(rig: &mut Rig) -> Vec<u64> {
+    let height = |reply| match reply {
+        Reply::Feed { height, .. } => height.0,
+        other => panic!("unexpected {other:?}"),
+    };
+    rig.take_replies().into_iter().map(height).collect()
+}
+
+#[test]
+fn headers_have_no_gap_from_an_old_cursor_or_across_a_change_of_executor() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, Topic::Headers, Some(Height(0)));
+    rig.faults.insert(executor(0), Fault::Silent);
+    rig.run_ms(300);
+    assert_eq!(heights(&mut rig), Vec::from_iter(1..=rig.height().0));
+    assert!(rig.streams.is_empty(), "headers need no bodies");
+}
+
+#[test]
+fn whole_blocks_are_for_the_operator_and_are_pulled_only_while_wanted() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, Topic::Blocks, None);
+    assert_eq!(received(&mut rig).1, Some((Height(0), QueryError::Forbidden)));
+    assert!(rig.streams.is_empty());
+
+    rig.connect(AGENT, &[SenderId::OPERATOR]);
+    let from = Some(Height(3));
+    rig.send(AGENT, Request::Subscribe { id: 1, asker: SenderId::OPERATOR, topic: Topic::Blocks, from });
+    trade(&mut rig, 1..5);
+    let block = |reply| {
+        if let Reply::Feed { update: Update::Block { block, .. }, .. } = reply { Some(block) } else { None }
+    };
+    assert_eq!(Vec::from_iter(rig.take_replies().into_iter().filter_map(block)), rig.blocks[2..]);
+    rig.gateway.close(AGENT);
+    rig.settle();
+    assert!(rig.streams.is_empty());
+}
+
+#[test]
+fn a_book_starts_with_a_snapshot_and_then_has_only_its_own_levels() {
+    let mut rig = Rig::new();
+    let start = rig.height();
+    subscribe(&mut rig, Topic::Book(MARKET), None);
+    rig.run_ms(30);
+    let level =
+        |market| Record::Level { market: MarketId(market), side: Side::Buy, price: Price(9), size: 0 };
+    rig.records = vec![level(0), level(1)];
+    rig.run_ms(10);
+    let replies = rig.take_replies();
+    assert!(
+        matches!(replies[0], Reply::Feed { height, update: Update::BookSnapshot(_), .. } if height == start)
+    );
+    let update = Update::Levels(vec![(Side::Buy, Price(9), 0)]);
+    assert_eq!(replies[1..], [Reply::Feed { id: 1, height: rig.height(), update }]);
+
+    subscribe(&mut rig, Topic::Book(MarketId(77)), None);
+    assert_eq!(received(&mut rig).1, Some((Height(0), QueryError::NotFound)));
+}
+
+#[test]
+fn trades_resume_from_a_cursor_and_carry_on_across_a_change_of_executor() {
+    let mut rig = Rig::new();
+    trade(&mut rig, 1..3);
+    let cursor = Height(rig.height().0 + 1);
+    trade(&mut rig, 3..40);
+    subscribe(&mut rig, Topic::Trades(MARKET), Some(cursor));
+    trade(&mut rig, 40..45);
+    rig.faults.insert(executor(0), Fault::Silent);
+    trade(&mut rig, 45..70);
+    assert_eq!(received(&mut rig), (Vec::from_iter(3..70), None));
+}
+
+#[test]
+fn a_quiet_topic_still_moves_its_cursor() {
+    let mut rig = Rig::new();
+    let first = rig.height().0 + 1;
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    rig.run_ms(30 * CURSOR_EVERY_BLOCKS);
+    assert_eq!(heights(&mut rig), [first, 2 * CURSOR_EVERY_BLOCKS, 3 * CURSOR_EVERY_BLOCKS]);
+}
+
+#[test]
+fn a_cursor_before_the_kept_history_is_too_old() {
+    let mut rig = Rig::new();
+    rig.oldest_kept = Height(10);
+    subscribe(&mut rig, Topic::Trades(MARKET), Some(Height(4)));
+    assert_eq!(received(&mut rig).1, Some((Height(4), QueryError::TooOld)));
+}
+
+#[test]
+fn a_full_connection_pauses_its_feeds_and_a_slow_one_ends_them_with_a_cursor() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    trade(&mut rig, [1]);
+    rig.gateway.set_congested(CLIENT, true);
+    trade(&mut rig, 2..9);
+    assert_eq!(received(&mut rig), (vec![1], None));
+    rig.gateway.set_congested(CLIENT, false);
+    rig.settle();
+    assert_eq!(received(&mut rig), (Vec::from_iter(2..9), None));
+
+    rig.gateway.set_congested(CLIENT, true);
+    trade(&mut rig, [9]);
+    let missed = rig.height();
+    rig.run_ms(SLOW_READER_US / 1000 + 300);
+    assert_eq!(received(&mut rig), (vec![], Some((missed, QueryError::Busy))));
+}
+
+#[test]
+fn an_outage_ends_a_feed_at_its_cursor() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    rig.run_ms(50);
+    rig.sealing = false;
+    rig.run_ms(1_400);
+    assert_eq!(received(&mut rig).1, Some((Height(rig.height().0 + 1), QueryError::Unavailable)));
+}
+
+#[test]
+fn an_account_sees_its_fills_without_the_other_side() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, Topic::Account(ACCOUNT), None);
+    rig.records.push(Record::Fill(Fill { maker: party(7), ..fill(1) }));
+    trade(&mut rig, [2]);
+    let update = Update::Account(vec![Record::Fill(Fill { taker: Party::HIDDEN, ..fill(2) })]);
+    assert_eq!(rig.take_replies(), [Reply::Feed { id: 1, height: rig.height(), update }]);
+}
+
+fn watch_as_agent(rig: &mut Rig, expires: Option<UnixMillis>, from: Option<Height>) {
+    rig.connect(AGENT, &[BOB]);
+    rig.grants = vec![GrantView { agent: BOB, markets: Vec::new(), expires }];
+    rig.send(AGENT, Request::Subscribe { id: 1, asker: BOB, topic: Topic::Account(ACCOUNT), from });
+}
+
+fn revoke(rig: &mut Rig) {
+    let entry = Entry { action: Action::Revoke { account: ACCOUNT, agent: BOB }, ..rig.cancel() };
+    rig.records.push(Record::Ran { entry, account: Some(ACCOUNT), effect: Effect::Swept { orders: 0 } });
+    rig.grants.clear();
+}
+
+#[test]
+fn an_agent_sees_nothing_from_the_block_that_revokes_it_on() {
+    let mut rig = Rig::new();
+    watch_as_agent(&mut rig, None, None);
+    trade(&mut rig, 1..3);
+    revoke(&mut rig);
+    let revoked = Height(rig.height().0 + 1);
+    trade(&mut rig, 3..6);
+    assert_eq!(received(&mut rig), (vec![1, 2], Some((revoked, QueryError::Forbidden))));
+
+    rig.send(AGENT, Request::Subscribe { id: 1, asker: BOB, topic: Topic::Account(ACCOUNT), from: None });
+    assert!(matches!(received(&mut rig).1, Some((_, QueryError::Forbidden))));
+}
+
+#[test]
+fn a_cursor_in_the_future_does_not_outlive_a_revocation() {
+    let mut rig = Rig::new();
+    let from = Height(rig.height().0 + 5);
+    watch_as_agent(&mut rig, None, Some(from));
+    trade(&mut rig, [1]);
+    revoke(&mut rig);
+    trade(&mut rig, 2..10);
+    assert_eq!(received(&mut rig), (vec![], Some((from, QueryError::Forbidden))));
+}
+
+#[test]
+fn an_agent_sees_nothing_once_its_grant_expires() {
+    let mut rig = Rig::new();
+    let expires = rig.venue_ms() + 25;
+    watch_as_agent(&mut rig, Some(expires), None);
+    trade(&mut rig, 1..3);
+    rig.grants.clear();
+    trade(&mut rig, 3..6);
+    assert!(matches!(received(&mut rig), (sizes, Some((_, QueryError::Forbidden))) if sizes == [1, 2]));
+}
+
+#[test]
+fn subscriptions_are_bounded_by_holder_and_freed_when_they_end() {
+    let mut rig = Rig::new();
+    let request = |id| Request::Subscribe { id, asker: ALICE, topic: Topic::Headers, from: None };
+    (0..=MAX_SUBSCRIPTIONS_PER_HOLDER).for_each(|id| rig.send(CLIENT, request(id)));
+    assert_eq!(received(&mut rig).1, Some((Height(0), QueryError::Busy)));
+    rig.send(CLIENT, Request::Unsubscribe { id: 0 });
+    rig.send(CLIENT, request(5_000));
+    rig.run_ms(10);
+    assert_eq!(heights(&mut rig).len(), MAX_SUBSCRIPTIONS_PER_HOLDER as usize);
+}

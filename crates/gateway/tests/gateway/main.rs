@@ -1,0 +1,10 @@
+//! Drives one gateway with scripted clients, workers and executors.
+
+mod copies;
+mod failover;
+mod feeds;
+mod properties;
+mod protocol;
+mod queries;
+mod rig;
+mod sessions;

@@ -1,0 +1,83 @@
+//! Where queries go, and how many a holder may ask.
+
+use tidewater_gateway::ConnectionId;
+use tidewater_gateway::limits::*;
+use tidewater_types::client::{Reply, Request};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const NEWEST: Query = Query::Header { height: None };
+
+fn ask(asker: SenderId, query: Query) -> Request {
+    Request::Query { id: 1, asker, query }
+}
+
+fn error(error: QueryError) -> Reply {
+    Reply::Answer { id: 1, answer: Answer::Error(error) }
+}
+
+#[test]
+fn each_query_goes_to_the_node_that_knows() {
+    let mut rig = Rig::with_follower(Some(FollowerId(4)));
+    let fate = Query::Fate { key: rig.cancel().key };
+    for query in [NEWEST, fate.clone(), Query::Share] {
+        rig.send(CLIENT, ask(ALICE, query));
+    }
+    let follower = NodeId::Follower(FollowerId(4));
+    assert_eq!(rig.queried, [(follower, NEWEST), (executor(0), fate), (worker(0), Query::Share)]);
+    assert_eq!(rig.take_replies()[2], Reply::Answer { id: 1, answer: Answer::Share([ALICE.0; 4]) });
+
+    rig.faults.insert(follower, Fault::StuckAt(rig.height()));
+    rig.run_ms(150);
+    rig.send(CLIENT, ask(ALICE, NEWEST));
+    assert_eq!(rig.queried.pop(), Some((executor(0), NEWEST)));
+}
+
+#[test]
+fn only_a_sender_that_is_logged_in_may_ask() {
+    let mut rig = Rig::new();
+    rig.send(CLIENT, ask(SenderId::OPERATOR, Query::Audit));
+    assert_eq!(rig.take_replies(), [error(QueryError::Forbidden)]);
+    assert_eq!(rig.queried, []);
+}
+
+#[test]
+fn queries_in_flight_are_bounded_by_holder_and_survive_a_change_of_executor() {
+    let mut rig = Rig::new();
+    let other = ConnectionId(2);
+    rig.connect(other, &[ALICE, BOB]);
+    rig.faults.insert(executor(0), Fault::Silent);
+    for _ in 0..MAX_QUERIES_PER_HOLDER {
+        rig.send(CLIENT, ask(ALICE, NEWEST));
+    }
+    rig.send(other, ask(BOB, NEWEST));
+    rig.send(other, ask(ALICE, NEWEST));
+    assert_eq!(rig.take_replies(), [error(QueryError::Busy)]);
+    rig.run_ms(100);
+    let answered = |reply: &Reply| matches!(reply, Reply::Answer { answer: Answer::Header(_), .. });
+    let replies = rig.take_replies();
+    assert!(replies.len() == MAX_QUERIES_PER_HOLDER as usize + 1 && replies.iter().all(answered));
+}
+
+#[test]
+fn a_holder_has_a_rate_of_queries() {
+    let mut rig = Rig::new();
+    let mut served = |pause_ms| {
+        rig.run_ms(pause_ms);
+        (0..2 * QUERIES_PER_S).for_each(|_| rig.send(CLIENT, ask(ALICE, NEWEST)));
+        rig.take_replies().into_iter().filter(|reply| *reply != error(QueryError::Busy)).count() as u64
+    };
+    assert_eq!([served(0), served(100)], [QUERIES_PER_S, QUERIES_PER_S / 10]);
+}
+
+#[test]
+fn with_no_replica_a_query_is_unavailable() {
+    let mut rig = Rig::new();
+    rig.faults.extend((0..7).map(|replica| (executor(replica), Fault::Down)));
+    rig.run_ms(1);
+    rig.send(CLIENT, ask(ALICE, NEWEST));
+    rig.run_ms(1_100);
+    assert_eq!(rig.take_replies(), [error(QueryError::Unavailable)]);
+}

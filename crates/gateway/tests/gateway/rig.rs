@@ -1,0 +1,370 @@
+//! A gateway beside replica 0 of a venue that seals a block every 10 ms. Its peers send heartbeats and
+//! answer look-ups and queries by themselves; what becomes of a copy is up to the test.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem;
+
+use ed25519_dalek::{Signer, SigningKey};
+use tidewater_gateway::{ConnectionId, Gateway};
+use tidewater_types::block::{Block, BlockHeader, Record};
+use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, login_message};
+use tidewater_types::machine::{Command, Machine, Now, Outbox};
+use tidewater_types::peer::{Decline, Message, Notice, Submission, ToExecutor, ToGateway, ToWorker};
+use tidewater_types::query::{AccountView, Answer, BookView, GrantView, Query, QueryError};
+use tidewater_types::venue::{Identity, Layout};
+use tidewater_types::*;
+
+pub const ALICE: SenderId = SenderId(2);
+pub const BOB: SenderId = SenderId(3);
+pub const CLIENT: ConnectionId = ConnectionId(1);
+pub const DONE: Outcome = Outcome { height: Height(7), effect: Effect::Done };
+pub const THROTTLED: Decline = Decline::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 };
+const REGISTERED: u32 = 8;
+const EPOCH_MS: UnixMillis = 1_800_000_000_000;
+
+/// Alice's shard on this replica.
+pub fn worker(replica: u8) -> NodeId {
+    NodeId::Worker(ReplicaId(replica), Shard(0))
+}
+
+pub fn executor(replica: u8) -> NodeId {
+    NodeId::Executor(ReplicaId(replica))
+}
+
+pub fn secret(sender: SenderId) -> SigningKey {
+    SigningKey::from_bytes(&[sender.0 as u8; 32])
+}
+
+pub fn public(sender: SenderId) -> PublicKey {
+    PublicKey(secret(sender).verifying_key().to_bytes())
+}
+
+pub fn ran(entry: &Entry) -> Fate {
+    Fate::Ran { content: entry.action.fingerprint(), outcome: DONE }
+}
+
+pub fn outcome(duplicate: bool) -> Verdict {
+    Verdict::Outcome { outcome: DONE, duplicate }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Down,
+    Silent,
+    /// A worker says that it is unhealthy, or an executor that it is not serving.
+    Unfit,
+    /// An executor's height stands still.
+    StuckAt(Height),
+}
+
+pub struct Rig {
+    pub gateway: Gateway,
+    pub now: Now,
+    pub sealing: bool,
+    pub faults: BTreeMap<NodeId, Fault>,
+    pub dialled: BTreeSet<NodeId>,
+    pub attached: BTreeSet<NodeId>,
+    /// The block that each stream sends next.
+    pub streams: BTreeMap<NodeId, Height>,
+    pub blocks: Vec<Block>,
+    pub oldest_kept: Height,
+    /// What goes into the next block.
+    pub records: Vec<Record>,
+    /// Alice owns every account, and these are its agents.
+    pub grants: Vec<GrantView>,
+    pub fates: BTreeMap<(SenderId, Key), Fate>,
+    pub submissions: Vec<(NodeId, Submission)>,
+    pub marks: BTreeMap<NodeId, Option<Height>>,
+    pub queried: Vec<(NodeId, Query)>,
+    pub replies: Vec<(ConnectionId, Reply)>,
+    linked: BTreeSet<NodeId>,
+    identities: BTreeMap<PublicKey, Identity>,
+    out: Outbox,
+    serial: u128,
+}
+
+impl Rig {
+    /// Alice is logged in on [`CLIENT`], and the gateway uses replica 0.
+    pub fn new() -> Self {
+        Self::with_follower(None)
+    }
+
+    pub fn with_follower(follower: Option<FollowerId>) -> Self {
+        let layout = Layout {
+            shards: 2,
+            regions: [0, 0, 0, 1, 1, 2, 2],
+            round_trips_us: vec![vec![0, 16_000, 20_000], vec![16_000, 0, 24_000], vec![20_000, 24_000, 0]],
+            pace_us: 1_000,
+        };
+        let identity = |n| (public(SenderId(n)), Identity { sender: SenderId(n), holder: HolderId(n) });
+        let mut rig = Self {
+            gateway: Gateway::new(GatewayId(0), ReplicaId(0), follower, layout, [7; 32]),
+            // The local wall clock is useless, as it may be.
+            now: Now { mono_us: 0, wall_ms: 5 },
+            sealing: true,
+            faults: BTreeMap::new(),
+            dialled: BTreeSet::new(),
+            attached: BTreeSet::new(),
+            streams: BTreeMap::new(),
+            blocks: Vec::new(),
+            oldest_kept: Height(1),
+            records: Vec::new(),
+            grants: Vec::new(),
+            fates: BTreeMap::new(),
+            submissions: Vec::new(),
+            marks: BTreeMap::new(),
+            queried: Vec::new(),
+            replies: Vec::new(),
+            linked: BTreeSet::new(),
+            identities: (0..REGISTERED).map(identity).collect(),
+            out: Outbox::default(),
+            serial: 0,
+        };
+        rig.run_ms(200);
+        rig.connect(CLIENT, &[ALICE]);
+        rig
+    }
+
+    pub fn venue_ms(&self) -> UnixMillis {
+        EPOCH_MS + self.now.mono_us / 1000
+    }
+
+    pub fn height(&self) -> Height {
+        Height(self.blocks.len() as u64)
+    }
+
+    pub fn open(&mut self, connection: ConnectionId) -> [u8; 32] {
+        self.gateway.open(self.now, connection);
+        self.settle();
+        match self.replies.pop() {
+            Some((_, Reply::Hello { challenge, .. })) => challenge,
+            other => panic!("expected a hello, not {other:?}"),
+        }
+    }
+
+    pub fn log_in(&mut self, connection: ConnectionId, sender: SenderId, challenge: &[u8; 32]) {
+        let signature = secret(sender).sign(&login_message(challenge)).to_bytes();
+        let login = Request::Login { version: PROTOCOL_VERSION, public_key: public(sender), signature };
+        self.send(connection, login);
+    }
+
+    pub fn connect(&mut self, connection: ConnectionId, senders: &[SenderId]) {
+        let challenge = self.open(connection);
+        for &sender in senders {
+            self.log_in(connection, sender, &challenge);
+            assert!(matches!(self.replies.pop(), Some((_, Reply::LoggedIn { .. }))));
+        }
+    }
+
+    pub fn send(&mut self, connection: ConnectionId, request: Request) {
+        self.gateway.handle_request(self.now, connection, request);
+        self.settle();
+    }
+
+    /// One of Alice's, with a new key.
+    pub fn cancel(&mut self) -> Entry {
+        self.serial += 1;
+        let key = Key::new(self.venue_ms(), self.serial);
+        Entry { sender: ALICE, key, action: Action::Cancel { order: Key::new(EPOCH_MS, self.serial) } }
+    }
+
+    pub fn submit(&mut self, id: u32, entry: &Entry) {
+        self.send(CLIENT, Request::Submit { id, entry: entry.clone() });
+    }
+
+    pub fn submit_cancel(&mut self, id: u32) -> Entry {
+        let entry = self.cancel();
+        self.submit(id, &entry);
+        entry
+    }
+
+    /// The one copy that workers have been sent since the last call.
+    #[track_caller]
+    pub fn submission(&mut self) -> (NodeId, Submission) {
+        assert_eq!(self.submissions.len(), 1, "{:?}", self.submissions);
+        self.submissions.remove(0)
+    }
+
+    pub fn decline(&mut self, (worker, copy): &(NodeId, Submission), decline: Decline) {
+        self.hear(*worker, ToGateway::Declined(vec![(copy.ticket, decline)]));
+        self.settle();
+    }
+
+    /// Records a key's fate, and tells the gateway as if its own copy had run.
+    pub fn notify(&mut self, entry: &Entry, fate: Fate) {
+        let Entry { sender, key, .. } = *entry;
+        self.fates.insert((sender, key), fate);
+        for node in self.attached.clone() {
+            let notices = vec![Notice { sender, key, fate }];
+            self.hear(node, ToGateway::Executed { time: self.venue_ms(), notices, sealed: None });
+        }
+        self.settle();
+    }
+
+    pub fn take_replies(&mut self) -> Vec<Reply> {
+        self.replies.drain(..).map(|(_, reply)| reply).collect()
+    }
+
+    pub fn verdicts(&mut self) -> Vec<(u32, Verdict)> {
+        let verdict = |reply| match reply {
+            Reply::Copy { id, verdict, .. } => (id, verdict),
+            other => panic!("expected a verdict, not {other:?}"),
+        };
+        self.take_replies().into_iter().map(verdict).collect()
+    }
+
+    pub fn run_ms(&mut self, span_ms: u64) {
+        for _ in 0..span_ms {
+            self.now.mono_us += 1000;
+            self.mend_links();
+            if self.now.mono_us.is_multiple_of(10_000) {
+                self.beat();
+            }
+            self.settle();
+        }
+    }
+
+    fn mend_links(&mut self) {
+        let wanted = self.dialled.iter().filter(|node| self.faults.get(node) != Some(&Fault::Down));
+        let before = mem::replace(&mut self.linked, wanted.copied().collect());
+        for &node in before.symmetric_difference(&self.linked) {
+            self.attached.remove(&node);
+            self.streams.remove(&node);
+            self.gateway.handle_link(self.now, node, self.linked.contains(&node), &mut self.out);
+        }
+    }
+
+    fn beat(&mut self) {
+        let time = self.venue_ms();
+        let sealed = self.sealing.then(|| {
+            let header = BlockHeader { height: Height(self.height().0 + 1), time, ..BlockHeader::default() };
+            let body: Vec<u8> = self.records.drain(..).flat_map(|record| codec::encode(&record)).collect();
+            self.blocks.push(Block { header, body: body.into() });
+            header
+        });
+        for node in self.linked.clone() {
+            let fault = self.faults.get(&node).copied();
+            let fit = fault != Some(Fault::Unfit);
+            if let NodeId::Worker(..) = node {
+                self.hear(node, ToGateway::Health { healthy: fit });
+            } else if let Some(Fault::StuckAt(height)) = fault {
+                self.hear(node, ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS });
+            } else {
+                if self.attached.contains(&node) {
+                    self.hear(node, ToGateway::Executed { time, notices: Vec::new(), sealed });
+                }
+                while let Some(next) = self.streams.get_mut(&node)
+                    && let Some(block) = self.blocks.get(next.0 as usize - 1)
+                {
+                    next.0 += 1;
+                    self.hear(node, ToGateway::Block(block.clone()));
+                }
+                self.hear(node, ToGateway::Heartbeat { serving: fit, height: self.height(), time });
+            }
+        }
+    }
+
+    fn hear(&mut self, from: NodeId, message: ToGateway) {
+        if self.linked.contains(&from) && self.faults.get(&from) != Some(&Fault::Silent) {
+            self.gateway.handle_message(self.now, from, message.into(), &mut self.out);
+        }
+    }
+
+    /// Runs until nothing more happens at this instant.
+    pub fn settle(&mut self) {
+        loop {
+            let due_us = self.gateway.poll(self.now, &mut self.out).expect("a gateway never halts");
+            self.replies.extend(self.gateway.replies());
+            let (jobs, commands) = (self.gateway.jobs().collect::<Vec<_>>(), mem::take(&mut self.out.0));
+            if jobs.is_empty() && commands.is_empty() && due_us > self.now.mono_us {
+                return;
+            }
+            for job in jobs {
+                self.gateway.handle_done(self.now, job.run());
+            }
+            for command in commands {
+                match command {
+                    Command::Dial(node) => _ = self.dialled.insert(node),
+                    Command::HangUp(node) => _ = self.dialled.remove(&node),
+                    Command::Send(node, _) if !self.linked.contains(&node) => {}
+                    Command::Send(node, message) => self.serve(node, message),
+                    Command::Multicast(..) => panic!("a gateway has nothing to say to several"),
+                }
+            }
+        }
+    }
+
+    fn serve(&mut self, node: NodeId, message: Message) {
+        match message {
+            Message::Worker(ToWorker::Submit { copies, mark }) => {
+                self.submissions.extend(copies.into_iter().map(|copy| (node, copy)));
+                self.marks.insert(node, mark);
+            }
+            Message::Worker(ToWorker::AskShare { id, holder }) => {
+                self.queried.push((node, Query::Share));
+                self.hear(node, ToGateway::Share { id, rates_per_s: [holder.0; 4] });
+            }
+            Message::Executor(ToExecutor::Attach(true)) => _ = self.attached.insert(node),
+            Message::Executor(ToExecutor::Attach(false)) => _ = self.attached.remove(&node),
+            Message::Executor(ToExecutor::Identify(keys)) => {
+                let found = keys.into_iter().map(|key| (key, self.identities.get(&key).copied())).collect();
+                self.hear(node, ToGateway::Identified(found));
+            }
+            Message::Executor(ToExecutor::LookUp(keys)) => {
+                let notice = |(sender, key)| Notice { sender, key, fate: self.fate(sender, key) };
+                self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));
+            }
+            Message::Executor(ToExecutor::Query { id, asker, query }) => {
+                let answer = self.answer(asker, &query).unwrap_or_else(Answer::Error);
+                self.queried.push((node, query));
+                self.hear(node, ToGateway::Answer { id, answer });
+            }
+            Message::Executor(ToExecutor::StreamBlocks(Some(from))) => _ = self.streams.insert(node, from),
+            Message::Executor(ToExecutor::StreamBlocks(None)) => _ = self.streams.remove(&node),
+            Message::Executor(ToExecutor::BlocksTaken(_)) => {}
+            other => panic!("{node} did not expect {other:?}"),
+        }
+    }
+
+    fn fate(&self, sender: SenderId, key: Key) -> Fate {
+        let unseen = if key.deadline() < self.venue_ms() { Fate::NeverRan } else { Fate::Unseen };
+        self.fates.get(&(sender, key)).copied().unwrap_or(unseen)
+    }
+
+    fn answer(&self, asker: SenderId, query: &Query) -> Result<Answer, QueryError> {
+        let block = |height: Height| match self.blocks.get(height.0 as usize - 1) {
+            _ if height < self.oldest_kept => Err(QueryError::TooOld),
+            block => block.cloned().ok_or(QueryError::NotFound),
+        };
+        let height = self.height();
+        Ok(match *query {
+            Query::Fate { key } => Answer::Fate(self.fate(asker, key)),
+            Query::Header { height: wanted } => Answer::Header(block(wanted.unwrap_or(height))?.header),
+            Query::Block { height } => Answer::Block(block(height)?),
+            Query::Book { market: market @ MarketId(0..2), .. } => {
+                Answer::Book(BookView { market, height, bids: vec![(Price(9), 1)], asks: Vec::new() })
+            }
+            Query::Account { account } if asker == ALICE || self.grants.iter().any(|g| g.agent == asker) => {
+                Answer::Account(AccountView {
+                    id: account,
+                    owner: ALICE,
+                    height,
+                    balance: Money(0),
+                    equity: Money(0),
+                    initial_margin: Money(0),
+                    maintenance_margin: Money(0),
+                    open_orders: 0,
+                    positions: Vec::new(),
+                    grants: self.grants.clone(),
+                })
+            }
+            Query::Account { .. } => return Err(QueryError::Forbidden),
+            _ => return Err(QueryError::NotFound),
+        })
+    }
+
+    pub fn metric(&self, name: &str) -> f64 {
+        let metrics = self.gateway.status(self.now).metrics;
+        metrics.iter().find(|metric| metric.name == name).expect("a known metric").value
+    }
+}

@@ -1,0 +1,124 @@
+//! Logins, timeouts and bad frames.
+
+use tidewater_gateway::ConnectionId;
+use tidewater_gateway::limits::*;
+use tidewater_types::client::{MAX_REQUEST_BYTES, Reply, Request};
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const OTHER: ConnectionId = ConnectionId(2);
+
+/// The connection and the reason of the last reply, which must be a failed login or a goodbye.
+#[track_caller]
+fn complaint(rig: &mut Rig) -> (ConnectionId, String) {
+    match rig.replies.pop() {
+        Some((connection, Reply::LoginFailed { reason, .. } | Reply::Goodbye { reason })) => {
+            (connection, reason)
+        }
+        other => panic!("expected a complaint, not {other:?}"),
+    }
+}
+
+#[test]
+fn a_signature_is_good_on_its_own_connection_only() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    rig.log_in(CLIENT, BOB, &challenge);
+    assert_eq!(complaint(&mut rig).1, "the signature does not match the challenge");
+    rig.log_in(OTHER, BOB, &challenge);
+    assert!(matches!(rig.replies[..], [(OTHER, Reply::LoggedIn { identity, .. })] if identity.sender == BOB));
+}
+
+#[test]
+fn an_unknown_key_fails_once_a_slower_replica_would_have_learnt_it() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    rig.log_in(OTHER, SenderId(99), &challenge);
+    rig.run_ms(200);
+    assert_eq!(rig.replies, []);
+    rig.run_ms(100);
+    assert_eq!(complaint(&mut rig).1, "this public key is not registered");
+}
+
+#[test]
+fn another_version_is_refused_by_number() {
+    let mut rig = Rig::new();
+    rig.send(CLIENT, Request::Login { version: 9, public_key: public(BOB), signature: [0; 64] });
+    assert_eq!(complaint(&mut rig).1, "this gateway speaks version 1, not 9");
+}
+
+#[test]
+fn a_pile_of_bad_logins_delays_no_other_and_ends_its_connection() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    for _ in 0..10_000 {
+        let login = Request::Login { version: 1, public_key: public(BOB), signature: [1; 64] };
+        rig.gateway.handle_request(rig.now, CLIENT, login);
+    }
+    rig.log_in(OTHER, BOB, &challenge);
+    assert!(matches!(rig.replies.pop(), Some((OTHER, Reply::LoggedIn { .. }))));
+    assert_eq!(complaint(&mut rig), (CLIENT, "invalid: 16 logins had a bad signature".to_owned()));
+    assert_eq!(rig.replies.len(), MAX_BAD_LOGINS as usize);
+}
+
+#[test]
+fn a_login_survives_a_change_of_executor_but_not_the_loss_of_all() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    rig.faults.insert(executor(0), Fault::Silent);
+    rig.log_in(OTHER, BOB, &challenge);
+    rig.run_ms(300);
+    assert!(matches!(rig.take_replies()[..], [Reply::LoggedIn { .. }]));
+
+    rig.faults.extend((0..7).map(|replica| (executor(replica), Fault::Silent)));
+    rig.log_in(OTHER, ALICE, &challenge);
+    rig.run_ms(ANSWER_TIMEOUT_US / 1000);
+    assert!(complaint(&mut rig).1.starts_with("unavailable"));
+}
+
+#[test]
+fn silent_connections_time_out_and_pings_keep_one_open() {
+    let mut rig = Rig::new();
+    let pinging = ConnectionId(3);
+    rig.open(OTHER);
+    rig.connect(pinging, &[BOB]);
+    rig.send(OTHER, Request::Ping { id: 0 });
+    rig.run_ms(LOGIN_TIMEOUT_US / 1000);
+    assert_eq!(complaint(&mut rig), (OTHER, "timeout: no sender logged in within 30 s".to_owned()));
+    rig.send(pinging, Request::Ping { id: 0 });
+    rig.run_ms((IDLE_TIMEOUT_US - LOGIN_TIMEOUT_US) / 1000);
+    assert_eq!(complaint(&mut rig), (CLIENT, "timeout: nothing was received for 300 s".to_owned()));
+    assert_eq!(rig.metric("gateway_connections"), 1.0);
+}
+
+#[test]
+fn an_oversized_frame_is_refused_by_its_length_alone() {
+    let mut rig = Rig::new();
+    rig.gateway.handle_bytes(rig.now, CLIENT, &(MAX_REQUEST_BYTES as u32 + 1).to_le_bytes());
+    rig.settle();
+    assert_eq!(complaint(&mut rig).1, "invalid: a frame of 16385 bytes is over the limit of 16384");
+}
+
+#[test]
+fn nothing_follows_a_goodbye() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    rig.gateway.handle_bytes(rig.now, CLIENT, &[1, 0, 0, 0, 200]);
+    rig.send(CLIENT, Request::Ping { id: 0 });
+    rig.notify(&entry, ran(&entry));
+    assert!(complaint(&mut rig).1.starts_with("invalid: a frame is not a request"));
+    assert_eq!(rig.replies, []);
+    assert_eq!(rig.metric("gateway_pending_copies"), 0.0);
+}
+
+#[test]
+fn a_full_gateway_says_so() {
+    let mut rig = Rig::new();
+    for n in 1..=MAX_CONNECTIONS as u64 {
+        rig.gateway.open(rig.now, ConnectionId(1 + n));
+    }
+    rig.settle();
+    assert_eq!(complaint(&mut rig).1, "busy: this gateway has 16000 connections");
+    assert!(matches!(rig.replies.pop(), Some((_, Reply::Hello { .. }))));
+}
