@@ -4,6 +4,7 @@ mod bench;
 mod demo;
 mod init;
 mod node;
+mod sim;
 mod trade;
 mod up;
 mod verify;
@@ -20,6 +21,8 @@ pub enum Command {
     Bench(bench::Args),
     #[command(name = tidewater_bench::local::GENERATOR_COMMAND, hide = true)]
     BenchGenerator,
+    /// Run the venue in a seeded simulator, with faults, and check every promise
+    Sim(sim::Args),
     /// Turn a list of hosts into a cluster file, keys and a folder for each host
     Init(init::Args),
     /// Run one node of a venue
@@ -37,6 +40,7 @@ impl Command {
             Self::BenchGenerator => tidewater_bench::local::serve_as_generator().map(|()| ExitCode::SUCCESS),
             Self::Demo => demo::run(),
             Self::Bench(args) => bench::run(args),
+            Self::Sim(args) => sim::run(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
             Self::Verify(args) => verify::run(args),

@@ -7,7 +7,7 @@ use tidewater_types::query::Audit;
 use tidewater_types::{Entry, Fate, GatewayId, Height, Key, Micros, NodeId, SenderId};
 
 /// A copy's place among the [`Event::Sent`] of its stream, from 0.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub struct CopyId(pub u32);
 
 /// Names one connection within a stream. A sender that connects again uses a new one.

@@ -1,0 +1,314 @@
+//! The clients: one connection to each gateway, which every sender shares. They retry with the same
+//! key, look keys up, and record all of it for the checker.
+
+mod traders;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::{Rng, SeedableRng};
+use tidewater_check::history::{self, CopyId, Event, Recorder, Sent};
+use tidewater_gateway::ConnectionId;
+use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::{
+    Action, Effect, Entry, Fate, GatewayId, Height, Key, Micros, PublicKey, SenderId, UnixMillis,
+};
+
+pub use traders::Traders;
+
+use crate::node::EPOCH_MS;
+use crate::scenario::{Scenario, pick};
+use crate::{MS, Random};
+
+const TICK_US: Micros = 2 * MS;
+
+/// What a client does at a gateway.
+pub enum Call {
+    Open,
+    LogIn(PublicKey),
+    Request(Request),
+    Close,
+}
+
+/// Names a key by its place in [`Clients::intents`].
+pub type Ticket = usize;
+
+pub struct Intent {
+    pub entry: Entry,
+    pub effect: Option<Effect>,
+    /// The only gateway that it may go to.
+    through: Option<GatewayId>,
+    retries: u32,
+}
+
+#[derive(Default)]
+struct Desk {
+    connection: Option<ConnectionId>,
+    senders: BTreeSet<SenderId>,
+    following: bool,
+    seen: Height,
+    /// The copies that have had no final reply.
+    open: BTreeMap<CopyId, Ticket>,
+    queries: BTreeMap<u32, Option<Ticket>>,
+}
+
+pub struct Clients {
+    pub calls: Vec<(GatewayId, ConnectionId, Call)>,
+    pub intents: Vec<Intent>,
+    /// Present while the traders trade.
+    pub traders: Option<Traders>,
+    pub history: Recorder,
+    /// The height of the newest audit.
+    pub audited: Option<Height>,
+    /// The highest block that any outcome named.
+    pub highest: Height,
+    random: Random,
+    desks: Vec<Desk>,
+    registered: u32,
+    retries: BTreeSet<(Micros, Ticket)>,
+    retry_us: Micros,
+    /// The venue's clock less the world's.
+    clock_ms: UnixMillis,
+    serial: u32,
+}
+
+/// The key of the sender that is registered in this place.
+pub fn public_key(place: u32) -> PublicKey {
+    PublicKey([place as u8 + 1; 32])
+}
+
+impl Clients {
+    pub fn new(scenario: &Scenario, random: &mut Random) -> Self {
+        Self {
+            calls: Vec::new(),
+            intents: Vec::new(),
+            traders: None,
+            history: Recorder::in_memory(),
+            audited: None,
+            highest: Height(0),
+            random: Random::from_rng(random),
+            desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
+            registered: SenderId::ORACLE.0 + 1,
+            retries: BTreeSet::new(),
+            retry_us: scenario.beat_us(),
+            clock_ms: EPOCH_MS,
+            serial: 0,
+        }
+    }
+
+    pub fn gateways(&self) -> impl Iterator<Item = GatewayId> + use<> {
+        (0..self.desks.len() as u16).map(GatewayId)
+    }
+
+    /// Logs in this many more senders, now and on every later connection.
+    pub fn register(&mut self, senders: u32) {
+        for (gateway, place) in
+            self.gateways().flat_map(|gateway| (0..senders).map(move |place| (gateway, place)))
+        {
+            self.call(gateway, Call::LogIn(public_key(self.registered + place)));
+        }
+        self.registered += senders;
+    }
+
+    /// Whether every sender is logged in everywhere, and every request has had its final reply.
+    pub fn is_idle(&self) -> bool {
+        let idle = |desk: &Desk| desk.open.is_empty() && desk.queries.is_empty();
+        self.desks.iter().all(|desk| desk.senders.len() == self.registered as usize && idle(desk))
+    }
+
+    pub fn connect(&mut self, gateway: GatewayId) {
+        self.serial += 1;
+        self.desk(gateway).connection = Some(ConnectionId(self.serial.into()));
+        self.call(gateway, Call::Open);
+        (0..self.registered).for_each(|place| self.call(gateway, Call::LogIn(public_key(place))));
+    }
+
+    pub fn disconnected(&mut self, at_us: Micros, gateway: GatewayId) {
+        if let Some(connection) = std::mem::take(self.desk(gateway)).connection {
+            self.history.record(&Event::Disconnected { connection: recorded(connection), at_us });
+        }
+    }
+
+    pub fn reconnect(&mut self, now_us: Micros, gateway: GatewayId) {
+        if self.desk(gateway).connection.is_some() {
+            self.call(gateway, Call::Close);
+            self.disconnected(now_us, gateway);
+            self.connect(gateway);
+        }
+    }
+
+    /// A new key, made `age_ms` ago by the venue's clock.
+    pub fn key(&mut self, now_us: Micros, age_ms: u64) -> Key {
+        self.serial += 1;
+        Key::new(self.clock_ms + now_us / MS - age_ms, self.serial.into())
+    }
+
+    /// Sends a key, and up to `retries` more copies until it has an outcome.
+    pub fn submit(
+        &mut self,
+        now_us: Micros,
+        entry: Entry,
+        through: Option<GatewayId>,
+        retries: u32,
+    ) -> Ticket {
+        self.intents.push(Intent { entry, effect: None, through, retries });
+        self.send(now_us, self.intents.len() - 1);
+        self.intents.len() - 1
+    }
+
+    pub fn insist(
+        &mut self,
+        now_us: Micros,
+        sender: SenderId,
+        action: Action,
+        through: Option<GatewayId>,
+    ) -> Ticket {
+        let key = self.key(now_us, 0);
+        self.submit(now_us, Entry { sender, key, action }, through, u32::MAX)
+    }
+
+    pub fn stop_retrying(&mut self) {
+        self.retries.clear();
+        self.intents.iter_mut().for_each(|intent| intent.retries = 0);
+    }
+
+    /// Sends one copy, to any gateway that its sender is logged in at.
+    pub fn send(&mut self, now_us: Micros, ticket: Ticket) {
+        let intent = &mut self.intents[ticket];
+        if intent.retries > 0 && intent.effect.is_none() {
+            intent.retries -= 1;
+            self.retries
+                .insert((now_us + self.random.random_range(self.retry_us / 8..self.retry_us), ticket));
+        }
+        let (entry, through) = (intent.entry.clone(), intent.through);
+        let Some((gateway, connection)) = self.route(entry.sender, through) else { return };
+        let (seen, connection) = (self.desk(gateway).seen, recorded(connection));
+        tracing::debug!(us = now_us, %gateway, "sends {entry:?}");
+        let sent = Sent { due_us: now_us, sent_us: now_us, gateway, connection, seen, entry: entry.clone() };
+        let copy = self.history.sent(sent);
+        self.desk(gateway).open.insert(copy, ticket);
+        self.call(gateway, Call::Request(Request::Submit { id: copy.0, entry }));
+    }
+
+    pub fn look_up(&mut self, ticket: Ticket) {
+        let Entry { sender, key, .. } = self.intents[ticket].entry;
+        self.ask(sender, Query::Fate { key }, Some(ticket));
+    }
+
+    pub fn audit(&mut self) {
+        self.ask(SenderId::OPERATOR, Query::Audit, None);
+    }
+
+    /// Does what is due, and returns when to call again.
+    pub fn act(&mut self, now_us: Micros) -> Micros {
+        while let Some(&(_, ticket)) = self.retries.first().filter(|&&(due_us, _)| due_us <= now_us) {
+            self.retries.pop_first();
+            if self.intents[ticket].effect.is_none() {
+                self.send(now_us, ticket);
+            }
+        }
+        if let Some(mut traders) = self.traders.take() {
+            traders.trade(now_us, self);
+            self.traders = Some(traders);
+        }
+        now_us + TICK_US
+    }
+
+    pub fn receive(&mut self, at_us: Micros, gateway: GatewayId, connection: ConnectionId, reply: Reply) {
+        if self.desk(gateway).connection != Some(connection) {
+            return;
+        }
+        match reply {
+            Reply::LoggedIn { identity, .. } => drop(self.desk(gateway).senders.insert(identity.sender)),
+            Reply::Copy { id, arrived, verdict } => {
+                self.replied(at_us, gateway, CopyId(id), arrived, verdict)
+            }
+            Reply::Answer { id, answer } => self.answered(at_us, gateway, id, answer),
+            Reply::Feed { update: Update::Header { header, .. }, .. } => {
+                self.desk(gateway).seen = header.height;
+                self.clock_ms = self.clock_ms.max(header.time.saturating_sub(at_us / MS));
+            }
+            Reply::FeedEnded { .. } => self.desk(gateway).following = false,
+            Reply::Goodbye { .. } => self.reconnect(at_us, gateway),
+            _ => {}
+        }
+        let desk = self.desk(gateway);
+        if !desk.following && desk.senders.contains(&SenderId::OPERATOR) {
+            desk.following = true;
+            let request =
+                Request::Subscribe { id: 0, asker: SenderId::OPERATOR, topic: Topic::Headers, from: None };
+            self.call(gateway, Call::Request(request));
+        }
+    }
+
+    fn replied(
+        &mut self,
+        at_us: Micros,
+        gateway: GatewayId,
+        copy: CopyId,
+        arrived: Height,
+        verdict: Verdict,
+    ) {
+        let ticket = self.desk(gateway).open.get(&copy).copied();
+        tracing::debug!(key = ?ticket.map(|ticket| self.intents[ticket].entry.key), "replies {verdict:?}");
+        if verdict != Verdict::Ack {
+            self.desk(gateway).open.remove(&copy);
+        }
+        if let (Some(ticket), Verdict::Outcome { outcome, .. }) = (ticket, &verdict) {
+            self.intents[ticket].effect = Some(outcome.effect);
+            self.highest = self.highest.max(outcome.height);
+        }
+        self.history.record(&Event::Replied { copy, at_us, arrived, verdict });
+    }
+
+    fn answered(&mut self, at_us: Micros, gateway: GatewayId, id: u32, answer: Answer) {
+        match (self.desk(gateway).queries.remove(&id).flatten(), answer) {
+            (Some(ticket), Answer::Fate(fate)) => {
+                let Entry { sender, key, .. } = self.intents[ticket].entry;
+                if let Fate::Ran { outcome, .. } = fate {
+                    self.highest = self.highest.max(outcome.height);
+                }
+                self.history.record(&Event::LookedUp { sender, key, at_us, fate });
+            }
+            (None, Answer::Audit(audit)) => {
+                self.audited = self.audited.max(Some(audit.height));
+                self.history.record(&Event::Audited(Box::new(audit)));
+            }
+            _ => {}
+        }
+    }
+
+    fn ask(&mut self, asker: SenderId, query: Query, ticket: Option<Ticket>) {
+        let Some((gateway, _)) = self.route(asker, None) else { return };
+        self.serial += 1;
+        let id = self.serial;
+        self.desk(gateway).queries.insert(id, ticket);
+        self.call(gateway, Call::Request(Request::Query { id, asker, query }));
+    }
+
+    /// Like any client, it sends only once it has seen a block from the gateway.
+    fn route(&mut self, sender: SenderId, through: Option<GatewayId>) -> Option<(GatewayId, ConnectionId)> {
+        let usable = |(gateway, desk): (GatewayId, &Desk)| {
+            let open = through.is_none_or(|only| only == gateway)
+                && desk.seen.0 > 0
+                && desk.senders.contains(&sender);
+            desk.connection.filter(|_| open).map(|connection| (gateway, connection))
+        };
+        let routes: Vec<_> = self.gateways().zip(&self.desks).filter_map(usable).collect();
+        (!routes.is_empty()).then(|| pick(&mut self.random, &routes))
+    }
+
+    fn desk(&mut self, gateway: GatewayId) -> &mut Desk {
+        &mut self.desks[usize::from(gateway.0)]
+    }
+
+    fn call(&mut self, gateway: GatewayId, call: Call) {
+        if let Some(connection) = self.desk(gateway).connection {
+            self.calls.push((gateway, connection, call));
+        }
+    }
+}
+
+fn recorded(connection: ConnectionId) -> history::ConnectionId {
+    history::ConnectionId(connection.0 as u32)
+}

@@ -1,0 +1,211 @@
+//! What the simulated senders send. They are few, and all near one price, so their messages collide.
+
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use tidewater_check::history::{Expect, Group, Sender};
+use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::*;
+
+use super::{Clients, public_key};
+use crate::Random;
+use crate::scenario::{Profile, Scenario, pick};
+
+/// Owner `n` owns account `n`, and agent `n` trades it too.
+const OWNERS: Range<u32> = 2..5;
+const AGENTS: Range<u32> = 5..8;
+/// These flood the venue in an overload. The first has twice the weight.
+const FLOODERS: Range<u32> = 8..11;
+const ACCOUNTS: u32 = OWNERS.end - OWNERS.start;
+const MARKETS: u16 = 2;
+const FIRST_PRICE: u32 = 1000;
+/// The first account is so small that moves of the price liquidate it.
+const DEPOSITS: [i128; ACCOUNTS as usize] = [3_000_000, 1 << 40, 1 << 40];
+const MESSAGES_PER_S: u64 = 150;
+
+pub struct Traders {
+    random: Random,
+    profile: Profile,
+    capacity: u32,
+    price: u32,
+    /// Orders that may still rest.
+    orders: Vec<(SenderId, Key)>,
+    next_us: Micros,
+    next_flood_us: Micros,
+}
+
+impl Traders {
+    pub const SENDERS: u32 = FLOODERS.end - OWNERS.start;
+
+    pub fn new(now_us: Micros, scenario: &Scenario, random: &mut Random) -> Self {
+        let Scenario { profile, capacity, .. } = *scenario;
+        let random = Random::from_rng(random);
+        Self {
+            random,
+            profile,
+            capacity,
+            price: FIRST_PRICE,
+            orders: Vec::new(),
+            next_us: now_us,
+            next_flood_us: now_us,
+        }
+    }
+
+    /// The operator's work before anyone else can log in.
+    pub fn founding(scenario: &Scenario) -> Vec<Operation> {
+        let onboard = (OWNERS.start..FLOODERS.end)
+            .map(|place| Operation::Onboard { public_key: public_key(place), weight: 1 });
+        let list = (0..MARKETS).map(|market| {
+            Operation::ListMarket(MarketSpec {
+                symbol: format!("M{market}"),
+                tick_micros: 1000,
+                lot_micros: 1_000_000,
+                min_size: Size(1),
+                band_bps: 2000,
+                max_leverage: 20,
+                maker_fee_ppm: -70,
+                taker_fee_ppm: 333,
+                price: Price(FIRST_PRICE),
+            })
+        });
+        onboard.chain(list).chain([Operation::SetCapacity { per_second: scenario.capacity }]).collect()
+    }
+
+    /// The operator's work once the senders have numbers. It runs in order.
+    pub fn funding() -> Vec<Operation> {
+        let open = OWNERS.zip(DEPOSITS).map(|(owner, deposit)| Operation::OpenAccount {
+            owner: SenderId(owner),
+            deposit: Money(deposit),
+        });
+        open.chain(
+            Self::weights().into_iter().map(|(holder, weight)| Operation::SetWeight { holder, weight }),
+        )
+        .collect()
+    }
+
+    pub fn grants() -> impl Iterator<Item = (SenderId, Action)> {
+        (0..ACCOUNTS).map(|account| (SenderId(OWNERS.start + account), grant(account)))
+    }
+
+    pub fn weights() -> Vec<(HolderId, u32)> {
+        vec![(HolderId(FLOODERS.start), 2)]
+    }
+
+    pub fn groups(profile: Profile) -> Vec<Group> {
+        let flooders = if profile == Profile::Overload { Expect::Throttled } else { Expect::Any };
+        [("traders", Expect::Served), ("flooders", flooders)]
+            .map(|(name, expect)| Group { name: name.into(), expect, reads: true })
+            .into()
+    }
+
+    pub fn senders() -> Vec<Sender> {
+        let sender = |id| Sender {
+            id: SenderId(id),
+            holder: HolderId(id),
+            group: Some(FLOODERS.contains(&id).into()),
+        };
+        (OWNERS.start..FLOODERS.end).map(sender).collect()
+    }
+
+    pub fn trade(&mut self, now_us: Micros, clients: &mut Clients) {
+        while self.next_us <= now_us {
+            self.next_us += self.random.random_range(0..2_000_000 / MESSAGES_PER_S);
+            self.trade_once(now_us, clients);
+        }
+        while self.profile == Profile::Overload && self.next_flood_us <= now_us {
+            self.next_flood_us += 1_000_000 / (3 * u64::from(self.capacity));
+            let (sender, key) = (SenderId(self.random.random_range(FLOODERS)), clients.key(now_us, 0));
+            let action = Action::Cancel { order: clients.key(now_us, 0) };
+            clients.submit(now_us, Entry { sender, key, action }, None, 0);
+        }
+    }
+
+    fn trade_once(&mut self, now_us: Micros, clients: &mut Clients) {
+        let unruly = !self.profile.judges_service();
+        let earlier = self.random.random_range(0..clients.intents.len());
+        match self.random.random_range(0..100) {
+            0..3 => return clients.look_up(earlier),
+            3..7 => return clients.send(now_us, earlier),
+            7 if unruly => {
+                let entry = Entry { action: Action::DeadMan { at: None }, ..clients.intents[earlier].entry };
+                clients.submit(now_us, entry, None, 1);
+                return;
+            }
+            8 if unruly => return clients.audit(),
+            _ => {}
+        }
+        // Some keys are born near their deadline, so that a short run sees expiries.
+        let old = unruly && self.random.random_ratio(1, 8);
+        let key =
+            clients.key(now_us, if old { KEY_LIFETIME_MS - self.random.random_range(0..400) } else { 0 });
+        let (sender, action) = self.action(key);
+        let retries = pick(&mut self.random, &[0, 0, 1, 3, 10]);
+        clients.submit(now_us, Entry { sender, key, action }, None, retries);
+    }
+
+    fn action(&mut self, key: Key) -> (SenderId, Action) {
+        let account = self.random.random_range(0..ACCOUNTS);
+        let (owner, agent) = (SenderId(OWNERS.start + account), SenderId(AGENTS.start + account));
+        let trader = pick(&mut self.random, &[owner, agent]);
+        let roll = self.random.random_range(0..100);
+        if roll < 35 && !self.orders.is_empty() {
+            // The newest order is often still on its way, so its cancel overtakes it.
+            let place = self.random.random_range(0..2 * self.orders.len()).min(self.orders.len() - 1);
+            let (sender, old) = self.orders.remove(place);
+            if roll < 28 {
+                return (sender, Action::Cancel { order: old });
+            }
+            self.orders.push((sender, key));
+            let order = self.order((sender.0 - OWNERS.start) % ACCOUNTS, TimeInForce::PostOnly);
+            return (sender, Action::Replace { old, order });
+        }
+        match roll {
+            ..70 => {
+                self.orders.push((trader, key));
+                let resting =
+                    pick(&mut self.random, &[TimeInForce::PostOnly, TimeInForce::GoodTillCancelled]);
+                (trader, Action::Place(self.order(account, resting)))
+            }
+            70..85 => (trader, Action::Place(self.order(account, TimeInForce::ImmediateOrCancel))),
+            85..88 => {
+                let market = pick(&mut self.random, &[None, Some(MarketId(0))]);
+                (trader, Action::CancelAll { account: None, market, agent: None })
+            }
+            88..90 => (owner, Action::Revoke { account: AccountId(account), agent }),
+            90..95 => (owner, grant(account)),
+            95 => (owner, Action::Withdraw { account: AccountId(account), amount: Money(100_003) }),
+            _ => {
+                self.price = self.random.random_range(FIRST_PRICE - 80..FIRST_PRICE + 80);
+                let prices = (0..MARKETS).map(|market| (MarketId(market), Price(self.price)));
+                (SenderId::ORACLE, Action::Prices(prices.collect()))
+            }
+        }
+    }
+
+    fn order(&mut self, account: u32, time_in_force: TimeInForce) -> Order {
+        let side = pick(&mut self.random, &[Side::Buy, Side::Sell]);
+        let behind =
+            self.random.random_range(0..4) - if time_in_force == TimeInForce::PostOnly { 0 } else { 3 };
+        Order {
+            account: AccountId(account),
+            market: MarketId(self.random.random_range(0..MARKETS)),
+            side,
+            time_in_force,
+            reduce_only: self.random.random_ratio(1, 20),
+            self_trade: SelfTrade::default(),
+            price: Price(self.price.strict_add_signed(if side == Side::Buy { -behind } else { behind })),
+            size: Size(self.random.random_range(1..20)),
+        }
+    }
+}
+
+fn grant(account: u32) -> Action {
+    Action::Grant {
+        account: AccountId(account),
+        agent: SenderId(AGENTS.start + account),
+        markets: Vec::new(),
+        expires: None,
+    }
+}

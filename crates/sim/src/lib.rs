@@ -1,0 +1,58 @@
+//! The simulator: the venue's real state machines over a fake clock, network and disk.
+//!
+//! A seed decides everything, so a failure replays exactly. A run starts a venue, trades on it while
+//! faults strike, heals it, demands progress, and gives the clients' history to the checker.
+//!
+//! | module | job |
+//! |---|---|
+//! | `scenario` | what a seed draws: the kind of run, the topology and the settings |
+//! | `story` | the course of one run |
+//! | `world` | the event loop, over `agenda`, `network` and `node` |
+//! | `nemesis` | faults, and the limits that the fault model sets them |
+//! | `clients` | traders, and the history that they record |
+//! | `witness` | what no client sees: every replica's commits and blocks |
+
+mod agenda;
+mod clients;
+mod nemesis;
+mod network;
+mod node;
+mod outcome;
+mod scenario;
+mod story;
+mod witness;
+mod world;
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::mpsc;
+use std::thread;
+
+pub use outcome::{Coverage, Outcome};
+pub use story::run;
+
+type Random = rand_xoshiro::Xoshiro256PlusPlus;
+
+const MS: tidewater_types::Micros = 1000;
+
+/// Runs seeds on all cores, and gives each outcome to `report` until it returns `false`.
+pub fn run_many(seeds: Range<u64>, mut report: impl FnMut(Outcome) -> bool) {
+    let next = AtomicU64::new(seeds.start);
+    let cores = thread::available_parallelism().map_or(1, usize::from);
+    thread::scope(|scope| {
+        let (sender, outcomes) = mpsc::sync_channel(cores);
+        for sender in std::iter::repeat_n(sender, cores) {
+            let claim = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
+            scope.spawn(move || {
+                std::iter::from_fn(claim).try_for_each(|seed| sender.send(run_named(seed)).ok())
+            });
+        }
+        outcomes.into_iter().all(&mut report);
+    });
+}
+
+/// A panic prints the name of its thread, so each seed gets a thread that is named after it.
+fn run_named(seed: u64) -> Outcome {
+    let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run(seed));
+    thread.expect("a thread can be started").join().unwrap_or_else(|_| Outcome::panicked(seed))
+}

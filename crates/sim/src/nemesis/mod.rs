@@ -1,0 +1,236 @@
+//! Faults. This file has the means, and keeps them within the fault model. The plans that use them
+//! are beside it.
+
+mod ambush;
+mod mild;
+mod storm;
+
+use std::collections::BTreeSet;
+
+use rand::Rng;
+use tidewater_store::FakeDisk;
+use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
+
+use crate::MS;
+use crate::node::{Index, Node};
+use crate::world::{Failure, World};
+
+/// What becomes of a killed node's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Disk {
+    Kept,
+    Empty,
+    Old,
+    Damaged,
+    /// The replica never comes back.
+    Destroyed,
+}
+
+/// Some nodes, and what the diary calls them.
+#[derive(Clone)]
+struct Target {
+    name: String,
+    nodes: Vec<Index>,
+}
+
+impl Target {
+    fn of(world: &World, name: String, member: impl Fn(&Node) -> bool) -> Self {
+        Self { name, nodes: (0..world.nodes.len()).filter(|&index| member(&world.nodes[index])).collect() }
+    }
+
+    fn processes(world: &World, ids: &[NodeId]) -> Self {
+        let processes: BTreeSet<_> = ids.iter().map(|&id| world.nodes[world.index(id)].process()).collect();
+        let names: Vec<_> = processes.iter().map(ToString::to_string).collect();
+        Self::of(world, names.join(", "), |node| processes.contains(&node.process()))
+    }
+
+    fn primaries(world: &World, replicas: &[ReplicaId]) -> Self {
+        Self::processes(world, &replicas.iter().copied().map(NodeId::Primary).collect::<Vec<_>>())
+    }
+
+    fn workers(world: &World, replicas: &[ReplicaId], shard: Shard) -> Self {
+        Self::processes(
+            world,
+            &replicas.iter().map(|&replica| NodeId::Worker(replica, shard)).collect::<Vec<_>>(),
+        )
+    }
+
+    fn replicas(world: &World, replicas: &[ReplicaId]) -> Self {
+        let name = format!("replicas {:?}", numbers(replicas));
+        Self::of(world, name, |node| node.id.replica().is_some() && replicas.contains(&node.site))
+    }
+
+    /// Replicas with the gateways and followers beside them.
+    fn sites(world: &World, replicas: &[ReplicaId]) -> Self {
+        Self::of(world, format!("sites {:?}", numbers(replicas)), |node| replicas.contains(&node.site))
+    }
+
+    /// All that is not beside any of this.
+    fn elsewhere(&self, world: &World) -> Self {
+        let beside = |node: &Node| self.nodes.iter().any(|&index| world.nodes[index].site == node.site);
+        Self::of(world, "the rest".into(), |node| !beside(node))
+    }
+}
+
+fn numbers(replicas: &[ReplicaId]) -> BTreeSet<u8> {
+    replicas.iter().map(|replica| replica.0).collect()
+}
+
+pub struct Nemesis {
+    /// Each node's disk as it once was.
+    backups: Vec<FakeDisk>,
+    /// The run of each node that was last seen ready.
+    ready_boots: Vec<Option<u32>>,
+    /// The run of each node whose disk was last made to fail.
+    doomed_boots: Vec<Option<u32>>,
+    /// Replicas that got a bad disk, and have not caught up since.
+    spoiled: BTreeSet<ReplicaId>,
+    destroyed: BTreeSet<ReplicaId>,
+    /// When the last fault so far ends.
+    clear_us: Micros,
+}
+
+impl Nemesis {
+    pub fn new(world: &World) -> Self {
+        Self {
+            backups: world.nodes.iter().map(|_| FakeDisk::default()).collect(),
+            ready_boots: vec![None; world.nodes.len()],
+            doomed_boots: vec![None; world.nodes.len()],
+            spoiled: BTreeSet::new(),
+            destroyed: BTreeSet::new(),
+            clear_us: 0,
+        }
+    }
+
+    pub fn has_destroyed(&self, node: NodeId) -> bool {
+        node.replica().is_some_and(|replica| self.destroyed.contains(&replica))
+    }
+
+    /// Notes a fault that lasts `span_us`, and returns when it ends.
+    fn begin(&mut self, world: &mut World, kind: &'static str, what: &str, span_us: Micros) -> Micros {
+        world.coverage.count(kind);
+        world.note(format_args!("{what} for {} ms", span_us / MS));
+        let end_us = world.now_us() + span_us;
+        self.clear_us = self.clear_us.max(end_us);
+        end_us
+    }
+
+    fn wait_until_clear(&self, world: &mut World) -> Result<(), Failure> {
+        world.run_for((self.clear_us + 1).saturating_sub(world.now_us()))
+    }
+
+    fn back_up(&mut self, world: &mut World) {
+        world.note("every disk is copied");
+        self.backups = world.nodes.iter().map(|node| node.disk.copy()).collect();
+    }
+
+    /// The replicas whose every node has said that it is ready since it last started.
+    fn caught_up(&mut self, world: &mut World) -> BTreeSet<ReplicaId> {
+        let now_us = world.now_us();
+        let mut replicas: BTreeSet<_> = ReplicaId::all().collect();
+        for ((node, ready_boot), doomed_boot) in
+            world.nodes.iter_mut().zip(&mut self.ready_boots).zip(&self.doomed_boots)
+        {
+            let Some(replica) = node.id.replica() else { continue };
+            if *ready_boot != Some(node.boot) && node.is_ready(now_us) {
+                *ready_boot = Some(node.boot);
+            }
+            if *ready_boot != Some(node.boot) || *doomed_boot == Some(node.boot) {
+                replicas.remove(&replica);
+            }
+        }
+        self.spoiled.retain(|replica| !replicas.contains(replica));
+        replicas
+    }
+
+    /// Three replicas may have bad disks while the other four run. With fewer running it is two, and
+    /// six must be able to come back. If the fault model allows this kill, it is booked.
+    fn book_kill(&mut self, world: &mut World, target: &Target, disk: Disk) -> bool {
+        let hit: BTreeSet<_> =
+            target.nodes.iter().filter_map(|&index| world.nodes[index].id.replica()).collect();
+        let running = self.caught_up(world).difference(&hit).count();
+        let (mut spoiled, mut destroyed) = (self.spoiled.clone(), self.destroyed.clone());
+        spoiled.extend(hit.iter().filter(|_| disk != Disk::Kept));
+        destroyed.extend(hit.iter().filter(|_| disk == Disk::Destroyed));
+        let allowed = running >= QUORUM || (spoiled.len() < REPLICAS - QUORUM && destroyed.len() <= 1);
+        if allowed {
+            (self.spoiled, self.destroyed) = (spoiled, destroyed);
+        }
+        allowed
+    }
+
+    /// Does nothing if the fault model forbids it. A kill that is `silent` is a loss of power.
+    fn kill(&mut self, world: &mut World, target: &Target, disk: Disk, silent: bool, span_us: Micros) {
+        if !self.book_kill(world, target, disk) {
+            return;
+        }
+        let kind = match disk {
+            Disk::Kept if silent => "power cuts",
+            Disk::Kept => "kills",
+            Disk::Empty => "disks wiped",
+            Disk::Old => "disks rolled back",
+            Disk::Damaged => "disks damaged",
+            Disk::Destroyed => "replicas destroyed",
+        };
+        let what = format!("{} {} ({disk:?} disk)", if silent { "power off" } else { "kill" }, target.name);
+        let end_us = self.begin(world, kind, &what, span_us);
+        for &index in &target.nodes {
+            world.stop(index, silent);
+            match disk {
+                Disk::Empty => world.nodes[index].disk = FakeDisk::default(),
+                Disk::Old => world.nodes[index].disk = self.backups[index].copy(),
+                Disk::Damaged => world.nodes[index].disk.damage(world.random.random()),
+                Disk::Kept | Disk::Destroyed => {}
+            }
+            if !self.has_destroyed(world.nodes[index].id) {
+                world.start_at(end_us, index);
+            }
+        }
+    }
+
+    fn pause(&mut self, world: &mut World, target: &Target, span_us: Micros) {
+        let end_us = self.begin(world, "pauses", &format!("pause {}", target.name), span_us);
+        for &index in &target.nodes {
+            let node = &mut world.nodes[index];
+            if node.program.is_some() {
+                node.paused_until_us = node.paused_until_us.max(end_us);
+            }
+        }
+    }
+
+    /// Holds back what `from` sends to `to`, and if `both_ways` the reverse too.
+    fn cut(&mut self, world: &mut World, from: &Target, to: &Target, both_ways: bool, span_us: Micros) {
+        let (kind, sign) = if both_ways { ("cuts", "<->") } else { ("one-way cuts", "->") };
+        let end_us = self.begin(world, kind, &format!("cut {} {sign} {}", from.name, to.name), span_us);
+        for (from, to) in pairs(from, to).chain(pairs(to, from).filter(|_| both_ways)) {
+            let path = world.network.path(from, to);
+            path.cut_until_us = path.cut_until_us.max(end_us);
+        }
+    }
+
+    fn lag(&mut self, world: &mut World, from: &Target, to: &Target, delay_us: Micros, span_us: Micros) {
+        let what = format!("lag {} -> {} by {} ms", from.name, to.name, delay_us / MS);
+        let end_us = self.begin(world, "lags", &what, span_us);
+        pairs(from, to).for_each(|(from, to)| world.network.path(from, to).lag = (delay_us, end_us));
+    }
+
+    /// Breaks the links between two targets, which loses all that was on its way.
+    fn reset(&mut self, world: &mut World, one: &Target, other: &Target) {
+        world.coverage.count("resets");
+        world.note(format_args!("reset {} <-> {}", one.name, other.name));
+        pairs(one, other).chain(pairs(other, one)).for_each(|(near, far)| world.reset(near, far));
+    }
+
+    fn slow_disks(&mut self, world: &mut World, target: &Target, delay_us: Micros, span_us: Micros) {
+        let what = format!("slow the disks of {} by {} ms", target.name, delay_us / MS);
+        let end_us = self.begin(world, "slow disks", &what, span_us);
+        target.nodes.iter().for_each(|&index| world.nodes[index].slow_disk = (delay_us, end_us));
+    }
+}
+
+fn pairs<'a>(from: &'a Target, to: &'a Target) -> impl Iterator<Item = (Index, Index)> + 'a {
+    from.nodes
+        .iter()
+        .flat_map(|&from| to.nodes.iter().map(move |&to| (from, to)))
+        .filter(|(from, to)| from != to)
+}

@@ -1,0 +1,188 @@
+//! One machine with its disk and its clocks.
+
+use std::fmt::Write;
+use std::io;
+
+use rand::Rng;
+use tidewater_executor::{Executor, Role};
+use tidewater_gateway::Gateway;
+use tidewater_ordering::Primary;
+use tidewater_store::FakeDisk;
+use tidewater_types::machine::{Machine, Now, Status};
+use tidewater_types::venue::Genesis;
+use tidewater_types::{
+    FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, ReplicaId, SenderId, Shard,
+};
+use tidewater_worker::Worker;
+
+use crate::clients::public_key;
+use crate::scenario::Scenario;
+use crate::{MS, Random};
+
+/// The wall time at which every run starts.
+pub const EPOCH_MS: u64 = 1_800_000_000_000;
+
+/// A node's place in [`crate::world::World::nodes`].
+pub type Index = usize;
+
+pub enum Program {
+    Primary(Box<Primary>),
+    Worker(Box<Worker>),
+    Executor(Box<Executor>),
+    Gateway(Box<Gateway>),
+}
+
+impl Program {
+    pub fn machine(&mut self) -> &mut dyn Machine {
+        match self {
+            Self::Primary(machine) => &mut **machine,
+            Self::Worker(machine) => &mut **machine,
+            Self::Executor(machine) => &mut **machine,
+            Self::Gateway(machine) => &mut **machine,
+        }
+    }
+}
+
+pub struct Node {
+    pub id: NodeId,
+    /// The replica that it is part of, or stands beside.
+    pub site: ReplicaId,
+    pub program: Option<Program>,
+    /// Counts its starts and its deaths, so that an event meant for an earlier run can be told.
+    pub boot: u32,
+    pub disk: FakeDisk,
+    pub disk_busy: bool,
+    /// How long each request to the disk takes, and until when.
+    pub slow_disk: (Micros, Micros),
+    pub paused_until_us: Micros,
+    pub poll_due_us: Micros,
+    pub clock_error_ms: i64,
+    /// Its monotonic clock less the world's.
+    mono_offset_us: i64,
+}
+
+/// The nodes of a scenario, in the order that [`index`] gives.
+pub fn all(scenario: &Scenario) -> Vec<Node> {
+    let replicas = ReplicaId::all();
+    let workers = (0..scenario.layout.shards).flat_map(|shard| {
+        ReplicaId::all().map(move |replica| (NodeId::Worker(replica, Shard(shard)), replica))
+    });
+    let gateways = scenario.homes.iter().zip(0..).map(|(&home, id)| (NodeId::Gateway(GatewayId(id)), home));
+    let followers = (0..scenario.followers).map(|id| (NodeId::Follower(FollowerId(id)), scenario.homes[0]));
+    let primaries = replicas.clone().map(|replica| (NodeId::Primary(replica), replica));
+    let executors = replicas.map(|replica| (NodeId::Executor(replica), replica));
+    primaries.chain(executors).chain(workers).chain(gateways).chain(followers).map(Node::new).collect()
+}
+
+pub fn index(scenario: &Scenario, id: NodeId) -> Index {
+    let gateways = (2 + usize::from(scenario.layout.shards)) * REPLICAS;
+    match id {
+        NodeId::Primary(replica) => replica.index(),
+        NodeId::Executor(replica) => REPLICAS + replica.index(),
+        NodeId::Worker(replica, shard) => (2 + usize::from(shard.0)) * REPLICAS + replica.index(),
+        NodeId::Gateway(gateway) => gateways + usize::from(gateway.0),
+        NodeId::Follower(follower) => gateways + scenario.homes.len() + usize::from(follower.0),
+    }
+}
+
+impl Node {
+    fn new((id, site): (NodeId, ReplicaId)) -> Self {
+        Self {
+            id,
+            site,
+            program: None,
+            boot: 0,
+            disk: FakeDisk::default(),
+            disk_busy: false,
+            slow_disk: (0, 0),
+            paused_until_us: 0,
+            poll_due_us: Micros::MAX,
+            clock_error_ms: 0,
+            mono_offset_us: 0,
+        }
+    }
+
+    /// A primary and its executor are one process, and live and die together.
+    pub fn process(&self) -> NodeId {
+        match self.id {
+            NodeId::Executor(replica) => NodeId::Primary(replica),
+            id => id,
+        }
+    }
+
+    pub fn now(&self, now_us: Micros) -> Now {
+        Now {
+            mono_us: now_us.strict_add_signed(self.mono_offset_us),
+            wall_ms: (EPOCH_MS + now_us / MS).strict_add_signed(self.clock_error_ms),
+        }
+    }
+
+    pub fn start(&mut self, now_us: Micros, scenario: &Scenario, random: &mut Random) -> io::Result<()> {
+        // A monotonic clock may start anywhere.
+        self.mono_offset_us =
+            if random.random() { 1 } else { random.random_range(1..1 << 40) } - now_us as i64;
+        self.boot += 1;
+        let (layout, disk) = (scenario.layout.clone(), self.disk.handle());
+        let incarnation = Incarnation(random.random_range(1..u64::MAX));
+        let executor = |role, layout, disk| {
+            let genesis = Genesis {
+                operator: public_key(SenderId::OPERATOR.0),
+                oracle: public_key(SenderId::ORACLE.0),
+            };
+            Executor::open(role, layout, &genesis, scenario.retention, disk)
+                .map(|machine| Program::Executor(machine.into()))
+        };
+        self.program = Some(match self.id {
+            NodeId::Primary(replica) => {
+                Program::Primary(Primary::open(replica, layout, incarnation, disk)?.into())
+            }
+            NodeId::Worker(replica, shard) => {
+                Program::Worker(Worker::open(replica, shard, layout, incarnation, disk)?.into())
+            }
+            NodeId::Executor(replica) => executor(Role::Replica(replica), layout, disk)?,
+            NodeId::Follower(_) => {
+                let upstreams = layout.nearest(self.site).into_iter().take(4).map(NodeId::Executor).collect();
+                executor(Role::Follower { upstreams }, layout, disk)?
+            }
+            NodeId::Gateway(id) => {
+                let follower = (id.0 < scenario.followers).then_some(FollowerId(id.0));
+                Program::Gateway(Gateway::new(id, self.site, follower, layout, random.random()).into())
+            }
+        });
+        Ok(())
+    }
+
+    /// Ends the program. Writes in flight are done, torn or lost.
+    pub fn stop(&mut self, random: &mut Random) {
+        self.program = None;
+        self.disk.crash(random.random());
+        self.boot += 1;
+        (self.disk_busy, self.paused_until_us, self.poll_due_us) = (false, 0, Micros::MAX);
+    }
+
+    /// `None` while it is down.
+    pub fn status(&mut self, now_us: Micros) -> Option<Status> {
+        let now = self.now(now_us);
+        Some(self.program.as_mut()?.machine().status(now))
+    }
+
+    pub fn is_ready(&mut self, now_us: Micros) -> bool {
+        self.status(now_us).is_some_and(|status| status.waiting_for.is_none())
+    }
+
+    pub fn describe(&mut self, now_us: Micros) -> String {
+        let Some(status) = self.status(now_us) else { return format!("{}: down", self.id) };
+        let mut line = format!(
+            "{}: {};",
+            self.id,
+            status.waiting_for.map_or("ready".into(), |what| format!("WAITS for {what}"))
+        );
+        for metric in
+            status.metrics.iter().filter(|metric| metric.value != 0.0 && !metric.name.contains("_bytes"))
+        {
+            let labels: String = metric.labels.iter().map(|(_, value)| format!(":{value}")).collect();
+            let _ = write!(line, " {}{labels}={}", metric.name, metric.value);
+        }
+        line
+    }
+}

@@ -1,0 +1,115 @@
+//! What a seed draws before its run begins.
+
+use std::fmt::{self, Display, Formatter};
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use tidewater_config::Topology;
+use tidewater_types::retention::Retention;
+use tidewater_types::venue::{Layout, Policy};
+use tidewater_types::{Micros, ReplicaId};
+
+use crate::{MS, Random};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Profile {
+    /// No faults. Every promise must hold.
+    Calm,
+    /// One fault of a kind that workloads have. Every promise must hold.
+    Mild,
+    /// No faults, and several times the capacity. Every promise must hold.
+    Overload,
+    /// All that the fault model allows, at random. The safety promises must hold.
+    Storm,
+    /// A chain of faults aimed at the one replica that two quorums share. As for a storm.
+    Ambush,
+}
+
+impl Profile {
+    /// Any 25 seeds in a row hold every profile.
+    fn of(seed: u64) -> Self {
+        match seed % 25 {
+            0 => Self::Overload,
+            1 => Self::Calm,
+            2 | 3 => Self::Mild,
+            4..=10 => Self::Ambush,
+            _ => Self::Storm,
+        }
+    }
+
+    pub fn judges_service(self) -> bool {
+        !matches!(self, Self::Storm | Self::Ambush)
+    }
+}
+
+pub struct Scenario {
+    pub seed: u64,
+    pub profile: Profile,
+    pub topology: Topology,
+    pub layout: Layout,
+    pub retention: Retention,
+    /// The replica that each gateway stands beside.
+    pub homes: Vec<ReplicaId>,
+    pub followers: u16,
+    pub capacity: u32,
+    /// The most that a message or a sync takes beyond its least.
+    pub jitter_us: Micros,
+}
+
+impl Scenario {
+    pub fn draw(seed: u64, random: &mut Random) -> Self {
+        let profile = Profile::of(seed);
+        let topologies =
+            [(Topology::Local, 3), (Topology::Metro, 8), (Topology::Continental, 8), (Topology::Global, 1)];
+        let topology =
+            topologies.choose_weighted(random, |&(_, weight)| weight).expect("the weights are valid").0;
+        let to_us = |row: Vec<f64>| row.into_iter().map(|ms| (ms * 1e3) as Micros).collect();
+        let paces_ms: &[u64] = if profile.judges_service() { &[2, 5, 10] } else { &[5, 10, 10, 15] };
+        let layout = Layout {
+            shards: if random.random_bool(0.3) { 2 } else { 1 },
+            regions: Topology::REGIONS,
+            round_trips_us: topology.round_trips_ms().into_iter().map(to_us).collect(),
+            pace_us: pick(random, paces_ms) * MS,
+        };
+        let retention = Retention {
+            snapshot_every_ms: pick(random, &[60, 200, 200, 600, 20_000]),
+            ..Retention::default()
+        };
+        Self {
+            seed,
+            profile,
+            topology,
+            layout,
+            retention,
+            homes: [0..3, 3..5, 5..7].map(|region| ReplicaId(random.random_range(region))).into(),
+            followers: pick(random, &[0, 0, 0, 1]),
+            capacity: if profile == Profile::Overload { 2000 } else { Policy::default().capacity },
+            jitter_us: if profile.judges_service() { 300 } else { pick(random, &[300, 2 * MS, 10 * MS]) },
+        }
+    }
+
+    /// About how long the venue takes to notice a fault. Faults and deadlines scale with it.
+    pub fn beat_us(&self) -> Micros {
+        100 * MS + 2 * self.layout.longest_round_trip_us() + 10 * self.layout.pace_us
+    }
+}
+
+impl Display for Scenario {
+    fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let homes: Vec<u8> = self.homes.iter().map(|home| home.0).collect();
+        write!(
+            f,
+            "{:?} on {}, {} shards, a pace of {} ms, jitter of {} us, a snapshot every {} ms, gateways beside {homes:?}",
+            self.profile,
+            self.topology,
+            self.layout.shards,
+            self.layout.pace_us / MS,
+            self.jitter_us,
+            self.retention.snapshot_every_ms,
+        )
+    }
+}
+
+pub fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {
+    choices.choose(random).expect("there is a choice").clone()
+}

@@ -1,0 +1,260 @@
+//! The course of one run: found a venue, trade through the faults, heal, demand progress, and check.
+
+use std::ops::Range;
+
+use rand::{Rng, SeedableRng};
+use tidewater_check::history::{Facts, Fault, Gateway};
+use tidewater_check::{History, Report};
+use tidewater_types::action::Operation;
+use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::venue::Policy;
+use tidewater_types::{Action, Effect, GatewayId, Micros, ReplicaId, SenderId};
+
+use crate::clients::Traders;
+use crate::nemesis::Nemesis;
+use crate::outcome::Outcome;
+use crate::scenario::{Profile, Scenario};
+use crate::world::{Failure, World};
+use crate::{MS, Random};
+
+/// A healed venue gets this many beats for each thing that is demanded of it.
+const PATIENCE_BEATS: u64 = 40;
+
+struct Story<'a> {
+    world: World<'a>,
+    nemesis: Nemesis,
+    measured: Range<Micros>,
+    faults: Vec<Fault>,
+}
+
+/// Runs one seed on this thread.
+pub fn run(seed: u64) -> Outcome {
+    let mut random = Random::seed_from_u64(seed);
+    let scenario = Scenario::draw(seed, &mut random);
+    let world = World::new(&scenario, random);
+    let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+    let failure = story.play().err();
+    story.judge(failure)
+}
+
+impl Story<'_> {
+    fn play(&mut self) -> Result<(), Failure> {
+        self.found()?;
+        self.trade()?;
+        self.world.note("healed");
+        self.demand_progress()?;
+        self.settle_old_keys()?;
+        self.close_books()
+    }
+
+    fn wait_for(
+        &mut self,
+        what: &str,
+        mut done: impl FnMut(&mut World, &Nemesis) -> bool,
+    ) -> Result<(), Failure> {
+        let limit_us = PATIENCE_BEATS * self.world.scenario.beat_us();
+        self.world.run_until(what, limit_us, |world| done(world, &self.nemesis))
+    }
+
+    /// Sends each action until it has succeeded.
+    fn execute(
+        &mut self,
+        what: &str,
+        actions: impl IntoIterator<Item = (SenderId, Action, Option<GatewayId>)>,
+    ) -> Result<(), Failure> {
+        let (now_us, clients) = (self.world.now_us(), &mut self.world.clients);
+        let tickets: Vec<_> = actions
+            .into_iter()
+            .map(|(sender, action, through)| clients.insist(now_us, sender, action, through))
+            .collect();
+        self.wait_for(what, |world, _| {
+            tickets.iter().all(|&ticket| world.clients.intents[ticket].effect.is_some())
+        })?;
+        let mut intents = tickets.iter().map(|&ticket| &self.world.clients.intents[ticket]);
+        match intents.find(|intent| matches!(intent.effect, Some(Effect::Rejected(_)))) {
+            Some(intent) => Err(format!("{:?} got {:?}", intent.entry.action, intent.effect)),
+            None => Ok(()),
+        }
+    }
+
+    fn operate(&mut self, what: &str, operations: Vec<Operation>) -> Result<(), Failure> {
+        let action =
+            |operation| (SenderId::OPERATOR, Action::Operate(Box::new(operation)), Some(GatewayId(0)));
+        self.execute(what, operations.into_iter().map(action))
+    }
+
+    fn wait_until_ready(&mut self) -> Result<(), Failure> {
+        self.wait_for("every node to be ready", |world, nemesis| {
+            let now_us = world.now_us();
+            world.nodes.iter_mut().all(|node| nemesis.has_destroyed(node.id) || node.is_ready(now_us))
+        })?;
+        self.wait_for("every request to be answered", |world, _| world.clients.is_idle())
+    }
+
+    fn found(&mut self) -> Result<(), Failure> {
+        let (scenario, world) = (self.world.scenario, &mut self.world);
+        for index in 0..world.nodes.len() {
+            let at_us = world.random.random_range(0..10 * MS);
+            world.start_at(at_us, index);
+        }
+        world.run_for(10 * MS)?;
+        if scenario.profile == Profile::Storm && world.random.random_ratio(1, 12) {
+            self.nemesis.storm(world, 2)?;
+        }
+        self.wait_until_ready()?;
+        self.operate("the first senders and markets", Traders::founding(scenario))?;
+        self.operate("the first accounts", Traders::funding())?;
+        self.world.clients.register(Traders::SENDERS);
+        self.wait_for("the senders to log in", |world, _| world.clients.is_idle())?;
+        let now_us = self.world.now_us();
+        Traders::grants()
+            .for_each(|(owner, grant)| _ = self.world.clients.insist(now_us, owner, grant, None));
+        Ok(())
+    }
+
+    fn trade(&mut self) -> Result<(), Failure> {
+        let (start_us, world) = (self.world.now_us(), &mut self.world);
+        world.note("trading");
+        world.clients.traders = Some(Traders::new(start_us, world.scenario, &mut world.random));
+        self.measured = start_us..start_us + 1;
+        match world.scenario.profile {
+            Profile::Calm => world.run_for(1500 * MS)?,
+            Profile::Overload => world.run_for(4400 * MS)?,
+            Profile::Mild => self.faults.push(self.nemesis.mild(world)?),
+            Profile::Storm => {
+                let beats = world.random.random_range(3..12);
+                self.nemesis.storm(world, beats)?;
+            }
+            Profile::Ambush => self.nemesis.ambush(world)?,
+        }
+        self.measured.end = world.now_us();
+        world.clients.traders = None;
+        world.clients.stop_retrying();
+        Ok(())
+    }
+
+    /// Every node must catch up, and every gateway must trade on every shard.
+    fn demand_progress(&mut self) -> Result<(), Failure> {
+        self.wait_until_ready()?;
+        self.world.note("ready");
+        let senders = Traders::senders().into_iter().take(self.world.scenario.layout.shards.into());
+        let probes = senders.flat_map(|sender| {
+            self.world
+                .clients
+                .gateways()
+                .map(move |gateway| (sender.id, Action::DeadMan { at: None }, Some(gateway)))
+        });
+        self.execute("a new message through each gateway", probes.collect::<Vec<_>>())
+    }
+
+    /// Moves every clock past every key's deadline. Then keys are looked up, and some sent again.
+    fn settle_old_keys(&mut self) -> Result<(), Failure> {
+        let world = &mut self.world;
+        world.note("every clock leaps past the keys' deadlines");
+        let leap_ms = KEY_LIFETIME_MS + world.random.random_range(0..5000);
+        world.nodes.iter_mut().for_each(|node| node.clock_error_ms += leap_ms as i64);
+        world.run_for(world.scenario.beat_us() / 2)?;
+        let (now_us, intents) = (world.now_us(), world.clients.intents.len());
+        for _ in 0..intents.min(150) {
+            let ticket = world.random.random_range(0..intents);
+            if world.random.random() {
+                world.clients.look_up(ticket)
+            } else {
+                world.clients.send(now_us, ticket)
+            }
+        }
+        self.wait_for("every request about an old key to be answered", |world, _| world.clients.is_idle())
+    }
+
+    /// Takes an audit, and waits until every executor has run all that the clients were told of.
+    fn close_books(&mut self) -> Result<(), Failure> {
+        self.world.clients.audited = None;
+        self.wait_for("an audit", |world, _| {
+            if world.clients.audited.is_none() && world.clients.is_idle() {
+                world.clients.audit();
+            }
+            world.clients.audited.is_some()
+        })?;
+        // A message that was only acknowledged runs in the block that was open, or soon after.
+        let last = self.world.clients.highest.max(self.world.witness.newest.height).0 + 2;
+        self.wait_for("every executor to reach the last block", |world, nemesis| {
+            let mut heights = world.witness.heights.iter().filter(|&(&node, _)| !nemesis.has_destroyed(node));
+            heights.all(|(_, height)| height.0 >= last) && world.witness.newest.height.0 >= last
+        })
+    }
+
+    fn judge(self, failure: Option<Failure>) -> Outcome {
+        let facts = self.facts();
+        let now_us = self.world.now_us();
+        let World { scenario, mut nodes, clients, witness, mut coverage, diary, .. } = self.world;
+        let last_block = witness.newest;
+        let check = || {
+            let (headers, blocks) = witness.finish()?;
+            tidewater_check::check(&History {
+                facts,
+                events: vec![clients.history.finish()?, headers],
+                blocks: vec![blocks],
+            })
+        };
+        let report = check().map_err(|error| format!("the history is unreadable: {error}"));
+        let failure = failure.or_else(|| report.as_ref().map_or_else(|error| Some(error.clone()), broken));
+        coverage.add("blocks", last_block.height.0);
+        coverage.add("keys", clients.intents.len() as u64);
+        coverage.add("simulated milliseconds", now_us / MS);
+        Outcome {
+            seed: scenario.seed,
+            statuses: nodes
+                .iter_mut()
+                .filter(|_| failure.is_some())
+                .map(|node| node.describe(now_us))
+                .collect(),
+            failure,
+            coverage,
+            last_block: last_block.digest(),
+            scenario: scenario.to_string(),
+            diary,
+            report: report.ok(),
+        }
+    }
+
+    fn facts(&self) -> Facts {
+        let scenario = self.world.scenario;
+        let gateway = |(id, home): (GatewayId, &ReplicaId)| Gateway {
+            id,
+            region: scenario.layout.regions[home.index()],
+        };
+        // With no quorum to be counted on, no service is owed, and the checker holds the run to safety.
+        let storm = Fault {
+            label: "storm".into(),
+            start_us: self.measured.start,
+            primaries: ReplicaId::all().collect(),
+            ..Fault::default()
+        };
+        Facts {
+            name: format!("{:?}", scenario.profile).to_lowercase(),
+            seed: scenario.seed,
+            start_us: self.measured.start,
+            end_us: self.measured.end,
+            capacity: scenario.capacity,
+            budgets: Policy::default().budgets.0,
+            topology: scenario.topology.to_string(),
+            longest_round_trip_us: scenario.layout.longest_round_trip_us(),
+            groups: Traders::groups(scenario.profile),
+            senders: Traders::senders(),
+            weights: Traders::weights(),
+            gateways: self.world.clients.gateways().zip(&scenario.homes).map(gateway).collect(),
+            faults: if scenario.profile.judges_service() { self.faults.clone() } else { vec![storm] },
+            ..Facts::default()
+        }
+    }
+}
+
+fn broken(report: &Report) -> Option<Failure> {
+    let names: Vec<_> = report
+        .examples
+        .keys()
+        .map(|promise| promise.name())
+        .chain(report.unmet.iter().map(String::as_str))
+        .collect();
+    (!report.ok).then(|| format!("broken: {}", names.join(", ")))
+}

@@ -1,0 +1,130 @@
+//! Watches what no client can: every anchor that any primary commits, and every block that any
+//! executor seals, the moment that it happens. A fork shows here even if its side dies unheard.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+
+use tidewater_check::history::{BlockRecorder, Event, Recorder, Stream};
+use tidewater_types::block::BlockHeader;
+use tidewater_types::dag::{Anchor, Start};
+use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToWorker};
+use tidewater_types::{GatewayId, Height, Micros, NodeId, ReplicaId};
+
+use crate::outcome::Coverage;
+use crate::world::Failure;
+
+/// Executors take the witness for a gateway, and stream their blocks to it with no delay.
+pub const ID: NodeId = NodeId::Gateway(GatewayId(u16::MAX));
+
+pub struct Witness {
+    /// By index, with the primary that first committed each.
+    anchors: BTreeMap<u64, (NodeId, Arc<Anchor>)>,
+    headers: BTreeMap<Height, BlockHeader>,
+    /// Each executor's and follower's newest block.
+    pub heights: BTreeMap<NodeId, Height>,
+    /// The newest whole block recorded.
+    pub newest: BlockHeader,
+    events: Recorder,
+    blocks: BlockRecorder,
+    failure: Option<Failure>,
+}
+
+impl Witness {
+    pub fn new() -> Self {
+        Self {
+            anchors: BTreeMap::new(),
+            headers: BTreeMap::new(),
+            heights: BTreeMap::new(),
+            newest: BlockHeader::default(),
+            events: Recorder::in_memory(),
+            blocks: BlockRecorder::in_memory(),
+            failure: None,
+        }
+    }
+
+    /// The replica whose anchor committed last.
+    pub fn leader(&self) -> ReplicaId {
+        self.anchors.values().next_back().map_or(ReplicaId(0), |(_, anchor)| anchor.id.term.leader)
+    }
+
+    pub fn subscription(&self) -> Message {
+        ToExecutor::StreamBlocks(Some(Height(self.newest.height.0 + 1))).into()
+    }
+
+    /// Takes a message from an executor, and says what to answer.
+    pub fn receive(&mut self, message: Message) -> Option<Message> {
+        match message {
+            Message::Gateway(ToGateway::Block(block)) => {
+                let height = block.header.height;
+                if height.0 == self.newest.height.0 + 1 {
+                    self.newest = block.header;
+                    self.blocks.record(&block);
+                }
+                height.0.is_multiple_of(16).then(|| ToExecutor::BlocksTaken(height).into())
+            }
+            Message::Gateway(ToGateway::BlocksEnded { .. }) => Some(self.subscription()),
+            _ => None,
+        }
+    }
+
+    pub fn header(&mut self, at_us: Micros, source: NodeId, header: BlockHeader) -> Result<(), Failure> {
+        if self.heights.insert(source, header.height) == Some(header.height) || header.height.0 == 0 {
+            return Ok(());
+        }
+        self.events.record(&Event::Header { at_us, gateway: None, source, header });
+        if *self.headers.entry(header.height).or_insert(header) != header {
+            return Err(format!("diverged: {source} sealed another block {}", header.height));
+        }
+        Ok(())
+    }
+
+    pub fn overhear(&mut self, from: NodeId, message: &Message, coverage: &mut Coverage) {
+        match message {
+            Message::Executor(ToExecutor::Committed { anchors, .. }) => {
+                anchors.iter().for_each(|anchor| self.committed(from, anchor, coverage));
+            }
+            Message::Executor(ToExecutor::StateOffer(StateOffer::Ready { .. })) => {
+                coverage.count("snapshots lent")
+            }
+            Message::Worker(ToWorker::Fetched { batches, .. }) => {
+                coverage.add("batches repaired", batches.len() as u64)
+            }
+            _ => {}
+        }
+    }
+
+    fn committed(&mut self, from: NodeId, anchor: &Arc<Anchor>, coverage: &mut Coverage) {
+        match self.anchors.entry(anchor.id.index) {
+            Entry::Vacant(place) => {
+                place.insert((from, anchor.clone()));
+                if anchor.parent != anchor.id.term && anchor.id.index > 1 {
+                    coverage.count(if anchor.start == Start::Warm {
+                        "changes of leader"
+                    } else {
+                        "cold starts"
+                    });
+                }
+            }
+            Entry::Occupied(place) => {
+                let (first, other) = place.get();
+                if !Arc::ptr_eq(anchor, other) && anchor != other {
+                    let (index, ours, theirs) = (anchor.id.index, anchor.id.term, other.id.term);
+                    self.failure.get_or_insert(format!(
+                        "forked: {from} committed anchor {index} of term {} by {}, and {first} that of term {} by {}",
+                        ours.number, ours.leader, theirs.number, theirs.leader
+                    ));
+                }
+            }
+        }
+    }
+
+    pub fn verdict(&mut self) -> Result<(), Failure> {
+        self.failure.take().map_or(Ok(()), Err)
+    }
+
+    /// The headers, and the blocks.
+    pub fn finish(self) -> std::io::Result<(Stream, Stream)> {
+        Ok((self.events.finish()?, self.blocks.finish()?))
+    }
+}

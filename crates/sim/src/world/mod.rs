@@ -1,0 +1,295 @@
+//! The event loop: it feeds each machine its inputs, and carries out what the machine asks for.
+
+mod links;
+
+use rand::Rng;
+use tidewater_gateway::ConnectionId;
+use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
+use tidewater_types::{GatewayId, Micros, NodeId};
+
+use crate::agenda::Agenda;
+use crate::clients::{Call, Clients};
+use crate::network::{Network, Packet, Session};
+use crate::node::{self, Index, Node, Program};
+use crate::outcome::Coverage;
+use crate::scenario::Scenario;
+use crate::witness::{self, Witness};
+use crate::{MS, Random};
+
+/// How long a machine may go on taking inputs before it is polled.
+const GATHER_US: Micros = 200;
+const CLIENT_DELAY_US: Micros = 100;
+const LEAST_SYNC_US: Micros = 100;
+
+enum Event {
+    Packet { from: Index, session: Session, packet: Packet },
+    Connect { peer: Index },
+    Call(ConnectionId, Call),
+    Poll,
+    DiskDone { boot: u32 },
+    Start { boot: u32 },
+}
+
+pub struct World<'a> {
+    pub scenario: &'a Scenario,
+    pub random: Random,
+    pub nodes: Vec<Node>,
+    pub network: Network,
+    pub clients: Clients,
+    pub witness: Witness,
+    pub coverage: Coverage,
+    pub diary: Vec<String>,
+    agenda: Agenda<(Index, Event)>,
+    outbox: Outbox,
+}
+
+/// Why a run cannot go on.
+pub type Failure = String;
+
+impl<'a> World<'a> {
+    pub fn new(scenario: &'a Scenario, mut random: Random) -> Self {
+        let nodes = node::all(scenario);
+        let round_trip_us = |a: Index, b: Index| scenario.layout.round_trip_us(nodes[a].site, nodes[b].site);
+        Self {
+            scenario,
+            network: Network::new(nodes.len(), scenario.jitter_us, round_trip_us),
+            nodes,
+            clients: Clients::new(scenario, &mut random),
+            random,
+            witness: Witness::new(),
+            coverage: Coverage::default(),
+            diary: Vec::new(),
+            agenda: Agenda::new(),
+            outbox: Outbox::default(),
+        }
+    }
+
+    pub fn now_us(&self) -> Micros {
+        self.agenda.now_us()
+    }
+
+    pub fn index(&self, id: NodeId) -> Index {
+        node::index(self.scenario, id)
+    }
+
+    pub fn note(&mut self, line: impl std::fmt::Display) {
+        let line = format!("{:7.3} s  {line}", self.now_us() as f64 / 1e6);
+        tracing::info!("{line}");
+        self.diary.push(line);
+    }
+
+    pub fn run_for(&mut self, span_us: Micros) -> Result<(), Failure> {
+        let until_us = self.now_us() + span_us;
+        while self.now_us() < until_us {
+            let due_us = self.clients.act(self.now_us());
+            self.place_calls();
+            while let Some((order, (index, event))) = self.agenda.next(until_us.min(due_us)) {
+                let resumes_us = self.nodes[index].paused_until_us;
+                if self.now_us() < resumes_us && !matches!(event, Event::DiskDone { .. } | Event::Poll) {
+                    self.agenda.put_off(resumes_us, order, (index, event));
+                    continue;
+                }
+                let _span =
+                    tracing::info_span!("at", us = self.now_us(), node = %self.nodes[index].id).entered();
+                self.handle(index, event)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Runs until `done`, which must come within `limit_us`.
+    pub fn run_until(
+        &mut self,
+        what: &str,
+        limit_us: Micros,
+        mut done: impl FnMut(&mut Self) -> bool,
+    ) -> Result<(), Failure> {
+        let deadline_us = self.now_us() + limit_us;
+        while !done(self) {
+            if self.now_us() >= deadline_us {
+                return Err(format!("no progress: waited {} ms for {what}", limit_us / MS));
+            }
+            self.run_for(10 * MS)?;
+        }
+        Ok(())
+    }
+
+    /// Starts a node that is down, unless it is started or stopped again first.
+    pub fn start_at(&mut self, at_us: Micros, index: Index) {
+        self.agenda.add(at_us, (index, Event::Start { boot: self.nodes[index].boot }));
+    }
+
+    /// Ends a node's program. If `silently`, as in a power cut, its peers find out only later.
+    pub fn stop(&mut self, index: Index, silently: bool) {
+        self.drop_links(index, silently);
+        self.nodes[index].stop(&mut self.random);
+        if let NodeId::Gateway(gateway) = self.nodes[index].id {
+            self.clients.disconnected(self.now_us(), gateway);
+        }
+    }
+
+    fn place_calls(&mut self) {
+        for (gateway, connection, call) in std::mem::take(&mut self.clients.calls) {
+            let index = self.index(NodeId::Gateway(gateway));
+            self.agenda.add(self.now_us() + CLIENT_DELAY_US, (index, Event::Call(connection, call)));
+        }
+    }
+
+    fn handle(&mut self, index: Index, event: Event) -> Result<(), Failure> {
+        let now_us = self.now_us();
+        let node = &mut self.nodes[index];
+        match event {
+            Event::Packet { from, session, packet } => self.receive(from, index, session, packet),
+            Event::Connect { peer } => self.connect(index, peer),
+            Event::Call(connection, call) => self.call(index, connection, call),
+            Event::Poll if node.poll_due_us == now_us => return self.poll(index),
+            Event::DiskDone { boot } if boot == node.boot => {
+                node.disk.step();
+                node.disk_busy = false;
+                self.poll_by(now_us, index);
+            }
+            Event::Start { boot } if boot == node.boot => return self.start(index),
+            Event::Poll | Event::DiskDone { .. } | Event::Start { .. } => {}
+        }
+        Ok(())
+    }
+
+    fn start(&mut self, index: Index) -> Result<(), Failure> {
+        let now_us = self.now_us();
+        let node = &mut self.nodes[index];
+        node.start(now_us, self.scenario, &mut self.random)
+            .map_err(|error| format!("{} cannot start: {error}", node.id))?;
+        tracing::info!("started");
+        match node.id {
+            NodeId::Gateway(gateway) => self.clients.connect(gateway),
+            NodeId::Executor(_) => {
+                let request = self.witness.subscription();
+                self.give(index, |machine, now, out| {
+                    machine.handle_link(now, witness::ID, true, out);
+                    machine.handle_message(now, witness::ID, request, out);
+                });
+            }
+            _ => {}
+        }
+        self.poll(index)
+    }
+
+    /// Gives a running machine an input, and sees that it is polled soon.
+    fn give(&mut self, index: Index, input: impl FnOnce(&mut dyn Machine, Now, &mut Outbox)) {
+        let now_us = self.now_us();
+        let now = self.nodes[index].now(now_us);
+        let Some(program) = &mut self.nodes[index].program else { return };
+        input(program.machine(), now, &mut self.outbox);
+        self.poll_by(now_us + GATHER_US.max(self.scenario.jitter_us / 8), index);
+        self.carry_out(index);
+    }
+
+    fn call(&mut self, index: Index, connection: ConnectionId, call: Call) {
+        let now_us = self.now_us();
+        let now = self.nodes[index].now(now_us);
+        let Some(Program::Gateway(gateway)) = &mut self.nodes[index].program else { return };
+        match call {
+            Call::Open => gateway.open(now, connection),
+            Call::LogIn(public_key) => gateway.vouch(now, connection, public_key),
+            Call::Request(request) => gateway.handle_request(now, connection, request),
+            Call::Close => gateway.close(connection),
+        }
+        self.poll_by(now_us + GATHER_US, index);
+    }
+
+    fn poll_by(&mut self, at_us: Micros, index: Index) {
+        let node = &mut self.nodes[index];
+        let at_us = at_us.max(node.paused_until_us);
+        if at_us < node.poll_due_us {
+            node.poll_due_us = at_us;
+            self.agenda.add(at_us, (index, Event::Poll));
+        }
+    }
+
+    fn poll(&mut self, index: Index) -> Result<(), Failure> {
+        let now_us = self.now_us();
+        let node = &mut self.nodes[index];
+        node.poll_due_us = Micros::MAX;
+        if now_us < node.paused_until_us {
+            self.poll_by(now_us, index);
+            return Ok(());
+        }
+        let (id, now) = (node.id, node.now(now_us));
+        let Some(program) = &mut node.program else { return Ok(()) };
+        let due_us = match program.machine().poll(now, &mut self.outbox) {
+            Ok(due_us) => due_us,
+            Err(halt) => return self.halted(index, halt),
+        };
+        match (program, id) {
+            (Program::Executor(executor), _) => self.witness.header(now_us, id, executor.header())?,
+            (Program::Gateway(_), NodeId::Gateway(gateway)) => self.serve_clients(index, gateway),
+            _ => {}
+        }
+        self.poll_by(now_us.saturating_add(due_us.saturating_sub(now.mono_us).max(20)), index);
+        self.carry_out(index);
+        self.drive_disk(index);
+        self.witness.verdict()
+    }
+
+    /// Only a disk that was made to fail may stop a node. Its supervisor then starts it again.
+    fn halted(&mut self, index: Index, halt: Halt) -> Result<(), Failure> {
+        let id = self.nodes[index].id;
+        if !matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull) {
+            return Err(format!("{id} halted: {halt}"));
+        }
+        self.note(format_args!("{id} stops: {halt}"));
+        self.carry_out(index);
+        let (process, restart_us) = (self.nodes[index].process(), self.now_us() + 20 * MS);
+        for index in 0..self.nodes.len() {
+            if self.nodes[index].process() == process {
+                self.stop(index, false);
+                self.start_at(restart_us, index);
+            }
+        }
+        Ok(())
+    }
+
+    fn serve_clients(&mut self, index: Index, id: GatewayId) {
+        let now_us = self.now_us();
+        let now = self.nodes[index].now(now_us);
+        let Some(Program::Gateway(gateway)) = &mut self.nodes[index].program else { return };
+        for (connection, reply) in gateway.replies() {
+            self.clients.receive(now_us, id, connection, reply);
+        }
+        let jobs: Vec<_> = gateway.jobs().collect();
+        let busy = !jobs.is_empty();
+        jobs.into_iter().for_each(|job| gateway.handle_done(now, job.run()));
+        if busy {
+            self.poll_by(now_us, index);
+        }
+        self.place_calls();
+    }
+
+    fn drive_disk(&mut self, index: Index) {
+        let now_us = self.now_us();
+        let node = &mut self.nodes[index];
+        if !node.disk_busy && node.disk.is_busy() {
+            node.disk_busy = true;
+            let slow_us = if now_us < node.slow_disk.1 { node.slow_disk.0 } else { 0 };
+            let takes_us =
+                LEAST_SYNC_US + slow_us + self.random.random_range(0..=self.scenario.jitter_us / 2);
+            self.agenda.add(now_us + takes_us, (index, Event::DiskDone { boot: node.boot }));
+        }
+    }
+
+    fn carry_out(&mut self, index: Index) {
+        let mut commands = std::mem::take(&mut self.outbox.0);
+        for command in commands.drain(..) {
+            match command {
+                Command::Send(to, message) => self.send(index, to, message),
+                Command::Multicast(peers, message) => {
+                    let copies = std::iter::repeat_n(message, peers.len());
+                    peers.into_iter().zip(copies).for_each(|(to, message)| self.send(index, to, message));
+                }
+                Command::Dial(peer) => self.dial(index, self.index(peer)),
+                Command::HangUp(peer) => self.hang_up(index, self.index(peer)),
+            }
+        }
+        self.outbox.0 = commands;
+    }
+}

@@ -1,0 +1,36 @@
+use tidewater_sim::{Coverage, run, run_many};
+
+#[test]
+fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
+    let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
+    run_many(0..300, |outcome| {
+        coverage.merge(&outcome.coverage);
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
+        failures.is_empty()
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+    for reached in [
+        "batches repaired",
+        "changes of leader",
+        "cold starts",
+        "disks damaged",
+        "disks rolled back",
+        "disks wiped",
+        "full disks",
+        "one-way cuts",
+        "power cuts",
+        "replicas destroyed",
+        "snapshots lent",
+        "wrong clocks",
+    ] {
+        assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
+    }
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in [0, 2, 5, 11, 12, 13] {
+        let (first, second) = (run(seed), run(seed));
+        assert_eq!((first.last_block, first.coverage), (second.last_block, second.coverage), "seed {seed}");
+    }
+}

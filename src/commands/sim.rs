@@ -1,0 +1,70 @@
+//! `tidewater sim`
+
+use std::collections::BTreeSet;
+use std::process::ExitCode;
+use std::time::Instant;
+
+use indicatif::ProgressBar;
+use tidewater_sim::Coverage;
+use tracing_subscriber::EnvFilter;
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// How many seeds to run, on all cores
+    #[arg(long, default_value_t = 200, value_parser = clap::value_parser!(u64).range(1..=1 << 40))]
+    seeds: u64,
+    /// The first of them
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u64).range(..=1 << 62))]
+    from: u64,
+    /// Stop once this many have failed
+    #[arg(long, default_value_t = 20)]
+    max_failures: usize,
+    /// Replay one seed, and tell its whole story
+    #[arg(long, conflicts_with_all = ["seeds", "from", "max_failures"])]
+    seed: Option<u64>,
+    /// With --seed, print logs: `info`, `debug` (links and clients too) or `trace` (every message)
+    #[arg(long, requires = "seed", value_name = "FILTER", num_args = 0..=1, default_missing_value = "info")]
+    trace: Option<String>,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let passed = match args.seed {
+        Some(seed) => replay(seed, args.trace.as_deref())?,
+        None => sweep(&args),
+    };
+    Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn replay(seed: u64, trace: Option<&str>) -> anyhow::Result<bool> {
+    let filter = EnvFilter::try_new(trace.unwrap_or("off"))?;
+    let logs =
+        tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).with_ansi(false);
+    let outcome = tracing::subscriber::with_default(logs.finish(), || tidewater_sim::run(seed));
+    println!("{outcome}");
+    Ok(outcome.failure.is_none())
+}
+
+fn sweep(args: &Args) -> bool {
+    let (started, progress) = (Instant::now(), ProgressBar::new(args.seeds));
+    let (mut coverage, mut failures) = (Coverage::default(), BTreeSet::new());
+    tidewater_sim::run_many(args.from..args.from + args.seeds, |outcome| {
+        progress.inc(1);
+        coverage.merge(&outcome.coverage);
+        if let Some(failure) = &outcome.failure {
+            progress.suspend(|| println!("seed {} failed: {failure}", outcome.seed));
+            failures.insert(outcome.seed);
+        }
+        failures.len() < args.max_failures.max(1)
+    });
+    progress.finish_and_clear();
+    coverage.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+    let (ran, seconds) = (progress.position(), started.elapsed().as_secs_f64());
+    match failures.first() {
+        None => println!("all {ran} seeds passed in {seconds:.1} s"),
+        Some(seed) => println!(
+            "{} of {ran} seeds failed; replay one with `tidewater sim --seed {seed}`",
+            failures.len()
+        ),
+    }
+    failures.is_empty()
+}
