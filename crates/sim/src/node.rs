@@ -177,9 +177,9 @@ impl Node {
             self.id,
             status.waiting_for.map_or("ready".into(), |what| format!("WAITS for {what}"))
         );
-        for metric in
-            status.metrics.iter().filter(|metric| metric.value != 0.0 && !metric.name.contains("_bytes"))
-        {
+        let telling =
+            |name: &str| !name.contains("_bytes") && !name.ends_with("_per_s") && !name.contains("latency");
+        for metric in status.metrics.iter().filter(|metric| metric.value != 0.0 && telling(&metric.name)) {
             let labels: String = metric.labels.iter().map(|(_, value)| format!(":{value}")).collect();
             let _ = write!(line, " {}{labels}={}", metric.name, metric.value);
         }

@@ -139,10 +139,9 @@ impl Story<'_> {
         self.world.note("ready");
         let senders = Traders::senders().into_iter().take(self.world.scenario.layout.shards.into());
         let probes = senders.flat_map(|sender| {
-            self.world
-                .clients
-                .gateways()
-                .map(move |gateway| (sender.id, Action::DeadMan { at: None }, Some(gateway)))
+            self.world.clients.gateways().map(move |gateway| {
+                (sender.id, Action::CancelAll { account: None, market: None, agent: None }, Some(gateway))
+            })
         });
         self.execute("a new message through each gateway", probes.collect::<Vec<_>>())
     }
