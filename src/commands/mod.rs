@@ -1,15 +1,21 @@
 //! One module for each command.
 
 mod bench;
+mod dashboard;
 mod demo;
 mod init;
 mod node;
 mod sim;
+mod status;
+mod table;
 mod trade;
 mod up;
 mod verify;
 
 use std::process::ExitCode;
+
+/// The venue's folder, unless `--dir` or `TIDEWATER_DIR` names another.
+const DEFAULT_DIR: &str = "tidewater-data";
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -27,6 +33,10 @@ pub enum Command {
     Init(init::Args),
     /// Run one node of a venue
     Node(node::Args),
+    /// Show each replica's height, hash, lag and lanes
+    Status(status::Args),
+    /// Serve the operator's live page on loopback
+    Dashboard(dashboard::Args),
     /// Run a node's kept blocks again and confirm their hashes
     Verify(verify::Args),
     #[command(flatten)]
@@ -43,6 +53,8 @@ impl Command {
             Self::Sim(args) => sim::run(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
+            Self::Status(args) => status::run(args),
+            Self::Dashboard(args) => dashboard::run(args),
             Self::Verify(args) => verify::run(args),
             Self::Trade(command) => trade::run(command),
         }

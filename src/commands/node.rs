@@ -12,7 +12,7 @@ pub struct Args {
     /// Such as primary-0, worker-0-1, gateway-0 or follower-0
     name: NodeName,
     /// The folder with cluster.toml and this node's certificate. Its data goes there too
-    #[arg(long, env = "TIDEWATER_DIR", default_value = "tidewater-data")]
+    #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
     dir: PathBuf,
     /// For a primary, once: start the venue although too few replicas remain to prove that it is safe
     #[arg(long)]

@@ -9,6 +9,8 @@ mod process;
 mod setup;
 pub mod status;
 mod target;
+#[cfg(test)]
+mod tests;
 
 pub use disks::Disk;
 pub use faults::{Direction, FaultId};

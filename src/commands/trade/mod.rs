@@ -4,7 +4,6 @@ mod actions;
 mod operator;
 mod session;
 mod show;
-mod table;
 mod views;
 
 use std::process::ExitCode;
@@ -45,7 +44,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
                 let (key, path) = (keys::generate(), dir.key_file(&name));
                 keys::write(&path, &key)?;
                 eprintln!("wrote {}", path.display());
-                table::print(hex::encode(keys::public(&key).0))?;
+                super::table::print(hex::encode(keys::public(&key).0))?;
                 Ok(ExitCode::SUCCESS)
             }
         }

@@ -12,7 +12,7 @@ use tidewater_json as json;
 use tidewater_types::units::Catalog;
 use tidewater_types::{Action, Effect, Key, PublicKey};
 
-use super::table::print;
+use crate::commands::table::print;
 
 /// The first demo key that `tidewater up` makes.
 pub const DEFAULT_TRADER: &str = "alice";
@@ -28,7 +28,7 @@ pub struct VenueDir {
         long = "dir",
         value_name = "DIR",
         env = "TIDEWATER_DIR",
-        default_value = "tidewater-data",
+        default_value = crate::commands::DEFAULT_DIR,
         global = true
     )]
     path: PathBuf,

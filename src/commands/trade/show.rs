@@ -7,7 +7,7 @@ use serde_json::json;
 use tidewater_json::{Account, Answer, Book, Fate, Header, Level, Market};
 
 use super::session::explain;
-use super::table::{facts, print, table};
+use crate::commands::table::{facts, print, table};
 
 pub fn show(answer: Answer) -> io::Result<()> {
     match answer {

@@ -7,7 +7,7 @@ use tidewater_types::{AccountId, Height, Key, query};
 use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, Session, Venue};
 use super::show::show;
-use super::table::{facts, print};
+use crate::commands::table::{facts, print};
 
 #[derive(clap::Subcommand)]
 pub enum Command {

@@ -1,14 +1,18 @@
 mod demo;
 
-use std::path::PathBuf;
+use std::net::SocketAddr;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use tidewater_client::{Client, Endpoint};
+use tidewater_client::Client;
 use tidewater_cluster::{LocalCluster, Options};
-use tidewater_config::{ClusterFile, Topology, keys, tls};
+use tidewater_config::{ClusterFile, Topology, keys};
+use tidewater_monitor::Dashboard;
 use tokio::signal::unix::{SignalKind, signal};
+
+use super::DEFAULT_DIR;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -18,7 +22,7 @@ pub struct Args {
     #[arg(long, default_value_t)]
     topology: Topology,
     /// Where keys, data and logs go. The next run carries on from them
-    #[arg(long, env = "TIDEWATER_DIR", default_value = "tidewater-data")]
+    #[arg(long, env = "TIDEWATER_DIR", default_value = DEFAULT_DIR)]
     dir: PathBuf,
     /// How many followers to run beside the replicas
     #[arg(long, default_value_t = 0)]
@@ -43,26 +47,22 @@ pub fn run(args: Args) -> Result<ExitCode> {
 
 async fn serve(cluster: &LocalCluster) -> Result<()> {
     let file = cluster.file();
-    let client = connect(file).await?;
-    let operator = client.login(keys::read(&file.folder.operator_key())?).await?;
+    let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
+    let operator_key = keys::read(&file.folder.operator_key())?;
+    let operator = client.login(operator_key.clone()).await?;
     let oracle = client.login(keys::read(&file.folder.oracle_key())?).await?;
     demo::stock(&file.folder, &operator, &oracle).await.context("cannot set up the demo")?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    print_guide(file);
+    let dashboard = Dashboard::bind(file.clone(), operator_key, 0).await?;
+    print_guide(file, dashboard.address()?);
     tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
         () = demo::keep_prices_fresh(&oracle) => Ok(()),
+        error = dashboard.serve() => error,
         error = report_deaths(cluster) => error,
     }
-}
-
-async fn connect(file: &ClusterFile) -> Result<Client> {
-    let endpoint = |address: String| Endpoint { address, server_name: tls::GATEWAY_NAME.to_owned() };
-    let gateways = file.gateways.iter().map(|gateway| endpoint(gateway.clients.to_string())).collect();
-    let tls = tls::client_config(&file.folder.ca_certificate())?;
-    Ok(Client::connect(tidewater_client::Options::new(gateways, tls)).await?)
 }
 
 /// The venue outlives single nodes, and killing some is a way to see that. It ends with the last.
@@ -80,7 +80,29 @@ async fn report_deaths(cluster: &LocalCluster) -> Result<()> {
     bail!("every node has ended")
 }
 
-fn print_guide(file: &ClusterFile) {
-    let gateway = &file.gateways[0];
-    println!("The venue is up: binary protocol at {}, JSON at https://{}", gateway.clients, gateway.http);
+fn print_guide(file: &ClusterFile, page: SocketAddr) {
+    let (gateway, dir) = (&file.gateways[0], file.folder.path());
+    let [alice, bob, _] = demo::OWNERS;
+    let export = format!("  export TIDEWATER_DIR='{}'\n", dir.display().to_string().replace('\'', r"'\''"));
+    println!(
+        "
+The venue is up, with {markets} markets. {alice} owns account 0 and {bob} account 1. In another terminal:
+
+{export}  tidewater book BTC-PERP
+  tidewater place buy 0.1 BTC-PERP 50001
+  tidewater place sell 0.1 BTC-PERP 50001 --as {bob} --account 1
+  tidewater account
+  tidewater status
+
+  operator's page   http://{page}
+  JSON API          https://{http}/v1/openapi.json (trust {ca})
+  binary protocol   {clients}
+
+Ctrl-C stops it.",
+        markets = demo::MARKETS,
+        export = if dir == Path::new(DEFAULT_DIR) { "" } else { &export },
+        http = gateway.http,
+        ca = file.folder.ca_certificate().display(),
+        clients = gateway.clients,
+    );
 }

@@ -1,0 +1,81 @@
+//! Which links each fault of a workload file touches, and that venues keep out of each other's ports.
+
+use std::collections::BTreeSet;
+
+use tidewater_config::{ClusterFile, Folder, NodeName};
+
+use crate::faults::{Harm, Weather};
+use crate::ports::Ports;
+use crate::{Direction, Options, Target, setup};
+
+fn venue() -> ClusterFile {
+    let dir = tempfile::tempdir().unwrap();
+    setup::prepare(&Folder::new(dir.path()), &Options::default(), &mut Ports::new(false)).unwrap()
+}
+
+/// What becomes of traffic from one node to another, which both ends must agree on.
+fn fate(cluster: &ClusterFile, weather: &Weather, from: &str, to: &str) -> String {
+    let [from, to] = [from, to].map(|name| name.parse::<NodeName>().unwrap().0);
+    let (sender, receiver) = (weather.faults_of(cluster, from), weather.faults_of(cluster, to));
+    assert_eq!(sender.unheard_by.contains(&to), receiver.deaf_to.contains(&from));
+    match sender.lag_us.get(&to) {
+        _ if receiver.deaf_to.contains(&from) => "cut".to_owned(),
+        Some(lag_us) => format!("+{lag_us}"),
+        None => "ok".to_owned(),
+    }
+}
+
+#[test]
+fn each_fault_touches_the_links_that_it_should() {
+    let cluster = venue();
+    let [both, out, inward] = [Direction::Both, Direction::Out, Direction::In].map(Harm::Isolate);
+    for (target, harm, a, b, there_and_back) in [
+        ("replica:0", both, "primary-0", "primary-1", ["cut", "cut"]),
+        ("replica:0", both, "executor-0", "gateway-3", ["cut", "cut"]),
+        ("replica:0", both, "executor-0", "gateway-0", ["ok", "ok"]),
+        ("replica:0", both, "primary-0", "worker-0-1", ["ok", "ok"]),
+        ("replica:0", both, "gateway-0", "worker-3-1", ["ok", "ok"]),
+        ("replica:0", out, "worker-0-1", "worker-5-1", ["cut", "ok"]),
+        ("replica:0", inward, "worker-0-1", "worker-5-1", ["ok", "cut"]),
+        ("worker:1.0", both, "worker-1-0", "executor-2", ["cut", "cut"]),
+        ("worker:1.0", both, "worker-1-1", "worker-2-1", ["ok", "ok"]),
+        ("gateway:3", both, "gateway-3", "worker-4-0", ["cut", "cut"]),
+        ("gateway:3", both, "gateway-3", "worker-3-0", ["ok", "ok"]),
+        ("region:1", both, "gateway-3", "executor-0", ["cut", "cut"]),
+        ("region:1", both, "primary-3", "primary-4", ["ok", "ok"]),
+        ("all", out, "primary-3", "primary-4", ["cut", "cut"]),
+        ("all", both, "gateway-3", "executor-3", ["ok", "ok"]),
+        ("worker:1.0", Harm::Lag(7), "worker-1-0", "worker-2-0", ["+7", "ok"]),
+        ("worker:1.0", Harm::Lag(7), "worker-1-0", "primary-1", ["ok", "ok"]),
+        ("worker:1.0", Harm::Lag(7), "worker-1-0", "gateway-5", ["ok", "ok"]),
+        ("region:2", Harm::Lag(7), "primary-5", "primary-0", ["+7", "ok"]),
+    ] {
+        let mut weather = Weather::default();
+        weather.add(target.parse().unwrap(), harm);
+        assert_eq!(
+            [fate(&cluster, &weather, a, b), fate(&cluster, &weather, b, a)],
+            there_and_back,
+            "{target}: {a} and {b}"
+        );
+    }
+}
+
+#[test]
+fn faults_add_up_and_heal_one_by_one() {
+    let (cluster, mut weather) = (venue(), Weather::default());
+    let faults = [Harm::Isolate(Direction::Out), Harm::Lag(5), Harm::Lag(20)]
+        .map(|harm| weather.add(Target::All, harm));
+    for (fault, before) in faults.into_iter().zip(["cut", "+25", "+20"]) {
+        assert_eq!(fate(&cluster, &weather, "primary-0", "primary-6"), before);
+        weather.heal(fault);
+    }
+    assert_eq!(fate(&cluster, &weather, "primary-0", "primary-6"), "ok");
+}
+
+#[test]
+fn two_venues_never_share_a_port_even_while_nothing_listens() {
+    let mut venues = [Ports::new(true), Ports::new(true)];
+    let taken: BTreeSet<u16> = (0..500).map(|turn| venues[turn % 2].take().unwrap()).collect();
+    assert_eq!(taken.len(), 500);
+    assert!(taken.iter().all(|&port| port < 32_768));
+}

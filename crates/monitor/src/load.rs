@@ -1,0 +1,69 @@
+//! Traffic between two samples: by class, by holder, and how long it took.
+
+use std::collections::BTreeSet;
+
+use serde::Serialize;
+use tidewater_types::Class;
+use tidewater_types::machine::HolderLoad;
+
+use crate::Sample;
+use crate::sample::label;
+
+const LISTED_HOLDERS: usize = 12;
+const LATENCY: &str = "gateway_latency_total";
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ClassLoad {
+    pub class: Class,
+    pub admitted_per_s: f64,
+    pub throttled_per_s: f64,
+    /// The rate that a holder of weight 1 is held to, while the class is overloaded.
+    pub level_per_s: Option<f64>,
+}
+
+/// From a copy's arrival at its gateway to its outcome, rounded up to a bucket. `None` with no traffic,
+/// and [`f64::MAX`] past the last bucket.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Latency {
+    pub p50_ms: Option<f64>,
+    pub p99_ms: Option<f64>,
+}
+
+pub(crate) fn classes(before: &Sample, now: &Sample) -> [ClassLoad; 4] {
+    Class::ALL.map(|class| {
+        let filter = &[("class", class.name())];
+        let limited: BTreeSet<_> =
+            now.metrics("admission_limited", filter).filter(|(_, it)| it.value > 0.0).map(|(node, _)| node).collect();
+        let levels = now.metrics("admission_level_per_s", filter).filter(|(node, _)| limited.contains(node));
+        ClassLoad {
+            class,
+            admitted_per_s: now.rate_per_s(before, "admission_admitted_total", filter),
+            throttled_per_s: now.rate_per_s(before, "admission_throttled_total", filter),
+            level_per_s: levels.map(|(_, metric)| metric.value).reduce(f64::min),
+        }
+    })
+}
+
+/// Several workers see each holder. The one that saw the most speaks for it.
+pub(crate) fn busiest(now: &Sample) -> Vec<HolderLoad> {
+    let mut holders: Vec<&HolderLoad> = now.reports.values().flat_map(|report| &report.status.holders).collect();
+    holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
+    let mut listed = BTreeSet::new();
+    holders.into_iter().filter(|it| listed.insert((it.holder, it.class))).take(LISTED_HOLDERS).cloned().collect()
+}
+
+pub(crate) fn latency(before: &Sample, now: &Sample, class: &str) -> Latency {
+    let filter = [("class", class)];
+    let bounds: BTreeSet<&str> = now.metrics(LATENCY, &filter).filter_map(|(_, it)| label(it, "within_ms")).collect();
+    let bucket = |bound: &str| {
+        let count = now.rate_per_s(before, LATENCY, &[("class", class), ("within_ms", bound)]);
+        Some((bound.parse::<f64>().ok()?.min(f64::MAX), count))
+    };
+    let buckets: Vec<(f64, f64)> = bounds.into_iter().filter_map(bucket).collect();
+    let total = buckets.iter().map(|&(_, count)| count).fold(0.0, f64::max);
+    let quantile = |part: f64| {
+        let enough = buckets.iter().filter(|&&(_, count)| count > 0.0 && count >= part * total);
+        enough.map(|&(bound_ms, _)| bound_ms).reduce(f64::min)
+    };
+    Latency { p50_ms: quantile(0.5), p99_ms: quantile(0.99) }
+}

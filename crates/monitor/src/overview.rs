@@ -1,0 +1,126 @@
+use std::collections::{BTreeMap, BTreeSet};
+
+use serde::Serialize;
+use tidewater_config::{ClusterFile, NodeName};
+use tidewater_types::machine::HolderLoad;
+use tidewater_types::{Height, NodeId, ReplicaId, Shard};
+
+use crate::{ClassLoad, Latency, Sample, load};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Overview {
+    pub replicas: Vec<ReplicaView>,
+    /// The block that the replicas' `hash` is of: the newest of those that the most nodes showed.
+    pub hash_height: Option<Height>,
+    /// Heights at which two nodes showed different state hashes. It must always be empty.
+    pub diverged: Vec<Height>,
+    pub classes: [ClassLoad; 4],
+    pub capacity_per_s: Option<f64>,
+    pub holders: Vec<HolderLoad>,
+    pub cancel_latency: Latency,
+    pub order_latency: Latency,
+    pub connections: f64,
+    pub nodes: usize,
+    pub ready_nodes: usize,
+    /// Why each of the other nodes is not ready.
+    pub problems: Vec<(NodeName, String)>,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct ReplicaView {
+    pub replica: ReplicaId,
+    pub region: u8,
+    /// "leader", "ready", "waiting" or "down".
+    pub state: &'static str,
+    pub height: Option<u64>,
+    /// Blocks behind the highest replica.
+    pub lag_blocks: Option<u64>,
+    pub hash: Option<String>,
+    /// By shard. `None` for a worker that does not answer.
+    pub lanes: Vec<Option<Lanes>>,
+    pub cpu_cores: f64,
+    pub rss_bytes: u64,
+}
+
+/// One worker's two lanes.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Lanes {
+    pub healthy: bool,
+    /// The age of its oldest batch that is not committed.
+    pub lag_ms: f64,
+}
+
+impl Overview {
+    /// Rates are those between the two samples.
+    pub fn new(cluster: &ClusterFile, before: &Sample, now: &Sample) -> Self {
+        let mut hashes = BTreeMap::<Height, Vec<&str>>::new();
+        for (height, hash) in now.reports.values().flat_map(|report| &report.status.hashes) {
+            hashes.entry(*height).or_default().push(hash);
+        }
+        let hash_height = hashes.iter().max_by_key(|(_, shown)| shown.len()).map(|(&height, _)| height);
+        hashes.retain(|_, shown| shown.iter().collect::<BTreeSet<_>>().len() > 1);
+
+        let silent = now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
+        let waiting = now.reports.values().filter_map(|report| {
+            Some((report.node, format!("is waiting for {}", report.status.waiting_for.as_ref()?)))
+        });
+        Self {
+            replicas: ReplicaId::all().map(|it| ReplicaView::new(cluster, it, before, now, hash_height)).collect(),
+            hash_height,
+            diverged: hashes.into_keys().collect(),
+            classes: load::classes(before, now),
+            capacity_per_s: now.metrics("admission_capacity_per_s", &[]).map(|(_, it)| it.value).reduce(f64::max),
+            holders: load::busiest(now),
+            cancel_latency: load::latency(before, now, "cancel"),
+            order_latency: load::latency(before, now, "order"),
+            connections: now.metrics("gateway_connections", &[]).fold(0.0, |sum, (_, it)| sum + it.value),
+            nodes: cluster.nodes().count(),
+            ready_nodes: now.reports.values().filter(|report| report.status.waiting_for.is_none()).count(),
+            problems: silent.chain(waiting).collect(),
+        }
+    }
+
+    pub fn is_healthy(&self) -> bool {
+        self.problems.is_empty() && self.diverged.is_empty()
+    }
+}
+
+impl ReplicaView {
+    fn new(cluster: &ClusterFile, replica: ReplicaId, before: &Sample, now: &Sample, hash_height: Option<Height>) -> Self {
+        let (primary, executor) = (NodeId::Primary(replica), NodeId::Executor(replica));
+        let workers = (0..cluster.shards).map(|shard| NodeId::Worker(replica, Shard(shard)));
+        let is_ready = |node| now.reports.get(&node).is_some_and(|report| report.status.waiting_for.is_none());
+        let state = match now.gauge(primary, "leading") {
+            _ if !now.reports.contains_key(&primary) => "down",
+            _ if !is_ready(primary) || !is_ready(executor) => "waiting",
+            Some(1.0) => "leader",
+            _ => "ready",
+        };
+
+        let height = now.gauge(executor, "executor_height");
+        let highest = now.metrics("committed_height", &[]).map(|(_, it)| it.value).fold(0.0, f64::max);
+        let hashes = now.reports.get(&executor).into_iter().flat_map(|report| &report.status.hashes);
+        let lanes = |worker| {
+            let lag_ms = 1000.0 * now.gauge(worker, "lane_lag_seconds")?;
+            Some(Lanes { healthy: now.gauge(worker, "lanes_healthy")? > 0.0, lag_ms })
+        };
+
+        let (mut cpu_s, mut rss_bytes) = (0.0, 0);
+        for node in workers.clone().chain([primary]) {
+            let Some(usage) = now.reports.get(&node).map(|report| report.usage) else { continue };
+            cpu_s += before.reports.get(&node).map_or(0.0, |earlier| (usage.cpu_s - earlier.usage.cpu_s).max(0.0));
+            rss_bytes += usage.rss_bytes;
+        }
+        Self {
+            replica,
+            region: cluster.region(primary),
+            state,
+            height: height.map(|height| height as u64),
+            lag_blocks: height.map(|height| (highest - height) as u64),
+            hash: hashes.filter(|(height, _)| Some(*height) == hash_height).map(|(_, hash)| hash.clone()).next(),
+            lanes: workers.map(lanes).collect(),
+            cpu_cores: now.per_second(before, cpu_s),
+            rss_bytes,
+        }
+    }
+}

@@ -1,0 +1,59 @@
+use std::collections::BTreeMap;
+use std::time::{Duration, Instant};
+
+use tidewater_cluster::{Report, status};
+use tidewater_config::ClusterFile;
+use tidewater_types::NodeId;
+use tidewater_types::machine::Metric;
+
+/// What every node said at about one time.
+#[derive(Clone, Debug)]
+pub struct Sample {
+    pub taken: Instant,
+    pub reports: BTreeMap<NodeId, Report>,
+    /// The processes that did not answer, and why.
+    pub silent: BTreeMap<NodeId, String>,
+}
+
+/// Labels that a metric must have.
+pub(crate) type Filter<'a> = &'a [(&'a str, &'a str)];
+
+impl Sample {
+    /// Blocks for up to `patience` on a node that hangs.
+    pub fn take(cluster: &ClusterFile, patience: Duration) -> Self {
+        let mut sample = Self { taken: Instant::now(), reports: BTreeMap::new(), silent: BTreeMap::new() };
+        let processes: Vec<NodeId> = cluster.processes().collect();
+        for (&node, answer) in processes.iter().zip(status::fetch(cluster, &processes, patience)) {
+            match answer {
+                Ok(reports) => sample.reports.extend(reports.into_iter().map(|report| (report.node.0, report))),
+                Err(error) => drop(sample.silent.insert(node, format!("{error:#}"))),
+            }
+        }
+        sample
+    }
+
+    /// Each node's samples of the metric `name`.
+    pub(crate) fn metrics<'a>(&'a self, name: &'a str, filter: Filter<'a>) -> impl Iterator<Item = (NodeId, &'a Metric)> {
+        let all = self.reports.iter().flat_map(|(&node, report)| report.status.metrics.iter().map(move |it| (node, it)));
+        all.filter(move |(_, metric)| metric.name == name && filter.iter().all(|&(key, value)| label(metric, key) == Some(value)))
+    }
+
+    pub(crate) fn gauge(&self, node: NodeId, name: &str) -> Option<f64> {
+        status::metric(self.reports.get(&node)?, name)
+    }
+
+    /// How fast a counter rose since `before`, summed over nodes. One that restarted or was silent adds 0.
+    pub(crate) fn rate_per_s(&self, before: &Self, name: &str, filter: Filter<'_>) -> f64 {
+        let earlier: BTreeMap<_, _> = before.metrics(name, filter).map(|(node, it)| ((node, &it.labels), it.value)).collect();
+        let rise = |(node, metric): (NodeId, &Metric)| Some((metric.value - earlier.get(&(node, &metric.labels))?).max(0.0));
+        self.per_second(before, self.metrics(name, filter).filter_map(rise).fold(0.0, |sum, rise| sum + rise))
+    }
+
+    pub(crate) fn per_second(&self, before: &Self, amount: f64) -> f64 {
+        amount / self.taken.duration_since(before.taken).as_secs_f64().max(0.001)
+    }
+}
+
+pub(crate) fn label<'a>(metric: &'a Metric, key: &str) -> Option<&'a str> {
+    metric.labels.iter().find(|(name, _)| name == key).map(|(_, value)| value.as_str())
+}

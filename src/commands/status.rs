@@ -1,0 +1,71 @@
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+use std::time::Duration;
+
+use tidewater_config::{ClusterFile, Folder};
+use tidewater_monitor::{Lanes, Overview, ReplicaView, Sample};
+
+use super::table::{print, table};
+
+const PATIENCE: Duration = Duration::from_millis(2500);
+/// Rates are measured over this long.
+const INTERVAL: Duration = Duration::from_millis(300);
+
+#[derive(clap::Args)]
+pub struct Args {
+    /// The folder with the venue's cluster.toml
+    #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Print one JSON object
+    #[arg(long)]
+    json: bool,
+}
+
+/// Exits with 1 unless every node is ready and all hashes agree.
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
+    let before = Sample::take(&cluster, PATIENCE);
+    thread::sleep(INTERVAL);
+    let overview = Overview::new(&cluster, &before, &Sample::take(&cluster, PATIENCE));
+    if args.json {
+        print(serde_json::to_string_pretty(&overview)?)?;
+    } else {
+        describe(&overview)?;
+    }
+    Ok(if overview.is_healthy() { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+fn describe(overview: &Overview) -> std::io::Result<()> {
+    let hash = overview.hash_height.map_or("hash".to_owned(), |height| format!("hash at {height}"));
+    let head = ["replica", "region", "state", "height", "lag", &hash, "lanes", "cores", "memory"];
+    table(head, overview.replicas.iter().map(row))?;
+
+    let admitted: f64 = overview.classes.iter().map(|class| class.admitted_per_s).sum();
+    let throttled: f64 = overview.classes.iter().map(|class| class.throttled_per_s).sum();
+    print(format_args!(
+        "\n{} of {} nodes are ready. {admitted:.0} messages a second admitted, {throttled:.0} throttled.",
+        overview.ready_nodes, overview.nodes
+    ))?;
+    for height in &overview.diverged {
+        print(format_args!("STATE HASHES DIFFER at block {height}"))?;
+    }
+    overview.problems.iter().try_for_each(|(node, problem)| print(format_args!("{} {problem}", node.0)))
+}
+
+fn row(replica: &ReplicaView) -> [String; 9] {
+    let number = |value: Option<u64>| value.map_or("-".to_owned(), |value| value.to_string());
+    let lanes =
+        |lanes: &Option<Lanes>| lanes.map_or("down", |lanes| if lanes.healthy { "ok" } else { "slow" });
+    [
+        replica.replica.to_string(),
+        replica.region.to_string(),
+        replica.state.to_owned(),
+        number(replica.height),
+        number(replica.lag_blocks),
+        format!("{:.16}", replica.hash.as_deref().unwrap_or("-")),
+        replica.lanes.iter().map(lanes).collect::<Vec<_>>().join(" "),
+        format!("{:.1}", replica.cpu_cores),
+        format!("{} MB", replica.rss_bytes / 1_000_000),
+    ]
+}
