@@ -1,0 +1,158 @@
+//! The engine against the reference model, and against a twin that is restored from snapshots.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rand::prelude::*;
+use tidewater_engine::Engine;
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::*;
+
+use crate::generate::Traffic;
+use crate::reference::Reference;
+use crate::venue::{assert_conserved, genesis, restored};
+
+const BLOCKS: usize = 120;
+
+struct Trial {
+    seed: u64,
+    traffic: Traffic,
+    engine: Engine,
+    twin: Engine,
+    reference: Reference,
+    /// The books, as a reader of the blocks would keep them.
+    levels: BTreeMap<(MarketId, Side, Price), u64>,
+    /// The kinds of record seen.
+    seen: BTreeSet<String>,
+}
+
+fn variant(value: impl std::fmt::Debug) -> String {
+    format!("{value:?}").chars().take_while(|letter| letter.is_alphabetic()).collect()
+}
+
+fn kind(record: &Record) -> String {
+    match record {
+        Record::Ran { effect: Effect::Rejected(rejection), .. } => variant(rejection),
+        Record::Ran { effect, .. } => variant(effect),
+        Record::Removed { cause, .. } => format!("Removed{}", variant(cause)),
+        Record::Fill(fill) if fill.maker.order.is_none() => "Deleveraged".into(),
+        Record::Fill(fill) if fill.taker.order.is_none() => "Liquidated".into(),
+        Record::Insurance { amount, .. } if amount.0 < 0 => "Penalty".into(),
+        record => variant(record),
+    }
+}
+
+impl Trial {
+    fn commit(&mut self, time: u64, batch: &[Routed]) {
+        self.reference.advance(time);
+        let expected = self.reference.apply(batch);
+        for engine in [&mut self.engine, &mut self.twin] {
+            let mut notices = Vec::new();
+            engine.advance(time);
+            engine.apply(batch, &mut |gateway, notice| notices.push((gateway, notice)));
+            assert_eq!(notices, expected, "seed {}", self.seed);
+        }
+    }
+
+    fn seal(&mut self) {
+        let (seed, mut notices) = (self.seed, Vec::new());
+        let block = self.engine.seal(&mut |gateway, notice| notices.push((gateway, notice)));
+        let (expected_notices, expected) = self.reference.seal();
+        let mut expected = expected.into_iter();
+        for record in block.records().map(Result::unwrap) {
+            self.seen.insert(kind(&record));
+            match record {
+                Record::Level { market, side, price, size: 0 } => {
+                    _ = self.levels.remove(&(market, side, price));
+                }
+                Record::Level { market, side, price, size } => {
+                    _ = self.levels.insert((market, side, price), size);
+                }
+                record => {
+                    assert_eq!(Some(record), expected.next(), "seed {seed}, block {}", block.header.height)
+                }
+            }
+        }
+        assert_eq!(expected.next(), None, "seed {seed}");
+        assert_eq!(notices, expected_notices, "seed {seed}");
+        assert_eq!(self.twin.seal(&mut |_, _| {}), block, "seed {seed}: the restored twin differs");
+        if self.traffic.one_in(15) {
+            self.twin = restored(&self.twin.snapshot());
+        }
+        assert_conserved(&self.engine, self.reference.deposits());
+
+        let mut levels = BTreeMap::new();
+        for market in self.reference.audit().markets {
+            let book = self.reference.book(market.id);
+            for (side, its) in [(Side::Buy, book.bids), (Side::Sell, book.asks)] {
+                levels.extend(its.into_iter().map(|(price, size)| ((market.id, side, price), size)));
+            }
+        }
+        assert_eq!(self.levels, levels, "seed {seed}");
+    }
+
+    fn ask(&mut self) {
+        let asker = SenderId(self.traffic.rng.random_range(0..16u32).saturating_sub(8));
+        for (query, answer) in self.reference.answers(asker) {
+            for engine in [&self.engine, &self.twin] {
+                assert_eq!(
+                    engine.query(asker, &query).as_ref(),
+                    Some(&answer),
+                    "seed {}: {query:?}",
+                    self.seed
+                );
+            }
+        }
+        for &Entry { sender, key, .. } in self.traffic.made.iter().rev().step_by(7).take(40) {
+            for engine in [&self.engine, &self.twin] {
+                assert_eq!(
+                    engine.fate(sender, key),
+                    self.reference.fate(OrderRef { sender, key }),
+                    "seed {}",
+                    self.seed
+                );
+            }
+        }
+    }
+}
+
+fn run(seed: u64) -> BTreeSet<String> {
+    let genesis = genesis();
+    let mut trial = Trial {
+        seed,
+        traffic: Traffic::new(seed),
+        engine: Engine::new(&genesis),
+        twin: restored(&Engine::new(&genesis).snapshot()),
+        reference: Reference::new(&genesis),
+        levels: BTreeMap::new(),
+        seen: BTreeSet::new(),
+    };
+    let set_up = trial.traffic.set_up();
+    trial.commit(trial.traffic.now, &set_up);
+    for _ in 0..BLOCKS {
+        trial.seal();
+        for _ in 0..trial.traffic.rng.random_range(0..4) {
+            let (time, batch) = (trial.traffic.tick(), trial.traffic.batch());
+            trial.commit(time, &batch);
+        }
+        trial.ask();
+    }
+    trial.commit(u64::MAX, &set_up);
+    trial.seal();
+    trial.seen
+}
+
+/// `ENGINE_SEEDS=100000` runs more seeds.
+#[test]
+fn the_engine_agrees_with_the_reference_model() {
+    let seeds = std::env::var("ENGINE_SEEDS").map_or(400, |seeds| seeds.parse().expect("a number of seeds"));
+    let seen: BTreeSet<String> = (0..seeds).flat_map(run).collect();
+    let wanted = "Placed Cancelled Swept Registered Opened Listed Done Duplicate Expired Fill Level Funding \
+        Liquidated Penalty Insurance Deleveraged NotAuthorised UnknownAccount UnknownMarket UnknownSender \
+        OrderGone CancelledFirst WouldTake CannotFill WouldNotReduce Margin PriceBand TooSmall Halted \
+        StaleOracle AlreadyExists OutOfRange Superseded RemovedReplaced RemovedCancelAll RemovedDeadMan \
+        RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation";
+    for kind in wanted.split_whitespace() {
+        assert!(seen.contains(kind), "the traffic never caused {kind}");
+    }
+}

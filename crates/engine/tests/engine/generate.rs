@@ -1,0 +1,289 @@
+//! Seeded traffic for a tiny, thinly funded venue: mostly sensible, and often late, repeated or absurd.
+
+use rand::prelude::*;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::batch::Routed;
+use tidewater_types::venue::{Budgets, MarketSpec};
+use tidewater_types::*;
+
+use crate::venue::{START, public_key};
+
+const MARKETS: u16 = 3;
+/// Account `n` belongs to sender `2 + n % OWNERS`.
+const ACCOUNTS: u32 = 8;
+const OWNERS: u32 = 4;
+const SENDERS: u32 = 9;
+
+pub struct Traffic {
+    pub rng: Xoshiro256PlusPlus,
+    pub now: u64,
+    /// Prices, sizes and money are all near their limits.
+    huge: bool,
+    marks: Vec<u32>,
+    pub made: Vec<Entry>,
+    /// Made, but overtaken by what follows.
+    delayed: Vec<Entry>,
+}
+
+impl Traffic {
+    pub fn new(seed: u64) -> Self {
+        let huge = seed % 4 == 3;
+        let marks = vec![if huge { u32::MAX / 4 * 3 } else { 1000 }; MARKETS.into()];
+        Self {
+            rng: Xoshiro256PlusPlus::seed_from_u64(seed),
+            now: START,
+            huge,
+            marks,
+            made: vec![],
+            delayed: vec![],
+        }
+    }
+
+    pub fn one_in(&mut self, n: u32) -> bool {
+        self.rng.random_ratio(1, n)
+    }
+
+    fn pick<T: Clone>(&mut self, values: &[T]) -> T {
+        values.choose(&mut self.rng).unwrap().clone()
+    }
+
+    /// `usual`, but now and then one of `odd`.
+    fn mostly<T: Clone>(&mut self, usual: T, odd: &[T]) -> T {
+        if self.one_in(25) { self.pick(odd) } else { usual }
+    }
+
+    fn number(&mut self, below: u32) -> u32 {
+        let usual = self.rng.random_range(0..below);
+        self.mostly(usual, &[0, below, below + 1, u32::MAX])
+    }
+
+    fn maybe<T>(&mut self, make: impl FnOnce(&mut Self) -> T) -> Option<T> {
+        self.one_in(2).then(|| make(self))
+    }
+
+    pub fn tick(&mut self) -> u64 {
+        let step = self.rng.random_range(0..200);
+        let step = self.mostly(step, &[3_000, 3_000, 9_990, 12_000, 31_000, 3_600_000]);
+        self.now += step;
+        self.mostly(self.now, &[0])
+    }
+
+    pub fn set_up(&mut self) -> Vec<Routed> {
+        let mut operations: Vec<_> =
+            (0..MARKETS).map(|market| Operation::ListMarket(self.spec(market))).collect();
+        operations.extend(
+            (2..SENDERS).map(|sender| Operation::Onboard { public_key: public_key(sender), weight: 1 }),
+        );
+        for account in 0..ACCOUNTS {
+            operations.push(Operation::OpenAccount {
+                owner: SenderId(2 + account % OWNERS),
+                deposit: self.money(),
+            });
+        }
+        let entries = (0..).zip(operations).map(|(n, operation)| Entry {
+            sender: SenderId::OPERATOR,
+            key: Key::new(self.now, n),
+            action: Action::Operate(operation.into()),
+        });
+        entries.map(|entry| Routed { gateway: GatewayId(0), entry }).collect()
+    }
+
+    pub fn batch(&mut self) -> Vec<Routed> {
+        let mut batch = Vec::new();
+        for _ in 0..self.rng.random_range(0..12) {
+            let entry = match self.rng.random_range(0..20) {
+                0..=1 if !self.delayed.is_empty() => {
+                    self.delayed.swap_remove(self.rng.random_range(0..self.delayed.len()))
+                }
+                2 if !self.made.is_empty() => {
+                    let again = self.recent();
+                    if self.one_in(4) { Entry { action: self.entry().action, ..again } } else { again }
+                }
+                roll => {
+                    let entry = self.entry();
+                    self.made.push(entry.clone());
+                    if roll >= 18 {
+                        self.delayed.push(entry);
+                        continue;
+                    }
+                    entry
+                }
+            };
+            batch.push(Routed { gateway: GatewayId(self.rng.random_range(0..3)), entry });
+        }
+        batch
+    }
+
+    fn recent(&mut self) -> Entry {
+        let span = self.pick(&[3, 20, 200]).min(self.made.len());
+        self.made[self.made.len() - 1 - self.rng.random_range(0..span)].clone()
+    }
+
+    fn key(&mut self) -> Key {
+        let usual = self.now - self.rng.random_range(0..3);
+        let created =
+            self.mostly(usual, &[0, self.now - 10_001, self.now - 10_000, self.now - 9_950, self.now + 900]);
+        let created = if self.one_in(2000) { (1 << 48) - 1 } else { created };
+        Key::new(created, self.rng.random::<u128>() >> self.pick(&[0, 125]))
+    }
+
+    fn market(&mut self) -> MarketId {
+        MarketId(self.number(MARKETS.into()) as u16)
+    }
+
+    fn money(&mut self) -> Money {
+        Money(self.rng.random_range(1..=1i128 << if self.huge { 82 } else { 14 }))
+    }
+
+    fn time(&mut self) -> u64 {
+        let usual = self.now + self.rng.random_range(0..3000);
+        self.mostly(usual, &[0, self.now - 1, u64::MAX])
+    }
+
+    fn spec(&mut self, number: u16) -> MarketSpec {
+        let taker_fee_ppm = self.pick(&[0, 500, 50_000]);
+        MarketSpec {
+            symbol: format!("M{number}"),
+            tick_micros: if self.huge { 65_536 } else { self.pick(&[1, 7]) },
+            lot_micros: 1_000_000,
+            min_size: Size(self.pick(&[1, 2])),
+            band_bps: self.pick(&[500, 2000, 10_000]),
+            max_leverage: self.pick(&[1, 10, 20, 50, 200]),
+            maker_fee_ppm: self.pick(&[-taker_fee_ppm, 0, 200]),
+            taker_fee_ppm,
+            price: Price(self.marks[0]),
+        }
+    }
+
+    fn order(&mut self, account: AccountId) -> Order {
+        use TimeInForce::*;
+        let (market, side) = (self.market(), self.pick(&[Side::Buy, Side::Sell]));
+        let time_in_force = self.pick(&[
+            GoodTillCancelled,
+            GoodTillCancelled,
+            PostOnly,
+            PostOnly,
+            ImmediateOrCancel,
+            FillOrKill,
+            Market,
+        ]);
+        let mark = u64::from(self.marks[usize::from(market.0 % MARKETS)]);
+        let near = (mark * (1000 + 5 * self.rng.random_range(0..=8) - 20) / 1000).min(u32::MAX.into()) as u32;
+        let price = if time_in_force == Market { self.rng.random_range(0..400) } else { near };
+        let size = self.rng.random_range(1..=if self.huge { u32::MAX } else { 30 });
+        Order {
+            account,
+            market,
+            side,
+            time_in_force,
+            reduce_only: self.one_in(7),
+            self_trade: self.pick(&[
+                SelfTrade::CancelResting,
+                SelfTrade::CancelIncoming,
+                SelfTrade::CancelBoth,
+            ]),
+            price: Price(self.mostly(price, &[0, 1, near / 2, near.saturating_add(near / 9), u32::MAX])),
+            size: Size(self.mostly(size, &[0, 1, u32::MAX])),
+        }
+    }
+
+    fn prices(&mut self) -> Action {
+        let mut prices = Vec::new();
+        for market in 0..MARKETS {
+            let swing = self.pick(&[2, 5, 20, 20, 60, 300]);
+            let mark = &mut self.marks[usize::from(market)];
+            let moved = u64::from(*mark) * self.rng.random_range(1000 - swing..=1000 + swing) / 1000;
+            *mark = moved.clamp(20, u32::MAX.into()) as u32;
+            prices.push((MarketId(market), Price(*mark)));
+        }
+        prices.retain(|_| self.rng.random_ratio(9, 10));
+        if self.one_in(30) {
+            prices.push((self.market(), Price(self.pick(&[0, 1, u32::MAX]))));
+        }
+        Action::Prices(prices)
+    }
+
+    fn operation(&mut self) -> Operation {
+        let usual = self.money();
+        let amount = self.mostly(usual, &[0, -1, i128::MIN, i128::MAX, 1 << 90].map(Money));
+        match self.rng.random_range(0..24) {
+            0 => Operation::Onboard { public_key: public_key(self.number(20)), weight: self.number(3) },
+            1 => Operation::OpenAccount { owner: SenderId(self.number(SENDERS)), deposit: amount },
+            2 => Operation::FundInsurance { amount: Money(amount.0 / 16) },
+            3 => Operation::Halt { market: self.market() },
+            4..=8 => Operation::Resume { market: self.market() },
+            9 => Operation::SetWeight { holder: HolderId(self.number(SENDERS + 2)), weight: self.number(3) },
+            10 => Operation::SetCapacity { per_second: self.number(3) },
+            11 => Operation::SetBudgets(Budgets(self.pick(&[
+                [25; 4],
+                [255; 4],
+                [0, 50, 25, 25],
+                [100, 100, 100, 56],
+            ]))),
+            12 => {
+                let number = self.rng.random_range(0..6);
+                let mut spec = self.spec(number);
+                match self.rng.random_range(0..12) {
+                    0 => spec.symbol = self.pick(&["", "two words", "é", &"X".repeat(33)]).into(),
+                    1 => spec.tick_micros = self.pick(&[0, 1 << 39, u64::MAX]),
+                    2 => spec.lot_micros = self.pick(&[0, 3, u64::MAX]),
+                    3 => spec.min_size = Size(self.pick(&[0, u32::MAX])),
+                    4 => spec.band_bps = self.pick(&[0, u16::MAX]),
+                    5 => spec.max_leverage = self.pick(&[0, u16::MAX]),
+                    6 => spec.maker_fee_ppm = self.pick(&[i32::MIN, i32::MAX]),
+                    7 => spec.taker_fee_ppm = self.pick(&[i32::MIN, i32::MAX]),
+                    8 => spec.price = Price(self.pick(&[0, u32::MAX])),
+                    _ => {}
+                }
+                Operation::ListMarket(spec)
+            }
+            _ => Operation::Deposit { account: AccountId(self.number(ACCOUNTS)), amount },
+        }
+    }
+
+    fn entry(&mut self) -> Entry {
+        let account = AccountId(self.number(ACCOUNTS));
+        let owner = SenderId(2 + account.0 % OWNERS);
+        let usual = SenderId(2 + OWNERS + account.0 % 2);
+        let agent = self.mostly(usual, &[0, 3, 8, 9, 10, u32::MAX].map(SenderId));
+        let trader = self.pick(&[owner, owner, agent]);
+        let (sender, action) = match self.rng.random_range(0..100) {
+            0..12 if !self.made.is_empty() => {
+                let target = self.recent();
+                (target.sender, Action::Cancel { order: target.key })
+            }
+            12..22 if !self.made.is_empty() => {
+                let target = self.recent();
+                let account = if let Action::Place(order) = target.action { order.account } else { account };
+                (target.sender, Action::Replace { old: target.key, order: self.order(account) })
+            }
+            22 => (trader, Action::Cancel { order: self.key() }),
+            23..25 => {
+                let (account, agent) = (self.maybe(|_| account), self.one_in(4).then_some(agent));
+                (trader, Action::CancelAll { account, market: self.maybe(Self::market), agent })
+            }
+            25 => (trader, Action::DeadMan { at: self.maybe(Self::time) }),
+            26..31 => {
+                let markets = (0..self.pick(&[0, 0, 1, 3])).map(|_| self.market()).collect();
+                (owner, Action::Grant { account, agent, markets, expires: self.maybe(Self::time) })
+            }
+            31 => (owner, Action::Revoke { account, agent }),
+            32 => (trader, Action::MintAgent { public_key: public_key(self.number(20)) }),
+            33..35 => {
+                let usual = self.money();
+                (
+                    trader,
+                    Action::Withdraw {
+                        account,
+                        amount: self.mostly(usual, &[0, i128::MIN, i128::MAX].map(Money)),
+                    },
+                )
+            }
+            35..41 => (SenderId::ORACLE, self.prices()),
+            41..45 => (SenderId::OPERATOR, Action::Operate(self.operation().into())),
+            _ => (trader, Action::Place(self.order(account))),
+        };
+        Entry { sender: self.mostly(sender, &[agent, owner]), key: self.key(), action }
+    }
+}

@@ -1,0 +1,7 @@
+mod equivalence;
+mod generate;
+mod reference;
+mod scale;
+mod script;
+mod snapshots;
+mod venue;

@@ -1,0 +1,251 @@
+//! Every action but orders and their cancels.
+
+use tidewater_types::Rejection::*;
+use tidewater_types::action::Operation;
+use tidewater_types::block::{Record, Removal};
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::*;
+
+use super::{Account, Exchange, Market, Open, ensure};
+
+fn check_price(spec: &MarketSpec, price: Price) -> Result<(), Rejection> {
+    let value = u128::from(spec.tick_micros) * u128::from(spec.lot_micros) / 1_000_000 * u128::from(price.0);
+    ensure(value > 0 && value <= 1 << 48, OutOfRange)
+}
+
+impl Exchange {
+    pub fn check_sender(&self, sender: SenderId) -> Result<(), Rejection> {
+        ensure((sender.0 as usize) < self.senders.len(), UnknownSender)
+    }
+
+    pub fn check_market(&self, market: MarketId) -> Result<(), Rejection> {
+        ensure(usize::from(market.0) < self.markets.len(), UnknownMarket)
+    }
+
+    pub fn owner(&self, account: AccountId) -> Result<SenderId, Rejection> {
+        Ok(self.accounts.get(account.0 as usize).ok_or(UnknownAccount)?.owner)
+    }
+
+    pub fn may_read(&self, asker: SenderId, account: AccountId) -> bool {
+        let is_agent = self.grants.contains_key(&(account, asker));
+        self.owner(account).is_ok_and(|owner| owner == asker || asker.0 == 0 || is_agent)
+    }
+
+    pub fn note_removal(&mut self, Open { name, order }: &Open, cause: Removal) {
+        let Order { account, market, size, .. } = *order;
+        self.records.push(Record::Removed { order: *name, account, market, size, cause });
+    }
+
+    pub fn sweep(&mut self, cause: Removal, is_swept: impl Fn(&Open) -> bool) -> Effect {
+        let mut swept: Vec<Open> = self.open.extract_if(.., |open| is_swept(open)).collect();
+        swept.sort_by_key(|open| (open.order.account, open.name.sender, open.order.market, open.name.key));
+        swept.iter().for_each(|open| self.note_removal(open, cause));
+        Effect::Swept { orders: swept.len() as u32 }
+    }
+
+    pub fn run_timers(&mut self) {
+        let mut switches: Vec<_> =
+            self.dead_men.iter().filter_map(|(&sender, (_, at))| Some(((*at)?, sender))).collect();
+        switches.retain(|&(at, _)| at < self.now);
+        switches.sort();
+        for (at, sender) in switches {
+            self.dead_men.get_mut(&sender).unwrap().1 = None;
+            self.cancel_alls.push((Some(sender), None, None, Key::new(at, 0)));
+            self.sweep(Removal::DeadMan, |open| open.name.sender == sender);
+        }
+        let mut expiries: Vec<_> =
+            self.grants.iter().filter_map(|(&pair, (_, at))| Some(((*at)?, pair))).collect();
+        expiries.retain(|&(at, _)| at < self.now);
+        expiries.sort();
+        for (_, pair) in expiries {
+            self.grants.remove(&pair);
+            self.sweep(Removal::GrantExpired, |open| (open.order.account, open.name.sender) == pair);
+        }
+    }
+
+    pub fn act(&mut self, entry: &Entry, concerned: &mut Option<AccountId>) -> Result<Effect, Rejection> {
+        let (sender, key) = (entry.sender, entry.key);
+        if let Action::Grant { account, .. }
+        | Action::Revoke { account, .. }
+        | Action::Withdraw { account, .. } = entry.action
+        {
+            *concerned = Some(account);
+            ensure(self.owner(account)? == sender, NotAuthorised)?;
+        }
+        if let Action::Grant { agent, .. } | Action::Revoke { agent, .. } = entry.action {
+            self.check_sender(agent)?;
+            ensure(agent != sender, OutOfRange)?;
+        }
+        match entry.action.clone() {
+            Action::CancelAll { account, market, agent } => {
+                *concerned = account.filter(|&account| self.may_read(sender, account));
+                let whose = match account {
+                    Some(account) if self.owner(account)? == sender => agent,
+                    _ if agent.unwrap_or(sender) == sender => Some(sender),
+                    _ => return Err(NotAuthorised),
+                };
+                agent.map_or(Ok(()), |agent| self.check_sender(agent))?;
+                market.map_or(Ok(()), |market| self.check_market(market))?;
+                self.cancel_alls.push((whose, account, market, key));
+                return Ok(
+                    self.sweep(Removal::CancelAll, |open| open.is_under(&(whose, account, market, key)))
+                );
+            }
+            Action::DeadMan { at } => {
+                ensure(self.dead_men.get(&sender).is_none_or(|&(latest, _)| latest <= key), Superseded)?;
+                self.dead_men.insert(sender, (key, at));
+            }
+            Action::Grant { account, agent, mut markets, expires } => {
+                markets.iter().try_for_each(|&market| self.check_market(market))?;
+                ensure(expires.unwrap_or(u64::MAX) >= self.now, OutOfRange)?;
+                let latest = self.latest_delegation.entry((account, agent)).or_default();
+                ensure(*latest <= key, Superseded)?;
+                *latest = key;
+                markets.sort();
+                markets.dedup();
+                self.sweep(Removal::Revoked, |Open { name, order }| {
+                    (order.account, name.sender) == (account, agent)
+                        && !markets.is_empty()
+                        && !markets.contains(&order.market)
+                });
+                self.grants.insert((account, agent), (markets, expires));
+            }
+            Action::Revoke { account, agent } => {
+                let latest = self.latest_delegation.entry((account, agent)).or_default();
+                *latest = key.max(*latest);
+                self.grants.remove(&(account, agent));
+                return Ok(self.sweep(Removal::Revoked, |open| {
+                    (open.order.account, open.name.sender) == (account, agent)
+                }));
+            }
+            Action::MintAgent { public_key } => {
+                ensure(self.senders[sender.0 as usize].1.0 == sender.0, NotAuthorised)?;
+                return self.register(public_key, sender.0);
+            }
+            Action::Withdraw { account, amount: Money(amount) } => {
+                ensure(amount > 0, OutOfRange)?;
+                ensure(
+                    self.account(account).positions.keys().all(|&market| !self.is_stale(market)),
+                    StaleOracle,
+                )?;
+                ensure(amount <= self.equity(account) - self.initial(account), Margin)?;
+                ensure(amount <= self.account(account).balance && amount <= self.deposits, Margin)?;
+                self.accounts[account.0 as usize].balance -= amount;
+                self.deposits -= amount;
+            }
+            Action::Prices(prices) => {
+                ensure(sender.0 == 1, NotAuthorised)?;
+                for &(market, price) in &prices {
+                    self.check_market(market)?;
+                    check_price(&self.market(market).spec, price)?;
+                }
+                for (market, price) in prices {
+                    let market = &mut self.markets[usize::from(market.0)];
+                    if market.price_key <= key {
+                        (market.mark, market.price_key, market.priced_at) = (price.0.into(), key, self.now);
+                    }
+                }
+            }
+            Action::Operate(operation) => {
+                ensure(sender.0 == 0, NotAuthorised)?;
+                return self.operate(*operation, concerned);
+            }
+            Action::Place(_) | Action::Replace { .. } | Action::Cancel { .. } => unreachable!(),
+        }
+        Ok(Effect::Done)
+    }
+
+    fn register(&mut self, public_key: PublicKey, holder: u32) -> Result<Effect, Rejection> {
+        ensure(self.senders.iter().all(|&(known, _)| known != public_key), AlreadyExists)?;
+        self.senders.push((public_key, HolderId(holder)));
+        Ok(Effect::Registered { sender: SenderId(self.senders.len() as u32 - 1) })
+    }
+
+    fn take_in(&mut self, Money(amount): Money) -> Result<i128, Rejection> {
+        ensure(amount >= 0 && self.deposits.saturating_add(amount) <= 1 << 90, OutOfRange)?;
+        self.deposits += amount;
+        Ok(amount)
+    }
+
+    fn weigh(&mut self, holder: HolderId, weight: u32) {
+        self.policy.weights.push((holder, weight));
+        self.policy.weights.retain(|&(other, its)| its != 1 && (other != holder || its == weight));
+        self.policy.weights.sort();
+        self.policy.weights.dedup();
+    }
+
+    fn operate(
+        &mut self,
+        operation: Operation,
+        concerned: &mut Option<AccountId>,
+    ) -> Result<Effect, Rejection> {
+        match operation {
+            Operation::Onboard { public_key, weight } => {
+                ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;
+                let holder = self.senders.len() as u32;
+                let effect = self.register(public_key, holder)?;
+                self.weigh(HolderId(holder), weight);
+                return Ok(effect);
+            }
+            Operation::OpenAccount { owner, deposit } => {
+                self.check_sender(owner)?;
+                let (account, balance) = (AccountId(self.accounts.len() as u32), self.take_in(deposit)?);
+                self.accounts.push(Account { owner, balance, positions: Default::default() });
+                *concerned = Some(account);
+                return Ok(Effect::Opened { account });
+            }
+            Operation::Deposit { account, amount } => {
+                *concerned = Some(account);
+                self.owner(account)?;
+                self.accounts[account.0 as usize].balance += self.take_in(amount)?;
+            }
+            Operation::FundInsurance { amount } => self.insurance += self.take_in(amount)?,
+            Operation::ListMarket(spec) => return self.list(spec),
+            Operation::Halt { market } | Operation::Resume { market } => {
+                self.check_market(market)?;
+                self.markets[usize::from(market.0)].halted = matches!(operation, Operation::Halt { .. });
+            }
+            Operation::SetWeight { holder, weight } => {
+                ensure(self.senders.iter().any(|&(_, known)| known == holder), UnknownSender)?;
+                ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;
+                self.weigh(holder, weight);
+            }
+            Operation::SetCapacity { per_second } => {
+                ensure(per_second != 0, OutOfRange)?;
+                self.policy.capacity = per_second;
+            }
+            Operation::SetBudgets(budgets) => {
+                let parts = budgets.0.map(i32::from);
+                ensure(parts.iter().all(|&part| part > 0) && parts.iter().sum::<i32>() == 100, OutOfRange)?;
+                self.policy.budgets = budgets;
+            }
+        }
+        Ok(Effect::Done)
+    }
+
+    fn list(&mut self, spec: MarketSpec) -> Result<Effect, Rejection> {
+        let product = u128::from(spec.tick_micros) * u128::from(spec.lot_micros);
+        let (maker, taker) = (i64::from(spec.maker_fee_ppm), i64::from(spec.taker_fee_ppm));
+        let rules = [
+            product % 1_000_000 == 0 && product <= 10u128.pow(18),
+            !spec.symbol.is_empty() && spec.symbol.len() <= 32,
+            spec.symbol.chars().all(|letter| ('!'..='~').contains(&letter)),
+            spec.min_size.0 != 0 && spec.band_bps != 0 && spec.max_leverage != 0,
+            spec.band_bps <= 10_000 && spec.max_leverage <= 200,
+            taker >= 0 && maker + taker >= 0 && maker.max(taker) <= 50_000,
+        ];
+        ensure(!rules.contains(&false), OutOfRange)?;
+        check_price(&spec, spec.price)?;
+        ensure(self.markets.iter().all(|market| market.spec.symbol != spec.symbol), AlreadyExists)?;
+        let (mark, priced_at) = (spec.price.0.into(), self.now);
+        self.markets.push(Market {
+            spec,
+            mark,
+            priced_at,
+            price_key: Key::default(),
+            halted: false,
+            premiums: vec![],
+        });
+        Ok(Effect::Listed { market: MarketId(self.markets.len() as u16 - 1) })
+    }
+}

@@ -1,0 +1,218 @@
+//! The rules of `docs/trading.md`, written as plainly as possible and with none of the engine's code.
+//!
+//! It scans lists, caches nothing, forgets nothing, pays funding account by account, and undoes a
+//! fill-or-kill by copying the whole exchange. It has no limits on work per block, so it agrees with the
+//! engine on venues too small to reach them.
+
+mod actions;
+mod risk;
+mod trading;
+mod views;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::peer::Notice;
+use tidewater_types::venue::{Genesis, MarketSpec, Policy};
+use tidewater_types::*;
+
+#[derive(Clone)]
+struct Market {
+    spec: MarketSpec,
+    mark: i128,
+    priced_at: u64,
+    price_key: Key,
+    halted: bool,
+    premiums: Vec<i128>,
+}
+
+#[derive(Clone)]
+struct Account {
+    owner: SenderId,
+    balance: i128,
+    /// Size and cost.
+    positions: BTreeMap<MarketId, (i128, i128)>,
+}
+
+#[derive(Clone)]
+struct Open {
+    name: OrderRef,
+    /// With the size that remains.
+    order: Order,
+}
+
+/// Whose orders, on which account, in which market, and below which key.
+type CancelAll = (Option<SenderId>, Option<AccountId>, Option<MarketId>, Key);
+
+#[derive(Clone, Default)]
+struct Exchange {
+    now: u64,
+    senders: Vec<(PublicKey, HolderId)>,
+    policy: Policy,
+    markets: Vec<Market>,
+    accounts: Vec<Account>,
+    /// Oldest first.
+    open: Vec<Open>,
+    grants: BTreeMap<(AccountId, SenderId), (Vec<MarketId>, Option<u64>)>,
+    latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
+    dead_men: BTreeMap<SenderId, (Key, Option<u64>)>,
+    cancel_alls: Vec<CancelAll>,
+    deposits: i128,
+    fees: i128,
+    insurance: i128,
+    records: Vec<Record>,
+}
+
+#[derive(Default)]
+pub struct Reference {
+    exchange: Exchange,
+    height: u64,
+    sealed_at: u64,
+    fates: BTreeMap<OrderRef, Fate>,
+    cancelled_early: BTreeSet<OrderRef>,
+    failed_replaces: BTreeMap<OrderRef, Rejection>,
+    queue: Vec<Routed>,
+    echoes: Vec<(GatewayId, OrderRef)>,
+}
+
+pub type Notices = Vec<(GatewayId, Notice)>;
+
+fn ensure(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
+    condition.then_some(()).ok_or(rejection)
+}
+
+fn name(entry: &Entry) -> OrderRef {
+    OrderRef { sender: entry.sender, key: entry.key }
+}
+
+/// The step of the seal in which an action runs, or 0 if it runs at once.
+fn step(action: &Action) -> u8 {
+    use action::Operation::{Deposit, FundInsurance, OpenAccount};
+    match action {
+        Action::Prices(_) => 1,
+        Action::Operate(op) if matches!(**op, OpenAccount { .. } | Deposit { .. } | FundInsurance { .. }) => {
+            2
+        }
+        Action::Place(_) | Action::Replace { .. } if action.class() == Some(Class::Make) => 3,
+        Action::Place(_) | Action::Replace { .. } => 4,
+        Action::Withdraw { .. } | Action::Grant { .. } | Action::MintAgent { .. } => 5,
+        _ => 0,
+    }
+}
+
+impl Reference {
+    pub fn new(genesis: &Genesis) -> Self {
+        let senders = vec![(genesis.operator, HolderId(0)), (genesis.oracle, HolderId(1))];
+        Self { exchange: Exchange { senders, ..Exchange::default() }, ..Self::default() }
+    }
+
+    pub fn advance(&mut self, time: u64) {
+        self.exchange.now = self.exchange.now.max(time);
+    }
+
+    pub fn fate(&self, name: OrderRef) -> Fate {
+        if name.key.created() < self.sealed_at.saturating_sub(12_000) / 32 * 32 {
+            return Fate::TooOld;
+        }
+        let is_late = self.exchange.now > name.key.created() + 10_000;
+        self.fates.get(&name).copied().unwrap_or(if is_late { Fate::NeverRan } else { Fate::Unseen })
+    }
+
+    fn notice(&self, gateway: GatewayId, name: OrderRef) -> (GatewayId, Notice) {
+        (gateway, Notice { sender: name.sender, key: name.key, fate: self.fate(name) })
+    }
+
+    pub fn apply(&mut self, batch: &[Routed]) -> Notices {
+        let mut notices = Vec::new();
+        for routed @ Routed { gateway, entry } in batch {
+            let name @ OrderRef { sender, key } = name(entry);
+            match self.fate(name) {
+                Fate::NeverRan | Fate::TooOld => self.exchange.records.push(Record::Expired { sender, key }),
+                Fate::Ran { .. } => self.exchange.records.push(Record::Duplicate { sender, key }),
+                Fate::Committed { .. } => {
+                    self.exchange.records.push(Record::Duplicate { sender, key });
+                    self.echoes.push((*gateway, name));
+                }
+                Fate::Unseen if step(&entry.action) == 0 => self.run(entry),
+                Fate::Unseen => {
+                    self.fates.insert(name, Fate::Committed { content: entry.action.fingerprint() });
+                    self.queue.push(routed.clone());
+                    if let Action::Replace { old, .. } = entry.action {
+                        match self.cancel(name, old) {
+                            Ok(Some(open)) => {
+                                self.exchange.note_removal(&open, Removal::Replaced { by: key })
+                            }
+                            Ok(None) => {}
+                            Err(rejection) => drop(self.failed_replaces.insert(name, rejection)),
+                        }
+                    }
+                }
+            }
+            notices.push(self.notice(*gateway, name));
+        }
+        notices
+    }
+
+    /// The records lack the levels, which tests compare through the books.
+    pub fn seal(&mut self) -> (Notices, Vec<Record>) {
+        let mut notices = Vec::new();
+        let queue = std::mem::take(&mut self.queue);
+        self.exchange.run_timers();
+        for now in 1..=5 {
+            match now {
+                2 => self.exchange.fund(self.sealed_at),
+                4 => self.exchange.liquidate(),
+                _ => {}
+            }
+            for Routed { gateway, entry } in queue.iter().filter(|routed| step(&routed.entry.action) == now) {
+                self.run(entry);
+                notices.push(self.notice(*gateway, name(entry)));
+            }
+        }
+        let echoes = std::mem::take(&mut self.echoes);
+        notices.extend(echoes.into_iter().map(|(gateway, name)| self.notice(gateway, name)));
+        self.height += 1;
+        self.sealed_at = self.exchange.now;
+        (notices, std::mem::take(&mut self.exchange.records))
+    }
+
+    /// The order, if it was resting.
+    fn cancel(&mut self, by: OrderRef, key: Key) -> Result<Option<Open>, Rejection> {
+        let target = OrderRef { sender: by.sender, key };
+        if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
+            return Ok(Some(self.exchange.open.remove(at)));
+        }
+        let is_far_ahead = key.created() > self.exchange.now.max(by.key.created()).saturating_add(1000);
+        ensure(target != by && !is_far_ahead, Rejection::OutOfRange)?;
+        let may_run = matches!(self.fate(target), Fate::Unseen | Fate::Committed { .. });
+        ensure(may_run && self.cancelled_early.insert(target), Rejection::OrderGone)?;
+        Ok(None)
+    }
+
+    fn run(&mut self, entry: &Entry) {
+        let name = name(entry);
+        let mut account = None;
+        let result = self.exchange.check_sender(entry.sender).and_then(|()| match entry.action {
+            Action::Cancel { order } => self.cancel(name, order).map(|open| {
+                account = open.as_ref().map(|open| open.order.account);
+                Effect::Cancelled { size: open.map_or(Size(0), |open| open.order.size) }
+            }),
+            Action::Place(order) | Action::Replace { order, .. } => {
+                account = Some(order.account);
+                self.exchange.check_trader(entry.sender, &order)?;
+                self.failed_replaces.get(&name).map_or(Ok(()), |&rejection| Err(rejection))?;
+                ensure(!self.cancelled_early.contains(&name), Rejection::CancelledFirst)?;
+                self.exchange.place(name, order)
+            }
+            _ => self.exchange.act(entry, &mut account),
+        });
+        if let Err(Rejection::NotAuthorised | Rejection::UnknownAccount) = result {
+            account = None;
+        }
+        let effect = result.unwrap_or_else(Effect::Rejected);
+        let outcome = Outcome { height: Height(self.height + 1), effect };
+        self.fates.insert(name, Fate::Ran { content: entry.action.fingerprint(), outcome });
+        self.exchange.records.push(Record::Ran { entry: entry.clone(), account, effect });
+    }
+}

@@ -1,0 +1,196 @@
+//! Orders and fills.
+
+use tidewater_types::Rejection::*;
+use tidewater_types::TimeInForce::*;
+use tidewater_types::action::SelfTrade;
+use tidewater_types::block::{Fill, OrderRef, Party, Record, Removal};
+use tidewater_types::*;
+
+use super::risk::ceil;
+use super::{CancelAll, Exchange, Open, ensure};
+
+pub fn direction(side: Side) -> i128 {
+    match side {
+        Side::Buy => 1,
+        Side::Sell => -1,
+    }
+}
+
+/// Whose turn it is to take, and how far it will go.
+pub struct Take {
+    pub name: Option<OrderRef>,
+    pub account: AccountId,
+    pub market: MarketId,
+    pub side: Side,
+    pub limit: i128,
+    pub size: i128,
+    pub self_trade: SelfTrade,
+}
+
+impl Open {
+    pub fn is_under(&self, (sender, account, market, key): &CancelAll) -> bool {
+        [None, Some(self.name.sender)].contains(sender)
+            && [None, Some(self.order.account)].contains(account)
+            && [None, Some(self.order.market)].contains(market)
+            && self.name.key < *key
+    }
+}
+
+impl Exchange {
+    pub fn check_trader(&self, sender: SenderId, order: &Order) -> Result<(), Rejection> {
+        let grant = self.grants.get(&(order.account, sender));
+        let is_granted =
+            grant.is_some_and(|(markets, _)| markets.is_empty() || markets.contains(&order.market));
+        ensure(self.owner(order.account)? == sender || is_granted, NotAuthorised)?;
+        self.check_market(order.market)
+    }
+
+    fn fee(&self, market: MarketId, price: i128, size: i128, ppm: i32) -> i128 {
+        ceil(price * size * self.market(market).tick() * i128::from(ppm), 1_000_000)
+    }
+
+    /// The index of the first order that a taker on `side` would meet.
+    pub fn best_against(&self, market: MarketId, side: Side) -> Option<usize> {
+        (0..self.open.len())
+            .filter(|&at| self.open[at].order.market == market && self.open[at].order.side != side)
+            .min_by_key(|&at| direction(side) * i128::from(self.open[at].order.price.0))
+    }
+
+    fn next_match(&self, take: &Take) -> Option<usize> {
+        let is_within =
+            |&at: &usize| direction(take.side) * (take.limit - i128::from(self.open[at].order.price.0)) >= 0;
+        self.best_against(take.market, take.side).filter(is_within)
+    }
+
+    pub fn place(&mut self, name: OrderRef, mut order: Order) -> Result<Effect, Rejection> {
+        let Order { account, market, side, time_in_force, self_trade, .. } = order;
+        ensure(!self.cancel_alls.iter().any(|all| Open { name, order }.is_under(all)), CancelledFirst)?;
+        ensure(!self.market(market).halted, Halted)?;
+        ensure(!self.is_stale(market), StaleOracle)?;
+
+        let (spec, mark, sign) =
+            (self.market(market).spec.clone(), self.market(market).mark, direction(side));
+        let mut limit = i128::from(order.price.0);
+        if time_in_force == Market {
+            limit =
+                (mark + sign * (mark * limit.min(spec.band_bps.into()) / 10_000)).clamp(1, u32::MAX.into());
+        }
+        ensure(limit != 0, OutOfRange)?;
+        ensure(sign * (limit - mark) * 10_000 <= mark * i128::from(spec.band_bps), PriceBand)?;
+
+        ensure(order.size.0 != 0 && (order.reduce_only || order.size >= spec.min_size), TooSmall)?;
+        let against = -sign * self.size(account, market);
+        let mut size = i128::from(order.size.0);
+        if order.reduce_only {
+            ensure(against > 0, WouldNotReduce)?;
+            size = size.min(against);
+        }
+        order.size = Size(size as u32);
+
+        let fee =
+            if time_in_force == PostOnly { 0 } else { self.fee(market, limit, size, spec.taker_fee_ppm) };
+        let loss = (sign * (limit - mark)).max(0) * size * self.market(market).tick() + fee;
+        self.open.push(Open { name, order });
+        let has_margin = self.equity(account) - loss >= self.initial(account);
+        let only_closes = order.reduce_only || self.open_size(account, market, side) <= against;
+        self.open.pop();
+        let slack_after = self.slack(account) - loss + size * self.market(market).maintenance();
+        ensure(has_margin || (only_closes && slack_after >= self.slack(account).min(0)), Margin)?;
+
+        let take = Take { name: Some(name), account, market, side, limit, size, self_trade };
+        ensure(time_in_force != PostOnly || self.next_match(&take).is_none(), WouldTake)?;
+        ensure(time_in_force != FillOrKill || self.clone().take(&take).0 == size, CannotFill)?;
+        let (filled, met_itself) = self.take(&take);
+        let rests = matches!(time_in_force, GoodTillCancelled | PostOnly) && !met_itself;
+        order.size = Size(if rests { (size - filled) as u32 } else { 0 });
+        if order.size.0 > 0 {
+            self.open.push(Open { name, order });
+        }
+        Ok(Effect::Placed { filled: Size(filled as u32), resting: order.size })
+    }
+
+    /// The size filled, and whether self-trade prevention ended the taker.
+    pub fn take(&mut self, take: &Take) -> (i128, bool) {
+        let mut filled = 0;
+        while filled < take.size
+            && let Some(at) = self.next_match(take)
+        {
+            let Open { name, order } = self.open[at].clone();
+            if order.account == take.account {
+                match take.self_trade {
+                    SelfTrade::CancelIncoming => return (filled, true),
+                    SelfTrade::CancelResting => self.drop_order(at, Removal::SelfTrade),
+                    SelfTrade::CancelBoth => {
+                        self.drop_order(at, Removal::SelfTrade);
+                        return (filled, true);
+                    }
+                }
+                continue;
+            }
+            let mut size = (take.size - filled).min(order.size.0.into());
+            if order.reduce_only {
+                size = size.min(-direction(order.side) * self.size(order.account, take.market));
+            }
+            if size <= 0 {
+                self.drop_order(at, Removal::ReduceOnly);
+                continue;
+            }
+            let spec = &self.market(take.market).spec;
+            let fee = |ppm| Money(self.fee(take.market, order.price.0.into(), size, ppm));
+            let fill = Fill {
+                market: take.market,
+                price: order.price,
+                size: Size(size as u32),
+                taker_side: take.side,
+                maker: Party { account: order.account, order: Some(name), fee: fee(spec.maker_fee_ppm) },
+                taker: Party {
+                    account: take.account,
+                    order: take.name,
+                    fee: fee(take.name.map_or(0, |_| spec.taker_fee_ppm)),
+                },
+            };
+            let (accounts, fees, slack) = (self.accounts.clone(), self.fees, self.slack(order.account));
+            self.fill(fill);
+            if self.slack(order.account) < 0 && self.slack(order.account) < slack {
+                (self.accounts, self.fees) = (accounts, fees);
+                self.records.pop();
+                self.drop_order(at, Removal::Margin);
+                continue;
+            }
+            filled += size;
+            self.open[at].order.size.0 -= fill.size.0;
+            if self.open[at].order.size.0 == 0 {
+                self.open.remove(at);
+            } else if order.reduce_only && self.size(order.account, take.market) == 0 {
+                self.drop_order(at, Removal::ReduceOnly);
+            }
+        }
+        (filled, false)
+    }
+
+    fn drop_order(&mut self, at: usize, cause: Removal) {
+        let open = self.open.remove(at);
+        self.note_removal(&open, cause);
+    }
+
+    pub fn fill(&mut self, fill: Fill) {
+        let value = i128::from(fill.price.0) * self.market(fill.market).tick();
+        let bought = direction(fill.taker_side) * i128::from(fill.size.0);
+        for (party, mut bought) in [(fill.maker, -bought), (fill.taker, bought)] {
+            let account = &mut self.accounts[party.account.0 as usize];
+            let (mut size, mut cost) = account.positions.remove(&fill.market).unwrap_or((0, 0));
+            if size * bought < 0 {
+                let closed = size.signum() * size.abs().min(bought.abs());
+                let its_cost = cost * closed / size;
+                account.balance += closed * value - its_cost;
+                (size, cost, bought) = (size - closed, cost - its_cost, bought + closed);
+            }
+            if size + bought != 0 {
+                account.positions.insert(fill.market, (size + bought, cost + bought * value));
+            }
+            account.balance -= party.fee.0;
+            self.fees += party.fee.0;
+        }
+        self.records.push(Record::Fill(fill));
+    }
+}

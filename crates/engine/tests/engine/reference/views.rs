@@ -1,0 +1,117 @@
+//! What queries should answer.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::query::*;
+use tidewater_types::*;
+
+use super::{Open, Reference};
+
+impl Reference {
+    pub fn deposits(&self) -> i128 {
+        self.exchange.deposits
+    }
+
+    /// Queries that cover the whole visible state as `asker` may see it, each with its answer.
+    pub fn answers(&self, asker: SenderId) -> Vec<(Query, Answer)> {
+        let exchange = &self.exchange;
+        let forbidden = Answer::Error(QueryError::Forbidden);
+        let mut answers = vec![
+            (Query::Policy, Answer::Policy(exchange.policy.clone())),
+            (Query::Markets, Answer::Markets(self.audit().markets)),
+            (Query::Audit, if asker.0 == 0 { Answer::Audit(self.audit()) } else { forbidden.clone() }),
+        ];
+        for market in exchange.market_ids() {
+            answers.push((Query::Book { market, depth: u16::MAX }, Answer::Book(self.book(market))));
+        }
+        for account in exchange.account_ids() {
+            let if_allowed =
+                |answer| if exchange.may_read(asker, account) { answer } else { forbidden.clone() };
+            answers.push((Query::Account { account }, if_allowed(Answer::Account(self.account(account)))));
+            let after = exchange.open.first().map(|open| open.name);
+            for after in [None, after] {
+                let mut orders = self.orders(account);
+                orders.retain(|open| Some(open.order) > after);
+                answers.push((
+                    Query::OpenOrders { account, after },
+                    if_allowed(Answer::OpenOrders { orders, more: false }),
+                ));
+            }
+        }
+        answers
+    }
+
+    pub fn book(&self, market: MarketId) -> BookView {
+        let levels = |side| {
+            let mut levels = BTreeMap::<Price, u64>::new();
+            for Open { order, .. } in &self.exchange.open {
+                if (order.market, order.side) == (market, side) {
+                    *levels.entry(order.price).or_default() += u64::from(order.size.0);
+                }
+            }
+            levels.into_iter()
+        };
+        let (bids, asks) = (levels(Side::Buy).rev().collect(), levels(Side::Sell).collect());
+        BookView { market, height: Height(self.height), bids, asks }
+    }
+
+    fn orders(&self, account: AccountId) -> Vec<OpenOrder> {
+        let mut orders = Vec::new();
+        for Open { name, order } in self.exchange.open.iter().filter(|open| open.order.account == account) {
+            let Order { market, side, price, size, reduce_only, .. } = *order;
+            orders.push(OpenOrder { order: *name, market, side, price, remaining: size, reduce_only });
+        }
+        orders.sort_by_key(|open| open.order);
+        orders
+    }
+
+    fn positions(&self, account: AccountId) -> Vec<PositionView> {
+        let positions = self.exchange.account(account).positions.iter();
+        positions
+            .map(|(&market, &(size, cost))| PositionView { market, size: size as i64, cost: Money(cost) })
+            .collect()
+    }
+
+    fn account(&self, id: AccountId) -> AccountView {
+        let exchange = &self.exchange;
+        let grants = exchange.grants.clone().into_iter().filter(|((account, _), _)| *account == id);
+        AccountView {
+            id,
+            owner: exchange.account(id).owner,
+            height: Height(self.height),
+            balance: Money(exchange.account(id).balance),
+            equity: Money(exchange.equity(id)),
+            initial_margin: Money(exchange.initial(id)),
+            maintenance_margin: Money(exchange.maintenance(id)),
+            open_orders: self.orders(id).len() as u32,
+            positions: self.positions(id),
+            grants: grants
+                .map(|((_, agent), (markets, expires))| GrantView { agent, markets, expires })
+                .collect(),
+        }
+    }
+
+    pub fn audit(&self) -> Audit {
+        let exchange = &self.exchange;
+        let markets = exchange.market_ids().into_iter().map(|id| MarketView {
+            id,
+            spec: exchange.market(id).spec.clone(),
+            mark: Price(exchange.market(id).mark as u32),
+            halted: exchange.market(id).halted,
+            stale: exchange.is_stale(id),
+            open_interest: exchange
+                .account_ids()
+                .iter()
+                .map(|&account| exchange.size(account, id).max(0) as u64)
+                .sum(),
+        });
+        let accounts = exchange.account_ids().into_iter();
+        Audit {
+            height: Height(self.height),
+            fees: Money(exchange.fees),
+            insurance: Money(exchange.insurance),
+            markets: markets.collect(),
+            accounts: accounts.map(|id| (Money(exchange.account(id).balance), self.positions(id))).collect(),
+        }
+    }
+}

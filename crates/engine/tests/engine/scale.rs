@@ -1,0 +1,223 @@
+//! What the reference model is too small to reach: limits, long lists and the bounds on work.
+
+use rand::prelude::*;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_engine::limits::*;
+use tidewater_types::action::Operation;
+use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::*;
+
+use crate::venue::{DOLLAR, Venue, assert_conserved, audit, order, restored};
+
+const RICH: i128 = 1_000_000_000 * DOLLAR;
+
+fn set_mark(venue: &mut Venue, market: u16, price: u32) {
+    venue.send(SenderId::ORACLE, Action::Prices(vec![(MarketId(market), Price(price))]));
+}
+
+/// Opens accounts that are each long 9 lots of `market` on 100 dollars, against `shorts` rich ones.
+fn lever_up(venue: &mut Venue, market: u16, accounts: usize, shorts: usize) {
+    let shorts: Vec<_> = (0..shorts).map(|_| venue.open(RICH)).collect();
+    for &(maker, sells) in shorts.iter().cycle().take(accounts) {
+        let (taker, buys) = venue.open(100 * DOLLAR);
+        for (sender, account, side) in [(maker, sells, Side::Sell), (taker, buys, Side::Buy)] {
+            venue.send(
+                sender,
+                Action::Place(Order { market: MarketId(market), ..order(account, side, 9, 10_000) }),
+            );
+        }
+    }
+    venue.seal();
+}
+
+fn open_interest(venue: &Venue, market: usize) -> u64 {
+    let Some(Answer::Markets(markets)) = venue.engine.query(SenderId(0), &Query::Markets) else { panic!() };
+    markets[market].open_interest
+}
+
+#[test]
+fn a_crash_of_40000_accounts_takes_bounded_blocks_and_conserves_money() {
+    let mut venue = Venue::new();
+    lever_up(&mut venue, 0, 40_000, 1000);
+    assert_eq!(open_interest(&venue, 0), 360_000);
+    set_mark(&mut venue, 0, 5_000);
+    venue.seal();
+    let mut twin = restored(&venue.engine.snapshot());
+    for block in 0.. {
+        assert!(block < 200, "liquidation has stalled");
+        assert!(venue.seal().len() <= LIQUIDATION_STEPS_PER_BLOCK);
+        assert_eq!(twin.seal(&mut |_, _| {}).header, venue.engine.header());
+        if open_interest(&venue, 0) == 0 {
+            break;
+        }
+    }
+    assert_conserved(&venue.engine, venue.deposits);
+    assert!(audit(&venue.engine).accounts.iter().all(|(balance, _)| balance.0 >= 0));
+}
+
+#[test]
+fn accounts_that_cannot_be_closed_do_not_starve_the_rest() {
+    let mut venue = Venue::new();
+    venue.list("OTHER");
+    lever_up(&mut venue, 0, 3000, 1);
+    lever_up(&mut venue, 1, 10, 1);
+    venue.operate(Operation::Halt { market: MarketId(0) });
+    set_mark(&mut venue, 0, 5_000);
+    set_mark(&mut venue, 1, 5_000);
+    (0..30).for_each(|_| drop(venue.seal()));
+    assert_eq!((open_interest(&venue, 0), open_interest(&venue, 1)), (27_000, 0));
+}
+
+#[test]
+fn one_large_account_is_deleveraged_over_several_blocks() {
+    let mut venue = Venue::new();
+    let (whale, long) = venue.open(25_000 * DOLLAR);
+    for _ in 0..2000 {
+        let (maker, short) = venue.open(RICH);
+        venue.send(maker, Action::Place(order(short, Side::Sell, 1, 10_000)));
+        venue.send(whale, Action::Place(order(long, Side::Buy, 1, 10_000)));
+        venue.send(whale, Action::Place(order(long, Side::Sell, 1, 20_000)));
+    }
+    venue.seal();
+    set_mark(&mut venue, 0, 5_000);
+    for _ in 0..4000usize.div_ceil(LIQUIDATION_STEPS_PER_BLOCK) {
+        let work = venue
+            .seal()
+            .into_iter()
+            .filter(|record| matches!(record, Record::Fill(_) | Record::Removed { .. }));
+        assert!((1..=LIQUIDATION_STEPS_PER_BLOCK).contains(&work.count()));
+    }
+    assert_eq!(open_interest(&venue, 0), 0);
+    assert!((0..20 * DOLLAR).contains(&audit(&venue.engine).accounts[0].0.0));
+    assert_conserved(&venue.engine, venue.deposits);
+}
+
+fn all_open_orders(venue: &Venue, account: AccountId) -> Vec<Key> {
+    let mut names: Vec<OrderRef> = Vec::new();
+    loop {
+        let query = Query::OpenOrders { account, after: names.last().copied() };
+        let Some(Answer::OpenOrders { orders, more }) = venue.engine.query(SenderId::OPERATOR, &query) else {
+            panic!()
+        };
+        assert!(orders.len() <= PAGE);
+        names.extend(orders.iter().map(|open| open.order));
+        if !more {
+            return names.into_iter().map(|name| name.key).collect();
+        }
+    }
+}
+
+#[test]
+fn orders_that_arrive_in_any_order_are_paged_and_swept_by_key() {
+    let mut venue = Venue::new();
+    venue.list("OTHER");
+    let (sender, account) = venue.open(RICH);
+    let mut entries: Vec<Entry> = (0..60_000)
+        .map(|n| {
+            let order =
+                Order { market: MarketId((n % 2) as u16), ..order(account, Side::Buy, 1, 9000 + n % 700) };
+            venue.entry(sender, Action::Place(order))
+        })
+        .collect();
+    let mut keys: Vec<Key> = entries.iter().map(|entry| entry.key).collect();
+    let mut sweep = entries.remove(40_000);
+    sweep.action = Action::CancelAll { account: None, market: None, agent: None };
+    keys.remove(40_000);
+    entries.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(1));
+    entries.into_iter().for_each(|entry| _ = venue.commit(entry));
+    venue.seal();
+    assert_eq!(all_open_orders(&venue, account), keys);
+
+    for order in keys.extract_if(.., |key| key.as_u128() % 3 == 0) {
+        venue.send(sender, Action::Cancel { order });
+    }
+    assert_eq!(all_open_orders(&venue, account), keys);
+    let swept = keys.extract_if(.., |key| *key < sweep.key).count() as u32;
+    let key = venue.commit(sweep);
+    assert_eq!(venue.effect(sender, key), Effect::Swept { orders: swept });
+    assert_eq!(all_open_orders(&venue, account), keys);
+}
+
+#[test]
+fn an_account_rests_a_million_orders_and_one_order_meets_a_bounded_number() {
+    let mut venue = Venue::new();
+    let ((maker, bids), (taker, sells)) = (venue.open(RICH), venue.open(RICH));
+    let keys: Vec<Key> = (0..=MAX_ORDERS_PER_ACCOUNT)
+        .map(|_| venue.send(maker, Action::Place(order(bids, Side::Buy, 1, 10_000))))
+        .collect();
+    let sweep = venue.send(taker, Action::Place(order(sells, Side::Sell, 10_000, 10_000)));
+    venue.engine.seal(&mut |_, _| {});
+    assert_eq!(
+        venue.effect(maker, keys[keys.len() - 2]),
+        Effect::Placed { filled: Size(0), resting: Size(1) }
+    );
+    assert_eq!(venue.effect(maker, keys[keys.len() - 1]), Effect::Rejected(Rejection::TooManyOrders));
+    assert_eq!(
+        venue.effect(taker, sweep),
+        Effect::Placed { filled: Size(MAX_MATCHES as u32), resting: Size(0) }
+    );
+}
+
+#[test]
+fn a_chain_of_replaces_leaves_its_last_order_however_it_arrives() {
+    for arrival in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        for seals in 0..4 {
+            let mut venue = Venue::new();
+            let (sender, account) = venue.open(RICH);
+            let order = order(account, Side::Buy, 1, 9_900);
+            let a = venue.entry(sender, Action::Place(order));
+            let b = venue.entry(sender, Action::Replace { old: a.key, order });
+            let c = venue.entry(sender, Action::Replace { old: b.key, order });
+            for (step, which) in arrival.into_iter().enumerate() {
+                venue.commit([&a, &b, &c][which].clone());
+                if step == 2 || seals >> step & 1 == 1 {
+                    venue.seal();
+                }
+            }
+            assert_eq!(all_open_orders(&venue, account), [c.key], "{arrival:?}, seals {seals:02b}");
+        }
+    }
+}
+
+/// Tests are built with overflow checks, so reaching the end is part of the proof.
+#[test]
+fn the_largest_positions_in_every_market_survive_the_largest_moves() {
+    let mut venue = Venue::new();
+    let markets: Vec<MarketId> = (1..MAX_MARKETS as u16).map(MarketId).collect();
+    for market in markets.iter().chain([&MarketId(u16::MAX)]) {
+        venue.operate(Operation::ListMarket(MarketSpec {
+            symbol: format!("M{market}"),
+            tick_micros: 1 << 16,
+            lot_micros: 1_000_000,
+            min_size: Size(1),
+            band_bps: MAX_BAND_BPS,
+            max_leverage: MAX_LEVERAGE,
+            maker_fee_ppm: MAX_FEE_PPM,
+            taker_fee_ppm: MAX_FEE_PPM,
+            price: Price(1),
+        }));
+    }
+    let ((maker, short), (taker, long)) = (venue.open(1 << 70), venue.open(MAX_DEPOSITS - (1 << 70)));
+    for &market in &markets {
+        for _ in 0..=MAX_POSITION_LOTS / u64::from(u32::MAX) {
+            for (sender, account, side) in [(maker, short, Side::Sell), (taker, long, Side::Buy)] {
+                venue.send(sender, Action::Place(Order { market, ..order(account, side, u32::MAX, 1) }));
+            }
+        }
+    }
+    venue.seal();
+    assert_eq!(audit(&venue.engine).markets.len(), MAX_MARKETS);
+    assert_eq!(open_interest(&venue, 1), MAX_POSITION_LOTS / u64::from(u32::MAX) * u64::from(u32::MAX));
+    for price in [u32::MAX, 1, u32::MAX] {
+        venue.wait(FUNDING_INTERVAL_MS);
+        venue.send(
+            SenderId::ORACLE,
+            Action::Prices(markets.iter().map(|&market| (market, Price(price))).collect()),
+        );
+        venue.seal();
+        assert_conserved(&venue.engine, venue.deposits);
+    }
+    assert_eq!(open_interest(&venue, 1), 0);
+}

@@ -1,0 +1,106 @@
+//! Snapshots, and keys that leave memory.
+
+use tidewater_engine::Engine;
+use tidewater_types::*;
+
+use crate::generate::Traffic;
+use crate::venue::{START, Venue, bytes, genesis, order, restored};
+
+/// An engine with rows in every table.
+fn busy() -> (Engine, Traffic) {
+    let (mut engine, mut traffic) = (Engine::new(&genesis()), Traffic::new(1));
+    engine.advance(traffic.now);
+    engine.apply(&traffic.set_up(), &mut |_, _| {});
+    play(&mut engine, &mut traffic, 40);
+    (engine, traffic)
+}
+
+fn play(engine: &mut Engine, traffic: &mut Traffic, blocks: usize) {
+    for _ in 0..blocks {
+        engine.apply(&traffic.batch(), &mut |_, _| {});
+        engine.seal(&mut |_, _| {});
+    }
+}
+
+#[test]
+fn a_snapshot_keeps_its_block_while_the_engine_goes_on() {
+    let (mut engine, mut traffic) = busy();
+    let (header, snapshot) = (engine.header(), engine.snapshot());
+    let written_at_once = bytes(&snapshot);
+    play(&mut engine, &mut traffic, 50);
+    let second = engine.snapshot();
+    play(&mut engine, &mut traffic, 50);
+    let written_late = std::thread::spawn(move || bytes(&snapshot)).join().unwrap();
+    assert_eq!(written_late, written_at_once);
+    assert_eq!(Engine::restore(&mut written_late.as_slice()).unwrap().header(), header);
+    assert_eq!(restored(&second).header().height.0, header.height.0 + 50);
+}
+
+/// This also shows that the state hash covers every stored field.
+#[test]
+fn damage_to_any_byte_is_refused() {
+    let good = bytes(&busy().0.snapshot());
+    for at in 0..good.len() {
+        let mut bad = good.clone();
+        bad[at] ^= 1 << (at % 8);
+        assert!(Engine::restore(&mut bad.as_slice()).is_err(), "a flipped bit in byte {at} went unseen");
+    }
+    for length in (0..good.len()).step_by(17) {
+        assert!(Engine::restore(&mut &good[..length]).is_err(), "a cut at byte {length} went unseen");
+    }
+}
+
+#[test]
+fn another_version_is_named() {
+    let mut stored = bytes(&Engine::new(&genesis()).snapshot());
+    stored[4] = 9;
+    let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
+    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 1");
+}
+
+/// A change to this hash is a change to the protocol, and needs a new snapshot version.
+#[test]
+fn the_state_hash_is_pinned() {
+    let mut venue = Venue::new();
+    let ((maker, sells), (taker, buys)) = (venue.open(1_000_000_000), venue.open(1_000_000_000));
+    venue.send(maker, Action::Place(order(sells, Side::Sell, 5, 10_000)));
+    venue.send(taker, Action::Place(order(buys, Side::Buy, 2, 10_000)));
+    venue.send(
+        taker,
+        Action::Grant { account: buys, agent: maker, markets: vec![MarketId(0)], expires: None },
+    );
+    venue.send(taker, Action::CancelAll { account: Some(sells), market: None, agent: None });
+    venue.seal();
+    assert_eq!(
+        venue.engine.header().state.to_string(),
+        "60b2e68cf45107fbb1f5d99d5f32f1e58070be415ca2b06538ab236a50acec3f"
+    );
+}
+
+#[test]
+fn retired_spans_tile_time_and_hold_every_key_that_ran() {
+    let mut venue = Venue::new();
+    let sender = venue.onboard();
+    let (mut ran, mut retired) = (Vec::new(), Vec::new());
+    for step in 0..400 {
+        venue.wait([1, 20, 500][step % 3]);
+        let never_sent = venue.entry(sender, Action::DeadMan { at: None }).key;
+        let key = venue.send(sender, Action::Cancel { order: never_sent });
+        ran.push((key, venue.engine.fate(sender, key), never_sent));
+        venue.seal();
+        retired.extend(venue.engine.take_retired());
+    }
+    venue.wait(13_000);
+    venue.seal();
+    retired.extend(venue.engine.take_retired());
+
+    assert!(retired[0].created().end < START);
+    assert!(retired.windows(2).all(|pair| pair[0].created().end == pair[1].created().start));
+    for &(key, fate, never_sent) in &ran {
+        assert_eq!(venue.engine.fate(sender, key), Fate::TooOld);
+        let span = retired.iter().find(|span| span.created().contains(&key.created())).unwrap();
+        assert_eq!((span.get(sender, key), span.get(sender, never_sent)), (Some(fate), None));
+    }
+    let listed = retired.iter().flat_map(|span| span.iter()).filter(|&(other, ..)| other == sender);
+    assert!(listed.eq(ran.into_iter().map(|(key, fate, _)| (sender, key, fate))));
+}

@@ -1,0 +1,158 @@
+//! A small harness around one engine.
+
+use tidewater_engine::{Engine, Snapshot};
+use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::batch::Routed;
+use tidewater_types::block::Record;
+use tidewater_types::query::{Answer, Audit, Query};
+use tidewater_types::venue::{Genesis, MarketSpec};
+use tidewater_types::*;
+
+/// The start of an hour.
+pub const START: u64 = 1_800_000_000_000;
+pub const DOLLAR: i128 = 1_000_000;
+
+pub fn public_key(number: u32) -> PublicKey {
+    PublicKey(Digest::of(&number.to_le_bytes()).0)
+}
+
+pub fn genesis() -> Genesis {
+    Genesis { operator: public_key(0), oracle: public_key(1) }
+}
+
+pub fn bytes(snapshot: &Snapshot) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    snapshot.write_to(&mut bytes).unwrap();
+    bytes
+}
+
+pub fn restored(snapshot: &Snapshot) -> Engine {
+    Engine::restore(&mut bytes(snapshot).as_slice()).unwrap()
+}
+
+pub fn audit(engine: &Engine) -> Audit {
+    let Some(Answer::Audit(audit)) = engine.query(SenderId::OPERATOR, &Query::Audit) else {
+        panic!("no audit")
+    };
+    audit
+}
+
+pub fn assert_conserved(engine: &Engine, deposits: i128) {
+    let audit = audit(engine);
+    let mut money = audit.fees.0 + audit.insurance.0;
+    let mut net = vec![0; audit.markets.len()];
+    for (balance, positions) in &audit.accounts {
+        money += balance.0 - positions.iter().map(|position| position.cost.0).sum::<i128>();
+        positions.iter().for_each(|position| net[usize::from(position.market.0)] += position.size);
+    }
+    assert!(net.iter().all(|&lots| lots == 0), "longs differ from shorts: {net:?}");
+    assert!(audit.insurance.0 >= 0);
+    assert_eq!(money, deposits);
+}
+
+/// A good-till-cancelled order in market 0.
+pub fn order(account: AccountId, side: Side, size: u32, cents: u32) -> Order {
+    Order {
+        account,
+        market: MarketId(0),
+        side,
+        time_in_force: TimeInForce::GoodTillCancelled,
+        reduce_only: false,
+        self_trade: SelfTrade::default(),
+        price: Price(cents),
+        size: Size(size),
+    }
+}
+
+pub struct Venue {
+    pub engine: Engine,
+    pub now: u64,
+    pub deposits: i128,
+    keys: u128,
+    senders: u32,
+    accounts: u32,
+}
+
+impl Venue {
+    /// With the market of the examples in `docs/trading.md`.
+    pub fn new() -> Self {
+        let mut venue = Self {
+            engine: Engine::new(&genesis()),
+            now: START,
+            deposits: 0,
+            keys: 0,
+            senders: 2,
+            accounts: 0,
+        };
+        venue.wait(0);
+        venue.seal();
+        venue.list("TIDE");
+        venue.seal();
+        venue
+    }
+
+    pub fn list(&mut self, symbol: &str) {
+        self.operate(Operation::ListMarket(MarketSpec {
+            symbol: symbol.into(),
+            tick_micros: 10_000,
+            lot_micros: 1_000_000,
+            min_size: Size(1),
+            band_bps: 1000,
+            max_leverage: 10,
+            maker_fee_ppm: 200,
+            taker_fee_ppm: 500,
+            price: Price(10_000),
+        }));
+    }
+
+    pub fn wait(&mut self, ms: u64) {
+        self.now += ms;
+        self.engine.advance(self.now);
+    }
+
+    pub fn entry(&mut self, sender: SenderId, action: Action) -> Entry {
+        self.keys += 1;
+        Entry { sender, key: Key::new(self.now, self.keys), action }
+    }
+
+    pub fn commit(&mut self, entry: Entry) -> Key {
+        let key = entry.key;
+        self.engine.apply(&[Routed { gateway: GatewayId(0), entry }], &mut |_, _| {});
+        key
+    }
+
+    pub fn send(&mut self, sender: SenderId, action: Action) -> Key {
+        let entry = self.entry(sender, action);
+        self.commit(entry)
+    }
+
+    pub fn operate(&mut self, operation: Operation) {
+        self.send(SenderId::OPERATOR, Action::Operate(operation.into()));
+    }
+
+    pub fn onboard(&mut self) -> SenderId {
+        self.operate(Operation::Onboard { public_key: public_key(self.senders), weight: 1 });
+        self.senders += 1;
+        SenderId(self.senders - 1)
+    }
+
+    /// The account exists from the next seal.
+    pub fn open(&mut self, deposit: i128) -> (SenderId, AccountId) {
+        let owner = self.onboard();
+        self.operate(Operation::OpenAccount { owner, deposit: Money(deposit) });
+        self.deposits += deposit;
+        self.accounts += 1;
+        (owner, AccountId(self.accounts - 1))
+    }
+
+    pub fn seal(&mut self) -> Vec<Record> {
+        self.engine.seal(&mut |_, _| {}).records().map(Result::unwrap).collect()
+    }
+
+    pub fn effect(&self, sender: SenderId, key: Key) -> Effect {
+        match self.engine.fate(sender, key) {
+            Fate::Ran { outcome, .. } => outcome.effect,
+            fate => panic!("{key} has no outcome: {fate:?}"),
+        }
+    }
+}
