@@ -22,6 +22,7 @@ use tidewater_types::{Entry, Fate, Height, HolderId, Micros, NodeId, Refusal};
 
 use crate::dispatch::Dispatch;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
+use crate::peers::Failure;
 use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
@@ -98,6 +99,7 @@ impl Copies {
             since_us: cx.now.mono_us,
             in_doubt: false,
             duplicate: overdue,
+            insist: false,
             listed: false,
         });
         self.checks.push_back((cx.now.mono_us + cx.venue.patience_us, ticket));
@@ -184,7 +186,10 @@ impl Copies {
                 let ack = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::Ack };
                 cx.sessions.reply(copy.connection, ack);
             }
-            Stage::Parked if patiences >= 1 => return self.hold(ticket, cx),
+            Stage::Parked if patiences >= 1 => {
+                (copy.duplicate, copy.insist) = (false, true);
+                return self.hold(ticket, cx);
+            }
             Stage::Sent(_) if patiences >= LOST_AFTER_PATIENCES => {
                 copy.in_doubt = true;
                 return self.hold(ticket, cx);
@@ -229,9 +234,11 @@ impl Copies {
     }
 
     /// Sends again all that `worker` had not got committed. The engine runs a key only once.
-    pub fn worker_failed(&mut self, worker: NodeId, cx: &Context) {
+    pub fn worker_failed(&mut self, worker: NodeId, failure: Failure, cx: &Context) {
         for ticket in self.pending.select(|copy| copy.stage == Stage::Sent(worker)) {
-            self.pending.get(ticket).expect("just selected").in_doubt = true;
+            let copy = self.pending.get(ticket).expect("just selected");
+            // If a slow worker's batch has reached the next worker, it will most likely be committed.
+            (copy.in_doubt, copy.insist) = (true, failure == Failure::Gone);
             self.tally.resent += 1;
             self.hold(ticket, cx);
         }

@@ -67,8 +67,7 @@ impl Dispatch {
         let mut copies = Vec::with_capacity(count);
         for ticket in self.held.drain(..count) {
             let Some(copy) = pending.get(ticket).filter(|copy| copy.stage == Stage::Held) else { continue };
-            // The worker's filter may know the key from the very batch that failed to be committed.
-            let insist = mem::take(&mut copy.duplicate) || copy.in_doubt;
+            let insist = mem::take(&mut copy.insist);
             (copy.stage, copy.since_us) = (Stage::Sent(worker), now_us);
             copies.push(Submission {
                 ticket: ticket.0,

@@ -249,8 +249,8 @@ impl Gateway {
         for shard in 0..self.routes.workers.len() {
             let change = self.routes.workers[shard].review(now.mono_us, Height(0), out);
             let (copies, cx) = self.copies(now);
-            for worker in change.failed {
-                copies.worker_failed(worker, &cx);
+            for (worker, failure) in change.failed {
+                copies.worker_failed(worker, failure, &cx);
             }
             self.moved(change.left, change.joined);
         }

@@ -51,7 +51,15 @@ pub struct Change {
     pub left: Option<NodeId>,
     pub joined: Option<NodeId>,
     /// Nodes that can no longer be trusted with what they were sent.
-    pub failed: Vec<NodeId>,
+    pub failed: Vec<(NodeId, Failure)>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Failure {
+    /// Its link went down.
+    Gone,
+    /// It is silent or unhealthy, and may yet finish its work.
+    Slow,
 }
 
 pub struct Peers {
@@ -154,8 +162,9 @@ impl Peers {
         for (index, peer) in self.peers.iter_mut().enumerate() {
             // With nowhere else to go, work stays with a slow node: sending it again would only add load.
             let replaced = peer.good_since_us.is_none() && self.current.is_some();
-            if (mem::take(&mut peer.dropped) || replaced) && mem::take(&mut peer.owes) {
-                change.failed.push(peer.node);
+            let gone = mem::take(&mut peer.dropped);
+            if (gone || replaced) && mem::take(&mut peer.owes) {
+                change.failed.push((peer.node, if gone { Failure::Gone } else { Failure::Slow }));
             }
             if self.current == Some(index) {
                 (peer.owes, peer.used_us) = (true, Some(now_us));

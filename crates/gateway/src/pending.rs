@@ -50,6 +50,8 @@ pub struct Copy {
     pub in_doubt: bool,
     /// Its fate rides on another copy, which may have gone through another gateway.
     pub duplicate: bool,
+    /// It skips the worker's duplicate filter, which may know its key from a batch that is stuck.
+    pub insist: bool,
     /// It is in a queue to be looked up.
     pub listed: bool,
 }

@@ -24,7 +24,7 @@ fn a_failed_worker_is_left_and_its_copies_are_sent_again() {
         rig.faults.insert(worker(0), fault);
         rig.run_ms(within_ms);
         let (to, copy) = rig.submission();
-        assert_eq!((to, copy.insist, &copy.entry), (worker(1), true, &entry), "{fault:?}");
+        assert_eq!((to, copy.insist, &copy.entry), (worker(1), fault == Fault::Down, &entry), "{fault:?}");
         assert!(rig.marks[&worker(1)].is_some());
         assert!(fault == Fault::Down || rig.marks[&worker(0)].is_none());
     }
