@@ -100,7 +100,7 @@ impl ReplicaFeed {
             blocking[usize::from(lane.shard.0)] |= !self.lanes.holds(lane, tip);
         }
         for (source, &blocking) in self.sources.iter_mut().zip(&blocking) {
-            if source.watch(blocking, context) {
+            if source.watch(blocking, self.caught_up, context) {
                 self.lanes.forget_requests(source.shard);
             }
         }
@@ -166,7 +166,9 @@ impl Feed for ReplicaFeed {
                 (self.newest, self.active) = (self.newest.max(base), false);
             }
             (NodeId::Worker(_, shard), ToExecutor::Batches(batches)) => {
-                let relayed = batches.iter().any(|batch| batch.lane.replica != self.replica);
+                // Until this executor has caught up, its own worker probably has not either.
+                let relayed =
+                    self.caught_up && batches.iter().any(|batch| batch.lane.replica != self.replica);
                 if let Some(source) = self.sources.get_mut(usize::from(shard.0))
                     && relayed
                     && source.heard_relay(from, context)
@@ -176,11 +178,12 @@ impl Feed for ReplicaFeed {
                 batches.into_iter().for_each(|batch| self.lanes.offer(batch, now_us));
             }
             (NodeId::Worker(_, shard), ToExecutor::Fetched { lane, batches }) => {
-                if self.lanes.fetched(lane, batches, now_us)
-                    && let Some(source) = self.sources.get_mut(usize::from(shard.0))
-                {
+                let Some(source) = self.sources.get_mut(usize::from(shard.0)) else { return };
+                if self.lanes.fetched(lane, batches, now_us) {
                     source.made_progress();
                     self.blocked_us = None;
+                } else {
+                    source.note_lack(from);
                 }
             }
             _ => {}

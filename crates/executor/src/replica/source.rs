@@ -11,6 +11,9 @@ use crate::feed::Context;
 
 /// How long a source may hold up an anchor, beyond two round trips to it.
 const PATIENCE_US: Micros = 25_000;
+/// The same while catching up, unless the source has said that it lacks batches. Megabytes are then on
+/// their way, and leaving would ask for them all again.
+const CATCH_UP_PATIENCE_US: Micros = 300_000;
 /// The shortest stay away from home.
 const STAY_US: Micros = 250_000;
 const HOME: usize = 0;
@@ -20,10 +23,11 @@ pub struct Source {
     /// Home first, and then by distance.
     pub workers: Vec<NodeId>,
     pub changes: u64,
-    patience_us: Vec<Micros>,
+    round_trips_us: Vec<Micros>,
     at: usize,
     moved_us: Micros,
     blocking_us: Option<Micros>,
+    lacking: bool,
 }
 
 impl Source {
@@ -33,10 +37,11 @@ impl Source {
             shard,
             workers: nearest.iter().map(|&replica| NodeId::Worker(replica, shard)).collect(),
             changes: 0,
-            patience_us: nearest.iter().map(|&to| PATIENCE_US + 2 * layout.round_trip_us(home, to)).collect(),
+            round_trips_us: nearest.iter().map(|&to| layout.round_trip_us(home, to)).collect(),
             at: HOME,
             moved_us: 0,
             blocking_us: None,
+            lacking: false,
         }
     }
 
@@ -45,16 +50,21 @@ impl Source {
     }
 
     pub fn made_progress(&mut self) {
-        self.blocking_us = None;
+        (self.blocking_us, self.lacking) = (None, false);
+    }
+
+    /// `from` has answered a request with nothing of use.
+    pub fn note_lack(&mut self, from: NodeId) {
+        self.lacking |= from == self.worker();
     }
 
     /// Moves on if this shard has held up the next anchor for too long. This and the next two methods
     /// return whether the requests that are out must be sent again.
-    pub fn watch(&mut self, blocking: bool, context: &mut Context) -> bool {
+    pub fn watch(&mut self, blocking: bool, caught_up: bool, context: &mut Context) -> bool {
         self.blocking_us = blocking.then(|| self.blocking_us.unwrap_or(context.now_us));
-        let overdue =
-            self.blocking_us.is_some_and(|since| context.now_us >= since + self.patience_us[self.at]);
-        overdue && self.move_on(context)
+        let patience_us = 2 * self.round_trips_us[self.at]
+            + if caught_up || self.lacking { PATIENCE_US } else { CATCH_UP_PATIENCE_US };
+        self.blocking_us.is_some_and(|since| context.now_us >= since + patience_us) && self.move_on(context)
     }
 
     /// `from` has passed on another replica's batch, so it runs and hears its peers.
@@ -93,6 +103,7 @@ impl Source {
             }
             self.changes += 1;
         }
-        (self.at, self.moved_us, self.blocking_us) = (at, context.now_us, None);
+        (self.at, self.moved_us) = (at, context.now_us);
+        self.made_progress();
     }
 }

@@ -83,6 +83,25 @@ fn a_silent_worker_is_left_and_later_returned_to() {
 }
 
 #[test]
+fn while_catching_up_a_slow_worker_is_waited_for_and_a_lacking_one_is_not() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.trade_ms(1_000, 1);
+    world.silent.insert(worker(1));
+    world.tamper = |from, message| match message {
+        Message::Executor(ToExecutor::Fetched { batches, .. }) if from == worker(4) => batches.clear(),
+        _ => {}
+    };
+    for replica in [1, 4] {
+        world.start_replica(replica, Retention::default(), FakeDisk::default());
+    }
+    world.wait_ms(100);
+    assert_eq!(world.metric(executor(1), "source_changes_total"), 0.0);
+    assert_eq!(world.header(executor(4)), world.header(executor(0)));
+    world.wait_ms(250);
+    world.assert_agreed();
+}
+
+#[test]
 fn dead_workers_cost_no_time() {
     let mut world = World::with_venue(2, Retention::default());
     world.stop_worker(worker(0));
