@@ -77,7 +77,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     match args.step {
         None => {
             let run = local::Run { workload, history: args.history.as_deref(), keep: args.keep.as_deref() };
-            return conclude(&args, &local::run(run)?);
+            return conclude(&args, &local::run(run)?.report);
         }
         Some(Step::Check) => return conclude(&args, &tidewater_check::check(&History::open(history()?)?)?),
         Some(Step::Setup) => {

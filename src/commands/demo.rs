@@ -4,15 +4,32 @@ use std::process::ExitCode;
 use std::thread::available_parallelism;
 
 use anyhow::Result;
-use tidewater_bench::local::{self, Run};
+use indicatif::HumanCount;
+use tidewater_bench::local::{self, Ending, Run};
+use tidewater_types::REPLICAS;
 use tidewater_workload::Workload;
 
 pub fn run() -> Result<ExitCode> {
     let scale = available_parallelism()?.get().clamp(2, 32) / 2;
-    let workload = Workload::parse("the demo", &workload(scale * scale.min(4)))?;
-    let report = local::run(Run { workload, history: None, keep: None })?;
-    println!("\n{report}");
-    Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+    let workload = Workload::parse("the demo", &workload(scale))?;
+    eprintln!(
+        "Forty market makers and {} quiet agents trade on seven replicas in three regions.\n\
+         After 3 s the price jumps, and the makers cancel at over four times the venue's capacity.\n",
+        workload.groups[1].senders
+    );
+    let Ending { report, hashes } = local::run(Run { workload, history: None, keep: None })?;
+    println!("\n{report}\n");
+    for (name, group) in &report.groups {
+        let [sent, served, throttled] = [group.sent, group.executed, group.throttled].map(HumanCount);
+        println!("{name}: {served} of {sent} messages served, {throttled} throttled");
+    }
+    println!();
+    for (replica, height, hash) in &hashes {
+        println!("replica {replica}, block {height}: {hash}");
+    }
+    let agree = hashes.len() == REPLICAS && hashes.iter().all(|(_, _, hash)| *hash == hashes[0].2);
+    println!("{}", if agree { "All seven state hashes agree." } else { "There are not seven equal hashes." });
+    Ok(if report.ok && agree { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
 fn workload(scale: usize) -> String {

@@ -13,7 +13,7 @@ use anyhow::{Result, bail};
 use tidewater_check::history::Resources;
 use tidewater_check::{History, Report};
 use tidewater_cluster::{LocalCluster, Options, Usage, status};
-use tidewater_types::{Micros, REPLICAS};
+use tidewater_types::{Height, Micros, NodeId, REPLICAS, ReplicaId};
 use tidewater_workload::{Placement, Population, Workload};
 
 use self::children::{Briefing, Children};
@@ -35,7 +35,13 @@ pub struct Run<'a> {
     pub keep: Option<&'a Path>,
 }
 
-pub fn run(run: Run) -> Result<Report> {
+pub struct Ending {
+    pub report: Report,
+    /// Each live replica's own word on its state hash, at the newest height that all have reached.
+    pub hashes: Vec<(ReplicaId, Height, String)>,
+}
+
+pub fn run(run: Run) -> Result<Ending> {
     let meter = Mutex::new(Meter::new(run.workload.duration_us));
     let scratch = Scratch::new(&run)?;
     let population = Population::new(run.workload.clone());
@@ -55,6 +61,7 @@ pub fn run(run: Run) -> Result<Report> {
     // A node that stopped by itself explains more than whatever went wrong because of it.
     let casualties: Vec<String> =
         cluster.exited().iter().map(|(node, words)| format!("{node} ended with {words}")).collect();
+    let hashes = state_hashes(&cluster);
     drop(cluster);
     match played {
         Err(error) if !casualties.is_empty() => bail!("{error:#}\n{}", casualties.join("\n")),
@@ -66,7 +73,7 @@ pub fn run(run: Run) -> Result<Report> {
     report.ok &= casualties.is_empty();
     report.unmet.extend(casualties);
     step(&meter, "done");
-    Ok(report)
+    Ok(Ending { report, hashes })
 }
 
 fn play(
@@ -156,6 +163,19 @@ fn measure(cluster: &LocalCluster, before: &[Usage; REPLICAS], start_us: Micros)
         replica_peak_rss_mb: after.iter().map(|usage| usage.peak_rss_bytes as f64 / 1e6).fold(0.0, f64::max),
         replica_cpu_cores: cpu_s.fold(0.0, f64::max) / seconds,
     }
+}
+
+fn state_hashes(cluster: &LocalCluster) -> Vec<(ReplicaId, Height, String)> {
+    let executors = cluster.statuses().into_iter().filter_map(|report| match report.node.0 {
+        NodeId::Executor(replica) => Some((replica, report.status.hashes)),
+        _ => None,
+    });
+    let executors: Vec<_> = executors.collect();
+    let common = executors.iter().filter_map(|(_, hashes)| hashes.iter().map(|&(height, _)| height).max()).min();
+    let all = executors.into_iter().flat_map(|(replica, hashes)| {
+        hashes.into_iter().map(move |(height, hash)| (replica, height, hash))
+    });
+    all.filter(|&(_, height, _)| Some(height) == common).collect()
 }
 
 /// The generator processes, and the gateways beside each replica, that the limit on open files calls for.

@@ -1,0 +1,79 @@
+use std::fs;
+use std::process::{Command, Stdio};
+use std::time::Duration;
+
+use tidewater_cluster::{LocalCluster, Options};
+
+use crate::keys::scheduled;
+use crate::{Bench, count, executable, said, whole_machine};
+
+const SMALL: &str = r#"name = "small"
+seed = 2
+seconds = 2
+venue = { markets = 3, accounts = 50, topology = "local" }
+
+[[group]]
+name = "traders"
+senders = 20
+role = "agent"
+rate = 400
+mix = { quote = 2, cancel = 2, take = 1 }
+resting_each = 2
+"#;
+
+#[test]
+fn what_cannot_run_exits_2_and_names_the_cause() {
+    let occupied = Bench::new(SMALL);
+    for (bench, arguments, cause) in [
+        (&Bench::new(&SMALL.replace("rate", "rat")), &[][..], "workload.toml, line 10, key `rat`"),
+        (&occupied, &["--history", "."], "the folder is not empty"),
+        (&occupied, &["--report", "nowhere/report.json"], "cannot write nowhere/report.json"),
+        (&occupied, &["--step", "generate", "--slice", "2/2"], "expected I/N"),
+    ] {
+        let output = bench.command(arguments).output().unwrap();
+        assert_eq!(output.status.code(), Some(2));
+        assert!(said(&output).contains(cause), "{}", said(&output));
+    }
+}
+
+#[test]
+fn the_steps_run_apart_against_a_cluster_that_is_already_up() {
+    let _machine = whole_machine();
+    let bench = Bench::new(SMALL);
+    let options = Options { executable: Some(executable().into()), ..Options::default() };
+    let cluster = LocalCluster::start(&bench.path("venue"), &options).unwrap();
+    cluster.wait_ready(Duration::from_secs(60)).unwrap();
+    let output = bench.command(&["--step", "setup", "--cluster", "venue"]).output().unwrap();
+    assert!(output.status.success(), "{}", said(&output));
+
+    // A load machine gets no key of the venue's.
+    fs::create_dir(bench.path("public")).unwrap();
+    for name in ["cluster.toml", "ca.pem", "bench.roster"] {
+        fs::copy(bench.path("venue").join(name), bench.path("public").join(name)).unwrap();
+    }
+    let start = (tidewater_bench::clock::now_us() / 1_000_000 + 8).to_string();
+    let step = |arguments: &[&str]| {
+        let mut command = bench.command(&["--history", "history", "--start", &start]);
+        command.args(arguments).stderr(Stdio::piped()).spawn().unwrap()
+    };
+    let other_seed = step(&["--step", "generate", "--cluster", "public", "--seed", "3"]);
+    assert!(said(&other_seed.wait_with_output().unwrap()).contains("for another workload, seed or venue"));
+    for step in [
+        step(&["--step", "conduct", "--cluster", "venue"]),
+        step(&["--step", "generate", "--cluster", "public", "--slice", "0/2"]),
+        step(&["--step", "generate", "--cluster", "public", "--slice", "1/2"]),
+    ] {
+        let output = step.wait_with_output().unwrap();
+        assert!(output.status.success(), "{}", said(&output));
+    }
+    drop(cluster);
+    let report = bench.run_safely(&["--step", "check", "--history", "history"]);
+    assert_eq!(count(&report["groups"]["traders"]["sent"]), scheduled(SMALL, 2)["traders"]);
+}
+
+#[test]
+fn the_demo_ends_with_seven_equal_hashes() {
+    let _machine = whole_machine();
+    let said = said(&Command::new(executable()).arg("demo").output().unwrap());
+    assert!(said.ends_with("All seven state hashes agree.\n"), "{said}");
+}

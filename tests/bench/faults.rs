@@ -1,0 +1,78 @@
+use serde_json::Value;
+
+use crate::{Bench, count, whole_machine};
+
+const LOAD: &str = r#"
+name = "faults"
+seed = 1
+venue = { markets = 5, accounts = 100, topology = "metro" }
+
+[[group]]
+name = "retriers"
+senders = 12
+role = "agent"
+rate = 600
+mix = { quote = 40, cancel = 35, replace = 10, take = 10, flash = 5 }
+resting_each = 20
+retry = { after_ms = 200, copies = 3, to = "other", until = "outcome" }
+
+[[group]]
+name = "askers"
+senders = 30
+role = "owner"
+rate = 300
+mix = { limit = 40, cancel = 35, take = 24, cancel_all = 1 }
+senders_per_connection = 2
+"#;
+
+fn survive(seconds: u32, events: &[&str]) -> Value {
+    let _machine = whole_machine();
+    let list: Vec<String> = events.iter().map(|event| format!("{{ {event} }}")).collect();
+    let report = Bench::new(&format!("seconds = {seconds}\nevent = [{}]\n{LOAD}", list.join(", "))).run_safely(&[]);
+    assert_eq!(report["faults"].as_array().unwrap().len(), events.len());
+    report
+}
+
+#[test]
+fn pauses_cuts_and_lag_break_no_safety_promise() {
+    survive(
+        6,
+        &[
+            r#"at = 0.5, do = "pause", target = "leader", for_ms = 1000"#,
+            r#"at = 1.0, do = "lag", target = "worker:3.0", for_ms = 2000, delay_ms = 500"#,
+            r#"at = 2.0, do = "isolate", target = "leader", for_ms = 1000, direction = "out""#,
+            r#"at = 3.5, do = "isolate", target = "region:1", for_ms = 1000, direction = "in""#,
+            r#"at = 4.0, do = "pause", target = "gateway:5", for_ms = 1000"#,
+        ],
+    );
+}
+
+#[test]
+fn old_wiped_and_destroyed_disks_lose_nothing() {
+    survive(
+        7,
+        &[
+            r#"at = 1.0, do = "kill", target = "leader", for_ms = 300, disk = "old""#,
+            r#"at = 3.0, do = "kill", target = "region:2", for_ms = 300, disk = "empty""#,
+            r#"at = 6.0, do = "kill", target = "leader", disk = "empty""#,
+        ],
+    );
+}
+
+#[test]
+fn killing_everything_loses_nothing() {
+    let report = survive(5, &[r#"at = 1.5, do = "kill", target = "all", for_ms = 500"#]);
+    let after_restart = &report["per_second"].as_array().unwrap()[2..];
+    assert!(after_restart.iter().any(|second| count(&second["executed"]) > 0));
+}
+
+#[test]
+fn losing_a_region_and_one_more_replica_loses_nothing() {
+    survive(
+        5,
+        &[
+            r#"at = 1.0, do = "kill", target = "region:0", for_ms = 2000"#,
+            r#"at = 1.5, do = "kill", target = "replica:3", for_ms = 1500"#,
+        ],
+    );
+}
