@@ -28,7 +28,8 @@ senders_per_connection = 2
 fn survive(seconds: u32, events: &[&str]) -> Value {
     let _machine = whole_machine();
     let list: Vec<String> = events.iter().map(|event| format!("{{ {event} }}")).collect();
-    let report = Bench::new(&format!("seconds = {seconds}\nevent = [{}]\n{LOAD}", list.join(", "))).run_safely(&[]);
+    let report =
+        Bench::new(&format!("seconds = {seconds}\nevent = [{}]\n{LOAD}", list.join(", "))).run_safely(&[]);
     assert_eq!(report["faults"].as_array().unwrap().len(), events.len());
     report
 }

@@ -114,7 +114,9 @@ fn every_key_and_event_does_what_it_says() {
     let _machine = whole_machine();
     let bench = Bench::new(EVERY_KEY);
     let report = bench.run_safely(&["--history", "history", "--seed", "9", "--html", "page.html"]);
-    let scheduled = scheduled(EVERY_KEY, 9);
+    let mut scheduled = scheduled(EVERY_KEY, 9);
+    // They are their own agents' owners, so the revocations are theirs too.
+    scheduled.entry("minters".into()).and_modify(|messages| *messages += 4 * 2);
     for (name, &messages) in &scheduled {
         assert_eq!(count(&report["groups"][name]["sent"]), messages, "{name}");
         assert!(count(&report["groups"][name]["executed"]) > 0, "{name}");
@@ -129,13 +131,19 @@ fn every_key_and_event_does_what_it_says() {
     let facts = &history.facts;
     let group_of: BTreeMap<_, _> = facts.senders.iter().map(|sender| (sender.id, sender.group)).collect();
     let agents = facts.senders.iter().filter(|sender| sender.group == Some(0));
-    assert!(agents.clone().all(|agent| agent.holder.shard(3).0 == 1 && facts.weights.contains(&(agent.holder, 2))));
+    assert!(
+        agents
+            .clone()
+            .all(|agent| agent.holder.shard(3).0 == 1 && facts.weights.contains(&(agent.holder, 2)))
+    );
 
     let (mut gateways, mut disconnections) = (BTreeMap::<_, BTreeSet<u16>>::new(), 0);
     for stream in &history.events {
         let note = |event| {
             match event {
-                Event::Sent(sent) => drop(gateways.entry(group_of[&sent.entry.sender]).or_default().insert(sent.gateway.0)),
+                Event::Sent(sent) => {
+                    gateways.entry(group_of[&sent.entry.sender]).or_default().insert(sent.gateway.0);
+                }
                 Event::Disconnected { at_us, .. } if at_us < facts.end_us => disconnections += 1,
                 _ => {}
             }
@@ -152,9 +160,13 @@ fn every_key_and_event_does_what_it_says() {
         for record in block.records() {
             match record? {
                 Record::Ran { effect: Effect::Rejected(Rejection::NotAuthorised), .. } => unauthorised += 1,
-                Record::Ran { entry, .. } if matches!(entry.action, Action::Revoke { .. }) => revocations += 1,
+                Record::Ran { entry, .. } if matches!(entry.action, Action::Revoke { .. }) => {
+                    revocations += 1
+                }
                 Record::Removed { cause: Removal::Revoked, .. } => revoked_orders += 1,
-                Record::Fill(fill) if fill.taker.order.is_none() => drop(liquidated.insert(fill.taker.account)),
+                Record::Fill(fill) if fill.taker.order.is_none() => {
+                    liquidated.insert(fill.taker.account);
+                }
                 _ => {}
             }
         }

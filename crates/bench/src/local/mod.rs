@@ -171,10 +171,11 @@ fn state_hashes(cluster: &LocalCluster) -> Vec<(ReplicaId, Height, String)> {
         _ => None,
     });
     let executors: Vec<_> = executors.collect();
-    let common = executors.iter().filter_map(|(_, hashes)| hashes.iter().map(|&(height, _)| height).max()).min();
-    let all = executors.into_iter().flat_map(|(replica, hashes)| {
-        hashes.into_iter().map(move |(height, hash)| (replica, height, hash))
-    });
+    let common =
+        executors.iter().filter_map(|(_, hashes)| hashes.iter().map(|&(height, _)| height).max()).min();
+    let all = executors
+        .into_iter()
+        .flat_map(|(replica, hashes)| hashes.into_iter().map(move |(height, hash)| (replica, height, hash)));
     all.filter(|&(_, height, _)| Some(height) == common).collect()
 }
 
