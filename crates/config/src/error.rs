@@ -6,8 +6,9 @@ use std::path::{Path, PathBuf};
 pub enum Error {
     #[error("{}: {problem}", path.display())]
     File { path: PathBuf, problem: String },
-    #[error("{}:{line}: `{key}`: {problem}", path.display())]
-    Key { path: PathBuf, line: usize, key: String, problem: String },
+    /// `problem` starts with the key, where there is one.
+    #[error("{}:{line}: {problem}", path.display())]
+    Line { path: PathBuf, line: usize, problem: String },
 }
 
 impl Error {

@@ -32,16 +32,22 @@ pub fn read_toml<T: DeserializeOwned>(
     check: impl FnOnce(&T) -> Result<(), Mistake>,
 ) -> Result<T, Error> {
     let text = read_text(path)?;
-    let blame = |offset: usize, key: &str, problem: &str| Error::Key {
+    let blame = |offset: usize, key: &str, problem: &str| Error::Line {
         path: path.to_owned(),
         line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),
-        key: key.to_owned(),
-        problem: problem.to_owned(),
+        problem: if matches!(key, "" | ".") { problem.to_owned() } else { format!("`{key}`: {problem}") },
     };
     let start = |error: &toml::de::Error| error.span().map_or(0, |span| span.start);
 
-    let table = DeTable::parse(&text)
-        .map_err(|error| blame(start(&error), key_on_line(&text, start(&error)), error.message()))?;
+    let table = DeTable::parse(&text).map_err(|error| {
+        let code = code_on_line(&text, start(&error));
+        let key = code.split_once('=').map_or("", |(key, _)| key.trim());
+        // Pasted text brings no-break spaces and curly quotes, which look right.
+        let stray = code.chars().find(|character| !character.is_ascii());
+        let hint = stray
+            .map_or(String::new(), |it| format!(" (the line holds U+{:04X}, which is not ASCII)", it as u32));
+        blame(start(&error), &key[..key.floor_char_boundary(40)], &format!("{}{hint}", error.message()))
+    })?;
     let root = DeValue::Table(table.get_ref().clone());
 
     // The version comes first: a newer file's unknown keys would be a misleading complaint.
@@ -50,7 +56,7 @@ pub fn read_toml<T: DeserializeOwned>(
         return Err(blame(
             locate(&root, "version"),
             "version",
-            &format!("this build reads version {version}"),
+            &format!("this build reads only files that say version = {version}"),
         ));
     }
 
@@ -84,9 +90,8 @@ fn locate(root: &DeValue<'_>, key: &str) -> usize {
     offset
 }
 
-/// The start of the line at `offset`, which is the best name for a key that did not parse.
-fn key_on_line(text: &str, offset: usize) -> &str {
+/// The line at `offset`, without its comment.
+fn code_on_line(text: &str, offset: usize) -> &str {
     let start = text[..text.floor_char_boundary(offset)].rfind('\n').map_or(0, |newline| newline + 1);
-    let key = text[start..].split(['=', '\n', '\r']).next().unwrap_or_default().trim();
-    &key[..key.floor_char_boundary(40)]
+    text[start..].trim_start_matches('\u{feff}').split(['#', '\n', '\r']).next().unwrap_or_default()
 }

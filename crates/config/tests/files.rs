@@ -98,7 +98,7 @@ fn a_hundred_followers_cost_the_replicas_two_streams() {
 fn a_mistake_in_a_host_list_names_its_line_and_key() {
     let dir = tempdir().unwrap();
     for (good, bad, complaint) in [
-        ("version = 1", "version = 2", "`version`: this build reads version 1"),
+        ("version = 1", "version = 2", "`version`: this build reads only files that say version = 1"),
         ("shards = 2", "shards = 0", "`shards`: must be from 1 to 64"),
         ("shards = 2", "shards = two", "`shards`: "),
         ("shards = 2", "shard = 2", "`shard`: unknown field"),
@@ -156,6 +156,14 @@ fn files_saved_on_windows_read_the_same() {
     fs::write(&path, format!("\u{feff}{}\r\n", "AB".repeat(32))).unwrap();
     assert_eq!(keys::read(&path).unwrap().to_bytes(), [0xab; 32]);
     assert!(keys::write(&path, &keys::generate()).is_err(), "a key must never be overwritten");
+}
+
+#[test]
+fn a_pasted_character_and_a_missing_key_are_named() {
+    let dir = tempdir().unwrap();
+    let complaint = |good, bad| load_hosts(&dir, &EXAMPLE.replace(good, bad)).unwrap_err();
+    assert!(complaint("shards = 2", "shards =\u{a0}2").contains("U+00A0"));
+    assert!(complaint("shards = 2", "").ends_with("hosts.toml:1: missing field `shards`"));
 }
 
 #[test]

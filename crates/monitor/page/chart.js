@@ -26,7 +26,8 @@ export class Chart {
     pen.textBaseline = "middle";
 
     const top = roundUp(Math.max(10, ...this.#points.flatMap(({ values }) => values)));
-    const x = (at) => width - ((now - at) / WINDOW_MS) * (width - LEFT);
+    const spanMs = Math.max(WINDOW_MS / 4, now - this.#points[0].at);
+    const x = (at) => width - ((now - at) / spanMs) * (width - LEFT);
     const y = (value) => height - BOTTOM - (value / top) * (height - TOP - BOTTOM);
     for (const value of [0, top / 2, top]) {
       pen.fillStyle = "#80808040";

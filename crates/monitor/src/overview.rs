@@ -97,7 +97,7 @@ impl ReplicaView {
             _ => "ready",
         };
 
-        let height = now.gauge(executor, "executor_height");
+        let height = now.gauge(executor, "height");
         let highest = now.metrics("committed_height", &[]).map(|(_, it)| it.value).fold(0.0, f64::max);
         let hashes = now.reports.get(&executor).into_iter().flat_map(|report| &report.status.hashes);
         let lanes = |worker| {

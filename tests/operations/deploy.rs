@@ -1,0 +1,145 @@
+//! The runbook's steps, with each host on a loopback address of its own and only its own folder.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater_config::{ClusterFile, Folder};
+use tidewater_types::{NodeId, ReplicaId};
+
+use crate::support::{Running, all_agree, await_status, command, fail, get, one_venue_at_a_time, succeed};
+
+struct Deployment {
+    nodes: BTreeMap<NodeId, Running>,
+    cluster: ClusterFile,
+    dir: TempDir,
+}
+
+/// No two test processes share an address.
+fn host(number: u8) -> String {
+    let [low, high, ..] = std::process::id().to_le_bytes();
+    format!("127.{}.{low}.{}", high.max(1), number + 1)
+}
+
+fn init(dir: &Path, replica_hosts: [u8; 7]) -> ClusterFile {
+    let replicas =
+        replica_hosts.map(|number| format!("{{ region = 0, host = '{}' }}", host(number))).join(", ");
+    let list = format!(
+        "version = 1\nshards = 2\npace_us = 10000\nround_trips_ms = [[2]]\nopen_admin = true\n\
+         replica = [{replicas}]\n\
+         gateway = [{{ home = 0, host = '{0}' }}]\n\
+         follower = [{{ region = 0, host = '{0}', archive = true }}]\n",
+        host(100)
+    );
+    fs::write(dir.join("hosts.toml"), list).unwrap();
+    succeed(dir, "init hosts.toml --dir .");
+    ClusterFile::load(&Folder::new(dir).cluster_file()).unwrap()
+}
+
+impl Deployment {
+    fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut venue =
+            Self { nodes: BTreeMap::new(), cluster: init(dir.path(), [0, 1, 2, 3, 4, 5, 6]), dir };
+        venue.start(|_| true, "");
+        await_status(venue.dir.path(), all_agree);
+        venue
+    }
+
+    fn folder_of(&self, node: NodeId) -> Folder {
+        let (host, _) =
+            self.cluster.nodes_by_host().into_iter().find(|(_, nodes)| nodes.contains(&node)).unwrap();
+        self.cluster.folder.host(host)
+    }
+
+    fn start(&mut self, which: impl Fn(NodeId) -> bool, primary_flags: &str) {
+        for node in self.cluster.processes().filter(|&node| which(node)) {
+            let flags = if matches!(node, NodeId::Primary(_)) { primary_flags } else { "" };
+            let mut command = command(self.folder_of(node).path(), &format!("node {node}{flags}"));
+            self.nodes.insert(node, Running(command.stderr(Stdio::null()).spawn().unwrap()));
+        }
+    }
+
+    fn stop(&mut self, which: impl Fn(NodeId) -> bool) {
+        self.nodes.retain(|&node, _| !which(node));
+    }
+
+    fn set_capacity(&self, capacity: u32) {
+        succeed(self.dir.path(), &format!("operator capacity {capacity}"));
+    }
+
+    fn capacity(&self) -> Value {
+        let policy: Value =
+            serde_json::from_str(&succeed(self.dir.path(), "policy --as operator --json")).unwrap();
+        policy["policy"]["capacity"].clone()
+    }
+
+    fn admin(&self, node: NodeId, path: &str) -> (u16, String) {
+        get(&format!("http://{}/{path}", self.cluster.admin_address(node)), None)
+    }
+}
+
+fn in_replicas(numbers: &[u8]) -> impl Fn(NodeId) -> bool {
+    |node| node.replica().is_some_and(|replica| numbers.contains(&replica.0))
+}
+
+#[test]
+fn a_replica_is_replaced_at_another_address_and_then_carries_the_quorum() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    assert!(fail(venue.dir.path(), "markets --as alice").contains("alice.key"), "there are no built-in keys");
+    venue.stop(in_replicas(&[1]));
+    venue.set_capacity(111_000);
+
+    venue.cluster = init(venue.dir.path(), [0, 50, 2, 3, 4, 5, 6]);
+    venue.start(in_replicas(&[1]), "");
+    await_status(venue.dir.path(), all_agree);
+
+    venue.stop(in_replicas(&[0, 2, 3]));
+    venue.set_capacity(222_000);
+    assert_eq!(venue.capacity(), 222_000);
+}
+
+#[test]
+fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    venue.set_capacity(333_000);
+    await_status(venue.dir.path(), |status| status["capacity_per_s"] == 333_000.0 && all_agree(status));
+    venue.stop(|node| node.replica().is_some());
+
+    let (survivors, primary) = ([0, 1, 2, 3], NodeId::Primary(ReplicaId(0)));
+    venue.start(in_replicas(&survivors), "");
+    await_status(venue.dir.path(), |status| {
+        status["problems"].to_string().contains("4 of 7 replicas are in reach")
+    });
+    assert_eq!(venue.admin(primary, "health").0, 200);
+    let (code, reason) = venue.admin(primary, "ready");
+    assert!(code == 503 && reason.contains("a leader"), "{code} {reason}");
+    assert!(venue.admin(primary, "metrics").1.contains("\ntidewater_ready{node=\"primary-0\"} 0.0\n"));
+
+    venue.stop(in_replicas(&survivors));
+    venue.start(in_replicas(&survivors), " --force-start");
+    await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
+    assert_eq!(venue.capacity(), 333_000);
+    assert_eq!(venue.admin(primary, "ready"), (200, "ok\n".to_owned()));
+
+    venue.start(in_replicas(&[4, 5, 6]), "");
+    await_status(venue.dir.path(), all_agree);
+}
+
+#[test]
+fn a_node_refuses_a_folder_that_is_in_use_or_not_its_own() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let [first, second] = [0, 1].map(|shard| NodeId::Worker(ReplicaId(0), tidewater_types::Shard(shard)));
+    let folder = venue.folder_of(first);
+    assert!(fail(folder.path(), "node worker-0-0").contains("another process is running worker-0-0"));
+    assert!(fail(folder.path(), "node worker-0-2").contains("has no worker-0-2"));
+    assert!(fail(folder.path(), "node worker-1-0").contains("worker-1-0.pem"));
+
+    venue.stop(|_| true);
+    fs::remove_dir_all(folder.data(first)).unwrap();
+    fs::rename(folder.data(second), folder.data(first)).unwrap();
+    assert!(fail(folder.path(), "node worker-0-0").contains("belongs to another node or venue"));
+}

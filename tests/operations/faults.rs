@@ -1,0 +1,52 @@
+//! The launcher's faults do what they say, and the venue comes through each.
+
+use serde_json::Value;
+use tidewater_cluster::{Direction, Disk, LocalCluster, Options, Target};
+use tidewater_config::Topology;
+
+use crate::support::{BINARY, PATIENCE, all_agree, await_status, one_venue_at_a_time, succeed};
+
+type Undo = Box<dyn FnOnce(&LocalCluster)>;
+
+#[test]
+fn the_leader_is_killed_paused_and_cut_off() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let options = Options {
+        topology: Topology::Continental,
+        followers: 1,
+        executable: Some(BINARY.into()),
+        ..Options::default()
+    };
+    let (venue, dir) = (LocalCluster::start(dir.path(), &options).unwrap(), dir.path());
+    venue.wait_ready(PATIENCE).unwrap();
+    venue.save_disks(Target::All).unwrap();
+
+    let strike = |state: &str, harm: &dyn Fn(Target) -> Undo| {
+        let leader = venue.leader().unwrap();
+        let undo = harm(Target::Replica(leader));
+        await_status(dir, |status| {
+            let replicas = status["replicas"].as_array().unwrap();
+            replicas[leader.index()]["state"] == state
+                && replicas.iter().any(|it: &Value| it["state"] == "leader")
+        });
+        succeed(dir, "operator capacity 500000");
+        undo(&venue);
+        await_status(dir, all_agree);
+    };
+    for disk in [Disk::Kept, Disk::Empty, Disk::Old] {
+        strike("down", &|target| {
+            venue.kill(target).unwrap();
+            Box::new(move |venue| venue.restart(target, disk).unwrap())
+        });
+    }
+    strike("down", &|target| {
+        venue.pause(target).unwrap();
+        Box::new(move |venue| venue.resume(target).unwrap())
+    });
+    strike("waiting", &|target| {
+        let fault = venue.isolate(target, Direction::Both).unwrap();
+        Box::new(move |venue| venue.heal(fault))
+    });
+    assert_eq!(venue.exited(), []);
+    assert!(venue.usage().iter().all(|usage| usage.cpu_s > 0.0 && usage.peak_rss_bytes > 0));
+}

@@ -1,0 +1,6 @@
+//! The binary as an operator uses it, on real processes. Waits are generous, and no test times anything.
+
+mod deploy;
+mod faults;
+mod support;
+mod up;

@@ -1,0 +1,79 @@
+use std::io::{BufRead, BufReader};
+use std::path::Path;
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use procfs::process::{Process, all_processes};
+use serde_json::Value;
+
+use crate::support::{
+    Running, all_agree, await_status, command, eventually, fail, get, one_venue_at_a_time, succeed,
+};
+
+/// Starts the venue, and returns it with the guide that it printed.
+fn up(dir: &Path, topology: &str) -> (Running, Vec<String>) {
+    let mut up =
+        Running(command(dir, &format!("up --topology {topology}")).stdout(Stdio::piped()).spawn().unwrap());
+    let lines =
+        BufReader::new(up.0.stdout.as_mut().unwrap()).lines().map(|line| line.unwrap().trim().to_owned());
+    let guide = lines.take_while(|line| !line.starts_with("Ctrl-C")).collect();
+    (up, guide)
+}
+
+fn children(parent: &Running) -> Vec<Process> {
+    let is_child =
+        |process: &Process| process.stat().is_ok_and(|stat| stat.ppid == parent.0.id().cast_signed());
+    all_processes().unwrap().flatten().filter(is_child).collect()
+}
+
+#[test]
+fn the_printed_commands_trade_and_the_next_run_carries_on() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let dir = dir.path();
+    let (mut first, guide) = up(dir, "metro");
+    await_status(dir, all_agree);
+    let commands: Vec<&str> = guide.iter().filter_map(|line| line.strip_prefix("tidewater ")).collect();
+    assert_eq!(commands.len(), 5, "{guide:?}");
+    for words in commands.iter().filter(|&&words| words != "status") {
+        succeed(dir, words);
+    }
+    let holdings = || {
+        let account: Value = serde_json::from_str(&succeed(dir, "account --json")).unwrap();
+        let book: Value = serde_json::from_str(&succeed(dir, "book BTC-PERP --json")).unwrap();
+        let (account, book) = (&account["account"], &book["book"]);
+        [&account["balance"], &account["positions"], &book["bids"], &book["asks"]].map(Value::clone)
+    };
+    let before = holdings();
+    assert_eq!(before[1][0]["size"], "0.1");
+    assert!(fail(dir, "up").contains("already running"));
+
+    let nodes = children(&first);
+    assert_eq!(nodes.len(), 28);
+    kill(Pid::from_raw(first.0.id().cast_signed()), Signal::SIGINT).unwrap();
+    assert!(first.0.wait().unwrap().success());
+    assert!(!nodes.iter().any(Process::is_alive));
+
+    let _second = up(dir, "local");
+    assert_eq!(holdings(), before);
+    assert_eq!(succeed(dir, "markets").matches("-PERP").count(), 150);
+    fail(dir, "account --as operator --account 3");
+}
+
+#[test]
+fn the_page_shows_the_venue_and_even_a_paused_node_dies_with_a_killed_launcher() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (launcher, guide) = up(dir.path(), "local");
+    let page = guide.iter().find_map(|line| line.strip_prefix("operator's page")).unwrap().trim();
+    let json =
+        |path| serde_json::from_str::<Value>(&get(&format!("{page}/{path}"), None).1).unwrap_or_default();
+    assert!(get(page, None).1.contains("<title>Tidewater</title>"));
+    eventually("seven hashes on the page", || all_agree(&json("overview")));
+    eventually("a book on the page", || json("market?symbol=ETH-PERP")["bids"][0][0] == "3999.6");
+    assert_eq!(get(&format!("{page}/overview"), Some("elsewhere.example")).0, 403);
+
+    let nodes = children(&launcher);
+    kill(Pid::from_raw(nodes[0].pid), Signal::SIGSTOP).unwrap();
+    drop(launcher);
+    eventually("every node gone", || !nodes.iter().any(Process::is_alive));
+}
