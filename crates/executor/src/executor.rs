@@ -20,6 +20,7 @@ use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
 use crate::serve::{Notices, Reader, Requests, Streams};
 use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
+use crate::surge::Surge;
 
 const HEARTBEAT_US: Micros = 10_000;
 /// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
@@ -46,6 +47,7 @@ pub struct Executor {
     runner: Runner,
     history: History,
     snapshots: Snapshots,
+    surge: Surge,
     lender: Lender,
     download: Option<Download>,
     notices: Notices,
@@ -102,6 +104,7 @@ impl Executor {
             runner,
             history: History::open(&listing, &retention),
             snapshots,
+            surge: Surge::default(),
             lender: Lender::default(),
             download: None,
             notices: Notices::default(),
@@ -159,7 +162,8 @@ impl Executor {
             self.history.keys.push(keys);
         }
         let entries = u64::from(header.executed) + u64::from(header.duplicates);
-        if self.snapshots.is_due_after(entries, header.time, now_us) {
+        self.surge.note_block(entries);
+        if self.snapshots.is_due_after(entries, header.time, now_us) && !self.surge.is_surging() {
             self.take_snapshot(now_us);
         }
         Ok(header)
@@ -190,7 +194,10 @@ impl Executor {
     /// Keeps the feed supplied and the disk written. Returns when to call again.
     fn keep_up(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
         let completed = self.disk.completed()?;
-        self.history.poll(&mut *self.disk, completed, now_us);
+        // A node that has stopped to wait for its disk seals nothing that could end the surge.
+        if !self.surge.is_surging() || self.history.is_backed_up() {
+            self.history.poll(&mut *self.disk, completed, now_us);
+        }
         self.snapshots.settle(&mut *self.disk, completed, &self.history.replays.shelf, now_us);
         let context = &mut Context { now_us, links: &self.links, out };
         let snapshot = self.snapshots.newest().map_or(0, |(name, _)| name.index);
@@ -270,6 +277,9 @@ impl Machine for Executor {
     fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
         if up {
             self.links.insert(peer);
+            if let NodeId::Follower(_) = peer {
+                self.history.replays.expect_readers();
+            }
         } else {
             self.links.remove(&peer);
             self.requests.forget(peer);

@@ -19,6 +19,7 @@ mod replica;
 mod runner;
 mod serve;
 mod snapshot;
+mod surge;
 mod verify;
 
 pub use executor::{Executor, Role};

@@ -29,8 +29,10 @@ pub struct History {
 
 impl History {
     pub fn open(files: &[(String, u64)], retention: &Retention) -> Self {
+        let mut blocks = Series::new(Shelf::open("blocks", retention.blocks_mb, retention, files));
+        blocks.expect_readers();
         Self {
-            blocks: Series::new(Shelf::open("blocks", retention.blocks_mb, retention, files)),
+            blocks,
             replays: Series::new(Shelf::open("replays", retention.replays_mb, retention, files)),
             keys: KeyArchive::new(Shelf::open("keys", retention.keys_mb, retention, files)),
         }

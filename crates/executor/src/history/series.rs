@@ -11,7 +11,9 @@ use tidewater_types::{Height, Micros, codec};
 
 use super::Shelf;
 
-/// Memory holds this much in any case, more while the disk catches up, and more again for a reader.
+/// Memory holds a little in any case, more if readers are expected, more while the disk catches up,
+/// and most for a reader that is behind.
+const IDLE_BYTES: usize = 2 << 20;
 const RECENT_BYTES: usize = 24 << 20;
 const UNWRITTEN_BYTES: usize = 96 << 20;
 const PINNED_BYTES: usize = 512 << 20;
@@ -52,11 +54,16 @@ pub struct Series<T> {
     /// Consecutive heights, each with the total size of the series before it.
     recent: VecDeque<(T, usize)>,
     total_bytes: usize,
+    recent_bytes: usize,
 }
 
 impl<T: Item> Series<T> {
     pub fn new(shelf: Shelf) -> Self {
-        Self { shelf, recent: VecDeque::new(), total_bytes: 0 }
+        Self { shelf, recent: VecDeque::new(), total_bytes: 0, recent_bytes: IDLE_BYTES }
+    }
+
+    pub fn expect_readers(&mut self) {
+        self.recent_bytes = RECENT_BYTES;
     }
 
     /// Adds the newest item. A reader is still to be sent those from `pinned` on.
@@ -74,7 +81,7 @@ impl<T: Item> Series<T> {
                 true if self.shelf.is_lossless() => usize::MAX,
                 _ if pinned.is_some_and(|pinned| pinned <= height) => PINNED_BYTES,
                 true => UNWRITTEN_BYTES,
-                false => RECENT_BYTES,
+                false => self.recent_bytes,
             };
             if self.bytes_from(1) <= room_bytes {
                 break;

@@ -54,6 +54,18 @@ fn a_snapshot_is_reported_only_once_it_is_on_disk() {
 }
 
 #[test]
+fn a_snapshot_waits_for_a_burst_to_pass_but_not_for_ever() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(800, 1);
+    let before = world.node(executor(0)).reported_snapshot;
+    // The next one falls due in this time.
+    world.trade_ms(250, 3_000);
+    assert_eq!(world.node(executor(0)).reported_snapshot, before);
+    world.trade_ms(250, 3_000);
+    assert!(world.node(executor(0)).reported_snapshot > before);
+}
+
+#[test]
 fn a_restart_carries_on_from_its_snapshot() {
     let mut world = World::with_venue(2, frequent());
     world.trade_ms(2_500, 3);
