@@ -46,7 +46,7 @@ impl KeyArchive {
         {
             self.waiting_keys -= dropped.len();
             if dropped.created().end > self.shelf.end() {
-                self.shelf.skipped += dropped.len() as u64;
+                self.shelf.note_skipped(dropped.len(), dropped.len() * KEY_BYTES);
             }
         }
     }
@@ -68,7 +68,7 @@ impl KeyArchive {
     }
 
     pub fn poll(&mut self, disk: &mut dyn Disk, completed: Ticket, now_us: Micros) {
-        self.shelf.settle(disk, completed);
+        self.shelf.settle(disk, completed, now_us);
         // One at a time, since freeing a busy bucket takes a while.
         if let Some(written) = self.waiting.pop_front_if(|keys| keys.created().end <= self.shelf.stored_end())
         {

@@ -86,7 +86,9 @@ impl<T: Item> Series<T> {
             if self.bytes_from(1) <= room_bytes {
                 break;
             }
-            self.shelf.skipped += u64::from(height.0 >= self.shelf.end());
+            if height.0 >= self.shelf.end() {
+                self.shelf.note_skipped(1, self.recent[0].0.bytes());
+            }
             self.recent.pop_front();
         }
     }
@@ -104,7 +106,7 @@ impl<T: Item> Series<T> {
     }
 
     pub fn poll(&mut self, disk: &mut dyn Disk, completed: Ticket, now_us: Micros) {
-        self.shelf.settle(disk, completed);
+        self.shelf.settle(disk, completed, now_us);
         if self.shelf.is_rested(now_us)
             && self.bytes_from(self.place(self.shelf.end())) >= self.shelf.file_bytes()
         {

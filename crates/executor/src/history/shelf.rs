@@ -14,6 +14,10 @@ use super::table;
 use crate::Retention;
 
 const MB: u64 = 1_000_000;
+/// What is dropped counts against the rate too, at one part in this many. So at this many times the
+/// rate, when history would be scraps and the logs need the disk most, writing all but stops.
+const SKIPPED_DISCOUNT: u64 = 4;
+const LONGEST_REST_US: Micros = 1_000_000;
 /// A smaller file is charged this much, which bounds the number of files.
 const LEAST_FILE_BYTES: u64 = 128 << 10;
 
@@ -34,7 +38,9 @@ pub struct Shelf {
     writing: VecDeque<(Ticket, u64, File)>,
     rested_us: Micros,
     /// Items that were dropped before they could be written.
-    pub skipped: u64,
+    skipped: u64,
+    /// Their size, as far as no write has yet been put off for it.
+    skipped_bytes: u64,
 }
 
 impl Shelf {
@@ -58,6 +64,7 @@ impl Shelf {
             writing: VecDeque::new(),
             rested_us: 0,
             skipped: 0,
+            skipped_bytes: 0,
         }
     }
 
@@ -88,6 +95,11 @@ impl Shelf {
         self.writing.is_empty() && now_us >= self.rested_us
     }
 
+    pub fn note_skipped(&mut self, items: usize, bytes: usize) {
+        self.skipped += items as u64;
+        self.skipped_bytes += bytes as u64;
+    }
+
     /// Writes a file of about `bytes`. `parts` runs on the disk's thread.
     pub fn put(
         &mut self,
@@ -101,11 +113,15 @@ impl Shelf {
         let name = self.name(range.start, file);
         let ticket = disk.put(&name.clone(), Box::new(move |output| table::write(output, &name, &parts())));
         self.writing.push_back((ticket, range.start, file));
-        self.rested_us = self.rested_us.max(now_us) + self.write_mb_per_s.map_or(0, |rate| file.bytes / rate);
+        self.rest(file.bytes, now_us);
     }
 
     /// Notes finished writes, and removes the oldest files while there are too many.
-    pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket) {
+    pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket, now_us: Micros) {
+        let skipped_bytes = std::mem::take(&mut self.skipped_bytes);
+        if skipped_bytes > 0 {
+            self.rest(skipped_bytes / SKIPPED_DISCOUNT, now_us);
+        }
         while let Some((_, start, file)) = self.writing.pop_front_if(|(ticket, ..)| *ticket <= completed) {
             self.files.insert(start, file);
             self.bytes += file.bytes;
@@ -141,6 +157,11 @@ impl Shelf {
     pub fn describe(&self, status: &mut Status) {
         status.add("history_bytes", &[("kind", self.kind)], self.bytes as f64);
         status.add("history_skipped_total", &[("kind", self.kind)], self.skipped as f64);
+    }
+
+    fn rest(&mut self, bytes: u64, now_us: Micros) {
+        let rest_us = self.write_mb_per_s.map_or(0, |rate| bytes / rate);
+        self.rested_us = self.rested_us.clamp(now_us, now_us + LONGEST_REST_US) + rest_us;
     }
 
     fn covering(&self, point: u64) -> Option<(u64, File)> {

@@ -21,7 +21,7 @@ use crate::history::Shelf;
 use crate::runner::Runner;
 
 /// However short the time, a restart never has more entries than this to run again.
-const MOST_ENTRIES: u64 = 24_000_000;
+const MOST_ENTRIES: u64 = 48_000_000;
 /// Among kept replays, `verify` finds a snapshot to start from at least this often.
 const MOST_REPLAY_BYTES: u64 = 16 << 30;
 

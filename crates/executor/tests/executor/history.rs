@@ -88,6 +88,23 @@ fn blocks_survive_a_restart_and_still_chain() {
 }
 
 #[test]
+fn load_far_above_the_write_rate_leaves_a_gap_and_the_disk_alone() {
+    let mut world =
+        World::with_venue(1, Retention { write_mb_per_s: 1, blocks_mb: 50, ..Retention::default() });
+    let mut written = Vec::new();
+    for _ in 0..2 {
+        world.trade_ms(1_000, 25_000);
+        written.push(world.metric(NODE, "history_bytes"));
+    }
+    assert!(world.metric(NODE, "history_skipped_total") > 0.0);
+    assert_eq!(written[0], written[1]);
+    assert_eq!(header(&mut world, Height(100)), Answer::Error(QueryError::TooOld));
+
+    world.run_ms(4_000);
+    assert!(world.metric(NODE, "history_bytes") > written[1]);
+}
+
+#[test]
 fn the_disk_stays_within_its_limits() {
     let retention =
         Retention { blocks_mb: 1, keys_mb: 1, replays_mb: 1, replays_on_replicas: true, ..frequent() };
