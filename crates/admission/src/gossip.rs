@@ -8,6 +8,8 @@ use crate::curve::Curve;
 
 /// The most of a source's past that may arrive all at once and still count.
 const BUNCH_US: Micros = 50_000;
+/// The same in an overload, when there is no calm to mistake and skipping usage would give share away.
+const OVERLOAD_BUNCH_US: Micros = 300_000;
 /// A source that has been silent for this long is left out.
 const SILENCE_US: Micros = 150_000;
 
@@ -78,25 +80,29 @@ impl Demand {
 /// Another worker, and the newest thing that it said.
 pub struct Source<T> {
     step_us: Micros,
-    /// How much more of the source's time may be taken in right now.
-    allowance_us: Micros,
+    /// How far the time that its reports cover has run ahead of ours.
+    ahead_us: Micros,
     heard_us: Micros,
     newest: Option<(Micros, T)>,
 }
 
 impl<T> Source<T> {
     pub fn new(step_us: Micros) -> Self {
-        Self { step_us, allowance_us: BUNCH_US, heard_us: 0, newest: None }
+        Self { step_us, ahead_us: 0, heard_us: 0, newest: None }
     }
 
     /// Whether a report that covers `span_us` should count. After a pause or a stalled link, seconds of
     /// reports arrive together, and taking them all in would look like a flood. So a source's time may
-    /// run only a little faster than ours.
-    pub fn is_timely(&mut self, now_us: Micros, span_us: Micros) -> bool {
+    /// run at most twice as fast as ours.
+    pub fn is_timely(&mut self, now_us: Micros, span_us: Micros, overloaded: bool) -> bool {
         let passed_us = now_us.saturating_sub(std::mem::replace(&mut self.heard_us, now_us));
-        self.allowance_us = (self.allowance_us + passed_us + passed_us / 8).min(BUNCH_US + 2 * self.step_us);
-        let left_us = self.allowance_us.checked_sub(span_us.min(2 * self.step_us));
-        left_us.inspect(|&left_us| self.allowance_us = left_us).is_some()
+        let most_us = if overloaded { OVERLOAD_BUNCH_US } else { BUNCH_US };
+        self.ahead_us = self.ahead_us.saturating_sub(2 * passed_us).min(most_us + 1);
+        let timely = self.ahead_us <= most_us;
+        if timely {
+            self.ahead_us += span_us.min(2 * self.step_us);
+        }
+        timely
     }
 
     pub fn remember(&mut self, now_us: Micros, value: T) {

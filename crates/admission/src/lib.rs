@@ -129,7 +129,7 @@ impl Admission {
         else {
             return;
         };
-        if !peer.is_timely(now_us, usage.span_us) {
+        if !peer.is_timely(now_us, usage.span_us, self.controller.limits().is_limiting()) {
             return;
         }
         if let Some(limits) = usage.limits {
@@ -156,7 +156,7 @@ impl Admission {
         self.wake(now_us);
         let sibling = self.siblings.get_mut(usize::from(from.0)).filter(|_| from != self.shard);
         let (Some(sibling), Ok(demand)) = (sibling, borsh::from_slice::<Demand>(bytes)) else { return };
-        if sibling.is_timely(now_us, demand.span_us) {
+        if sibling.is_timely(now_us, demand.span_us, self.controller.limits().is_limiting()) {
             self.sibling_flow.add(&demand.flow);
             sibling.remember(now_us, demand);
         }

@@ -12,8 +12,11 @@ const PATIENCE_S: f64 = 0.15;
 const DRAIN_S: f64 = 0.5;
 /// How slowly the estimate of the cluster's speed moves.
 const LEARN_S: f64 = 0.5;
-/// The estimate never falls below this part of the configured capacity.
-const LEAST_PART: f64 = 0.005;
+/// A backlog at less than this rate, or half the configured one, more likely comes from a busy host than
+/// from the load, and shedding would reach quiet holders without curing it. So the capacity falls
+/// further only as the backlog grows past `SEVERE_S`.
+const MODEST_PER_S: f64 = 100_000.0;
+const SEVERE_S: f64 = 0.5;
 
 #[derive(Default)]
 pub struct Strain {
@@ -33,9 +36,11 @@ impl Strain {
 
         let correction = (-excess_s / DRAIN_S).max(-0.75);
         let speed_per_s = speed_per_s * (correction * span_s / LEARN_S).exp();
-        let speed_per_s = speed_per_s.max(LEAST_PART * configured_per_s);
+        let severity = (seconds(self.backlog_us) / SEVERE_S).clamp(1.0, 10.0);
+        let least_per_s = MODEST_PER_S.min(configured_per_s / 2.0) / severity.powi(2);
+        let speed_per_s = speed_per_s.max(least_per_s);
         let recovered = excess_s < 0.0 && speed_per_s > configured_per_s.min(1.25 * admitted_per_s);
         self.speed_per_s = (!recovered).then_some(speed_per_s);
-        configured_per_s.min(speed_per_s * (1.0 + correction))
+        (speed_per_s * (1.0 + correction)).clamp(least_per_s, configured_per_s)
     }
 }

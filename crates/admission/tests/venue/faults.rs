@@ -72,3 +72,20 @@ fn a_brief_backlog_in_a_signal_throttles_nobody() {
     assert!(longest_s > 0.05);
     assert_eq!(cluster.record.throttled(), 0);
 }
+
+#[test]
+fn a_busy_host_does_not_throttle_a_normal_day() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &calm());
+    cluster.workers.values_mut().for_each(|worker| worker.set_backlog(400_000));
+    cluster.run_until(3_000);
+    assert_eq!(cluster.record.throttled(), 0);
+}
+
+#[test]
+fn a_very_slow_cluster_still_bounds_its_backlog() {
+    let makers = Load::new(MAKERS, 150_000.0, MAKING);
+    let (mut cluster, mut queued) = (Cluster::new(CONTINENTAL, 2_000_000, &[makers]), 0.0);
+    run_behind(&mut cluster, &mut queued, 30_000.0, 4_000);
+    let longest_s = run_behind(&mut cluster, &mut queued, 30_000.0, 6_000);
+    assert!(longest_s < 1.2, "the backlog reached {longest_s} s");
+}
