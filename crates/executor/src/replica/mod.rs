@@ -122,8 +122,10 @@ impl ReplicaFeed {
 
     fn report(&mut self, runner: &Runner, snapshot: u64, out: &mut Outbox) {
         let (index, height) = (runner.anchor.id.index, runner.anchor.height);
+        // A primary rejoins only once it hears that a certain anchor has run, and no block may follow it.
+        let every = if self.active { REPORT_EVERY_ANCHORS } else { 1 };
         if self.reported.is_none_or(|last| {
-            (last.height, last.snapshot) != (height, snapshot) || index >= last.index + REPORT_EVERY_ANCHORS
+            (last.height, last.snapshot) != (height, snapshot) || index >= last.index + every
         }) {
             let header = runner.header().digest();
             out.send(self.primary(), ToPrimary::Executed { index, height, header, snapshot });

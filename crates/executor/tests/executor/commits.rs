@@ -167,3 +167,11 @@ fn its_own_workers_hear_of_each_policy() {
     world.run_ms(50);
     assert_eq!(world.policies, [0, 1].map(|shard| (NodeId::Worker(ReplicaId(0), Shard(shard)), 123_000)));
 }
+
+#[test]
+fn a_primary_that_is_rejoining_hears_of_every_anchor() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.active = false;
+    world.commit(false);
+    assert_eq!(world.node(executor(0)).reported_index, world.chain.len() as u64 - 1);
+}

@@ -37,7 +37,8 @@ pub struct Node {
     /// Its disk completes nothing while this is set.
     pub disk_stalled: bool,
     pub halted: Option<String>,
-    /// The `snapshot` of its last report.
+    /// From its last report.
+    pub reported_index: u64,
     pub reported_snapshot: u64,
     /// The last anchor that its primary has sent, once it has been asked.
     followed: Option<u64>,
@@ -105,8 +106,15 @@ impl World {
 
     pub fn start(&mut self, id: NodeId, role: Role, retention: Retention, disk: FakeDisk) {
         let machine = Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
-        let node =
-            Node { machine, disk, disk_stalled: false, halted: None, reported_snapshot: 0, followed: None };
+        let node = Node {
+            machine,
+            disk,
+            disk_stalled: false,
+            halted: None,
+            reported_index: 0,
+            reported_snapshot: 0,
+            followed: None,
+        };
         self.nodes.insert(id, node);
         self.dials.insert((id, GATEWAY));
         self.settle();
@@ -332,8 +340,9 @@ impl World {
             }
             Message::Gateway(message) => self.inbox.push((from, message)),
             Message::Primary(ToPrimary::Follow { after }) => self.node(from).followed = Some(after),
-            Message::Primary(ToPrimary::Executed { snapshot, .. }) => {
-                self.node(from).reported_snapshot = snapshot
+            Message::Primary(ToPrimary::Executed { index, snapshot, .. }) => {
+                let node = self.node(from);
+                (node.reported_index, node.reported_snapshot) = (index, snapshot);
             }
             Message::Worker(ToWorker::Stream(true)) => drop(self.streams.insert((to, from))),
             Message::Worker(ToWorker::Stream(false)) => drop(self.streams.remove(&(to, from))),
