@@ -165,6 +165,10 @@ impl Connection {
             while let Some(reply) = reader.buffered()? {
                 self.state().deliver(reply)?;
             }
+            // Dropping a subscriber that has fallen behind queues a frame.
+            if !self.state().frames.is_empty() {
+                self.unsent.notify_one();
+            }
             let filled = tokio::time::timeout(silence, reader.fill()).await;
             filled.map_err(|_| io::Error::other("the gateway went silent"))??;
         }

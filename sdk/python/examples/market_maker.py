@@ -41,7 +41,9 @@ class Maker:
     async def quote(self) -> int:
         market = (await self.sender.markets())[self.market]
         tick, size = market.spec.tick, market.spec.min_size
-        centre = market.mark - tick * max(-HALF_SPREAD_TICKS, min(HALF_SPREAD_TICKS, int(self.position / size)))
+        centre = market.mark - tick * max(
+            -HALF_SPREAD_TICKS, min(HALF_SPREAD_TICKS, int(self.position / size))
+        )
         spread = HALF_SPREAD_TICKS * tick
         # A cancel-all covers smaller keys only, so it spares the quotes behind it even if it lands last.
         actions: list[Action] = [

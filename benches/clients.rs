@@ -1,0 +1,225 @@
+//! Times each way of reaching a venue, on small and large inputs: `cargo bench --bench clients`.
+//!
+//! The venue is on loopback with no injected delay, so the differences between columns are the cost of
+//! the interfaces. Times are medians. The Python column needs `sdk/python/check.sh` to have been run.
+
+#[path = "../tests/clients/support/mod.rs"]
+#[expect(dead_code, unused_imports, reason = "shared with the tests")]
+mod support;
+
+use std::path::Path;
+use std::time::Instant;
+
+use futures_util::future::join_all;
+use futures_util::{SinkExt, StreamExt};
+use serde_json::{Value, json};
+use support::{ALICE, Http, MARK, Venue, WebSocket, order};
+use tidewater_client::Sender;
+use tidewater_json::{Answer, Reply, Verdict};
+use tidewater_types::action::Operation;
+use tidewater_types::client::{Topic, fresh_key};
+use tidewater_types::{Action, Height, MarketId, Side, TimeInForce};
+
+const RESTING: u32 = 20_000;
+const CANCELS: usize = 200_000;
+const WINDOW: usize = 4_096;
+const HTTP_CONNECTIONS: usize = 256;
+
+/// What each row measures, with a figure for each column so far.
+#[derive(Default)]
+struct Table(Vec<(String, Vec<String>)>);
+
+impl Table {
+    fn add(&mut self, name: &str, figure: String) {
+        match self.0.iter_mut().find(|row| row.0 == name) {
+            Some(row) => row.1.push(figure),
+            None => self.0.push((name.into(), vec![figure])),
+        }
+    }
+
+    fn record(&mut self, name: &str, value: f64, unit: &str) {
+        self.add(name, format!("{value:.*} {unit}", if value < 100.0 { 2 } else { 0 }));
+    }
+
+    async fn latency(&mut self, name: &str, repeats: usize, mut work: impl AsyncFnMut()) {
+        let mut times = Vec::new();
+        for _ in 0..repeats {
+            let began = Instant::now();
+            work().await;
+            times.push(began.elapsed());
+        }
+        times.sort();
+        self.record(name, times[repeats / 2].as_secs_f64() * 1e3, "ms");
+    }
+
+    async fn rate(&mut self, work: impl Future) {
+        let began = Instant::now();
+        work.await;
+        self.record("cancels, many at once", CANCELS as f64 / began.elapsed().as_secs_f64(), "/s");
+    }
+}
+
+#[tokio::main]
+async fn main() {
+    let venue = Venue::start().await;
+    let alice = venue.login("alice", 0).await;
+    let listings = (1..150).map(|number| Operation::ListMarket(Venue::market(&format!("M{number}-PERP"))));
+    venue.operator.execute_all(listings.map(|listing| Action::Operate(Box::new(listing)))).await;
+    let quotes = (0..RESTING).map(|number| match (number % 2, 1 + number / 2 % 500) {
+        (0, away) => order(ALICE, Side::Buy, MARK - away, TimeInForce::PostOnly),
+        (_, away) => order(ALICE, Side::Sell, MARK + away, TimeInForce::PostOnly),
+    });
+    let heights: Vec<u64> =
+        alice.execute_all(quotes).await.into_iter().map(|fate| fate.unwrap().height.0).collect();
+    let blocks = (*heights.iter().min().unwrap(), *heights.iter().max().unwrap());
+
+    let mut table = Table::default();
+    rust(&mut table, &alice, blocks).await;
+    websocket(&mut table, &venue, blocks).await;
+    http(&mut table, &venue).await;
+    python(&mut table, &venue, blocks).await;
+    println!("| | Rust client | WebSocket | HTTP | Python SDK |\n|---|---|---|---|---|");
+    for (name, figures) in table.0 {
+        println!("| {name} | {} |", figures.join(" | "));
+    }
+}
+
+async fn rust(table: &mut Table, alice: &Sender, (first, last): (u64, u64)) {
+    let cancel = || Action::Cancel { order: fresh_key() };
+    table.latency("one cancel", 200, async || _ = alice.execute(cancel()).await.unwrap()).await;
+    table
+        .rate(async {
+            assert!(alice.execute_all((0..CANCELS).map(|_| cancel())).await.iter().all(Result::is_ok))
+        })
+        .await;
+    table.latency("book, 1 level", 500, async || _ = alice.book(MarketId(0), 1).await.unwrap()).await;
+    table.latency("book, 1,000 levels", 100, async || _ = alice.book(MarketId(0), 500).await.unwrap()).await;
+    table.latency("150 markets", 100, async || _ = alice.markets().await.unwrap()).await;
+    table.latency("20,000 open orders", 5, async || _ = alice.open_orders(ALICE).await.unwrap()).await;
+    let replay = async || {
+        let mut stream = alice.subscribe(Topic::Account(ALICE), Some(Height(first))).await.unwrap();
+        while stream.next().await.unwrap().0.0 < last {}
+    };
+    table.latency("feed of 20,000 orders", 5, replay).await;
+}
+
+/// The fields of a cancel that HTTP and WebSocket share.
+fn cancel_fields() -> String {
+    format!(r#""key":"{}","action":{{"type":"cancel","order":"{}"}}"#, fresh_key(), fresh_key())
+}
+
+async fn next_reply(socket: &mut WebSocket) -> Reply {
+    serde_json::from_slice(&socket.stream.next().await.unwrap().unwrap().into_data()).unwrap()
+}
+
+async fn cancel_over(socket: &mut WebSocket, count: usize) {
+    let (mut sent, mut answered) = (0, 0);
+    while answered < count {
+        if sent - answered <= WINDOW * 7 / 8 && sent < count {
+            while sent < count.min(answered + WINDOW) {
+                let text = format!(
+                    r#"{{"type":"submit","id":{sent},"sender":{},{}}}"#,
+                    socket.sender,
+                    cancel_fields()
+                );
+                socket.stream.feed(text.into()).await.unwrap();
+                sent += 1;
+            }
+            socket.stream.flush().await.unwrap();
+        }
+        match next_reply(socket).await {
+            Reply::Copy { verdict: Verdict::Outcome { .. }, .. } => answered += 1,
+            Reply::Copy { verdict: Verdict::Ack, .. } => {}
+            other => panic!("{other:?}"),
+        }
+    }
+}
+
+async fn websocket(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) {
+    let socket = &mut WebSocket::login(venue, "alice").await;
+    table.latency("one cancel", 200, async || cancel_over(socket, 1).await).await;
+    table.rate(cancel_over(socket, CANCELS)).await;
+    let mut ask = async |query: Value| {
+        socket.send(json!({ "type": "query", "id": 1, "sender": socket.sender, "query": query })).await;
+        match next_reply(socket).await {
+            Reply::Answer { answer, .. } if !matches!(answer, Answer::Error { .. }) => answer,
+            other => panic!("{other:?}"),
+        }
+    };
+    let book = |depth: u16| json!({ "type": "book", "market": "BTC-PERP", "depth": depth });
+    table.latency("book, 1 level", 500, async || _ = ask(book(1)).await).await;
+    table.latency("book, 1,000 levels", 100, async || _ = ask(book(500)).await).await;
+    table.latency("150 markets", 100, async || _ = ask(json!({ "type": "markets" })).await).await;
+    let pages = async || {
+        let mut after = None;
+        while let Answer::OpenOrders { orders, more: true } =
+            ask(json!({ "type": "open_orders", "account": 0, "after": after })).await
+        {
+            after = orders.last().map(|open| open.order);
+        }
+    };
+    table.latency("20,000 open orders", 5, pages).await;
+    let mut id = 0;
+    let replay = async || {
+        id += 1;
+        let topic = json!({ "type": "account", "account": 0 });
+        socket.send(json!({ "type": "subscribe", "id": id, "sender": socket.sender, "topic": topic, "from": first })).await;
+        while !matches!(next_reply(socket).await, Reply::Feed { id: of, height, .. } if of == id && height >= last)
+        {
+        }
+        socket.send(json!({ "type": "unsubscribe", "id": id })).await;
+    };
+    table.latency("feed of 20,000 orders", 5, replay).await;
+}
+
+async fn http(table: &mut Table, venue: &Venue) {
+    let cancel = async |http: &mut Http, count: usize| {
+        for _ in 0..count {
+            assert_eq!(
+                http.send("POST", "/v1/actions", format!("{{{}}}", cancel_fields())).await.status(),
+                200
+            );
+        }
+    };
+    let http = &mut Http::login(venue, "alice").await;
+    table.latency("one cancel", 200, async || cancel(http, 1).await).await;
+    let connections = join_all((0..HTTP_CONNECTIONS).map(|_| Http::login(venue, "alice"))).await;
+    let share = CANCELS.div_ceil(HTTP_CONNECTIONS);
+    let all =
+        connections.into_iter().map(|mut http| tokio::spawn(async move { cancel(&mut http, share).await }));
+    table.rate(async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
+    let mut get = async |path: &str| -> Answer {
+        serde_json::from_slice(http.send("GET", path, String::new()).await.body()).unwrap()
+    };
+    table.latency("book, 1 level", 500, async || _ = get("/v1/markets/BTC-PERP/book?depth=1").await).await;
+    table
+        .latency("book, 1,000 levels", 100, async || _ = get("/v1/markets/BTC-PERP/book?depth=500").await)
+        .await;
+    table.latency("150 markets", 100, async || _ = get("/v1/markets").await).await;
+    let pages = async || {
+        let mut after = String::new();
+        while let Answer::OpenOrders { orders, more: true } =
+            get(&format!("/v1/accounts/0/orders{after}")).await
+        {
+            let last = orders.last().unwrap().order;
+            after = format!("?after_sender={}&after_key={}", last.sender, last.key.0);
+        }
+    };
+    table.latency("20,000 open orders", 5, pages).await;
+    table.add("feed of 20,000 orders", "n/a".into());
+}
+
+async fn python(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) {
+    let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/python");
+    let mut command = tokio::process::Command::new(sdk.join(".venv/bin/python"));
+    command
+        .arg(sdk.join("benches/timing.py"))
+        .arg(venue.path())
+        .args([first, last].map(|height| height.to_string()));
+    let output = command.output().await.expect("run sdk/python/check.sh first");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    for line in String::from_utf8(output.stdout).unwrap().lines() {
+        let [name, value, unit] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line}") };
+        table.record(name, value.parse().unwrap(), unit);
+    }
+}

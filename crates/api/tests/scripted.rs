@@ -1,0 +1,192 @@
+//! The API in front of a gateway that follows a script, for what a real one cannot be made to do on cue.
+
+use std::sync::Arc;
+
+use futures_util::{SinkExt, StreamExt};
+use rustls::pki_types::PrivateKeyDer;
+use serde_json::{Value, json};
+use tidewater_bridge::{Event, Port};
+use tidewater_types::client::{Reply, Request, Update};
+use tidewater_types::query::{Answer, MarketView, QueryError};
+use tidewater_types::venue::{Identity, MarketSpec};
+use tidewater_types::{Height, HolderId, MarketId, Price, PublicKey, SenderId, Side, Size};
+use tokio::net::TcpStream;
+use tokio::sync::{Notify, mpsc};
+use tokio_rustls::TlsConnector;
+use tokio_rustls::client::TlsStream;
+use tokio_tungstenite::WebSocketStream;
+
+/// A logged-in WebSocket, and the gateway's end of it.
+struct Rig {
+    socket: WebSocketStream<TlsStream<TcpStream>>,
+    replies: mpsc::Sender<Reply>,
+    gateway: Gateway,
+    _server: tidewater_api::Server,
+}
+
+struct Gateway {
+    port: Port,
+    woken: Arc<Notify>,
+}
+
+impl Gateway {
+    async fn event(&mut self) -> Event {
+        loop {
+            let mut taken = None;
+            self.port.take(1, |_, event| taken = Some(event));
+            match taken {
+                Some(event) => return event,
+                None => self.woken.notified().await,
+            }
+        }
+    }
+
+    async fn opened(&mut self) -> mpsc::Sender<Reply> {
+        let Event::Opened(replies) = self.event().await else { panic!("nothing was opened") };
+        replies.send(logged_in()).await.unwrap();
+        replies
+    }
+
+    /// Serves the connection on which the API fetches the markets.
+    async fn answer_markets(&mut self, answer: Answer) {
+        let replies = self.opened().await;
+        replies.send(Reply::Answer { id: 0, answer }).await.unwrap();
+        while !matches!(self.event().await, Event::Closed) {}
+    }
+
+    async fn subscribed(&mut self) -> u32 {
+        loop {
+            if let Event::Request(Request::Subscribe { id, .. }) = self.event().await {
+                return id;
+            }
+        }
+    }
+}
+
+fn logged_in() -> Reply {
+    Reply::LoggedIn {
+        public_key: PublicKey([1; 32]),
+        identity: Identity { sender: SenderId(2), holder: HolderId(2) },
+    }
+}
+
+/// Market A has a tick of 1, and B one of 100.
+fn markets() -> Answer {
+    let market = |(id, symbol, tick_micros): (u16, &str, u64)| {
+        let spec = MarketSpec {
+            symbol: symbol.into(),
+            tick_micros,
+            lot_micros: 1_000_000,
+            min_size: Size(1),
+            band_bps: 1,
+            max_leverage: 1,
+            maker_fee_ppm: 0,
+            taker_fee_ppm: 0,
+            price: Price(1),
+        };
+        MarketView { id: MarketId(id), spec, mark: Price(1), halted: false, stale: false, open_interest: 0 }
+    };
+    Answer::Markets([(0, "A", 1_000_000), (1, "B", 100_000_000)].map(market).into())
+}
+
+fn trades(id: u32, height: u64, count: usize) -> Reply {
+    Reply::Feed {
+        id,
+        height: Height(height),
+        update: Update::Trades(vec![(Side::Buy, Price(7), Size(1)); count]),
+    }
+}
+
+impl Rig {
+    async fn new() -> Self {
+        let issued = rcgen::generate_simple_self_signed(["gateway".to_owned()]).unwrap();
+        let (certificate, provider) =
+            (issued.cert.der().clone(), Arc::new(rustls::crypto::aws_lc_rs::default_provider()));
+        let key = PrivateKeyDer::try_from(issued.signing_key.serialize_der()).unwrap();
+        let server = rustls::ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions();
+        let server =
+            server.unwrap().with_no_client_auth().with_single_cert(vec![certificate.clone()], key).unwrap();
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add(certificate).unwrap();
+        let client =
+            rustls::ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions();
+        let client =
+            TlsConnector::from(Arc::new(client.unwrap().with_root_certificates(roots).with_no_client_auth()));
+
+        let (listener, woken) =
+            (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Notify::new()));
+        let (address, wake) = (listener.local_addr().unwrap(), woken.clone());
+        let (bridge, port) = tidewater_bridge::new(move || wake.notify_one());
+        let _server = tidewater_api::serve(listener, Arc::new(server), bridge).unwrap();
+        let stream =
+            client.connect("gateway".try_into().unwrap(), TcpStream::connect(address).await.unwrap());
+        let (socket, _) =
+            tokio_tungstenite::client_async("wss://gateway/v1/ws", stream.await.unwrap()).await.unwrap();
+        let mut gateway = Gateway { port, woken };
+        let mut rig = Self { socket, replies: gateway.opened().await, gateway, _server };
+        assert_eq!(rig.receive().await["type"], "logged_in");
+        rig
+    }
+
+    async fn watch_trades(&mut self, market: &str) {
+        let request = json!({ "type": "subscribe", "id": 7, "sender": 2, "topic": { "type": "trades", "market": market } });
+        self.socket.send(request.to_string().into()).await.unwrap();
+    }
+
+    async fn receive(&mut self) -> Value {
+        serde_json::from_slice(&self.socket.next().await.unwrap().unwrap().into_data()).unwrap()
+    }
+}
+
+#[tokio::test]
+async fn an_update_for_a_replaced_subscription_is_never_shown_in_the_new_markets_units() {
+    let mut rig = Rig::new().await;
+    rig.watch_trades("A").await;
+    rig.gateway.answer_markets(markets()).await;
+    let old = rig.gateway.subscribed().await;
+    rig.watch_trades("B").await;
+    let new = rig.gateway.subscribed().await;
+    rig.replies.send(trades(old, 1, 1)).await.unwrap();
+    rig.replies.send(trades(new, 2, 1)).await.unwrap();
+    let feed = rig.receive().await;
+    assert_eq!(
+        [&feed["id"], &feed["height"], &feed["update"]["trades"][0]["price"]],
+        [&json!(7), &json!(2), &json!("700")]
+    );
+}
+
+#[tokio::test]
+async fn a_market_that_cannot_be_looked_up_is_unavailable_rather_than_unknown() {
+    let mut rig = Rig::new().await;
+    rig.watch_trades("A").await;
+    rig.gateway.answer_markets(Answer::Error(QueryError::Busy)).await;
+    assert_eq!(rig.receive().await["error"]["code"], "unavailable");
+}
+
+#[tokio::test]
+async fn a_slow_reader_is_dropped_with_a_reason_and_its_cursor() {
+    let mut rig = Rig::new().await;
+    rig.watch_trades("A").await;
+    rig.gateway.answer_markets(markets()).await;
+    let number = rig.gateway.subscribed().await;
+    for height in 1..=2_000 {
+        rig.replies.send(trades(number, height, 1_000)).await.unwrap();
+    }
+    assert!(matches!(rig.gateway.event().await, Event::Closed));
+
+    let mut next = 1;
+    let ended = loop {
+        let reply = rig.receive().await;
+        if reply["type"] != "feed" {
+            break reply;
+        }
+        assert_eq!(reply["height"], next);
+        next += 1;
+    };
+    assert_eq!(
+        [&ended["type"], &ended["id"], &ended["next"]],
+        [&json!("feed_ended"), &json!(7), &json!(next)]
+    );
+    assert!(rig.receive().await["reason"].as_str().unwrap().starts_with("slow reader"));
+}

@@ -1,0 +1,105 @@
+//! Quotes both sides of one market around its mark, leaning against its position.
+//!
+//! ```text
+//! cargo run -p tidewater-client --example market_maker -- --as alice --account 0 --market BTC-PERP
+//! ```
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::Parser;
+use tidewater_client::{Client, Options, Sender};
+use tidewater_config::{ClusterFile, Folder, keys};
+use tidewater_types::block::Record;
+use tidewater_types::client::{Topic, Update};
+use tidewater_types::query::MarketView;
+use tidewater_types::{AccountId, Action, Order, Price, Side, TimeInForce};
+
+const HALF_SPREAD_TICKS: i64 = 5;
+const QUOTE_EVERY: Duration = Duration::from_millis(100);
+const DEAD_MAN_MS: u64 = 15_000;
+
+#[derive(Parser)]
+pub struct Args {
+    #[arg(long, default_value = "tidewater-data")]
+    dir: PathBuf,
+    #[arg(long = "as", default_value = "alice")]
+    name: String,
+    #[arg(long, default_value_t = 0)]
+    account: u32,
+    #[arg(long, default_value = "BTC-PERP")]
+    market: String,
+}
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let position = make_market(Args::parse(), tokio::signal::ctrl_c()).await?;
+    println!("stopped with a position of {position} lots");
+    Ok(())
+}
+
+/// Quotes until `stop`, and returns the position in lots.
+pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
+    let (folder, account) = (Folder::new(args.dir), AccountId(args.account));
+    let client = Client::connect(Options::from_cluster(&ClusterFile::load(&folder.cluster_file())?)?).await?;
+    let sender = client.login(keys::read(&folder.sender_key(&args.name))?).await?;
+    let market = look_up(&sender, &args.market).await?.id;
+    let cancel_all = Action::CancelAll { account: None, market: Some(market), agent: None };
+
+    // The stream takes up where the query left off, so every fill is counted once.
+    let view = sender.account(account).await?;
+    let mut position = view.positions.iter().find(|held| held.market == market).map_or(0, |held| held.size);
+    let from = tidewater_types::Height(view.height.0 + 1);
+    let mut stream = sender.subscribe(Topic::Account(account), Some(from)).await?;
+
+    let (mut stop, mut rounds) = (std::pin::pin!(stop), tokio::time::interval(QUOTE_EVERY));
+    rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Skip);
+    loop {
+        tokio::select! {
+            biased;
+            update = stream.next() => {
+                let (_, Update::Account(records)) = update? else { continue };
+                for record in records {
+                    if let Record::Fill(fill) = record && fill.market == market {
+                        let side = if fill.taker.account == account { fill.taker_side } else { fill.taker_side.opposite() };
+                        position += i64::from(fill.size.0) * if side == Side::Buy { 1 } else { -1 };
+                        println!("filled {} lots at {} ticks: position {position}", fill.size, fill.price);
+                    }
+                }
+            }
+            _ = &mut stop => break,
+            _ = rounds.tick() => {
+                // A cancel-all covers smaller keys only, so it spares the quotes behind it even if it lands last.
+                let guards = [Action::DeadMan { at: Some(client.now() + DEAD_MAN_MS) }, cancel_all.clone()];
+                let quotes = quotes(account, &look_up(&sender, &args.market).await?, position);
+                sender.execute_all(guards.into_iter().chain(quotes)).await;
+            }
+        }
+    }
+    sender.execute(cancel_all).await?;
+    sender.execute(Action::DeadMan { at: None }).await?;
+    Ok(position)
+}
+
+async fn look_up(sender: &Sender, symbol: &str) -> Result<MarketView> {
+    let markets = sender.markets().await?;
+    markets.into_iter().find(|market| market.spec.symbol == symbol).context("no such market")
+}
+
+fn quotes(account: AccountId, market: &MarketView, position: i64) -> [Action; 2] {
+    let size = market.spec.min_size;
+    let lean = (position / i64::from(size.0)).clamp(-HALF_SPREAD_TICKS, HALF_SPREAD_TICKS);
+    [(Side::Buy, -HALF_SPREAD_TICKS), (Side::Sell, HALF_SPREAD_TICKS)].map(|(side, away)| {
+        Action::Place(Order {
+            account,
+            market: market.id,
+            side,
+            time_in_force: TimeInForce::PostOnly,
+            reduce_only: false,
+            self_trade: Default::default(),
+            price: Price(market.mark.0.saturating_add_signed((away - lean) as i32)),
+            size,
+        })
+    })
+}

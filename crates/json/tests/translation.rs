@@ -1,0 +1,150 @@
+//! The JSON form says exactly what the binary form says, and no input can make it panic.
+
+use borsh::BorshDeserialize;
+use proptest::prelude::*;
+use serde_json::{Value, json};
+use tidewater_json::{Reply, Request};
+use tidewater_types::units::Catalog;
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::{self as wire, Action, MarketId, Price, Size, client};
+
+const KEY: &str = "01a2cd6e-7f10-7c3a-9d41-5b0e8f6a2c17";
+
+fn catalog() -> Catalog {
+    let spec = |number: u64| MarketSpec {
+        symbol: format!("M{number}"),
+        tick_micros: 500_000 + number,
+        lot_micros: 1_000,
+        min_size: Size(1),
+        band_bps: 1,
+        max_leverage: 1,
+        maker_fee_ppm: 0,
+        taker_fee_ppm: 0,
+        price: Price(1),
+    };
+    (0..8).map(spec).collect()
+}
+
+fn resolve(request: &Value) -> Result<client::Request, String> {
+    let request: Request = serde_json::from_str(&request.to_string()).map_err(|error| error.to_string())?;
+    request.resolve(&catalog()).map_err(|error| error.to_string())
+}
+
+fn submit(action: Value) -> Value {
+    json!({ "type": "submit", "id": 1, "sender": 2, "key": KEY, "action": action })
+}
+
+fn place() -> Value {
+    submit(
+        json!({ "type": "place", "order": { "account": 3, "market": "M0", "side": "buy", "size": "0.25", "price": "100.5" } }),
+    )
+}
+
+/// Values decoded from bytes that are mostly small, which reaches every variant without listing them.
+fn decoded<T: BorshDeserialize + std::fmt::Debug>(tags: Vec<u8>) -> impl Strategy<Value = T> {
+    let byte = prop_oneof![12 => Just(0), 6 => 0..4u8, 3 => 0..12u8, 1 => any::<u8>()];
+    (prop::sample::select(tags), prop::collection::vec(byte, 200))
+        .prop_filter_map("not a value", |(tag, rest)| {
+            T::deserialize(&mut &[&[tag][..], &rest].concat()[..]).ok()
+        })
+}
+
+fn hostile() -> impl Strategy<Value = Value> {
+    prop_oneof![
+        Just(Value::Null),
+        any::<i64>().prop_map(Value::from),
+        any::<f64>().prop_map(Value::from),
+        r"\PC{0,8}|[-.0-9]{1,50}".prop_map(Value::from),
+        Just(json!([[{}]])),
+    ]
+}
+
+#[test]
+fn an_order_maps_exactly_to_ticks_and_lots() {
+    let client::Request::Submit { entry, .. } = resolve(&place()).unwrap() else { panic!() };
+    let expected = wire::Order {
+        account: wire::AccountId(3),
+        market: MarketId(0),
+        side: wire::Side::Buy,
+        time_in_force: wire::TimeInForce::GoodTillCancelled,
+        reduce_only: false,
+        self_trade: wire::action::SelfTrade::CancelResting,
+        price: Price(201),
+        size: Size(250),
+    };
+    assert_eq!((entry.key.to_string().as_str(), entry.action), (KEY, Action::Place(expected)));
+}
+
+#[test]
+fn a_mistake_in_an_order_is_named() {
+    let cases = [
+        ("price", json!("100.25"), "tick, 0.5"),
+        ("price", json!(100.5), "decimal string"),
+        ("price", Value::Null, "takes a price"),
+        ("size", json!("0.0001"), "lot, 0.001"),
+        ("market", json!("m0"), "no market \"m0\""),
+        ("side", json!("long"), "`buy` or `sell`"),
+        ("time_in_force", json!("market"), "max_slippage_bps and no price"),
+        ("reduceOnly", json!(true), "unknown field `reduceOnly`"),
+    ];
+    for (field, value, expected) in cases {
+        let mut request = place();
+        request["action"]["order"][field] = value;
+        let error = resolve(&request).unwrap_err();
+        assert!(error.contains(expected), "{field}: {error}");
+    }
+    let misspelt = resolve(&submit(json!({ "type": "cancel_all", "symbol": "M0" })));
+    assert!(misspelt.unwrap_err().contains("unknown field `symbol`"));
+    let huge = submit(json!({ "type": "grant", "account": 0, "agent": 0, "markets": vec!["M0"; 9_000] }));
+    assert!(resolve(&huge).unwrap_err().contains("16384 bytes"));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig { cases: 4_000, max_local_rejects: u32::MAX, ..ProptestConfig::default() })]
+
+    #[test]
+    fn actions_survive_the_round_trip(action in decoded::<Action>((0..=10).collect())) {
+        let Ok(described) = tidewater_json::Action::describe(&action, &catalog()) else { return Ok(()) };
+        let read: tidewater_json::Action = serde_json::from_value(json!(described)).unwrap();
+        match (read.resolve(&catalog()), action) {
+            // A map of prices has no order and no repeats.
+            (Ok(Action::Prices(read)), Action::Prices(sent)) => prop_assert!(read.iter().all(|price| sent.contains(price))),
+            // With a tick or a lot of 0, no price or size is a multiple of it.
+            (Err(_), Action::Operate(operation)) => prop_assert!(
+                matches!(*operation, wire::action::Operation::ListMarket(spec) if spec.tick_micros == 0 || spec.lot_micros == 0)
+            ),
+            (read, action) => prop_assert_eq!(read, Ok(action)),
+        }
+    }
+
+    #[test]
+    fn queries_and_subscriptions_survive_the_round_trip(request in decoded::<client::Request>(vec![2, 3, 4, 5])) {
+        if let Ok(described) = Request::describe(&request, &catalog()) {
+            prop_assert_eq!(resolve(&json!(described)), Ok(request));
+        }
+    }
+
+    #[test]
+    fn replies_survive_the_round_trip(reply in decoded::<client::Reply>((0..=8).collect())) {
+        let topic = Some(client::Topic::Book(MarketId(1)));
+        let Ok(described) = Reply::describe(&reply, topic, &catalog()) else { return Ok(()) };
+        let read: Reply = serde_json::from_str(&serde_json::to_string(&described).unwrap()).unwrap();
+        prop_assert_eq!(&read, &described);
+        match read.resolve(&catalog()) {
+            Ok(resolved) => prop_assert_eq!(resolved, reply),
+            Err(_) => prop_assert!(matches!(reply, client::Reply::Answer { .. } | client::Reply::Feed { .. }), "{:?}", reply),
+        }
+    }
+
+    #[test]
+    fn a_hostile_field_is_refused_or_read_back_unchanged(
+        field in prop::sample::select(vec!["account", "market", "side", "size", "price", "time_in_force", "max_slippage_bps"]),
+        value in hostile(),
+    ) {
+        let mut request = place();
+        request["action"]["order"][field] = value;
+        if let Ok(resolved) = resolve(&request) {
+            prop_assert_eq!(resolve(&json!(Request::describe(&resolved, &catalog()).unwrap())), Ok(resolved));
+        }
+    }
+}

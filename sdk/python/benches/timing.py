@@ -1,0 +1,48 @@
+"""The Python SDK's rows of `cargo bench --bench clients`, which prepares the venue and runs this.
+
+Each line is a name, a number and its unit, separated by tabs."""
+
+import asyncio
+import statistics
+import sys
+import time
+from collections.abc import Awaitable, Callable
+from pathlib import Path
+
+from tidewater import Cancel, Client, Options, SigningKey
+
+
+async def latency(name: str, repeats: int, work: Callable[[], Awaitable[object]]) -> None:
+    times_ms = []
+    for _ in range(repeats):
+        began = time.perf_counter()
+        await work()
+        times_ms.append((time.perf_counter() - began) * 1000)
+    print(name, statistics.median(times_ms), "ms", sep="\t")
+
+
+async def main(folder: Path, first_block: int, last_block: int) -> None:
+    async with Client(Options.from_folder(folder)) as client:
+        alice = await client.login(SigningKey.read(folder / "secrets/alice.key"))
+        await latency("one cancel", 200, lambda: alice.execute(Cancel(client.fresh_key())))
+
+        began, count = time.perf_counter(), 50_000
+        fates = await alice.execute_all(Cancel(client.fresh_key()) for _ in range(count))
+        assert not any(isinstance(fate, Exception) for fate in fates)
+        print("cancels, many at once", count / (time.perf_counter() - began), "/s", sep="\t")
+
+        await latency("book, 1 level", 500, lambda: alice.book("BTC-PERP", 1))
+        await latency("book, 1,000 levels", 100, lambda: alice.book("BTC-PERP", 500))
+        await latency("150 markets", 100, alice.markets)
+        await latency("20,000 open orders", 5, lambda: alice.open_orders(0))
+
+        async def replay() -> None:
+            with await alice.watch_account(0, first_block) as stream:
+                while (await anext(stream))[0] < last_block:
+                    pass
+
+        await latency("feed of 20,000 orders", 5, replay)
+
+
+if __name__ == "__main__":
+    asyncio.run(main(Path(sys.argv[1]), int(sys.argv[2]), int(sys.argv[3])))

@@ -1,0 +1,118 @@
+"""Gateways whose lines the test writes. They answer logins and pings by themselves."""
+
+import asyncio
+import contextlib
+import dataclasses
+import json
+import ssl
+import time
+from collections.abc import AsyncIterator
+from datetime import UTC, datetime, timedelta
+from functools import partial
+from ipaddress import ip_address
+from pathlib import Path
+from typing import Any
+
+from cryptography import x509
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from cryptography.hazmat.primitives.serialization import Encoding, NoEncryption, PrivateFormat
+from websockets import ConnectionClosed
+from websockets.asyncio.server import ServerConnection, serve
+
+from tidewater import Client, Options, Sender, SigningKey
+
+HEIGHT = 100
+Json = dict[str, Any]
+
+
+def self_signed(path: Path) -> Path:
+    key, name, now = (
+        Ed25519PrivateKey.generate(),
+        x509.Name.from_rfc4514_string("CN=gateway"),
+        datetime.now(UTC),
+    )
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, now - timedelta(1), now + timedelta(1))
+    names = x509.SubjectAlternativeName([x509.IPAddress(ip_address("127.0.0.1"))])
+    certificate = builder.add_extension(names, critical=False).sign(key, None)
+    secret = key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption())
+    path.write_bytes(certificate.public_bytes(Encoding.PEM) + secret)
+    return path
+
+
+class Peer:
+    """The gateway's end of one connection."""
+
+    def __init__(self, gateway: int, socket: ServerConnection) -> None:
+        self.gateway, self.socket, self.frozen = gateway, socket, False
+        self.requests: asyncio.Queue[Json] = asyncio.Queue()
+
+    async def serve(self, ahead_ms: int) -> None:
+        def clock() -> Json:
+            return {"time_ms": time.time_ns() // 10**6 + ahead_ms, "height": HEIGHT}
+
+        logged_in = False
+        await self.reply("hello", version=1, challenge="00" * 32, **clock())
+        async for message in self.socket:
+            request = json.loads(message)
+            if self.frozen:
+                continue
+            if request["type"] == "login":
+                logged_in = True
+                await self.reply("logged_in", public_key=request["public_key"], sender=5, holder=5)
+            elif request["type"] == "ping":
+                await self.reply("pong", id=request["id"], **clock())
+            elif logged_in:
+                self.requests.put_nowait(request)
+
+    async def reply(self, kind: str, **fields: object) -> None:
+        await self.socket.send(json.dumps({"type": kind, **fields}))
+
+    async def request(self, kind: str) -> Json:
+        while (request := await self.requests.get())["type"] == "unsubscribe" != kind:
+            pass
+        assert request["type"] == kind
+        return request
+
+    async def judge(self, verdict: Json) -> Json:
+        """Takes the next request, which must be a copy, and gives it `verdict`."""
+        copy = await self.request("submit")
+        await self.reply("copy", id=copy.pop("id"), arrived=HEIGHT, verdict=verdict)
+        return copy
+
+    async def answer_look_up(self, fate: Json) -> None:
+        await self.reply(
+            "answer", id=(await self.request("query"))["id"], answer={"type": "fate", "fate": fate}
+        )
+
+
+class Venue:
+    def __init__(self, stack: contextlib.AsyncExitStack, options: Options) -> None:
+        self.stack, self.options, self.ahead_ms = stack, options, 0
+        self.peers: asyncio.Queue[Peer] = asyncio.Queue()
+
+    async def login(self, **changes: Any) -> tuple[Sender, Peer]:
+        self.client = await self.stack.enter_async_context(
+            Client(dataclasses.replace(self.options, **changes))
+        )
+        return await self.client.login(SigningKey.generate()), await self.peers.get()
+
+
+@contextlib.asynccontextmanager
+async def two_gateways(folder: Path) -> AsyncIterator[Venue]:
+    certificate, tls = self_signed(folder / "gateway.pem"), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls.load_cert_chain(certificate)
+
+    async def accept(gateway: int, socket: ServerConnection) -> None:
+        venue.peers.put_nowait(peer := Peer(gateway, socket))
+        with contextlib.suppress(ConnectionClosed):
+            await peer.serve(venue.ahead_ms)
+
+    async with contextlib.AsyncExitStack() as stack:
+        servers = [
+            await stack.enter_async_context(serve(partial(accept, n), "127.0.0.1", 0, ssl=tls))
+            for n in (0, 1)
+        ]
+        addresses = [f"127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}" for server in servers]
+        # Long enough that the client leaves a gateway only when the script gives it cause.
+        venue = Venue(stack, Options(addresses, certificate, silence_s=60))
+        yield venue

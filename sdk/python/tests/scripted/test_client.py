@@ -1,0 +1,208 @@
+"""The SDK against gateways that follow a script."""
+
+import asyncio
+import json
+import time
+from collections.abc import AsyncIterator
+from decimal import Decimal
+from pathlib import Path
+from uuid import UUID
+
+import msgspec
+import pytest
+from gateway import HEIGHT, Json, Peer, Venue, self_signed, two_gateways
+
+import tidewater as tw
+from tidewater.outcomes import Done
+
+CANCEL = tw.Cancel(UUID(int=9))
+DONE = tw.Outcome(101, Done())
+OUTCOME = {"height": 101, "effect": {"type": "done"}}
+RAN = {"type": "outcome", "outcome": OUTCOME, "duplicate": False}
+
+
+def refused(code: str, **more: object) -> Json:
+    return {"type": "refused", "error": {"code": code, "message": code, **more}}
+
+
+def throttled(retry_after_ms: int) -> Json:
+    return refused(
+        "throttled", throttle={"class": "cancel", "rate_per_s": 10, "retry_after_ms": retry_after_ms}
+    )
+
+
+async def send_trades(peer: Peer, subscribe: Json, heights: range) -> None:
+    for height in heights:
+        update = {"type": "trades", "market": "A", "trades": []}
+        await peer.reply("feed", id=subscribe["id"], height=height, update=update)
+
+
+@pytest.fixture
+async def venue(tmp_path: Path) -> AsyncIterator[Venue]:
+    async with two_gateways(tmp_path) as venue:
+        yield venue
+
+
+async def test_a_copy_lost_with_its_gateway_is_sent_again_unchanged_at_the_next(venue: Venue) -> None:
+    sender, first = await venue.login()
+    action = tw.Cancel(UUID(int=1))
+    pending = await sender.submit(action)
+    action.order = UUID(int=2)
+    sent = await first.judge({"type": "ack"})
+    first.socket.transport.abort()
+    second = await venue.peers.get()
+    assert (second.gateway, await second.judge(RAN)) == (1, sent)
+    assert await pending == DONE
+
+
+@pytest.mark.parametrize("last_refusal", [throttled(60_000), refused("invalid")])
+@pytest.mark.parametrize(
+    ("fate", "expected"), [("ran", tw.Outcome), ("never_ran", tw.Expired), ("too_old", tw.FateUnknown)]
+)
+async def test_a_key_in_doubt_is_looked_up_and_never_called_refused(
+    venue: Venue, last_refusal: Json, fate: str, expected: type
+) -> None:
+    sender, peer = await venue.login()
+    pending = await sender.submit(CANCEL)
+    await peer.judge({"type": "in_doubt"})
+    await peer.judge(last_refusal)
+    await peer.answer_look_up({"type": "unseen"})
+    await peer.answer_look_up({"type": fate, "outcome": OUTCOME})
+    assert type(await pending.fate()) is expected
+
+
+async def test_an_old_key_that_ran_is_checked_against_this_action(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    pending = await sender.submit(CANCEL, key=UUID(int=(venue.client.now_ms() - 20_000) << 80))
+    await peer.request("submit")
+    await peer.answer_look_up({"type": "ran", "outcome": OUTCOME})
+    await peer.judge({"type": "key_reused"})
+    with pytest.raises(tw.KeyReused):
+        await pending
+
+
+async def test_a_throttle_is_waited_out(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    pending, began = await sender.submit(CANCEL), time.monotonic()
+    assert await peer.judge(throttled(200)) == await peer.judge(RAN)
+    assert time.monotonic() - began >= 0.2
+    assert await pending == DONE
+
+
+async def test_a_long_throttle_refuses_the_key_and_holds_back_its_own_class_only(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    first = await sender.submit(CANCEL)
+    await peer.judge(throttled(60_000))
+    for pending in (first, None):
+        with pytest.raises(tw.Refused, match="throttled"):
+            await (pending or sender.execute(CANCEL))
+    way_out = await sender.submit(tw.CancelAll())
+    assert (await peer.judge(RAN))["key"] == str(way_out.key)
+
+
+async def test_cancelling_the_wait_does_not_stop_the_message(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    pending = await sender.submit(CANCEL)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(pending, 0.01)
+    await peer.judge({"type": "in_doubt"})
+    await peer.judge(RAN)
+    assert await pending == DONE
+
+
+async def test_closing_leaves_no_one_waiting(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    pending, query = await sender.submit(CANCEL), asyncio.create_task(sender.markets())
+    update = asyncio.ensure_future(anext(await sender.watch_trades("A")))
+    await peer.request("submit")
+    await venue.client.close()
+    assert isinstance(await pending.fate(), tw.FateUnknown)
+    results = await asyncio.gather(query, update, return_exceptions=True)
+    assert [type(result) for result in results] == [tw.Unreachable] * 2
+
+
+async def test_an_unavailable_gateway_is_left(venue: Venue) -> None:
+    sender, first = await venue.login()
+    await sender.submit(CANCEL)
+    assert await first.judge(refused("unavailable")) == await (await venue.peers.get()).judge(RAN)
+
+
+async def test_a_gateway_that_is_silent_or_shows_no_new_block_is_left(venue: Venue) -> None:
+    _, first = await venue.login(silence_s=0.5)
+    first.frozen = True
+    stuck = await venue.peers.get()
+    assert (await venue.peers.get()).gateway != stuck.gateway
+
+
+@pytest.mark.parametrize("ahead_ms", [3_600_000, -3_600_000])
+async def test_keys_follow_the_venue_when_the_local_clock_is_an_hour_out(venue: Venue, ahead_ms: int) -> None:
+    venue.ahead_ms = ahead_ms
+    await venue.login()
+    keys = [venue.client.fresh_key() for _ in range(10_000)]
+    assert keys == sorted(set(keys))
+    assert {key.version for key in keys} == {7}
+    assert abs((keys[0].int >> 80) - time.time() * 1000 - ahead_ms) < 600_000
+
+
+async def test_a_message_over_the_limit_is_refused_without_being_sent(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    with pytest.raises(tw.Refused, match="65536 bytes"):
+        await sender.execute(tw.CancelAll(market="x" * 70_000))
+    with pytest.raises(ValueError, match="65536 bytes"):
+        await sender.book("x" * 70_000)
+    await sender.submit(CANCEL)
+    assert (await peer.request("submit"))["action"]["type"] == "cancel"
+
+
+async def test_a_gateway_with_another_authority_is_not_trusted(venue: Venue, tmp_path: Path) -> None:
+    with pytest.raises(tw.Unreachable, match="certificate"):
+        await venue.login(ca_file=self_signed(tmp_path / "other.pem"), patience_s=2)
+
+
+async def test_a_subscription_resumes_after_the_last_block_delivered(venue: Venue) -> None:
+    sender, first = await venue.login()
+    trades = await sender.watch_trades("A")
+    subscribe = await first.request("subscribe")
+    assert subscribe["from"] == HEIGHT + 1
+    await send_trades(first, subscribe, range(105, 106))
+    assert (await anext(trades))[0] == 105
+
+    first.socket.transport.abort()
+    update, second = asyncio.ensure_future(anext(trades)), await venue.peers.get()
+    subscribe = await second.request("subscribe")
+    assert subscribe["from"] == 106
+    await second.reply(
+        "feed_ended", id=subscribe["id"], next=106, error={"code": "too_old", "message": "gone"}
+    )
+    with pytest.raises(tw.QueryFailed, match="gone"):
+        await update
+
+
+async def test_a_subscriber_that_falls_behind_misses_nothing(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    trades = await sender.watch_trades("A", start=1)
+    await send_trades(peer, await peer.request("subscribe"), range(1, 2001))
+    await peer.request("unsubscribe")
+
+    async def read() -> list[int]:
+        return [(await anext(trades))[0] for _ in range(2000)]
+
+    heights, subscribe = asyncio.create_task(read()), await peer.request("subscribe")
+    await send_trades(peer, subscribe, range(subscribe["from"], 2001))
+    assert await heights == list(range(1, 2001))
+
+
+def test_decimals_are_sent_exactly_and_floats_are_refused() -> None:
+    order = tw.Order(0, "A", "buy", Decimal("0.10"), Decimal(49000).normalize())
+    sent = json.loads(msgspec.json.encode(order))
+    assert (sent["size"], sent["price"]) == ("0.10", "49000")
+    with pytest.raises(TypeError, match="float"):
+        tw.Order(0, "A", "buy", 0.1, Decimal(1))  # type: ignore[arg-type]
+
+
+def test_a_key_file_is_private_and_never_overwritten(tmp_path: Path) -> None:
+    key, path = tw.SigningKey.generate(), tmp_path / "a.key"
+    key.write(path)
+    with pytest.raises(FileExistsError):
+        tw.SigningKey.generate().write(path)
+    assert (path.stat().st_mode & 0o777, tw.SigningKey.read(path).public_key) == (0o600, key.public_key)

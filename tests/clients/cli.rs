@@ -1,0 +1,111 @@
+use std::process::Command;
+
+use serde_json::Value;
+
+use crate::assert_says;
+use crate::support::Venue;
+
+/// Runs a command line, checks its exit code, and returns all that it wrote.
+#[track_caller]
+fn run(folder: &std::path::Path, line: &str, code: i32) -> String {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let output = command.args(line.split(' ')).env("TIDEWATER_DIR", folder).output().unwrap();
+    let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
+    assert_eq!(output.status.code(), Some(code), "{line}: {said}");
+    said
+}
+
+fn key_of(said: &str) -> &str {
+    said.split_whitespace().nth(1).unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trader_and_an_agent() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let placed = ok("place buy 0.1 BTC-PERP 49000 --tif post-only");
+    assert_says(&placed, "filled 0, resting 0.1");
+    let key = key_of(&placed);
+    assert_eq!(ok(&format!("place buy 0.1 BTC-PERP 49000 --tif post-only --key {key}")), placed);
+    assert_says(run(venue.path(), &format!("place buy 0.2 BTC-PERP 49000 --key {key}"), 1), "already used");
+    assert_says(ok(&format!("fate {key}")), "resting 100 lots");
+    assert_says(ok("orders"), key);
+
+    let replaced = ok(&format!("replace {key} buy 0.3 BTC-PERP 49900"));
+    assert_says(ok("place sell 0.1 BTC-PERP --max-slippage-bps 50 --as bob --account 1"), "filled 0.1");
+    assert_says(ok("book BTC-PERP"), "bid   49900  0.2");
+    assert_says(ok("account"), "BTC-PERP  0.1   4990");
+    assert_says(ok(&format!("cancel {}", key_of(&replaced))), "cancelled 200 lots");
+    assert_says(run(venue.path(), &format!("cancel {key}"), 1), "rejected: the order has already");
+    assert_says(ok("fills"), "buy   49900  0.1   maker");
+
+    let as_agent = "place sell 0.1 BTC-PERP 51000 --as agent";
+    assert_says(run(venue.path(), as_agent, 1), "no authority");
+    ok("grant agent --markets BTC-PERP --expires-in 600");
+    ok(as_agent);
+    assert_says(ok("cancel-all --account 0 --agent agent"), "orders cancelled: 1");
+    ok(as_agent);
+    assert_says(ok("revoke agent"), "orders cancelled: 1");
+    run(venue.path(), as_agent, 1);
+
+    ok("keygen minted");
+    assert_says(ok("mint-agent minted"), "registered as sender 5");
+    assert_says(ok("whoami --as minted"), "holder      2");
+    for line in ["dead-man 60", "dead-man --off", "withdraw 0.5", "share", "block", "block 1 --records"] {
+        ok(line);
+    }
+    let markets: Value = serde_json::from_str(&ok("markets --json --gateway 3")).unwrap();
+    assert_eq!(markets["markets"][0]["spec"]["symbol"], "BTC-PERP");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_operator() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let public_key = ok("keygen carol").lines().next().unwrap().to_owned();
+    assert_says(run(venue.path(), "whoami --as carol", 2), "not registered");
+    assert_says(ok(&format!("operator onboard {public_key}")), "registered as sender 5");
+    assert_says(ok("operator open-account carol --deposit 100.5"), "opened account 2");
+    ok("operator deposit 2 0.000001");
+    assert_says(ok("account --as carol --account 2"), "100.500001");
+
+    ok("operator list-market GOLD-PERP 2000 --tick 0.25 --lot 0.01");
+    ok("operator price GOLD-PERP 2001.75");
+    ok("operator halt GOLD-PERP");
+    let markets = ok("markets");
+    assert!(markets.lines().any(|line| line.contains("2001.75") && line.ends_with("halted")), "{markets}");
+    assert_says(run(venue.path(), "place buy 0.01 GOLD-PERP 2000", 1), "halted");
+    ok("operator resume GOLD-PERP");
+    ok("place buy 0.01 GOLD-PERP 2000");
+
+    for line in ["fund-insurance 10", "weight carol 3", "capacity 50000", "budgets 10 40 30 20"] {
+        ok(&format!("operator {line}"));
+    }
+    let policy = ok("policy");
+    for expected in ["50000 messages", "exit 10%, cancel 40%, make 30%, take 20%", "holder 5 has weight 3"] {
+        assert_says(&policy, expected);
+    }
+
+    let mistakes = [
+        ("place buy 0.01 GOLD-PERP 2000.1", 2, "GOLD-PERP's tick, 0.25"),
+        ("place buy 0.015 GOLD-PERP 2000", 2, "GOLD-PERP's lot, 0.01"),
+        ("place buy 1 gold 2000", 2, "no market \"gold\""),
+        ("place buy 1 GOLD-PERP", 2, "PRICE"),
+        ("withdraw 1,000", 2, "not a decimal number"),
+        ("cancel 12", 2, "invalid value '12'"),
+        ("account --account 1", 2, "may not read"),
+        ("account --as nobody", 2, "nobody.key"),
+        ("keygen carol", 2, "carol.key"),
+        ("operator onboard 0123456789012345678901234567890123", 2, "64 hex digits"),
+        ("operator budgets 1 2 3 4", 1, "outside its limits"),
+        ("operator capacity 1 --as alice", 1, "only the operator"),
+    ];
+    for (line, code, cause) in mistakes {
+        assert_says(run(venue.path(), line, code), cause);
+    }
+}
+
+#[test]
+fn without_a_venue_it_says_how_to_start_one() {
+    assert_says(run(tempfile::tempdir().unwrap().path(), "markets", 2), "tidewater up");
+}

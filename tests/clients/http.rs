@@ -1,0 +1,92 @@
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+use tidewater_types::action::Operation;
+use tidewater_types::client::fresh_key;
+use tidewater_types::{Key, Side, TimeInForce};
+
+use crate::support::{BOB, Http, Venue, order};
+use crate::{assert_says, bid, eventually};
+
+fn submission(key: Key, action: &Value) -> Value {
+    json!({ "key": key.to_string(), "action": action })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trade_and_every_query() {
+    let venue = Venue::start().await;
+    let (mut alice, key) = (Http::login(&venue, "alice").await, fresh_key());
+    let (status, first) = alice.post("/v1/actions", submission(key, &bid("49990"))).await;
+    assert_eq!(status, 200, "{first}");
+    assert_eq!(first["outcome"]["effect"], json!({ "type": "placed", "filled_lots": 0, "resting_lots": 2 }));
+
+    // A retry gets the first outcome, however its numbers are spelt. Other content is a conflict.
+    let (status, retry) = alice.post("/v1/actions", submission(key, &bid("49990.000"))).await;
+    assert_eq!((status, &retry["outcome"], &retry["duplicate"]), (200, &first["outcome"], &json!(true)));
+    let (status, reused) = alice.post("/v1/actions", submission(key, &bid("49991"))).await;
+    assert_eq!((status, &reused["type"]), (409, &json!("key_reused")));
+    assert_eq!(alice.get(&format!("/v1/keys/{key}")).await.1["fate"]["outcome"], first["outcome"]);
+
+    let take = order(BOB, Side::Sell, 49_990, TimeInForce::ImmediateOrCancel);
+    let height = venue.login("bob", 0).await.execute(take).await.unwrap().height;
+    eventually("the block", async || alice.get(&format!("/v1/blocks/{height}")).await.0 == 200).await;
+
+    let fills = alice.get(&format!("/v1/accounts/0/fills?from={height}")).await.1;
+    let maker = json!({ "account": 0, "order": { "sender": 2, "key": key.to_string() }, "fee": "0.004999" });
+    let fill = json!({ "market": "BTC-PERP", "price": "49990", "size": "0.001", "taker_side": "sell", "maker": maker, "taker": null });
+    assert_eq!(fills["fills"], json!([{ "height": height, "fill": fill }]));
+    let book = alice.get("/v1/markets/BTC-PERP/book?depth=1").await.1;
+    assert_eq!(book["book"]["bids"], json!([{ "price": "49990", "size": "0.001" }]));
+    let account = alice.get("/v1/accounts/0").await.1;
+    assert_eq!(
+        account["account"]["positions"],
+        json!([{ "market": "BTC-PERP", "size": "0.001", "cost": "49.99" }])
+    );
+    assert_eq!(alice.get("/v1/accounts/0/orders").await.1["orders"][0]["remaining"], "0.001");
+    let after = alice.get(&format!("/v1/accounts/0/orders?after_sender=2&after_key={key}")).await.1;
+    assert_eq!(after["orders"], json!([]));
+    assert_eq!(alice.get("/v1/markets").await.1["markets"][0]["spec"]["lot"], "0.001");
+    assert_eq!(alice.get("/v1/policy").await.1["policy"]["budgets"]["cancel"], 45);
+    assert!(alice.get("/v1/share").await.1["share"]["cancel"].as_u64() > Some(0));
+    assert!(alice.get("/v1/blocks/newest").await.1["header"]["height"].as_u64() >= Some(height.0));
+    let before = alice.get(&format!("/v1/blocks/{}", height.0 - 1)).await.1;
+    assert_eq!(
+        alice.get(&format!("/v1/blocks/{height}")).await.1["header"]["parent"],
+        before["header"]["hash"]
+    );
+
+    let (records, mut operator) =
+        (format!("/v1/blocks/{height}/records"), Http::login(&venue, "operator").await);
+    for private in
+        ["/v1/accounts/1", "/v1/accounts/1/orders", "/v1/accounts/1/fills?from=1", "/v1/audit", &records]
+    {
+        assert_eq!((alice.get(private).await.0, operator.get(private).await.0), (403, 200), "{private}");
+    }
+    assert_says(operator.get(&records).await.1, r#""taker":{"account":1"#);
+
+    // A market that is listed later is known at once, and a symbol is only ever text.
+    eventually("the listing", async || alice.get("/v1/markets/A%2FB/book").await.0 == 404).await;
+    venue.operate(Operation::ListMarket(Venue::market("A/B"))).await;
+    eventually("the listing", async || alice.get("/v1/markets/A%2FB/book").await.0 == 200).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_throttle_is_a_429_with_retry_after() {
+    let venue = Venue::start().await;
+    venue.operate(Operation::SetCapacity { per_second: 20 }).await;
+    let mut connections = join_all((0..32).map(|_| Http::login(&venue, "alice"))).await;
+    let mut throttled = None;
+    eventually("a throttle", async || {
+        let body = || submission(fresh_key(), &bid("49000")).to_string();
+        let responses =
+            join_all(connections.iter_mut().map(|http| http.send("POST", "/v1/actions", body()))).await;
+        throttled = responses.into_iter().find(|response| response.status() == 429);
+        throttled.is_some()
+    })
+    .await;
+    let response = throttled.unwrap();
+    let body: Value = serde_json::from_slice(response.body()).unwrap();
+    let (throttle, seconds) =
+        (&body["error"]["throttle"], response.headers()["retry-after"].to_str().unwrap());
+    assert_eq!((&body["type"], &throttle["class"]), (&json!("refused"), &json!("take")));
+    assert!(seconds.parse::<u64>().unwrap() * 1000 >= throttle["retry_after_ms"].as_u64().unwrap());
+}

@@ -1,0 +1,32 @@
+//! Every way of trading, against a venue of real processes.
+
+mod bad_input;
+mod cli;
+mod failover;
+mod http;
+mod python;
+mod support;
+mod websocket;
+
+use serde_json::{Value, json};
+
+/// A bid of alice's, in the JSON API's form.
+fn bid(price: &str) -> Value {
+    json!({ "type": "place", "order": { "account": 0, "market": "BTC-PERP", "side": "buy", "size": "0.002", "price": price } })
+}
+
+#[track_caller]
+fn assert_says(said: impl ToString, expected: &str) {
+    let said = said.to_string();
+    assert!(said.contains(expected), "expected {expected:?} in: {said}");
+}
+
+/// Waits for a condition that must come true, however slow the machine.
+async fn eventually(what: &str, mut holds: impl AsyncFnMut() -> bool) {
+    let waiting = async {
+        while !holds().await {
+            tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+        }
+    };
+    tokio::time::timeout(std::time::Duration::from_secs(120), waiting).await.expect(what);
+}

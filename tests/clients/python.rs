@@ -1,0 +1,47 @@
+//! The Python SDK, installed from its wheel.
+
+use std::path::Path;
+use std::process::Stdio;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::process::Command;
+
+use crate::failover::{assert_maker_holds, trade_while_gateways_die};
+use crate::support::Venue;
+
+async fn succeeds(command: &mut Command) {
+    let output = command.output().await.unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success(), "{command:?}\n{said}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_sdk_passes_its_checks_and_its_market_maker_outlives_gateways() {
+    let sdk = Path::new(env!("CARGO_MANIFEST_DIR")).join("sdk/python");
+    let environment = Path::new(env!("CARGO_TARGET_TMPDIR")).join("python");
+    succeeds(Command::new(sdk.join("check.sh")).arg(&environment)).await;
+
+    let venue = Venue::start().await;
+    let python = || {
+        let mut python = Command::new(environment.join("bin/python"));
+        python.current_dir(&sdk).kill_on_drop(true);
+        python
+    };
+    succeeds(python().args(["-m", "pytest", "-q", "tests/live"]).env("TIDEWATER_DIR", venue.path())).await;
+
+    let mut maker = python();
+    let maker = maker
+        .args(["examples/market_maker.py", "--dir"])
+        .arg(venue.path())
+        .stdout(Stdio::piped())
+        .spawn()
+        .unwrap();
+    let lots = trade_while_gateways_die(&venue).await;
+    kill(Pid::from_raw(maker.id().unwrap() as i32), Signal::SIGINT).unwrap();
+    let output = maker.wait_with_output().await.unwrap();
+    let said = String::from_utf8(output.stdout).unwrap();
+    let last_fill = said.lines().rfind(|line| line.starts_with("filled")).unwrap();
+    assert!(output.status.success() && last_fill.ends_with("position 0.004"), "{said}");
+    assert_maker_holds(&venue, lots).await;
+}

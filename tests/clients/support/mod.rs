@@ -1,0 +1,7 @@
+//! A real venue, and plain clients of its JSON API. The benchmark of the clients uses them too.
+
+mod venue;
+mod web;
+
+pub use venue::{ALICE, BOB, MARK, Venue, order};
+pub use web::{Http, WebSocket, dial, login_request};

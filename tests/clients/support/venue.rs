@@ -1,0 +1,114 @@
+//! Seven replicas on loopback, with the first market and the traders of `tidewater up`.
+
+use std::path::Path;
+use std::time::Duration;
+
+use tempfile::TempDir;
+use tidewater_client::{Client, Options, Sender, SigningKey};
+use tidewater_cluster::LocalCluster;
+use tidewater_config::keys;
+use tidewater_types::action::Operation;
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Order, Price, Side, Size, TimeInForce};
+use tokio::sync::{Mutex, MutexGuard};
+use tokio::task::JoinSet;
+
+pub const ALICE: AccountId = AccountId(0);
+pub const BOB: AccountId = AccountId(1);
+/// BTC-PERP's price. Its tick is 1 and its lot is 0.001.
+pub const MARK: u32 = 50_000;
+
+/// One venue is 28 processes, which is all that a small machine can carry.
+static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
+
+pub struct Venue {
+    pub operator: Sender,
+    _oracle: JoinSet<()>,
+    pub cluster: LocalCluster,
+    folder: TempDir,
+    _turn: MutexGuard<'static, ()>,
+}
+
+impl Venue {
+    pub async fn start() -> Self {
+        let (turn, folder) = (ONE_AT_A_TIME.lock().await, tempfile::tempdir().unwrap());
+        let executable = Some(env!("CARGO_BIN_EXE_tidewater").into());
+        let options = tidewater_cluster::Options { executable, ..Default::default() };
+        let cluster = LocalCluster::start(folder.path(), &options).unwrap();
+        cluster.wait_ready(Duration::from_secs(120)).unwrap();
+        let (operator, oracle) = (login(&cluster, "operator", 6).await, login(&cluster, "oracle", 6).await);
+        let mut venue = Self { operator, _oracle: JoinSet::new(), cluster, folder, _turn: turn };
+
+        venue.operate(Operation::ListMarket(Self::market("BTC-PERP"))).await;
+        for name in ["alice", "bob", "agent"] {
+            let key = keys::read_or_generate(&venue.cluster.file().folder.sender_key(name)).unwrap();
+            let onboard = Operation::Onboard { public_key: keys::public(&key), weight: 1 };
+            let Effect::Registered { sender: owner } = venue.operate(onboard).await else { panic!("{name}") };
+            if name != "agent" {
+                venue.operate(Operation::OpenAccount { owner, deposit: Money(10i128.pow(15)) }).await;
+            }
+        }
+        venue._oracle.spawn(async move {
+            loop {
+                oracle.submit(Action::Prices(vec![(MarketId(0), Price(MARK))])).await;
+                tokio::time::sleep(Duration::from_secs(2)).await;
+            }
+        });
+        venue
+    }
+
+    pub fn market(symbol: &str) -> MarketSpec {
+        MarketSpec {
+            symbol: symbol.into(),
+            tick_micros: 1_000_000,
+            lot_micros: 1_000,
+            min_size: Size(1),
+            band_bps: 1_000,
+            max_leverage: 20,
+            maker_fee_ppm: 100,
+            taker_fee_ppm: 400,
+            price: Price(MARK),
+        }
+    }
+
+    pub fn path(&self) -> &Path {
+        self.folder.path()
+    }
+
+    pub fn key(&self, name: &str) -> SigningKey {
+        keys::read(&self.cluster.file().folder.sender_key(name)).unwrap()
+    }
+
+    /// A client of its own, which tries `gateway` first.
+    pub async fn login(&self, name: &str, gateway: usize) -> Sender {
+        login(&self.cluster, name, gateway).await
+    }
+
+    pub async fn operate(&self, operation: Operation) -> Effect {
+        let effect = self.operator.execute(Action::Operate(Box::new(operation))).await.unwrap().effect;
+        assert!(!matches!(effect, Effect::Rejected(_)), "{effect:?}");
+        effect
+    }
+}
+
+async fn login(cluster: &LocalCluster, name: &str, gateway: usize) -> Sender {
+    let mut options =
+        Options { patience: Duration::from_secs(60), ..Options::from_cluster(cluster.file()).unwrap() };
+    options.gateways.rotate_left(gateway);
+    let key = keys::read(&cluster.file().folder.sender_key(name)).unwrap();
+    Client::connect(options).await.unwrap().login(key).await.unwrap()
+}
+
+/// One lot of BTC-PERP.
+pub fn order(account: AccountId, side: Side, price: u32, time_in_force: TimeInForce) -> Action {
+    Action::Place(Order {
+        account,
+        market: MarketId(0),
+        side,
+        time_in_force,
+        reduce_only: false,
+        self_trade: Default::default(),
+        price: Price(price),
+        size: Size(1),
+    })
+}
