@@ -19,12 +19,7 @@ mod peers;
 mod primary;
 pub mod quorum;
 mod report;
-#[cfg(feature = "rounds")]
-mod rounds;
 mod timing;
 mod view;
 
-#[cfg(not(feature = "rounds"))]
 pub use primary::Primary;
-#[cfg(feature = "rounds")]
-pub use rounds::Primary;
