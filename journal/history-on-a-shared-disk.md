@@ -60,8 +60,8 @@ spend 170 MB/s on an eighth of the blocks, so since 885fb24 dropped bytes count 
 A snapshot of 60,000 accounts at normal load was 56 MB. Capturing it took 0.3 ms on the executor's thread,
 encoding it 46 to 70 ms on the disk's, and restoring it 0.54 to 0.82 s (three runs, on a busy machine).
 
-Restoring costs about as much as running a million messages, and a stored snapshot is on average ten
-seconds old. So a lender takes a fresh one instead of making the borrower fetch and run those seconds too.
+A stored snapshot is on average ten seconds old, which is 800,000 messages at normal load. So a lender
+takes a fresh one instead of making the borrower fetch and run those too.
 
 The cost of a snapshot comes after the capture, when the engine copies each page that it changes. Since
 f3b59bb a snapshot that falls due in a burst waits for its end. That rests on this reasoning alone: the

@@ -173,5 +173,5 @@ fn a_primary_that_is_rejoining_hears_of_every_anchor() {
     let mut world = World::with_venue(1, Retention::default());
     world.active = false;
     world.commit(false);
-    assert_eq!(world.node(executor(0)).reported_index, world.chain.len() as u64 - 1);
+    assert_eq!(world.nodes[&executor(0)].reported_index, world.chain.len() as u64 - 1);
 }
