@@ -21,18 +21,18 @@ pub enum Profile {
     Overload,
     /// All that the fault model allows, at random. The safety promises must hold.
     Storm,
-    /// A chain of faults aimed at the one replica that two quorums share. As for a storm.
+    /// A chain of faults aimed at one of the protocol's weak points. As for a storm.
     Ambush,
 }
 
 impl Profile {
-    /// Any 25 seeds in a row hold every profile.
+    /// Any 50 seeds in a row hold every profile.
     fn of(seed: u64) -> Self {
-        match seed % 25 {
+        match seed % 50 {
             0 => Self::Overload,
             1 => Self::Calm,
-            2 | 3 => Self::Mild,
-            4..=10 => Self::Ambush,
+            2..=4 => Self::Mild,
+            5..=20 => Self::Ambush,
             _ => Self::Storm,
         }
     }
@@ -64,7 +64,7 @@ impl Scenario {
         let topology =
             topologies.choose_weighted(random, |&(_, weight)| weight).expect("the weights are valid").0;
         let to_us = |row: Vec<f64>| row.into_iter().map(|ms| (ms * 1e3) as Micros).collect();
-        let paces_ms: &[u64] = if profile.judges_service() { &[2, 5, 10] } else { &[5, 10, 10, 15] };
+        let paces_ms: &[u64] = if profile.judges_service() { &[2, 5, 10, 10] } else { &[5, 10, 10, 15] };
         let layout = Layout {
             shards: if random.random_bool(0.3) { 2 } else { 1 },
             regions: Topology::REGIONS,

@@ -7,8 +7,8 @@ use std::sync::Arc;
 
 use tidewater_check::history::{BlockRecorder, Event, Recorder, Stream};
 use tidewater_types::block::BlockHeader;
-use tidewater_types::dag::{Anchor, Start};
-use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToWorker};
+use tidewater_types::dag::{Anchor, Start, Term};
+use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToPrimary, ToWorker};
 use tidewater_types::{GatewayId, Height, Micros, NodeId, ReplicaId};
 
 use crate::outcome::Coverage;
@@ -23,6 +23,8 @@ pub struct Witness {
     headers: BTreeMap<Height, BlockHeader>,
     /// Each executor's and follower's newest block.
     pub heights: BTreeMap<NodeId, Height>,
+    /// The highest term whose leader has sent an anchor.
+    pub proposing: Term,
     /// The newest whole block recorded.
     pub newest: BlockHeader,
     events: Recorder,
@@ -36,6 +38,7 @@ impl Witness {
             anchors: BTreeMap::new(),
             headers: BTreeMap::new(),
             heights: BTreeMap::new(),
+            proposing: Term::default(),
             newest: BlockHeader::default(),
             events: Recorder::in_memory(),
             blocks: BlockRecorder::in_memory(),
@@ -83,6 +86,9 @@ impl Witness {
         match message {
             Message::Executor(ToExecutor::Committed { anchors, .. }) => {
                 anchors.iter().for_each(|anchor| self.committed(from, anchor, coverage));
+            }
+            Message::Primary(ToPrimary::Vertex(vertex)) if vertex.anchor.is_some() => {
+                self.proposing = self.proposing.max(vertex.term);
             }
             Message::Executor(ToExecutor::StateOffer(StateOffer::Ready { .. })) => {
                 coverage.count("snapshots lent")

@@ -1,62 +1,150 @@
-//! Faults aimed at the one replica that two quorums share. Chance alone seldom lines them up.
-//!
-//! Three replicas are kept in the dark while the other four commit. Then one of those four, the
-//! pivot, forgets, and the remaining three go out of reach. What is left looks like a quorum, and
-//! must not act as one.
+//! Chains of faults aimed at the weak points of a quorum protocol. Chance alone seldom lines them up.
 
 use rand::Rng;
-use tidewater_types::{REPLICAS, ReplicaId, Shard};
+use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
 
 use super::storm::replicas;
 use super::{Disk, Nemesis, Target};
 use crate::scenario::pick;
 use crate::world::{Failure, World};
 
+/// The replicas in three parts. The pivot makes a quorum with either of the others.
+struct Cast<'a> {
+    knowing: &'a [ReplicaId],
+    pivot: &'a [ReplicaId],
+    dark: &'a [ReplicaId],
+}
+
 impl Nemesis {
     /// Returns once the last fault is over.
     pub fn ambush(&mut self, world: &mut World) -> Result<(), Failure> {
-        let beat_us = world.scenario.beat_us();
         let order = replicas(world, REPLICAS);
-        let (knowing, pivot, dark) = (&order[..3], &order[3..4], &order[4..]);
+        let cast = Cast { knowing: &order[..3], pivot: &order[3..4], dark: &order[4..] };
         self.back_up(world);
-        let (darkness_us, siege_us) = (
-            world.random.random_range(beat_us / 4..3 * beat_us),
-            world.random.random_range(beat_us..6 * beat_us),
-        );
-
-        let in_dark = part_of(world, dark);
-        self.cut(world, &in_dark, &in_dark.elsewhere(world), true, darkness_us);
-        if world.random.random() {
-            let delay_us = world.random.random_range(0..beat_us / 2);
-            self.slow_disks(world, &Target::replicas(world, &order[..4]), delay_us, darkness_us);
-        }
-        world.run_for(darkness_us - 1)?;
-        self.reset(world, &in_dark, &in_dark.elsewhere(world));
-
-        let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old, Disk::Old, Disk::Damaged, Disk::Kept]);
-        let (forgetful, silent, down_us) =
-            (part_of(world, pivot), world.random.random(), world.random.random_range(0..beat_us / 4));
-        self.kill(world, &forgetful, disk, silent, down_us);
-        let out_of_reach = Target::sites(world, knowing);
-        match world.random.random_range(0..4) {
-            0 => self.cut(world, &out_of_reach, &out_of_reach.elsewhere(world), true, siege_us),
-            1 => self.kill(world, &out_of_reach, Disk::Kept, true, siege_us),
-            // One more forgets as all lose power, and the two that still know come back last.
-            2 => {
-                self.kill(world, &Target::replicas(world, &knowing[..1]), disk, true, down_us);
-                self.kill(world, &Target::sites(world, dark), Disk::Kept, true, down_us);
-                self.kill(world, &Target::sites(world, &knowing[1..]), Disk::Kept, true, siege_us);
-            }
-            // The pivot catches up, and is then the only one that knows.
-            _ => {
-                world.run_until("the pivot to catch up", 40 * beat_us, |world| {
-                    self.caught_up(world).contains(&pivot[0])
-                })?;
-                self.kill(world, &Target::replicas(world, knowing), Disk::Destroyed, silent, 0);
-            }
+        let lead_us = beats(world, 0.0, 0.5);
+        world.run_for(lead_us)?;
+        match world.random.random_range(0..10) {
+            0..4 => self.forget_the_overlap(world, &cast)?,
+            4 | 5 => self.lose_all_but_the_pivot(world, &cast)?,
+            6 => self.lose_a_minority_that_ran_ahead(world, &order)?,
+            7 => self.cut_power_to_slow_disks(world, &order)?,
+            _ => self.hunt_leaders(world)?,
         }
         self.wait_until_clear(world)
     }
+
+    /// Four replicas commit while three are in the dark. Then the pivot forgets, and the other three
+    /// go out of reach. What is left looks like a quorum, and must not act as one.
+    fn forget_the_overlap(&mut self, world: &mut World, cast: &Cast) -> Result<(), Failure> {
+        let (darkness_us, down_us, siege_us) =
+            (beats(world, 0.25, 3.0), beats(world, 0.0, 0.25), beats(world, 1.0, 6.0));
+        self.darken(world, cast.dark, darkness_us)?;
+        let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old, Disk::Old, Disk::Damaged]);
+        let (pivot, silent) = (part_of(world, cast.pivot), world.random.random());
+        self.kill(world, &pivot, disk, silent, down_us);
+        let knowing = Target::sites(world, cast.knowing);
+        match world.random.random_range(0..3) {
+            0 => self.cut(world, &knowing, &knowing.elsewhere(world), true, siege_us),
+            1 => self.kill(world, &knowing, Disk::Kept, true, siege_us),
+            // One more forgets as all lose power, and the two that still know come back last.
+            _ => {
+                self.kill(world, &Target::replicas(world, &cast.knowing[..1]), disk, true, down_us);
+                self.kill(world, &Target::sites(world, cast.dark), Disk::Kept, true, down_us);
+                self.kill(world, &Target::sites(world, &cast.knowing[1..]), Disk::Kept, true, siege_us);
+            }
+        }
+        Ok(())
+    }
+
+    /// The pivot forgets, and its batches are hard to get back. The moment that it claims to have
+    /// caught up, the others that hold them are destroyed.
+    fn lose_all_but_the_pivot(&mut self, world: &mut World, cast: &Cast) -> Result<(), Failure> {
+        let (darkness_us, siege_us) = (beats(world, 0.3, 1.0), beats(world, 1.0, 4.0));
+        let holders = Target::workers(world, cast.knowing, Shard(0));
+        let pivot_worker = Target::workers(world, cast.pivot, Shard(0));
+        let dark = Target::replicas(world, cast.dark);
+        self.cut(world, &holders, &dark, false, darkness_us + siege_us);
+        self.cut(world, &pivot_worker, &dark, false, darkness_us);
+        world.run_for(darkness_us - 1)?;
+        self.reset(world, &pivot_worker, &dark);
+        let (pivot, disk) = (part_of(world, cast.pivot), pick(&mut world.random, &[Disk::Empty, Disk::Old]));
+        self.kill(world, &pivot, disk, false, 0);
+        self.cut(world, &holders, &pivot_worker, false, siege_us);
+        let limit_us = 40 * world.scenario.beat_us();
+        world.run_until("the pivot to catch up", limit_us, |world| {
+            self.caught_up(world).contains(&cast.pivot[0])
+        })?;
+        self.destroy(world, cast.knowing);
+        Ok(())
+    }
+
+    /// Three replicas take in what the other four cannot get, and are then destroyed with it.
+    fn lose_a_minority_that_ran_ahead(
+        &mut self,
+        world: &mut World,
+        order: &[ReplicaId],
+    ) -> Result<(), Failure> {
+        let darkness_us = beats(world, 0.2, 1.5);
+        let holders = Target::workers(world, &order[..3], Shard(0));
+        self.cut(world, &holders, &holders.elsewhere(world), false, darkness_us);
+        world.run_for(darkness_us - 1)?;
+        self.destroy(world, &order[..3]);
+        Ok(())
+    }
+
+    /// All that has not been synced is lost at once, on every replica.
+    fn cut_power_to_slow_disks(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
+        let (slow, delay_us, span_us) =
+            (part_of(world, order), beats(world, 0.2, 1.0), beats(world, 0.3, 1.5));
+        self.slow_disks(world, &slow, delay_us, span_us);
+        world.run_for(span_us)?;
+        self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
+        Ok(())
+    }
+
+    /// Each new leader is cut off from most replicas as it starts, so chains of many terms compete.
+    fn hunt_leaders(&mut self, world: &mut World) -> Result<(), Failure> {
+        let end_us = world.now_us() + beats(world, 4.0, 8.0);
+        let mut hunted = None;
+        while world.now_us() < end_us {
+            let term = world.witness.proposing;
+            if hunted.replace(term) != Some(term) {
+                let heard_by = world.random.random_range(0..4);
+                let deaf = replicas(world, REPLICAS - heard_by);
+                let (leader, deaf) =
+                    (Target::primaries(world, &[term.leader]), Target::primaries(world, &deaf));
+                let (span_us, both_ways) = (beats(world, 0.2, 2.0), world.random.random());
+                self.cut(world, &leader, &deaf, both_ways, span_us);
+                if world.random.random() {
+                    self.reset(world, &leader, &deaf);
+                }
+            }
+            world.run_for(world.scenario.layout.pace_us / 4)?;
+        }
+        Ok(())
+    }
+
+    /// Cuts off some part of these replicas for a while, and then loses all that was sent to it.
+    fn darken(&mut self, world: &mut World, replicas: &[ReplicaId], span_us: Micros) -> Result<(), Failure> {
+        let dark = part_of(world, replicas);
+        let rest = dark.elsewhere(world);
+        self.cut(world, &dark, &rest, true, span_us);
+        world.run_for(span_us - 1)?;
+        self.reset(world, &dark, &rest);
+        Ok(())
+    }
+
+    /// What they had sent and was still held back is lost with them.
+    fn destroy(&mut self, world: &mut World, replicas: &[ReplicaId]) {
+        let doomed = Target::replicas(world, replicas);
+        self.reset(world, &doomed, &doomed.elsewhere(world));
+        self.kill(world, &doomed, Disk::Destroyed, true, 0);
+    }
+}
+
+/// A span between these numbers of beats.
+fn beats(world: &mut World, least: f64, most: f64) -> Micros {
+    (world.random.random_range(least..most) * world.scenario.beat_us() as f64) as Micros
 }
 
 /// These replicas whole, or only their primaries, or only their workers of one shard.
