@@ -231,7 +231,10 @@ impl Executor {
         });
         let replays_us = self.replay_streams.poll(&history.replays, height, disk, context, |_, replay| {
             replay
-                .map_or(ToExecutor::ReplaysEnded, |replay| ToExecutor::Replay { replay, newest: height })
+                .map_or(ToExecutor::ReplaysEnded, |replay| ToExecutor::Replay {
+                    replay,
+                    newest: serving.then_some(height),
+                })
                 .into()
         });
         let lender_us = self.lender.poll(&self.snapshots, disk, context);

@@ -84,7 +84,7 @@ impl Feed for FollowerFeed {
         }
         match message {
             ToExecutor::Replay { replay, newest } if replay.header.height.0 == self.received.0 + 1 => {
-                (self.received, self.newest) = (replay.header.height, Some(newest));
+                (self.received, self.newest) = (replay.header.height, newest);
                 (self.heard_us, self.lacking) = (context.now_us, 0);
                 self.replays.push_back(replay);
             }
@@ -150,7 +150,7 @@ impl Feed for FollowerFeed {
         status.add("lag_blocks", &[], self.lag().unwrap_or(0) as f64);
         status.waiting_for = (!self.caught_up).then(|| match self.lag() {
             Some(lag) => format!("{lag} blocks to run"),
-            None => format!("block {} from an upstream", self.received.0 + 1),
+            None => format!("block {} from an upstream that is caught up", self.received.0 + 1),
         });
     }
 }

@@ -190,10 +190,10 @@ pub enum ToExecutor {
     BlocksTaken(Height),
     /// From a follower: send a [`ToExecutor::Replay`] for every block from this height on, or stop.
     StreamReplays(Option<Height>),
-    /// To a follower. `newest` is the sender's own height.
+    /// To a follower. `newest` is the sender's own height, unless it is catching up itself.
     Replay {
         replay: Arc<Replay>,
-        newest: Height,
+        newest: Option<Height>,
     },
     /// To a follower: the sender no longer keeps the replay that comes next.
     ReplaysEnded,

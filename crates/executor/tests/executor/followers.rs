@@ -48,7 +48,20 @@ fn a_follower_leaves_an_upstream_that_is_dead_or_silent() {
 
     world.kill(executor(2));
     world.wait_ms(500);
-    assert!(world.status(FIRST).waiting_for.unwrap().ends_with("from an upstream"));
+    assert!(world.status(FIRST).waiting_for.unwrap().contains("from an upstream"));
+}
+
+#[test]
+fn a_follower_serves_only_while_its_upstream_does() {
+    let mut world = World::with_venue(1, frequent());
+    follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
+    follow(&mut world, SECOND, &[FIRST], frequent(), FakeDisk::default());
+    world.active = false;
+    world.run_ms(20);
+    assert_eq!(world.metric(SECOND, "serving"), 0.0);
+    world.active = true;
+    world.run_ms(20);
+    world.assert_agreed();
 }
 
 #[test]
