@@ -294,7 +294,9 @@ impl Primary {
     /// Anchors and batches go only once four replicas, and this one, hold snapshots that cover them.
     fn prune(&mut self, now_us: Micros) {
         let own = self.feed.snapshot();
-        let others = self.view.peers.active(now_us).map(|(_, vertex)| vertex.snapshot);
+        // Replicas that are catching up count too. In a cold start they are all there is, and one that
+        // lacks batches which the others have let go can vote again only once its own base has moved.
+        let others = self.view.peers.heard(now_us).map(|(_, vertex)| vertex.snapshot);
         self.view.chain.prune(quorum_reaches(others.chain([own])).unwrap_or(0).min(own));
         self.view.holdings.follow(&self.view.chain);
     }
