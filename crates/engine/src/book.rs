@@ -1,49 +1,84 @@
 //! The price levels of every market.
+//!
+//! A level is found by hash, which can be prefetched. The tree that orders a side's levels is touched
+//! only when one appears or empties, or an order takes.
 
 use std::collections::BTreeMap;
-use std::collections::btree_map::Entry;
 
 use tidewater_types::block::Record;
 use tidewater_types::{MarketId, Price, Side, Size};
 
 use crate::order::{LevelList, Resting};
-use crate::store::{Slot, Table};
+use crate::store::{Keyed, Slab, Slot, Table};
 
-#[derive(Default)]
+/// A market, side and price in one word, which sorts as they do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct LevelId(u64);
+
+#[inline(always)]
+pub fn level_id(market: MarketId, side: Side, price: Price) -> LevelId {
+    LevelId(u64::from(market.0) << 33 | (side as u64) << 32 | u64::from(price.0))
+}
+
+impl LevelId {
+    fn parts(self) -> (MarketId, Side, Price) {
+        let side = if self.0 >> 32 & 1 == Side::Buy as u64 { Side::Buy } else { Side::Sell };
+        (MarketId((self.0 >> 33) as u16), side, Price(self.0 as u32))
+    }
+}
+
+#[derive(Clone)]
+#[repr(align(32))]
 pub struct Level {
+    id: LevelId,
     pub orders: LevelList,
     pub lots: u64,
     /// It is in `Books::changed`.
     changed: bool,
 }
 
+impl Keyed for Level {
+    type Id = LevelId;
+
+    #[inline(always)]
+    fn id(&self) -> LevelId {
+        self.id
+    }
+}
+
 /// Turns a price into a number that is least for the best price of its side, and back.
-#[inline(always)]
 fn rank(side: Side, price: u32) -> u32 {
     if side == Side::Buy { !price } else { price }
 }
 
+/// One side of one market.
+#[derive(Default)]
+struct Ladder {
+    by_rank: BTreeMap<u32, Slot>,
+    best: Option<Price>,
+}
+
 #[derive(Default)]
 pub struct Books {
-    /// By market, side and rank.
-    levels: Vec<[BTreeMap<u32, Level>; 2]>,
-    changed: Vec<(MarketId, Side, Price)>,
+    pub slab: Slab<Level>,
+    ladders: Vec<[Ladder; 2]>,
+    changed: Vec<LevelId>,
 }
 
 impl Books {
     pub fn add_market(&mut self) {
-        self.levels.push(Default::default());
+        self.ladders.push(Default::default());
     }
 
     /// From the best price outwards.
-    #[inline]
     pub fn levels(&self, market: MarketId, side: Side) -> impl Iterator<Item = (Price, &Level)> {
-        self.side(market, side).iter().map(move |(&key, level)| (Price(rank(side, key)), level))
+        let ladder = &self.ladders[usize::from(market.0)][side as usize];
+        ladder.by_rank.iter().map(move |(&key, &slot)| (Price(rank(side, key)), &self.slab[slot]))
     }
 
     #[inline]
     pub fn best(&self, market: MarketId, side: Side) -> Option<Price> {
-        self.side(market, side).first_key_value().map(|(&key, _)| Price(rank(side, key)))
+        self.ladders[usize::from(market.0)][side as usize].best
     }
 
     /// Puts the order last at its price.
@@ -70,40 +105,50 @@ impl Books {
 
     #[inline(always)]
     fn change(&mut self, order: &Resting, change: impl FnOnce(&mut Level)) {
-        let side = &mut self.levels[usize::from(order.market.0)][order.side as usize];
-        let mut entry = match side.entry(rank(order.side, order.price.0)) {
-            Entry::Occupied(entry) => entry,
-            Entry::Vacant(entry) => entry.insert_entry(Level::default()),
-        };
-        let level = entry.get_mut();
+        let id = level_id(order.market, order.side, order.price);
+        let slot = self.slab.find(id).unwrap_or_else(|| self.open(id));
+        let level = &mut self.slab[slot];
         change(level);
         if !level.changed {
             level.changed = true;
-            self.changed.push((order.market, order.side, order.price));
+            self.changed.push(id);
         }
         if level.lots == 0 {
-            entry.remove();
+            self.slab.remove(slot);
+            self.set_rung(id, None);
         }
+    }
+
+    #[inline(never)]
+    fn open(&mut self, id: LevelId) -> Slot {
+        let slot = self.slab.insert(Level { id, orders: LevelList::default(), lots: 0, changed: false });
+        self.set_rung(id, Some(slot));
+        slot
+    }
+
+    #[inline(never)]
+    fn set_rung(&mut self, id: LevelId, slot: Option<Slot>) {
+        let (market, side, price) = id.parts();
+        let ladder = &mut self.ladders[usize::from(market.0)][side as usize];
+        match slot {
+            Some(slot) => ladder.by_rank.insert(rank(side, price.0), slot),
+            None => ladder.by_rank.remove(&rank(side, price.0)),
+        };
+        ladder.best = ladder.by_rank.first_key_value().map(|(&key, _)| Price(rank(side, key)));
     }
 
     /// A record for each level that was touched since the last call, by market, side and price.
     pub fn take_changes(&mut self) -> impl Iterator<Item = Record> {
-        self.changed.sort_unstable_by_key(|&(market, side, price)| {
-            u64::from(market.0) << 33 | (side as u64) << 32 | u64::from(price.0)
-        });
+        self.changed.sort_unstable();
         self.changed.dedup();
-        self.changed.drain(..).map(|(market, side, price)| {
-            let level = self.levels[usize::from(market.0)][side as usize].get_mut(&rank(side, price.0));
-            let size = level.map_or(0, |level| {
+        self.changed.drain(..).map(|id| {
+            let size = self.slab.find(id).map_or(0, |slot| {
+                let level = &mut self.slab[slot];
                 level.changed = false;
                 level.lots
             });
+            let (market, side, price) = id.parts();
             Record::Level { market, side, price, size }
         })
-    }
-
-    #[inline(always)]
-    fn side(&self, market: MarketId, side: Side) -> &BTreeMap<u32, Level> {
-        &self.levels[usize::from(market.0)][side as usize]
     }
 }

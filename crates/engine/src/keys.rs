@@ -73,7 +73,7 @@ fn bucket_number(key: Key) -> u64 {
 struct Bucket {
     /// The block that was open when the bucket was made.
     first_height: Height,
-    rows: Pages<KeyRow, 2048>,
+    rows: Pages<KeyRow>,
     index: Index,
     sum: Sum,
 }

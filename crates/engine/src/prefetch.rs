@@ -7,75 +7,101 @@ use tidewater_types::batch::Routed;
 use tidewater_types::{Action, Entry};
 
 use crate::Engine;
+use crate::book::level_id;
 use crate::open_block::Claim;
 use crate::order::order_id;
+use crate::store::{Keyed, Slab, Slot};
 
-pub const WINDOW: usize = 32;
+pub const WINDOW: usize = 64;
 
 impl Engine {
     pub(crate) fn prefetch_commit(&self, window: &[Routed]) {
-        let mut found = [0; WINDOW];
-        let mut len = 0;
+        let mut orders = Found::default();
         for Routed { entry, .. } in window {
             self.keys.prefetch(entry.sender, entry.key);
             if let Action::Cancel { order: old } | Action::Replace { old, .. } = entry.action {
-                found[len] = self.orders.hash(order_id(entry.sender, old));
-                self.orders.prefetch_index(found[len]);
-                len += 1;
+                orders.look_up(&self.orders, order_id(entry.sender, old));
             }
         }
-        let found = step(&mut found[..len], |hash| {
-            self.orders.guess(hash).inspect(|&slot| self.orders.prefetch_row(slot))
-        });
-        let found = step(found, |slot| {
+        self.prefetch_removal(orders.guess(&self.orders));
+    }
+
+    /// For orders whose own rows are on their way.
+    pub(crate) fn prefetch_removal(&self, orders: &[Slot]) {
+        let mut levels = Found::default();
+        for &slot in orders {
             let order = &self.orders[slot];
+            self.stakes.slab.prefetch_row(order.stake);
+            levels.look_up(&self.books.slab, level_id(order.market, order.side, order.price));
+            self.ledger.prefetch_tally(order.account);
             for link in order.links {
                 self.orders.prefetch_row(link.previous);
                 self.orders.prefetch_row(link.next);
             }
-            self.ledger.prefetch_tally(order.account);
-            self.stakes.slab.prefetch_row(order.stake);
-            Some(order.stake)
-        });
-        for &mut stake in found {
-            self.ledger.positions.prefetch_row(self.stakes.slab[stake].position);
+        }
+        levels.guess(&self.books.slab);
+        for &slot in orders {
+            self.ledger.positions.prefetch_row(self.stakes.slab[self.orders[slot].stake].position);
         }
     }
 
     pub(crate) fn prefetch_seal(&self, window: &[(Entry, Claim)]) {
-        let stakes = &self.stakes.slab;
-        let mut found = [0; WINDOW];
-        let mut len = 0;
+        let (mut stakes, mut levels) = (Found::default(), Found::default());
         for (entry, claim) in window {
             self.keys.prefetch_ticket(claim.ticket);
             if let Action::Place(order) | Action::Replace { order, .. } = &entry.action {
+                stakes.look_up(&self.stakes.slab, (order.account, entry.sender, order.market));
+                levels.look_up(&self.books.slab, level_id(order.market, order.side, order.price));
                 self.orders.prefetch_index(self.orders.hash(order_id(entry.sender, entry.key)));
                 self.ledger.prefetch_tally(order.account);
-                found[len] = stakes.hash((order.account, entry.sender, order.market));
-                stakes.prefetch_index(found[len]);
-                len += 1;
             }
         }
-        for &mut slot in
-            step(&mut found[..len], |hash| stakes.guess(hash).inspect(|&slot| stakes.prefetch_row(slot)))
-        {
-            self.ledger.positions.prefetch_row(stakes[slot].position);
-            if let Some(last) = stakes[slot].orders.last() {
-                self.orders.prefetch_row(last);
-            }
+        let (stakes, levels) = (stakes.guess(&self.stakes.slab), levels.guess(&self.books.slab));
+        self.orders.prefetch_free(stakes.len());
+        let prefetch_order = |slot: Option<Slot>| slot.inspect(|&slot| self.orders.prefetch_row(slot));
+        for &slot in stakes {
+            let stake = &self.stakes.slab[slot];
+            self.ledger.positions.prefetch_row(stake.position);
+            prefetch_order(stake.orders.last());
+        }
+        for &slot in levels {
+            prefetch_order(self.books.slab[slot].orders.last());
         }
     }
 }
 
-/// Replaces each item by what it leads to, and drops those that lead nowhere.
-#[inline(always)]
-fn step(items: &mut [u32], mut follow: impl FnMut(u32) -> Option<u32>) -> &mut [u32] {
-    let mut len = 0;
-    for at in 0..items.len() {
-        if let Some(next) = follow(items[at]) {
-            items[len] = next;
-            len += 1;
-        }
+/// A window's look-ups in one slab: first their hashes, and then their slots.
+struct Found {
+    items: [u32; WINDOW],
+    len: usize,
+}
+
+impl Default for Found {
+    fn default() -> Self {
+        Self { items: [0; WINDOW], len: 0 }
     }
-    &mut items[..len]
+}
+
+impl Found {
+    /// Starts loading the id's cell of the index.
+    #[inline(always)]
+    fn look_up<T: Keyed>(&mut self, slab: &Slab<T>, id: T::Id) {
+        self.items[self.len] = slab.hash(id);
+        slab.prefetch_index(self.items[self.len]);
+        self.len += 1;
+    }
+
+    /// Starts loading the rows that the cells point to.
+    #[inline(always)]
+    fn guess<T: Keyed>(&mut self, slab: &Slab<T>) -> &[Slot] {
+        let mut len = 0;
+        for at in 0..self.len {
+            if let Some(slot) = slab.guess(self.items[at]) {
+                slab.prefetch_row(slot);
+                self.items[len] = slot;
+                len += 1;
+            }
+        }
+        &self.items[..len]
+    }
 }

@@ -28,7 +28,7 @@ const MAGIC: [u8; 4] = *b"TWSN";
 const VERSION: u32 = 1;
 const BUFFER_BYTES: usize = 1 << 16;
 
-/// The state after one block. It shares memory with the engine, which copies a page before changing
+/// The state after one block. It shares memory with the engine, which copies a row before changing
 /// it, so drop it as soon as it is written.
 #[derive(BorshSerialize)]
 pub struct Snapshot {

@@ -4,6 +4,7 @@
 
 mod load;
 
+use std::hint::black_box;
 use std::mem;
 use std::time::{Duration, Instant};
 
@@ -37,6 +38,8 @@ const SCENARIOS: [(&str, fn()); 11] = [
 ];
 
 fn main() {
+    // The first touch of fresh memory can cost a virtual machine milliseconds, which is not the engine's doing.
+    drop(black_box((0..3000).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>()));
     let chosen: Vec<String> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
     println!(
         "{:34}{:>11}{:>9}{:>9}{:>15}{:>14}",

@@ -1,4 +1,8 @@
-//! A vector in pages, each copied on its first write after a snapshot.
+//! A vector in pages, which a snapshot can share without copying.
+//!
+//! Writes are spread over all pages, so copying a page on its first write would copy everything in the
+//! milliseconds after a snapshot. Instead a write to a shared page copies one item, into a patch. Once
+//! the snapshot is gone, each further write to that page folds a few patches back.
 
 use std::mem;
 use std::ops::{Index, IndexMut};
@@ -6,64 +10,153 @@ use std::sync::Arc;
 
 use super::Slot;
 
-/// Growing never moves more than one page of `N` items.
-pub struct Pages<T, const N: usize = 256> {
+/// Growing never moves more than one page.
+pub struct Pages<T> {
     pages: Vec<Page<T>>,
     len: usize,
 }
 
-/// Two cases rather than `Arc::make_mut`, so that a write costs no atomic operation.
+const N: usize = 1024;
+const FOLDS_PER_WRITE: usize = 2;
+const UNPATCHED: u16 = u16::MAX;
+
 enum Page<T> {
     Own(Vec<T>),
-    Shared(Arc<Vec<T>>),
+    Shared(Box<Shared<T>>),
 }
 
-impl<T: Clone> Page<T> {
-    #[inline(always)]
-    fn items_mut(&mut self) -> &mut Vec<T> {
-        if let Self::Shared(_) = self {
-            self.thaw();
-        }
-        match self {
-            Self::Own(items) => items,
-            Self::Shared(_) => unreachable!("the page was just thawed"),
+struct Shared<T> {
+    base: Arc<Vec<T>>,
+    patches: Vec<T>,
+    /// Each patch's place in the page.
+    places: Vec<u16>,
+    /// Each item's place in `patches`. Empty until the first write.
+    patch_of: Vec<u16>,
+}
+
+impl<T> Shared<T> {
+    #[inline(never)]
+    fn get(&self, at: usize) -> Option<&T> {
+        match self.patch_of.get(at) {
+            None | Some(&UNPATCHED) => self.base.get(at),
+            Some(&patch) => self.patches.get(usize::from(patch)),
         }
     }
+}
 
-    #[cold]
-    fn thaw(&mut self) {
-        if let Self::Shared(items) = mem::replace(self, Self::Own(Vec::new())) {
-            *self = Self::Own(Arc::unwrap_or_clone(items));
+impl<T: Clone> Shared<T> {
+    /// Folds some patches back if no snapshot holds the page. True when none are left.
+    fn fold(&mut self) -> bool {
+        if Arc::strong_count(&self.base) > 1 {
+            return false;
         }
+        let base = Arc::make_mut(&mut self.base);
+        let kept = self.patches.len().saturating_sub(FOLDS_PER_WRITE);
+        for (at, patch) in self.places.drain(kept..).map(usize::from).zip(self.patches.drain(kept..)) {
+            (base[at], self.patch_of[at]) = (patch, UNPATCHED);
+        }
+        kept == 0
     }
 
-    fn share(&mut self) -> Arc<Vec<T>> {
-        let shared = match mem::replace(self, Self::Own(Vec::new())) {
-            Self::Own(items) => Arc::new(items),
-            Self::Shared(shared) => shared,
-        };
-        *self = Self::Shared(Arc::clone(&shared));
-        shared
+    fn get_mut(&mut self, at: usize) -> &mut T {
+        self.patch_of.resize(self.base.len(), UNPATCHED);
+        if self.patch_of[at] == UNPATCHED {
+            if Arc::strong_count(&self.base) == 1 {
+                return &mut Arc::make_mut(&mut self.base)[at];
+            }
+            self.patch_of[at] = self.patches.len() as u16;
+            self.patches.push(self.base[at].clone());
+            self.places.push(at as u16);
+        }
+        &mut self.patches[usize::from(self.patch_of[at])]
+    }
+
+    fn into_items(self) -> Vec<T> {
+        let mut items = Arc::unwrap_or_clone(self.base);
+        for (at, patch) in self.places.into_iter().zip(self.patches) {
+            items[usize::from(at)] = patch;
+        }
+        items
     }
 }
 
 impl<T> Page<T> {
     #[inline(always)]
-    fn items(&self) -> &[T] {
+    fn get(&self, at: usize) -> Option<&T> {
         match self {
-            Self::Own(items) => items,
-            Self::Shared(items) => items,
+            Self::Own(items) => items.get(at),
+            Self::Shared(shared) => shared.get(at),
         }
     }
 }
 
-impl<T, const N: usize> Default for Pages<T, N> {
+impl<T: Clone> Page<T> {
+    #[inline(always)]
+    fn get_mut(&mut self, at: usize) -> &mut T {
+        match self {
+            Self::Own(items) => &mut items[at],
+            shared => shared.get_shared_mut(at),
+        }
+    }
+
+    #[inline(never)]
+    fn get_shared_mut(&mut self, at: usize) -> &mut T {
+        if let Self::Shared(shared) = self
+            && shared.fold()
+        {
+            self.own();
+        }
+        match self {
+            Self::Own(items) => &mut items[at],
+            Self::Shared(shared) => shared.get_mut(at),
+        }
+    }
+
+    /// Ends any sharing, by copying the page if it must.
+    #[inline(always)]
+    fn own(&mut self) -> &mut Vec<T> {
+        if let Self::Shared(_) = self {
+            *self = Self::Own(self.take());
+        }
+        match self {
+            Self::Own(items) => items,
+            Self::Shared(_) => unreachable!("the sharing has just ended"),
+        }
+    }
+
+    #[cold]
+    fn take(&mut self) -> Vec<T> {
+        match mem::replace(self, Self::Own(Vec::new())) {
+            Self::Own(items) => items,
+            Self::Shared(shared) => shared.into_items(),
+        }
+    }
+
+    fn share(&mut self) -> Arc<Vec<T>> {
+        if let Self::Shared(shared) = self
+            && shared.patches.is_empty()
+        {
+            return Arc::clone(&shared.base);
+        }
+        let items = Arc::new(self.take());
+        let base = Arc::clone(&items);
+        *self = Self::Shared(Box::new(Shared {
+            base,
+            patches: Vec::new(),
+            places: Vec::new(),
+            patch_of: Vec::new(),
+        }));
+        items
+    }
+}
+
+impl<T> Default for Pages<T> {
     fn default() -> Self {
         Self { pages: Vec::new(), len: 0 }
     }
 }
 
-impl<T: Clone, const N: usize> Pages<T, N> {
+impl<T: Clone> Pages<T> {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -74,18 +167,18 @@ impl<T: Clone, const N: usize> Pages<T, N> {
             // The first page grows by doubling, so that small vectors stay small.
             self.pages.push(Page::Own(Vec::with_capacity(self.len.min(N))));
         }
-        self.pages[self.len / N].items_mut().push(item);
+        self.pages[self.len / N].own().push(item);
         self.len += 1;
         (self.len - 1) as Slot
     }
 
     #[inline(always)]
     pub fn get(&self, slot: Slot) -> Option<&T> {
-        self.pages.get(slot as usize / N)?.items().get(slot as usize % N)
+        self.pages.get(slot as usize / N)?.get(slot as usize % N)
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        self.pages.iter().flat_map(Page::items)
+        (0..self.len as Slot).map(|slot| &self[slot])
     }
 
     /// The items as they are now, at a cost per page rather than per item.
@@ -94,19 +187,19 @@ impl<T: Clone, const N: usize> Pages<T, N> {
     }
 }
 
-impl<T, const N: usize> Index<Slot> for Pages<T, N> {
+impl<T> Index<Slot> for Pages<T> {
     type Output = T;
 
     #[inline(always)]
     fn index(&self, slot: Slot) -> &T {
-        &self.pages[slot as usize / N].items()[slot as usize % N]
+        self.pages[slot as usize / N].get(slot as usize % N).expect("the slot exists")
     }
 }
 
-impl<T: Clone, const N: usize> IndexMut<Slot> for Pages<T, N> {
+impl<T: Clone> IndexMut<Slot> for Pages<T> {
     #[inline(always)]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
-        &mut self.pages[slot as usize / N].items_mut()[slot as usize % N]
+        self.pages[slot as usize / N].get_mut(slot as usize % N)
     }
 }
 

@@ -106,10 +106,6 @@ impl<T: Keyed> Slab<T> {
         let slot = self.free.pop().unwrap_or_else(|| self.rows.push(None));
         self.rows[slot] = Some(row);
         self.index.insert(hash, slot);
-        // The next insertions write to these.
-        if let Some(&soon) = self.free.iter().nth_back(3) {
-            self.prefetch_row(soon);
-        }
         slot
     }
 
@@ -124,6 +120,12 @@ impl<T: Keyed> Slab<T> {
     #[inline(always)]
     pub fn prefetch_index(&self, hash: u32) {
         self.index.prefetch(hash);
+    }
+
+    /// Starts loading the slots that the next `count` insertions will reuse.
+    #[inline(always)]
+    pub fn prefetch_free(&self, count: usize) {
+        self.free.iter().rev().take(count).for_each(|&slot| self.prefetch_row(slot));
     }
 
     /// The slot that most likely has this hash, found without reading any row.
