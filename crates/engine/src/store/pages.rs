@@ -1,8 +1,8 @@
 //! A vector in pages, which a snapshot can share without copying.
 //!
 //! Writes are spread over all pages, so copying a page on its first write would copy everything in the
-//! milliseconds after a snapshot. Instead a write to a shared page copies one item, into a patch. Once
-//! the snapshot is gone, each further write to that page folds a few patches back.
+//! milliseconds after a snapshot. Instead the first writes to a shared page each copy one item, into a
+//! patch. Pages differ in how many they take before the whole page is copied, which spreads that out.
 
 use std::mem;
 use std::ops::{Index, IndexMut};
@@ -17,8 +17,8 @@ pub struct Pages<T> {
 }
 
 const N: usize = 1024;
-const FOLDS_PER_WRITE: usize = 2;
-const UNPATCHED: u16 = u16::MAX;
+/// A page has at most 255 patches, numbered from 0.
+const UNPATCHED: u8 = u8::MAX;
 
 enum Page<T> {
     Own(Vec<T>),
@@ -27,11 +27,11 @@ enum Page<T> {
 
 struct Shared<T> {
     base: Arc<Vec<T>>,
+    /// Items written since the page was shared.
     patches: Vec<T>,
-    /// Each patch's place in the page.
-    places: Vec<u16>,
     /// Each item's place in `patches`. Empty until the first write.
-    patch_of: Vec<u16>,
+    patch_of: Vec<u8>,
+    writes_left: u8,
 }
 
 impl<T> Shared<T> {
@@ -39,42 +39,26 @@ impl<T> Shared<T> {
     fn get(&self, at: usize) -> Option<&T> {
         match self.patch_of.get(at) {
             None | Some(&UNPATCHED) => self.base.get(at),
-            Some(&patch) => self.patches.get(usize::from(patch)),
+            Some(&patch) => Some(&self.patches[usize::from(patch)]),
         }
     }
 }
 
 impl<T: Clone> Shared<T> {
-    /// Folds some patches back if no snapshot holds the page. True when none are left.
-    fn fold(&mut self) -> bool {
-        if Arc::strong_count(&self.base) > 1 {
-            return false;
-        }
-        let base = Arc::make_mut(&mut self.base);
-        let kept = self.patches.len().saturating_sub(FOLDS_PER_WRITE);
-        for (at, patch) in self.places.drain(kept..).map(usize::from).zip(self.patches.drain(kept..)) {
-            (base[at], self.patch_of[at]) = (patch, UNPATCHED);
-        }
-        kept == 0
-    }
-
-    fn get_mut(&mut self, at: usize) -> &mut T {
+    fn patch(&mut self, at: usize) -> &mut T {
+        self.writes_left -= 1;
         self.patch_of.resize(self.base.len(), UNPATCHED);
         if self.patch_of[at] == UNPATCHED {
-            if Arc::strong_count(&self.base) == 1 {
-                return &mut Arc::make_mut(&mut self.base)[at];
-            }
-            self.patch_of[at] = self.patches.len() as u16;
+            self.patch_of[at] = self.patches.len() as u8;
             self.patches.push(self.base[at].clone());
-            self.places.push(at as u16);
         }
         &mut self.patches[usize::from(self.patch_of[at])]
     }
 
     fn into_items(self) -> Vec<T> {
         let mut items = Arc::unwrap_or_clone(self.base);
-        for (at, patch) in self.places.into_iter().zip(self.patches) {
-            items[usize::from(at)] = patch;
+        for (item, &patch) in items.iter_mut().zip(&self.patch_of).filter(|&(_, &patch)| patch != UNPATCHED) {
+            item.clone_from(&self.patches[usize::from(patch)]);
         }
         items
     }
@@ -102,13 +86,13 @@ impl<T: Clone> Page<T> {
     #[inline(never)]
     fn get_shared_mut(&mut self, at: usize) -> &mut T {
         if let Self::Shared(shared) = self
-            && shared.fold()
+            && (shared.writes_left == 0 || Arc::strong_count(&shared.base) == 1)
         {
             self.own();
         }
         match self {
             Self::Own(items) => &mut items[at],
-            Self::Shared(shared) => shared.get_mut(at),
+            Self::Shared(shared) => shared.patch(at),
         }
     }
 
@@ -132,7 +116,7 @@ impl<T: Clone> Page<T> {
         }
     }
 
-    fn share(&mut self) -> Arc<Vec<T>> {
+    fn share(&mut self, writes_left: u8) -> Arc<Vec<T>> {
         if let Self::Shared(shared) = self
             && shared.patches.is_empty()
         {
@@ -140,12 +124,7 @@ impl<T: Clone> Page<T> {
         }
         let items = Arc::new(self.take());
         let base = Arc::clone(&items);
-        *self = Self::Shared(Box::new(Shared {
-            base,
-            patches: Vec::new(),
-            places: Vec::new(),
-            patch_of: Vec::new(),
-        }));
+        *self = Self::Shared(Box::new(Shared { base, patches: Vec::new(), patch_of: Vec::new(), writes_left }));
         items
     }
 }
@@ -183,7 +162,8 @@ impl<T: Clone> Pages<T> {
 
     /// The items as they are now, at a cost per page rather than per item.
     pub fn freeze(&mut self) -> Frozen<T> {
-        Frozen(self.pages.iter_mut().map(Page::share).collect())
+        // An odd step visits every value of a byte.
+        Frozen(self.pages.iter_mut().enumerate().map(|(number, page)| page.share((number * 159) as u8)).collect())
     }
 }
 
