@@ -50,7 +50,7 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
 
         if !certificate_path.exists() {
-            let key = KeyPair::generate().map_err(Error::at(&key_path))?;
+            let key = generate_key().map_err(Error::at(&key_path))?;
             let certificate = params.self_signed(&key).map_err(Error::at(&certificate_path))?;
             write_secret(&key_path, &key.serialize_pem())?;
             fs::write(&certificate_path, certificate.pem()).map_err(Error::at(&certificate_path))?;
@@ -81,7 +81,7 @@ impl Authority {
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
 
-        let key = KeyPair::generate().map_err(Error::at(&key_path))?;
+        let key = generate_key().map_err(Error::at(&key_path))?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(Error::at(&certificate_path))?;
         write_secret(&key_path, &key.serialize_pem())?;
         fs::write(&certificate_path, certificate.pem()).map_err(Error::at(&certificate_path))
@@ -175,4 +175,9 @@ fn certificates(path: &Path) -> Result<Vec<CertificateDer<'static>>, Error> {
         return Err(Error::at(path)("it holds no PEM certificate"));
     }
     Ok(found)
+}
+
+/// The library's default is P-384, whose handshakes cost several times as much.
+fn generate_key() -> Result<KeyPair, rcgen::Error> {
+    KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)
 }

@@ -1,0 +1,186 @@
+//! The socket layer, with real TLS on loopback and a gateway that has no peers. Time is the test's.
+
+use std::sync::Arc;
+
+use mio::Token;
+use mio::net::TcpStream;
+use rustls::pki_types::PrivateKeyDer;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use tidewater_bridge::MAX_UNREAD_REPLIES;
+use tidewater_net::{Poller, Readiness, TlsStream};
+use tidewater_types::ReplicaId;
+use tidewater_types::client::{Reply, Request, append_frame, split_frame};
+use tidewater_types::machine::Now;
+use tidewater_types::venue::Layout;
+
+use super::*;
+
+const ANYTHING: Readiness = Readiness { token: Token(0), readable: true, writable: true, closed: false };
+
+fn gateway() -> Gateway {
+    let layout = Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
+    Gateway::new(GatewayId(0), ReplicaId(0), None, layout, [0; 32])
+}
+
+struct Server {
+    gateway: Gateway,
+    sockets: Sockets,
+    poller: Poller,
+    now: Now,
+    address: std::net::SocketAddr,
+    trust: Arc<ClientConfig>,
+}
+
+impl Server {
+    fn new() -> Self {
+        let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
+        let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
+        let tls = ServerConfig::builder()
+            .with_no_client_auth()
+            .with_single_cert(vec![made.cert.der().clone()], key);
+        let mut roots = RootCertStore::empty();
+        roots.add(made.cert.der().clone()).unwrap();
+        let trust = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
+        let (poller, listener) = (Poller::new().unwrap(), listen("127.0.0.1:0".parse().unwrap()).unwrap());
+        let address = listener.local_addr().unwrap();
+        let sockets = Sockets::new(doorman::spawn(listener, Arc::new(tls.unwrap()), poller.waker()).unwrap());
+        Self { gateway: gateway(), sockets, poller, now: Now::default(), address, trust }
+    }
+
+    /// Returns the replies that the turn made.
+    fn turn(&mut self) -> Vec<Reply> {
+        let mut ready = Vec::new();
+        self.poller.wait(0, &mut ready).unwrap();
+        self.sockets.admit(self.now, self.poller.registry(), &mut self.gateway);
+        self.sockets.notice(&ready);
+        self.sockets.read(self.now, &mut self.gateway);
+        let send = |(connection, reply)| {
+            self.sockets.send(self.now, connection, &reply);
+            reply
+        };
+        let replies = self.gateway.replies().map(send).collect();
+        self.sockets.write(self.now, &mut self.gateway);
+        replies
+    }
+
+    fn connect(&mut self) -> Client {
+        let socket = TcpStream::connect(self.address).unwrap();
+        let name = "localhost".try_into().unwrap();
+        let mut client =
+            Client { stream: TlsStream::connect(socket, self.trust.clone(), name).unwrap(), pings: 0 };
+        while client.read().unwrap().is_empty() {
+            client.ping(0);
+            self.turn();
+        }
+        client
+    }
+}
+
+struct Client {
+    stream: TlsStream,
+    pings: u32,
+}
+
+impl Client {
+    fn ping(&mut self, count: u32) {
+        for id in self.pings..self.pings + count {
+            append_frame(self.stream.outbound(), &Request::Ping { id });
+        }
+        self.pings += count;
+        self.stream.notice(ANYTHING);
+        self.stream.flush().unwrap();
+    }
+
+    fn read(&mut self) -> std::io::Result<Vec<Reply>> {
+        self.stream.notice(ANYTHING);
+        self.stream.receive()?;
+        let (mut rest, mut replies) = (self.stream.received(), Vec::new());
+        while let Some(frame) = split_frame(&mut rest, usize::MAX).unwrap() {
+            replies.push(borsh::from_slice(frame)?);
+        }
+        self.stream.consume(self.stream.received().len() - rest.len());
+        Ok(replies)
+    }
+
+    /// Reads up to the goodbye, which must follow pongs with none missing, and returns its reason.
+    fn read_to_goodbye(&mut self, server: &mut Server) -> String {
+        let mut pongs = 0;
+        loop {
+            server.turn();
+            for reply in self.read().unwrap() {
+                match reply {
+                    Reply::Goodbye { reason } => return reason,
+                    Reply::Pong { id, .. } if id == pongs => pongs += 1,
+                    other => panic!("expected pong {pongs}, not {other:?}"),
+                }
+            }
+        }
+    }
+}
+
+#[test]
+fn a_quiet_connection_is_answered_ahead_of_a_noisy_ones_backlog() {
+    let mut server = Server::new();
+    let (mut noisy, mut quiet) = (server.connect(), server.connect());
+    noisy.ping(200_000);
+    let mut before = server.turn().len();
+    quiet.pings = u32::MAX - 1;
+    quiet.ping(1);
+    loop {
+        let replies = server.turn();
+        assert!(replies.len() < 8_000, "one turn handled {} requests", replies.len());
+        if replies.iter().any(|reply| matches!(reply, Reply::Pong { id, .. } if *id == u32::MAX - 1)) {
+            break;
+        }
+        before += replies.len();
+    }
+    assert!(before < 30_000, "it waited for {before} of the other's requests");
+}
+
+#[test]
+fn a_client_that_never_reads_is_told_why_and_then_cut_off() {
+    let mut server = Server::new();
+    let mut client = server.connect();
+    while !matches!(server.turn().last(), Some(Reply::Goodbye { .. })) {
+        client.ping(1_000);
+        assert!(client.pings < 5_000_000, "its replies are piling up without limit");
+    }
+    assert_eq!(client.read_to_goodbye(&mut server), "slow: 16 MiB of replies were left unread");
+    server.now.mono_us += 3_000_000;
+    server.turn();
+    while client.read().is_ok() {}
+}
+
+#[test]
+fn a_client_that_stops_reading_below_the_limit_is_dismissed_in_time() {
+    let mut server = Server::new();
+    let mut client = server.connect();
+    let mut answered = 0;
+    client.ping(600_000);
+    while answered < 600_000 {
+        client.ping(0);
+        answered += server.turn().len();
+    }
+    while server.turn().is_empty() {
+        server.now.mono_us += 1_000_000;
+        assert!(server.now.mono_us < 600_000_000, "it was never dismissed");
+    }
+    assert_eq!(client.read_to_goodbye(&mut server), "slow: nothing was read for 15 s");
+}
+
+#[test]
+fn a_bridged_client_that_never_reads_is_told_why() {
+    let (mut gateway, now) = (gateway(), Now::default());
+    let (bridge, port) = tidewater_bridge::new(|| {});
+    let mut bridged = Bridged::new(port);
+    let (_requests, mut replies) = bridge.connect();
+    bridged.read(now, &mut gateway);
+    let (connection, hello) = gateway.replies().next().unwrap();
+    for _ in 0..2 * MAX_UNREAD_REPLIES {
+        bridged.send(bridged::virtual_id(connection).unwrap(), hello.clone());
+    }
+    bridged.review(now, &mut gateway);
+    assert!(matches!(std::iter::from_fn(|| replies.blocking_recv()).last(), Some(Reply::Goodbye { .. })));
+    gateway.handle_request(now, connection, Request::Ping { id: 0 });
+    assert_eq!(gateway.replies().count(), 0, "the gateway still has its session");
+}
