@@ -6,6 +6,8 @@ mod bridged;
 mod doorman;
 mod pool;
 mod sockets;
+#[cfg(test)]
+mod tests;
 
 use std::net::TcpListener;
 

@@ -35,12 +35,17 @@ impl Server {
     fn new() -> Self {
         let made = rcgen::generate_simple_self_signed(["localhost".to_owned()]).unwrap();
         let key = PrivateKeyDer::Pkcs8(made.signing_key.serialize_der().into());
-        let tls = ServerConfig::builder()
+        let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+        let tls = ServerConfig::builder_with_provider(provider.clone())
+            .with_safe_default_protocol_versions()
+            .unwrap()
             .with_no_client_auth()
             .with_single_cert(vec![made.cert.der().clone()], key);
         let mut roots = RootCertStore::empty();
         roots.add(made.cert.der().clone()).unwrap();
-        let trust = Arc::new(ClientConfig::builder().with_root_certificates(roots).with_no_client_auth());
+        let builder =
+            ClientConfig::builder_with_provider(provider).with_safe_default_protocol_versions().unwrap();
+        let trust = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
         let (poller, listener) = (Poller::new().unwrap(), listen("127.0.0.1:0".parse().unwrap()).unwrap());
         let address = listener.local_addr().unwrap();
         let sockets = Sockets::new(doorman::spawn(listener, Arc::new(tls.unwrap()), poller.waker()).unwrap());
