@@ -252,6 +252,7 @@ impl Machine for Executor {
                     self.notices.attach(gateway, attached);
                 }
             }
+            ToExecutor::StoreSnapshot { base } => self.snapshots.cover(base),
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
             ToExecutor::Query { id, asker, query } => self.requests.query(from, id, asker, query, out),

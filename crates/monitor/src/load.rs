@@ -32,8 +32,11 @@ pub struct Latency {
 pub(crate) fn classes(before: &Sample, now: &Sample) -> [ClassLoad; 4] {
     Class::ALL.map(|class| {
         let filter = &[("class", class.name())];
-        let limited: BTreeSet<_> =
-            now.metrics("admission_limited", filter).filter(|(_, it)| it.value > 0.0).map(|(node, _)| node).collect();
+        let limited: BTreeSet<_> = now
+            .metrics("admission_limited", filter)
+            .filter(|(_, it)| it.value > 0.0)
+            .map(|(node, _)| node)
+            .collect();
         let levels = now.metrics("admission_level_per_s", filter).filter(|(node, _)| limited.contains(node));
         ClassLoad {
             class,
@@ -46,15 +49,22 @@ pub(crate) fn classes(before: &Sample, now: &Sample) -> [ClassLoad; 4] {
 
 /// Several workers see each holder. The one that saw the most speaks for it.
 pub(crate) fn busiest(now: &Sample) -> Vec<HolderLoad> {
-    let mut holders: Vec<&HolderLoad> = now.reports.values().flat_map(|report| &report.status.holders).collect();
+    let mut holders: Vec<&HolderLoad> =
+        now.reports.values().flat_map(|report| &report.status.holders).collect();
     holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
     let mut listed = BTreeSet::new();
-    holders.into_iter().filter(|it| listed.insert((it.holder, it.class))).take(LISTED_HOLDERS).cloned().collect()
+    holders
+        .into_iter()
+        .filter(|it| listed.insert((it.holder, it.class)))
+        .take(LISTED_HOLDERS)
+        .cloned()
+        .collect()
 }
 
 pub(crate) fn latency(before: &Sample, now: &Sample, class: &str) -> Latency {
     let filter = [("class", class)];
-    let bounds: BTreeSet<&str> = now.metrics(LATENCY, &filter).filter_map(|(_, it)| label(it, "within_ms")).collect();
+    let bounds: BTreeSet<&str> =
+        now.metrics(LATENCY, &filter).filter_map(|(_, it)| label(it, "within_ms")).collect();
     let bucket = |bound: &str| {
         let count = now.rate_per_s(before, LATENCY, &[("class", class), ("within_ms", bound)]);
         Some((bound.parse::<f64>().ok()?.min(f64::MAX), count))

@@ -32,7 +32,11 @@ struct BlockRow {
 /// For the market `symbol`, or else the first.
 pub(crate) async fn read(operator: &Sender, symbol: &str) -> Result<MarketPanel> {
     let markets = operator.markets().await?;
-    let market = markets.iter().find(|it| it.spec.symbol == symbol).or(markets.first()).context("no market is listed")?;
+    let market = markets
+        .iter()
+        .find(|it| it.spec.symbol == symbol)
+        .or(markets.first())
+        .context("no market is listed")?;
     let (spec, book) = (&market.spec, operator.book(market.id, DEPTH).await?);
     let levels = |side: &[(Price, u64)]| {
         side.iter().map(|&(price, lots)| [spec.format_price(price), spec.format_lots(lots)]).collect()
@@ -43,7 +47,13 @@ pub(crate) async fn read(operator: &Sender, symbol: &str) -> Result<MarketPanel>
         // A node that has just loaded a snapshot has none of the blocks before it.
         let Ok(header) = operator.header(Some(height)).await else { break };
         let (executed, duplicates) = (header.executed, header.duplicates);
-        blocks.push(BlockRow { height, time_ms: header.time, executed, duplicates, state: header.state.to_string() });
+        blocks.push(BlockRow {
+            height,
+            time_ms: header.time,
+            executed,
+            duplicates,
+            state: header.state.to_string(),
+        });
     }
     Ok(MarketPanel {
         symbols: markets.iter().map(|market| market.spec.symbol.clone()).collect(),

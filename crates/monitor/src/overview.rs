@@ -60,16 +60,22 @@ impl Overview {
         let hash_height = hashes.iter().max_by_key(|(_, shown)| shown.len()).map(|(&height, _)| height);
         hashes.retain(|_, shown| shown.iter().collect::<BTreeSet<_>>().len() > 1);
 
-        let silent = now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
+        let silent =
+            now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
         let waiting = now.reports.values().filter_map(|report| {
             Some((report.node, format!("is waiting for {}", report.status.waiting_for.as_ref()?)))
         });
         Self {
-            replicas: ReplicaId::all().map(|it| ReplicaView::new(cluster, it, before, now, hash_height)).collect(),
+            replicas: ReplicaId::all()
+                .map(|it| ReplicaView::new(cluster, it, before, now, hash_height))
+                .collect(),
             hash_height,
             diverged: hashes.into_keys().collect(),
             classes: load::classes(before, now),
-            capacity_per_s: now.metrics("admission_capacity_per_s", &[]).map(|(_, it)| it.value).reduce(f64::max),
+            capacity_per_s: now
+                .metrics("admission_capacity_per_s", &[])
+                .map(|(_, it)| it.value)
+                .reduce(f64::max),
             holders: load::busiest(now),
             cancel_latency: load::latency(before, now, "cancel"),
             order_latency: load::latency(before, now, "order"),
@@ -86,10 +92,17 @@ impl Overview {
 }
 
 impl ReplicaView {
-    fn new(cluster: &ClusterFile, replica: ReplicaId, before: &Sample, now: &Sample, hash_height: Option<Height>) -> Self {
+    fn new(
+        cluster: &ClusterFile,
+        replica: ReplicaId,
+        before: &Sample,
+        now: &Sample,
+        hash_height: Option<Height>,
+    ) -> Self {
         let (primary, executor) = (NodeId::Primary(replica), NodeId::Executor(replica));
         let workers = (0..cluster.shards).map(|shard| NodeId::Worker(replica, Shard(shard)));
-        let is_ready = |node| now.reports.get(&node).is_some_and(|report| report.status.waiting_for.is_none());
+        let is_ready =
+            |node| now.reports.get(&node).is_some_and(|report| report.status.waiting_for.is_none());
         let state = match now.gauge(primary, "leading") {
             _ if !now.reports.contains_key(&primary) => "down",
             _ if !is_ready(primary) || !is_ready(executor) => "waiting",
@@ -108,7 +121,8 @@ impl ReplicaView {
         let (mut cpu_s, mut rss_bytes) = (0.0, 0);
         for node in workers.clone().chain([primary]) {
             let Some(usage) = now.reports.get(&node).map(|report| report.usage) else { continue };
-            cpu_s += before.reports.get(&node).map_or(0.0, |earlier| (usage.cpu_s - earlier.usage.cpu_s).max(0.0));
+            cpu_s +=
+                before.reports.get(&node).map_or(0.0, |earlier| (usage.cpu_s - earlier.usage.cpu_s).max(0.0));
             rss_bytes += usage.rss_bytes;
         }
         Self {
@@ -117,7 +131,10 @@ impl ReplicaView {
             state,
             height: height.map(|height| height as u64),
             lag_blocks: height.map(|height| (highest - height) as u64),
-            hash: hashes.filter(|(height, _)| Some(*height) == hash_height).map(|(_, hash)| hash.clone()).next(),
+            hash: hashes
+                .filter(|(height, _)| Some(*height) == hash_height)
+                .map(|(_, hash)| hash.clone())
+                .next(),
             lanes: workers.map(lanes).collect(),
             cpu_cores: now.per_second(before, cpu_s),
             rss_bytes,

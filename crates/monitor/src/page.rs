@@ -68,14 +68,17 @@ impl Dashboard {
         for (path, kind, text) in FILES {
             routes = routes.route(path, get(([(header::CONTENT_TYPE, kind)], text)));
         }
-        Ok(axum::serve(self.listener, routes.layer(middleware::from_fn(guard)).with_state(self.venue)).await?)
+        Ok(axum::serve(self.listener, routes.layer(middleware::from_fn(guard)).with_state(self.venue))
+            .await?)
     }
 }
 
 /// Refuses a foreign site that has pointed its own name at loopback, to read through the operator's browser.
 async fn guard(request: Request, next: Next) -> Response {
-    let authority = request.headers().get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
-    let is_local = |host: &str| host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
+    let authority =
+        request.headers().get(header::HOST).and_then(|host| Authority::try_from(host.as_bytes()).ok());
+    let is_local =
+        |host: &str| host == "localhost" || host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
     if !authority.is_some_and(|authority| is_local(authority.host())) {
         return (StatusCode::FORBIDDEN, "open this page as 127.0.0.1 or localhost\n").into_response();
     }
@@ -102,7 +105,8 @@ async fn overview(State(venue): State<Arc<Venue>>) -> Json<Overview> {
 
 async fn market(State(venue): State<Arc<Venue>>, Query(choice): Query<Choice>) -> Response {
     let log_in = async || -> Result<Sender> {
-        let client = Client::connect(Options { patience: PATIENCE, ..Options::from_cluster(&venue.cluster)? }).await?;
+        let client =
+            Client::connect(Options { patience: PATIENCE, ..Options::from_cluster(&venue.cluster)? }).await?;
         Ok(client.login(venue.operator_key.clone()).await?)
     };
     match async { market::read(venue.operator.get_or_try_init(log_in).await?, &choice.symbol).await }.await {

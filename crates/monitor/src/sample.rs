@@ -25,7 +25,9 @@ impl Sample {
         let processes: Vec<NodeId> = cluster.processes().collect();
         for (&node, answer) in processes.iter().zip(status::fetch(cluster, &processes, patience)) {
             match answer {
-                Ok(reports) => sample.reports.extend(reports.into_iter().map(|report| (report.node.0, report))),
+                Ok(reports) => {
+                    sample.reports.extend(reports.into_iter().map(|report| (report.node.0, report)))
+                }
                 Err(error) => drop(sample.silent.insert(node, format!("{error:#}"))),
             }
         }
@@ -33,9 +35,18 @@ impl Sample {
     }
 
     /// Each node's samples of the metric `name`.
-    pub(crate) fn metrics<'a>(&'a self, name: &'a str, filter: Filter<'a>) -> impl Iterator<Item = (NodeId, &'a Metric)> {
-        let all = self.reports.iter().flat_map(|(&node, report)| report.status.metrics.iter().map(move |it| (node, it)));
-        all.filter(move |(_, metric)| metric.name == name && filter.iter().all(|&(key, value)| label(metric, key) == Some(value)))
+    pub(crate) fn metrics<'a>(
+        &'a self,
+        name: &'a str,
+        filter: Filter<'a>,
+    ) -> impl Iterator<Item = (NodeId, &'a Metric)> {
+        let all = self
+            .reports
+            .iter()
+            .flat_map(|(&node, report)| report.status.metrics.iter().map(move |it| (node, it)));
+        all.filter(move |(_, metric)| {
+            metric.name == name && filter.iter().all(|&(key, value)| label(metric, key) == Some(value))
+        })
     }
 
     pub(crate) fn gauge(&self, node: NodeId, name: &str) -> Option<f64> {
@@ -44,8 +55,11 @@ impl Sample {
 
     /// How fast a counter rose since `before`, summed over nodes. One that restarted or was silent adds 0.
     pub(crate) fn rate_per_s(&self, before: &Self, name: &str, filter: Filter<'_>) -> f64 {
-        let earlier: BTreeMap<_, _> = before.metrics(name, filter).map(|(node, it)| ((node, &it.labels), it.value)).collect();
-        let rise = |(node, metric): (NodeId, &Metric)| Some((metric.value - earlier.get(&(node, &metric.labels))?).max(0.0));
+        let earlier: BTreeMap<_, _> =
+            before.metrics(name, filter).map(|(node, it)| ((node, &it.labels), it.value)).collect();
+        let rise = |(node, metric): (NodeId, &Metric)| {
+            Some((metric.value - earlier.get(&(node, &metric.labels))?).max(0.0))
+        };
         self.per_second(before, self.metrics(name, filter).filter_map(rise).fold(0.0, |sum, rise| sum + rise))
     }
 

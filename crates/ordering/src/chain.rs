@@ -181,9 +181,11 @@ impl Chain {
     /// Forgets the anchors before `index`.
     pub fn prune(&mut self, index: u64) {
         // A restart must find a base that the log itself says is committed.
+        if index.min(self.committed) > self.synced_committed && self.unsynced.is_empty() {
+            self.write(None);
+        }
         let excess = index.min(self.synced_committed).saturating_sub(self.base().id.index);
-        // A few at a time, so that no single poll takes long.
-        self.accepted.drain(..excess.min(512) as usize);
+        self.accepted.drain(..excess as usize);
         self.log.trim(self.accepted[0].1);
     }
 

@@ -16,6 +16,7 @@ pub struct Feed {
     /// The newest anchor sent, once the executor has said where to start.
     sent: Option<u64>,
     told_active: bool,
+    told_base: u64,
     executed: u64,
     executed_height: Height,
     snapshot: u64,
@@ -25,7 +26,7 @@ pub struct Feed {
 
 impl Feed {
     pub fn follow(&mut self, after: u64) {
-        (self.sent, self.executed) = (Some(after), after);
+        (self.sent, self.executed, self.told_base) = (Some(after), after, 0);
     }
 
     pub fn stop(&mut self) {
@@ -61,6 +62,10 @@ impl Feed {
         if sent < base {
             self.sent = None;
             return Some(ToExecutor::NeedSnapshot { base });
+        }
+        if self.snapshot < base && self.told_base < base {
+            self.told_base = base;
+            return Some(ToExecutor::StoreSnapshot { base });
         }
         let count = newest.min(self.executed + WINDOW).saturating_sub(sent);
         if count == 0 && active == self.told_active {

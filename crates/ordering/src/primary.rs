@@ -277,6 +277,7 @@ impl Primary {
             workers: view.holdings.incarnations(view.me, &view.chain.tip().cut),
             receipts: view.holdings.receipts(&view.chain.tip().cut),
             snapshot: self.feed.snapshot(),
+            base: view.chain.base().id.index,
             backlog_us: u32::try_from(self.feed.backlog_us(now_us)).unwrap_or(u32::MAX),
             checkpoint: self.divergence.checkpoint(),
             anchor,
@@ -291,14 +292,18 @@ impl Primary {
         now_us + view.timing.heartbeat_us
     }
 
-    /// Anchors and batches go only once four replicas, and this one, hold snapshots that cover them.
+    /// Anchors and batches go only once four replicas hold snapshots that cover them. This one waits
+    /// for its own as well, unless its workers lack batches that others have already let go.
     fn prune(&mut self, now_us: Micros) {
         let own = self.feed.snapshot();
-        // Replicas that are catching up count too. In a cold start they are all there is, and one that
-        // lacks batches which the others have let go can vote again only once its own base has moved.
-        let others = self.view.peers.heard(now_us).map(|(_, vertex)| vertex.snapshot);
-        self.view.chain.prune(quorum_reaches(others.chain([own])).unwrap_or(0).min(own));
-        self.view.holdings.follow(&self.view.chain);
+        let View { chain, peers, holdings, .. } = &mut self.view;
+        // Replicas that are catching up count too: in a cold start they are all there is.
+        let others = peers.heard(now_us).map(|(_, vertex)| vertex);
+        let covered = quorum_reaches(others.clone().map(|vertex| vertex.snapshot).chain([own])).unwrap_or(0);
+        let gone = others.map(|vertex| vertex.base).max().unwrap_or(0).min(chain.committed().id.index);
+        let lacking = chain.get(gone).is_some_and(|anchor| holdings.missing(anchor) > 0);
+        chain.prune(if lacking { gone } else { covered.min(own) });
+        holdings.follow(chain);
     }
 
     fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
@@ -349,18 +354,18 @@ impl Machine for Primary {
             return Err(halt);
         }
         if self.progress_due_us == 0 {
+            self.committed.1 = now_us;
             (0..self.view.me.0).for_each(|replica| out.dial(NodeId::Primary(ReplicaId(replica))));
         }
         self.view.chain.collect_syncs()?;
         self.vote_and_commit(now_us);
         self.rejoin()?;
-        if let Some(message) =
+        while let Some(message) =
             self.feed.next(now_us, &self.view.chain, self.view.standing == Standing::Active)
         {
             out.send(NodeId::Executor(self.view.me), message);
         }
         let anchor = self.lead(now)?;
-        self.view.chain.sync();
         let mut wake_us = self.speak(now, anchor, out);
         match &self.role {
             Role::Following => self.catch_up.ask(now_us, &self.view, out),
@@ -376,6 +381,7 @@ impl Machine for Primary {
             self.prune(now_us);
             self.inform_workers(now_us, out);
         }
+        self.view.chain.sync();
         Ok(wake_us.min(self.progress_due_us))
     }
 

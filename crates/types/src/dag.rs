@@ -150,6 +150,8 @@ pub struct Vertex {
     pub receipts: Cut,
     /// The anchor that the author's newest stored snapshot covers.
     pub snapshot: u64,
+    /// The oldest anchor that the author keeps. Snapshots on a quorum cover it.
+    pub base: u64,
     /// How far the author's executor trails its commits.
     pub backlog_us: u32,
     /// A recent block and the hash of its header.

@@ -166,6 +166,10 @@ pub enum ToExecutor {
     NeedSnapshot {
         base: u64,
     },
+    /// From its primary: a restart could not replay from the stored snapshot, so store one past `base`.
+    StoreSnapshot {
+        base: u64,
+    },
     /// From a worker: batches as they arrive, committed or not.
     Batches(Vec<Batch>),
     /// As [`ToWorker::Fetched`].

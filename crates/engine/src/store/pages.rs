@@ -124,7 +124,8 @@ impl<T: Clone> Page<T> {
         }
         let items = Arc::new(self.take());
         let base = Arc::clone(&items);
-        *self = Self::Shared(Box::new(Shared { base, patches: Vec::new(), patch_of: Vec::new(), writes_left }));
+        *self =
+            Self::Shared(Box::new(Shared { base, patches: Vec::new(), patch_of: Vec::new(), writes_left }));
         items
     }
 }
@@ -163,7 +164,13 @@ impl<T: Clone> Pages<T> {
     /// The items as they are now, at a cost per page rather than per item.
     pub fn freeze(&mut self) -> Frozen<T> {
         // An odd step visits every value of a byte.
-        Frozen(self.pages.iter_mut().enumerate().map(|(number, page)| page.share((number * 159) as u8)).collect())
+        Frozen(
+            self.pages
+                .iter_mut()
+                .enumerate()
+                .map(|(number, page)| page.share((number * 159) as u8))
+                .collect(),
+        )
     }
 }
 

@@ -58,6 +58,7 @@ pub struct Snapshots {
     sealed_us: Option<Micros>,
     /// Another node waits for a fresh one.
     wanted: bool,
+    cover: u64,
 }
 
 impl Snapshots {
@@ -80,6 +81,7 @@ impl Snapshots {
             entries: 0,
             sealed_us: None,
             wanted: false,
+            cover: 0,
         };
         while let Some((name, _)) = snapshots.newest() {
             let file = name.file();
@@ -126,6 +128,11 @@ impl Snapshots {
         self.stored.is_empty() && self.writing.is_empty()
     }
 
+    /// Asks for snapshots until one covers the anchor `index`.
+    pub fn cover(&mut self, index: u64) {
+        self.cover = index;
+    }
+
     /// Notes a block of `entries`, and says whether to take a snapshot now.
     pub fn is_due_after(&mut self, entries: u64, time: UnixMillis, now_us: Micros) -> bool {
         self.entries += entries;
@@ -134,6 +141,7 @@ impl Snapshots {
         let overdue = now_us - *self.taken_us.get_or_insert(now_us) >= self.schedule.every_ms * 1_500;
         self.writing.is_empty()
             && (self.wanted
+                || self.newest().is_some_and(|(name, _)| name.index < self.cover)
                 || overdue
                 || self.schedule.slot(time) != self.slot
                 || self.entries >= MOST_ENTRIES)
