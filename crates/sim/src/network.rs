@@ -32,7 +32,7 @@ pub struct Path {
     /// An attempt to connect is on the agenda.
     pub connecting: bool,
     pub cut_until_us: Micros,
-    /// An extra delay, and when it ends.
+    /// An extra delay, and when it ends and lets go of all that it holds.
     pub lag: (Micros, Micros),
     delay_us: Micros,
     /// When the last packet of each channel arrives.
@@ -81,7 +81,7 @@ impl Network {
         // Most packets are quick, and a few are not.
         let jitter_us = if random.random_ratio(1, 8) { self.jitter_us } else { self.jitter_us / 8 };
         let path = self.path(from, to);
-        let lag_us = if sent_us < path.lag.1 { path.lag.0 } else { 0 };
+        let lag_us = path.lag.0.min(path.lag.1.saturating_sub(sent_us));
         let delay_us = LEAST_DELAY_US + path.delay_us + lag_us + random.random_range(0..=jitter_us);
         let channel = usize::from(matches!(packet, Packet::Message(message) if message.is_bulk()));
         let arrival_us = path.last_us[channel].max(sent_us.max(path.cut_until_us) + delay_us);

@@ -102,6 +102,7 @@ impl Story<'_> {
             self.nemesis.storm(world, 2)?;
         }
         self.wait_until_ready()?;
+        self.nemesis.take_stock(&mut self.world);
         self.operate("the first senders and markets", Traders::founding(scenario))?;
         self.operate("the first accounts", Traders::funding())?;
         self.world.clients.register(Traders::SENDERS);

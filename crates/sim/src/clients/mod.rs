@@ -220,6 +220,8 @@ impl Clients {
         }
         match reply {
             Reply::LoggedIn { identity, .. } => drop(self.desk(gateway).senders.insert(identity.sender)),
+            // A replica that is cut off may not have heard of a new sender yet.
+            Reply::LoginFailed { public_key, .. } => self.call(gateway, Call::LogIn(public_key)),
             Reply::Copy { id, arrived, verdict } => {
                 self.replied(at_us, gateway, CopyId(id), arrived, verdict)
             }

@@ -72,7 +72,7 @@ impl Nemesis {
         self.cut(world, &holders, &pivot_worker, false, siege_us);
         let limit_us = 40 * world.scenario.beat_us();
         world.run_until("the pivot to catch up", limit_us, |world| {
-            self.caught_up(world).contains(&cast.pivot[0])
+            self.take_stock(world).contains(&cast.pivot[0])
         })?;
         self.destroy(world, cast.knowing);
         Ok(())

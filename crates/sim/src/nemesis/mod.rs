@@ -86,6 +86,8 @@ pub struct Nemesis {
     /// Replicas that got a bad disk, and have not caught up since.
     spoiled: BTreeSet<ReplicaId>,
     destroyed: BTreeSet<ReplicaId>,
+    /// Every replica has caught up once. Until then any disk may still be empty, so no more may go bad.
+    founded: bool,
     /// When the last fault so far ends.
     clear_us: Micros,
 }
@@ -97,6 +99,7 @@ impl Nemesis {
             ready_boots: vec![None; world.nodes.len()],
             doomed_boots: vec![None; world.nodes.len()],
             spoiled: BTreeSet::new(),
+            founded: false,
             destroyed: BTreeSet::new(),
             clear_us: 0,
         }
@@ -124,8 +127,8 @@ impl Nemesis {
         self.backups = world.nodes.iter().map(|node| node.disk.copy()).collect();
     }
 
-    /// The replicas whose every node has said that it is ready since it last started.
-    fn caught_up(&mut self, world: &mut World) -> BTreeSet<ReplicaId> {
+    /// Finds the replicas whose every node has said that it is ready since it last started.
+    pub fn take_stock(&mut self, world: &mut World) -> BTreeSet<ReplicaId> {
         let now_us = world.now_us();
         let mut replicas: BTreeSet<_> = ReplicaId::all().collect();
         for ((node, ready_boot), doomed_boot) in
@@ -139,6 +142,7 @@ impl Nemesis {
                 replicas.remove(&replica);
             }
         }
+        self.founded |= replicas.len() == REPLICAS;
         self.spoiled.retain(|replica| !replicas.contains(replica));
         replicas
     }
@@ -148,11 +152,12 @@ impl Nemesis {
     fn book_kill(&mut self, world: &mut World, target: &Target, disk: Disk) -> bool {
         let hit: BTreeSet<_> =
             target.nodes.iter().filter_map(|&index| world.nodes[index].id.replica()).collect();
-        let running = self.caught_up(world).difference(&hit).count();
+        let running = self.take_stock(world).difference(&hit).count();
         let (mut spoiled, mut destroyed) = (self.spoiled.clone(), self.destroyed.clone());
         spoiled.extend(hit.iter().filter(|_| disk != Disk::Kept));
         destroyed.extend(hit.iter().filter(|_| disk == Disk::Destroyed));
-        let allowed = running >= QUORUM || (spoiled.len() < REPLICAS - QUORUM && destroyed.len() <= 1);
+        let survivable = running >= QUORUM || (spoiled.len() < REPLICAS - QUORUM && destroyed.len() <= 1);
+        let allowed = survivable && (self.founded || disk == Disk::Kept);
         if allowed {
             (self.spoiled, self.destroyed) = (spoiled, destroyed);
         }
