@@ -1,6 +1,6 @@
 //! Work too slow for the thread that trades. A job is a pure function, so it can run anywhere.
 
-use ed25519_dalek::{Signature, VerifyingKey};
+use ed25519_dalek::{Signature, VerifyingKey, verify_batch};
 use tidewater_types::block::Block;
 use tidewater_types::client::login_message;
 use tidewater_types::{Height, PublicKey};
@@ -32,25 +32,29 @@ pub(crate) struct Claim {
     pub signature: [u8; 64],
 }
 
-impl Claim {
-    fn holds(&self) -> bool {
-        let (message, signature) = (login_message(&self.challenge), Signature::from_bytes(&self.signature));
-        VerifyingKey::from_bytes(&self.public_key.0)
-            .and_then(|key| key.verify_strict(&message, &signature))
-            .is_ok()
-    }
+/// Checks the claims together, which is nearly twice as fast, and one by one only if that fails.
+fn verify(claims: Vec<Claim>) -> Vec<(Claim, bool)> {
+    let verdicts: Vec<bool> = match all_hold(&claims) {
+        true => vec![true; claims.len()],
+        false => claims.chunks(1).map(all_hold).collect(),
+    };
+    claims.into_iter().zip(verdicts).collect()
+}
+
+fn all_hold(claims: &[Claim]) -> bool {
+    // Anyone can sign for a weak key.
+    let key = |claim: &Claim| VerifyingKey::from_bytes(&claim.public_key.0).ok().filter(|key| !key.is_weak());
+    let Some(keys) = claims.iter().map(key).collect::<Option<Vec<_>>>() else { return false };
+    let messages: Vec<_> = claims.iter().map(|claim| login_message(&claim.challenge)).collect();
+    let messages: Vec<_> = messages.iter().map(Vec::as_slice).collect();
+    let signatures: Vec<_> = claims.iter().map(|claim| Signature::from_bytes(&claim.signature)).collect();
+    verify_batch(&messages, &signatures, &keys).is_ok()
 }
 
 impl Job {
     pub fn run(self) -> Done {
         Done(match self.0 {
-            Work::Verify(claims) => {
-                let judge = |claim: Claim| {
-                    let holds = claim.holds();
-                    (claim, holds)
-                };
-                Finding::Verified(claims.into_iter().map(judge).collect())
-            }
+            Work::Verify(claims) => Finding::Verified(verify(claims)),
             Work::Index(block) => Finding::Indexed(block.header.height, Index::of(&block.body)),
         })
     }

@@ -15,7 +15,7 @@ use crate::sessions::Sessions;
 use crate::{ConnectionId, Map};
 
 /// About a millisecond of work.
-const CLAIMS_PER_JOB: usize = 24;
+const CLAIMS_PER_JOB: usize = 32;
 /// Enough to keep a few threads busy, and few enough that a newcomer's turn comes soon.
 const MAX_JOBS: usize = 6;
 const KEYS_PER_TURN: usize = 1024;

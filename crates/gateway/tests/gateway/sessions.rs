@@ -42,6 +42,16 @@ fn an_unknown_key_fails_once_a_slower_replica_would_have_learnt_it() {
 }
 
 #[test]
+fn nobody_logs_in_with_a_weak_key() {
+    let mut rig = Rig::new();
+    // The neutral point as the key and as R, with s = 0, passes the plain check for any message.
+    let (mut key, mut signature) = ([0; 32], [0; 64]);
+    (key[0], signature[0]) = (1, 1);
+    rig.send(CLIENT, Request::Login { version: 1, public_key: PublicKey(key), signature });
+    assert_eq!(complaint(&mut rig).1, "the signature does not match the challenge");
+}
+
+#[test]
 fn another_version_is_refused_by_number() {
     let mut rig = Rig::new();
     rig.send(CLIENT, Request::Login { version: 9, public_key: public(BOB), signature: [0; 64] });
