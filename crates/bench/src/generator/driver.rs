@@ -21,7 +21,7 @@ const INSIST: Retry = Retry { after_us: 500_000, copies: 18, to: RetryTo::Same, 
 const RESTING_IN_FLIGHT: usize = 8192;
 /// Bounds on one turn, so that a thread that is behind still reads its replies.
 const DRAWS_PER_TURN: usize = 4096;
-const LOOK_UPS_PER_TURN: usize = 8;
+const LOOK_UPS_PER_TURN: usize = 32;
 const HANG_UPS_PER_TURN: usize = 64;
 const TENDING_US: Micros = 5_000;
 
@@ -106,6 +106,8 @@ impl Driver {
 
     fn play(&mut self, start_us: Micros) -> Result<()> {
         let give_up_us = start_us + self.shared.population.workload.duration_us + DRAIN_US;
+        // Every key has expired by then, and the venue is owed time to answer whatever is sent.
+        self.board.last_send_us = give_up_us - DRAIN_US / 2;
         loop {
             let now_us = clock::now_us();
             self.take_cues(start_us, now_us);
@@ -211,6 +213,6 @@ fn send(shared: &Shared, board: &mut Switchboard, message: Message, due_us: Micr
     let insist = shared.population.workload.groups.len();
     let policy = board.line(message.line).group.filter(|_| board.measuring).unwrap_or(insist);
     let line = board.usable(message.line);
-    let slot = board.ledger.open(Message { line, ..message }, policy, due_us);
+    let slot = board.ledger.open(Message { line, ..message }, policy);
     board.queue(line, slot, due_us);
 }

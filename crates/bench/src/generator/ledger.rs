@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 
 use slab::Slab;
-use tidewater_check::history::CopyId;
+use tidewater_check::history::{ConnectionId, CopyId};
 use tidewater_types::client::Verdict;
 use tidewater_types::{Effect, Fate, Key, Micros};
 use tidewater_workload::{Retry, RetryUntil};
@@ -21,6 +21,7 @@ struct Flight {
     message: Message,
     /// Copies that are queued or unanswered, and timers. The key is closed when the last goes.
     holds: u16,
+    policy: u16,
     retries_left: u8,
     look_ups: u8,
     /// A copy was acknowledged or refused.
@@ -38,7 +39,8 @@ pub(super) enum End {
     Unknowable,
 }
 
-/// Keys wait for their retry in order of time, because a policy's delay is fixed.
+/// A timer starts when a copy leaves, so copies never pile up behind a connection that is down. The
+/// timers are in order of time, because a policy's delay is fixed.
 struct RetryQueue {
     policy: Retry,
     timers: VecDeque<(Micros, Slot)>,
@@ -46,8 +48,8 @@ struct RetryQueue {
 
 pub(super) struct Ledger {
     flights: Slab<Flight>,
-    /// The key and the line of each unanswered copy, from `first_copy` on.
-    copies: VecDeque<Option<(Slot, u32)>>,
+    /// The key and the connection of each unanswered copy, from `first_copy` on.
+    copies: VecDeque<Option<(Slot, ConnectionId)>>,
     first_copy: u32,
     retries: Vec<Option<RetryQueue>>,
     look_ups: BinaryHeap<Reverse<(Micros, Slot)>>,
@@ -83,29 +85,33 @@ impl Ledger {
 
     /// The caller must queue the first copy.
     #[inline]
-    pub fn open(&mut self, message: Message, policy: usize, due_us: Micros) -> Slot {
-        let retry = self.retries[policy].as_mut();
-        let slot = self.flights.insert(Flight {
+    pub fn open(&mut self, message: Message, policy: usize) -> Slot {
+        self.flights.insert(Flight {
             message,
-            holds: 1 + u16::from(retry.is_some()),
-            retries_left: retry.as_ref().map_or(0, |queue| queue.policy.copies),
+            holds: 1,
+            policy: policy as u16,
+            retries_left: self.retries[policy].as_ref().map_or(0, |queue| queue.policy.copies),
             look_ups: 0,
             heard: false,
             in_doubt: false,
             refused: false,
             end: None,
-        }) as Slot;
-        if let Some(queue) = retry {
-            queue.timers.push_back((due_us + queue.policy.after_us, slot));
-        }
-        slot
+        }) as Slot
     }
 
-    /// A queued copy got the next [`CopyId`]. Without a line, nobody will read its reply.
+    /// A queued copy got the next [`CopyId`]. Without a connection, nobody will read its reply.
     #[inline]
-    pub fn sent(&mut self, slot: Slot, line: Option<u32>) {
-        self.copies.push_back(line.map(|line| (slot, line)));
-        if line.is_none() {
+    pub fn sent(&mut self, slot: Slot, connection: Option<ConnectionId>, now_us: Micros) {
+        let flight = &mut self.flights[slot as usize];
+        if flight.retries_left > 0
+            && let Some(queue) = &mut self.retries[usize::from(flight.policy)]
+        {
+            flight.retries_left -= 1;
+            flight.holds += 1;
+            queue.timers.push_back((now_us + queue.policy.after_us, slot));
+        }
+        self.copies.push_back(connection.map(|connection| (slot, connection)));
+        if connection.is_none() {
             self.release(slot);
             self.trim();
         }
@@ -130,10 +136,10 @@ impl Ledger {
         self.trim();
     }
 
-    /// Puts in doubt every unanswered copy on a line that is down.
-    pub fn lose_copies(&mut self, is_down: impl Fn(u32) -> bool) {
+    /// Puts in doubt every unanswered copy on a connection that is closed.
+    pub fn lose_copies(&mut self, is_closed: impl Fn(ConnectionId) -> bool) {
         for place in 0..self.copies.len() {
-            if let Some((slot, _)) = self.copies[place].take_if(|(_, line)| is_down(*line)) {
+            if let Some((slot, _)) = self.copies[place].take_if(|(_, connection)| is_closed(*connection)) {
                 self.flights[slot as usize].in_doubt = true;
                 self.release(slot);
             }
@@ -160,18 +166,10 @@ impl Ledger {
                     RetryUntil::Outcome => flight.end.is_some(),
                     RetryUntil::Always => false,
                 };
-                if satisfied {
-                    self.release(slot);
-                    continue;
+                if !satisfied {
+                    return Some((slot, due_us));
                 }
-                flight.retries_left -= 1;
-                if flight.retries_left > 0 {
-                    flight.holds += 1;
-                    // Behind first copies that are already waiting, if this thread is late.
-                    let place = timers.partition_point(|timer| timer.0 <= due_us + policy.after_us);
-                    timers.insert(place, (due_us + policy.after_us, slot));
-                }
-                return Some((slot, due_us));
+                self.release(slot);
             }
         }
         None

@@ -32,9 +32,12 @@ pub(super) struct Switchboard {
     pub progress: Progress,
     /// While the venue is being set up, a line stays at its own gateway and always reads.
     pub measuring: bool,
+    /// Copies still queued at this time are never sent.
+    pub last_send_us: Micros,
     lines: Vec<Line>,
     lines_up: usize,
-    sessions_made: u32,
+    /// For each connection ever made, whether it is closed.
+    closed: Vec<bool>,
     to_write: Vec<u32>,
     to_read: VecDeque<u32>,
     tended: usize,
@@ -59,10 +62,11 @@ impl Switchboard {
             ledger,
             progress: Progress::default(),
             measuring: false,
+            last_send_us: Micros::MAX,
             connected: crossbeam_channel::bounded(lines.len()),
             lines,
             lines_up: 0,
-            sessions_made: 0,
+            closed: Vec::new(),
             to_write: Vec::new(),
             to_read: VecDeque::new(),
             tended: 0,
@@ -111,10 +115,6 @@ impl Switchboard {
 
     /// Gives each line with something to send one write.
     pub fn write(&mut self) -> Result<()> {
-        // This comes before any line is up again, so that only the lost connection's copies are in doubt.
-        if std::mem::take(&mut self.has_lost_copies) {
-            self.ledger.lose_copies(|line| self.lines[line as usize].session.is_none());
-        }
         while let Ok((line, gateway, link)) = self.connected.1.try_recv() {
             self.adopt(line, gateway, link)?;
         }
@@ -125,7 +125,7 @@ impl Switchboard {
     }
 
     pub fn has_work(&self) -> bool {
-        !self.to_write.is_empty() || self.has_lost_copies || !self.connected.1.is_empty()
+        !self.to_write.is_empty() || !self.connected.1.is_empty()
     }
 
     /// Sleeps until a socket is ready or `deadline_us`, unless one is ready already.
@@ -164,6 +164,10 @@ impl Switchboard {
 
     pub fn tend(&mut self, now_us: Micros) {
         self.tended = (self.tended + 1) % TENDING_STEPS;
+        // It passes over every unanswered copy, so one pass serves many lost connections.
+        if self.tended.is_multiple_of(10) && std::mem::take(&mut self.has_lost_copies) {
+            self.ledger.lose_copies(|connection| self.closed[connection.0 as usize]);
+        }
         for line in (self.tended as u32..self.lines.len() as u32).step_by(TENDING_STEPS) {
             match self.lines[line as usize].tend(now_us) {
                 Health::Quiet => {}
@@ -184,6 +188,7 @@ impl Switchboard {
         line.feeds.iter_mut().for_each(|feed| feed.subscribed = false);
         self.recorder.record(&Event::Disconnected { connection: session.id, at_us: clock::now_us() });
         self.lines_up -= 1;
+        self.closed[session.id.0 as usize] = true;
         self.has_lost_copies = true;
         // Closing a socket takes as long as many messages do.
         self.gateways.dialling.spawn(async move { drop(session) });
@@ -193,7 +198,7 @@ impl Switchboard {
     /// Copies that never reached a socket are recorded on a connection that was never up, so that the
     /// report counts them as missed.
     pub fn finish(mut self) -> Result<()> {
-        let (connection, at_us) = (ConnectionId(self.sessions_made), clock::now_us());
+        let (connection, at_us) = (ConnectionId(self.closed.len() as u32), clock::now_us());
         for line in &self.lines {
             for &(slot, due_us) in &line.waiting {
                 let (gateway, entry) = (line.gateway, self.ledger.message(slot).entry.clone());
@@ -224,10 +229,10 @@ impl Switchboard {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poller.registry().register(&mut link.stream, Token(index as usize), interest)?;
         let (line, now_us) = (&mut self.lines[index as usize], clock::now_us());
-        line.session = Some(Session::new(link, ConnectionId(self.sessions_made), now_us));
+        line.session = Some(Session::new(link, ConnectionId(self.closed.len() as u32), now_us));
         line.gateway = gateway;
         line.tend(now_us);
-        self.sessions_made += 1;
+        self.closed.push(false);
         self.lines_up += 1;
         self.must_write(index);
         Ok(())
@@ -246,13 +251,15 @@ impl Switchboard {
         let Some(session) = &mut line.session else { return };
         let (gateway, connection, reads) = (line.gateway, session.id, line.reads || !self.measuring);
         let (seen, sent_us) = (self.gateways.seen(gateway), clock::now_us());
-        while session.link.stream.backlog_bytes() < UNSENT_BYTES
+        let may_send = sent_us < self.last_send_us;
+        while may_send
+            && session.link.stream.backlog_bytes() < UNSENT_BYTES
             && let Some((slot, due_us)) = line.waiting.pop_front()
         {
             let entry = self.ledger.message(slot).entry.clone();
             session.link.send(&Request::Submit { id: self.copies_sent, entry: entry.clone() });
             self.recorder.sent(Sent { due_us, sent_us, gateway, connection, seen, entry });
-            self.ledger.sent(slot, reads.then_some(index));
+            self.ledger.sent(slot, reads.then_some(connection), sent_us);
             self.copies_sent += 1;
             self.progress.copies += 1;
             if reads {
@@ -265,7 +272,7 @@ impl Switchboard {
             if !reads {
                 self.hang_up(index);
             }
-        } else if !line.waiting.is_empty() && session.link.stream.backlog_bytes() == 0 {
+        } else if may_send && !line.waiting.is_empty() && session.link.stream.backlog_bytes() == 0 {
             self.must_write(index);
         }
     }
