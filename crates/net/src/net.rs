@@ -1,6 +1,7 @@
 //! The event loop: carries out a machine's commands, and collects what its peers send.
 
-use std::io;
+use std::time::Duration;
+use std::{io, thread};
 
 use foldhash::HashMap;
 use mio::Registry;
@@ -16,6 +17,9 @@ use crate::greeter::{Greeted, Greeter};
 use crate::link::{BULK, Link, URGENT};
 use crate::poller::{BOTH_WAYS, Owner, Poller};
 use crate::{Faults, Readiness, TlsStream, Wake, mono_us};
+
+/// A wake-up costs far more than a message does, so a busy loop takes its input this many times a pace.
+const TURNS_PER_PACE: u64 = 3;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {
@@ -41,6 +45,7 @@ pub struct Net {
     encoded: Vec<u8>,
     sent_bytes: u64,
     woke_us: Micros,
+    turn_us: Micros,
 }
 
 impl Net {
@@ -60,6 +65,7 @@ impl Net {
             encoded: Vec::new(),
             sent_bytes: 0,
             woke_us: mono_us(),
+            turn_us: cluster.pace_us / TURNS_PER_PACE,
         })
     }
 
@@ -121,7 +127,13 @@ impl Net {
     /// urgent messages first. It may return early, with nothing.
     pub fn wait(&mut self, deadline_us: Micros) -> io::Result<std::vec::Drain<'_, Event>> {
         self.ready.clear();
-        self.poller.wait(deadline_us.min(self.deadline_us()), &mut self.ready)?;
+        let own_us = self.deadline_us();
+        // Resting outside the poller also spares each sender the cost of waking this thread.
+        if own_us > 0 {
+            let rest_us = deadline_us.min(self.woke_us + self.turn_us).saturating_sub(mono_us());
+            thread::sleep(Duration::from_micros(rest_us));
+        }
+        self.poller.wait(deadline_us.min(own_us), &mut self.ready)?;
         let now_us = mono_us();
         self.woke_us = now_us;
         self.distant.poll(now_us, &mut self.ready)?;

@@ -105,9 +105,13 @@ impl Log {
 
     /// Starts one sync for all that was appended since the last, unless that one is still running.
     pub fn sync(&mut self) {
-        if self.syncing.is_empty() {
+        if self.can_sync() {
             self.write_group();
         }
+    }
+
+    pub fn can_sync(&self) -> bool {
+        self.syncing.is_empty() && !self.group.is_empty()
     }
 
     /// Reads a durable record that has not been trimmed. `None` if the disk has damaged it.

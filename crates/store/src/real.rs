@@ -16,6 +16,8 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 const PIECE_BYTES: usize = 512 << 10;
 /// They are freed piece by piece too: discarding one at once holds up every sync on the device.
 const FREE_BYTES: u64 = 4 << 20;
+/// The page cache keeps a write as one unit, and every later sync of a part of it visits all of it.
+const WRITE_BYTES: usize = 32 << 10;
 const PARTIAL_SUFFIX: &str = ".partial";
 
 type Wake = Arc<dyn Fn() + Send + Sync>;
@@ -198,9 +200,12 @@ impl Writer {
             }
             Request::Put(producer) => {
                 let partial = partial(path);
-                let mut file = BufWriter::with_capacity(PIECE_BYTES, SyncedPieces(File::create(&partial)?));
+                let mut file = BufWriter::with_capacity(
+                    WRITE_BYTES,
+                    SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0 },
+                );
                 producer(&mut file)?;
-                file.into_inner()?.0.sync_all()?;
+                file.into_inner()?.file.sync_all()?;
                 fs::rename(partial, path)?;
                 File::open(&self.folder)?.sync_all()
             }
@@ -236,12 +241,19 @@ fn partial(path: &Path) -> PathBuf {
     partial.into()
 }
 
-struct SyncedPieces(File);
+struct SyncedPieces {
+    file: File,
+    unsynced_bytes: usize,
+}
 
 impl Write for SyncedPieces {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        let written = self.0.write(&bytes[..bytes.len().min(PIECE_BYTES)])?;
-        self.0.sync_data()?;
+        let written = self.file.write(&bytes[..bytes.len().min(WRITE_BYTES)])?;
+        self.unsynced_bytes += written;
+        if self.unsynced_bytes >= PIECE_BYTES {
+            self.unsynced_bytes = 0;
+            self.file.sync_data()?;
+        }
         Ok(written)
     }
 

@@ -27,7 +27,7 @@ impl Intake {
     pub fn new(replica: ReplicaId, shard: Shard, layout: &Layout, incarnation: Incarnation) -> Self {
         let author = |kind| {
             // Orders wait for the seal anyway, so they can do with fewer batches.
-            let pace_us = layout.pace_us * if kind == LaneKind::Orders { 2 } else { 1 };
+            let pace_us = layout.pace_us * if kind == LaneKind::Orders { 3 } else { 1 };
             Author::new(LaneId { shard, replica, kind, incarnation }, pace_us)
         };
         Self {

@@ -5,11 +5,11 @@ use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_store::{Log, Position};
-use tidewater_types::Height;
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Progress, Receipt};
+use tidewater_types::{Height, Micros};
 
 /// Batches that have arrived ahead of a gap.
 const EARLY_BYTES: usize = 32 << 20;
@@ -62,6 +62,7 @@ pub struct Shelf {
     /// Lanes whose receipts the primary has not had.
     changed: BTreeSet<LaneId>,
     early_bytes: usize,
+    sync_due_us: Micros,
     /// A record of the floors, and how far the log can be trimmed once that is synced.
     trim: Option<(Position, Position)>,
 }
@@ -91,6 +92,7 @@ impl Shelf {
             unsynced: VecDeque::new(),
             changed: BTreeSet::new(),
             early_bytes: 0,
+            sync_due_us: 0,
             trim: None,
         })
     }
@@ -201,8 +203,17 @@ impl Shelf {
         Ok(())
     }
 
-    pub fn sync(&mut self) {
+    /// Starts a sync, at most one in `pace_us`. Returns when to call again, unless a sync is running.
+    pub fn sync(&mut self, now_us: Micros, pace_us: Micros) -> Micros {
+        if !self.log.can_sync() {
+            return Micros::MAX;
+        }
+        if now_us < self.sync_due_us {
+            return self.sync_due_us;
+        }
+        self.sync_due_us = now_us + pace_us;
         self.log.sync();
+        Micros::MAX
     }
 
     /// The receipts that have changed. A batch counts only once its sync has completed.

@@ -3,7 +3,7 @@
 use std::collections::{BTreeSet, VecDeque};
 use std::io;
 
-use tidewater_types::batch::{Batch, LaneId};
+use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
@@ -51,6 +51,7 @@ pub struct Worker {
     streams: BTreeSet<NodeId>,
     arrived: Vec<Batch>,
     fetches: VecDeque<Fetch>,
+    stream_due_us: Micros,
     fetch_due_us: Micros,
     usage_due_us: Micros,
     heartbeat_due_us: Micros,
@@ -82,6 +83,7 @@ impl Worker {
             streams: BTreeSet::new(),
             arrived: Vec::new(),
             fetches: VecDeque::new(),
+            stream_due_us: 0,
             fetch_due_us: 0,
             usage_due_us: 0,
             heartbeat_due_us: 0,
@@ -209,7 +211,7 @@ impl Worker {
                 self.arrived.push(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
                 // Usage rides in the same packets.
-                if now_us >= self.usage_due_us {
+                if kind == LaneKind::Cancels as usize && now_us >= self.usage_due_us {
                     self.share_usage(now_us, out);
                 }
             }
@@ -286,8 +288,9 @@ impl Machine for Worker {
             );
         }
         let batch_due_us = self.cut_batches(now_us, out)?;
-        self.shelf.sync();
-        if !self.arrived.is_empty() {
+        let sync_due_us = self.shelf.sync(now_us, self.pace_us);
+        if !self.arrived.is_empty() && now_us >= self.stream_due_us {
+            self.stream_due_us = now_us + self.pace_us;
             out.multicast(
                 self.streams.iter().copied(),
                 ToExecutor::Batches(std::mem::take(&mut self.arrived)),
@@ -305,7 +308,9 @@ impl Machine for Worker {
             out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::Health { healthy });
         }
         let fetch_due_us = self.serve_fetch(now_us, out)?;
-        Ok(batch_due_us.min(fetch_due_us).min(self.heartbeat_due_us).min(now_us + POLL_US))
+        let stream_due_us = if self.arrived.is_empty() { Micros::MAX } else { self.stream_due_us };
+        let dues_us = [batch_due_us, sync_due_us, stream_due_us, fetch_due_us, self.heartbeat_due_us];
+        Ok(dues_us.into_iter().fold(now_us + POLL_US, Micros::min))
     }
 
     fn status(&self, now: Now) -> Status {
