@@ -7,7 +7,8 @@ use tidewater_types::{AccountId, Effect, Key, MarketId, Rejection, SenderId, Siz
 use crate::Engine;
 use crate::engine::Verdict;
 use crate::fences::Scope;
-use crate::order::order_id;
+use crate::order::{StakeList, order_id};
+use crate::prefetch::WINDOW;
 use crate::store::Slot;
 
 impl Engine {
@@ -90,16 +91,20 @@ impl Engine {
         most: usize,
         cause: Removal,
     ) -> usize {
-        let mut removed = 0;
-        for &stake in stakes {
-            while removed < most
-                && let Some(slot) = self.stakes.slab[stake].orders.first()
-                && below.is_none_or(|below| self.orders[slot].key < below)
-            {
-                self.remove(slot, cause);
-                removed += 1;
+        let mut slots = Vec::new();
+        for window in stakes.chunks(WINDOW) {
+            self.prefetch_stakes(window);
+            for &stake in window {
+                let listed = StakeList::forwards(&self.orders, self.stakes.slab[stake].orders.first());
+                let swept =
+                    listed.take_while(|&slot| below.is_none_or(|below| self.orders[slot].key < below));
+                slots.extend(swept.take(most - slots.len()));
             }
         }
-        removed
+        for window in slots.chunks(WINDOW) {
+            self.prefetch_sweep(window);
+            window.iter().for_each(|&slot| self.remove(slot, cause));
+        }
+        slots.len()
     }
 }

@@ -3,6 +3,7 @@
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::peer::Notice;
@@ -111,16 +112,20 @@ impl Engine {
     pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
         for window in entries.chunks(WINDOW) {
             self.prefetch_commit(window);
-            for Routed { gateway, entry } in window {
-                let fate = self.commit(*gateway, entry);
+            // Worked out while the last of that is loading.
+            let mut contents = [Fingerprint::default(); WINDOW];
+            for (content, routed) in contents.iter_mut().zip(window) {
+                *content = routed.entry.action.fingerprint();
+            }
+            for (Routed { gateway, entry }, content) in window.iter().zip(contents) {
+                let fate = self.commit(*gateway, entry, content);
                 notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate });
             }
         }
     }
 
-    #[inline]
-    fn commit(&mut self, gateway: GatewayId, entry: &Entry) -> Fate {
-        let content = entry.action.fingerprint();
+    #[inline(always)]
+    fn commit(&mut self, gateway: GatewayId, entry: &Entry, content: Fingerprint) -> Fate {
         let Some(ticket) = self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
         else {
             return self.skip(gateway, entry.sender, entry.key);
@@ -130,7 +135,7 @@ impl Engine {
         if let Action::Replace { old, .. } = entry.action {
             claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
         }
-        self.block.queues[phase as usize].push((entry.clone(), claim));
+        self.block.queue(phase, entry, claim);
         Fate::Committed { content }
     }
 
@@ -149,7 +154,7 @@ impl Engine {
         fate
     }
 
-    #[inline]
+    #[inline(always)]
     fn run(&mut self, entry: &Entry, claim: Claim) -> Fate {
         let (account, result) = match self.senders.check(entry.sender) {
             Ok(()) => self.execute(entry, claim),

@@ -12,58 +12,15 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::key::KEY_LIFETIME_MS;
-use tidewater_types::{Effect, Fate, Height, Key, Outcome, SenderId, UnixMillis};
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis};
 
+use crate::key_row::{KeyRow, Name, Stage};
 use crate::limits::KEY_GRACE_MS;
 use crate::store::{Frozen, Index, Pages, Slot, Sum, prefetch};
 
 const BUCKET_MS: u64 = 32;
 /// The most keys that a new bucket makes room for at once.
 const MAX_PRESIZE: usize = 1 << 17;
-
-/// 36 bytes. At full rate there are 18 million of these.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-struct KeyRow {
-    /// The key without its first five bytes, which the bucket implies.
-    tail: [u8; 11],
-    /// A cancel has named this key, and it has not run.
-    cancelled: bool,
-    sender: SenderId,
-    content: Fingerprint,
-    /// The height at which it ran, less the bucket's first.
-    blocks: u32,
-    stage: Stage,
-}
-
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
-enum Stage {
-    /// Known only from a cancel.
-    Awaited,
-    /// Waits for the seal, so the state hash never sees it.
-    Queued,
-    Ran(Effect),
-}
-
-impl KeyRow {
-    #[inline(always)]
-    fn sum(&self) -> Sum {
-        if matches!(self.stage, Stage::Queued) { Sum::default() } else { Sum::of(self) }
-    }
-
-    fn fate(&self, first_height: Height) -> Option<Fate> {
-        let (content, height) = (self.content, Height(first_height.0 + u64::from(self.blocks)));
-        match self.stage {
-            Stage::Awaited => None,
-            Stage::Queued => Some(Fate::Committed { content }),
-            Stage::Ran(effect) => Some(Fate::Ran { content, outcome: Outcome { height, effect } }),
-        }
-    }
-}
-
-#[inline(always)]
-fn tail(key: Key) -> [u8; 11] {
-    *key.0.last_chunk().expect("a key has 16 bytes")
-}
 
 #[inline(always)]
 fn bucket_number(key: Key) -> u64 {
@@ -85,35 +42,27 @@ impl Bucket {
     }
 
     #[inline(always)]
-    fn hash(&self, sender: SenderId, tail: [u8; 11]) -> u32 {
-        let word = |bytes: Option<&[u8; 8]>| u64::from_le_bytes(*bytes.expect("a tail has 11 bytes"));
-        let rest = word(tail.first_chunk()) << 32 | u64::from(sender.0);
-        self.index.hash((word(tail.last_chunk()), rest))
-    }
-
-    #[inline(always)]
-    fn find(&self, sender: SenderId, tail: [u8; 11]) -> Option<Slot> {
-        let is_match = |slot| self.rows[slot].sender == sender && self.rows[slot].tail == tail;
-        self.index.find(self.hash(sender, tail), is_match)
+    fn find(&self, name: Name) -> Option<Slot> {
+        self.index.find(self.index.hash(name), |slot| self.rows[slot].name() == name)
     }
 
     fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
-        self.rows[self.find(sender, tail(key))?].fate(self.first_height)
+        self.rows[self.find(Name::new(sender, key))?].fate(self.first_height)
     }
 
     #[inline(always)]
     fn push(&mut self, row: KeyRow) -> Slot {
         self.sum.add(row.sum());
         let slot = self.rows.push(row);
-        self.index.insert(self.hash(row.sender, row.tail), slot);
+        self.index.insert(self.index.hash(row.name()), slot);
         slot
     }
 
     #[inline(always)]
-    fn update(&mut self, slot: Slot, change: impl FnOnce(&mut KeyRow)) {
+    fn update(&mut self, slot: Slot, change: impl FnOnce(KeyRow) -> KeyRow) {
         let row = &mut self.rows[slot];
         self.sum.subtract(row.sum());
-        change(row);
+        *row = change(*row);
         self.sum.add(row.sum());
     }
 }
@@ -145,7 +94,7 @@ impl Keys {
     }
 
     /// Claims the key for this copy, unless another copy has it or its deadline has passed.
-    #[inline]
+    #[inline(always)]
     pub fn claim(
         &mut self,
         sender: SenderId,
@@ -157,16 +106,15 @@ impl Keys {
         if key.deadline() < now {
             return None;
         }
-        let (number, tail) = (bucket_number(key), tail(key));
+        let (number, name) = (bucket_number(key), Name::new(sender, key));
         let bucket = match self.buckets.get_mut(&number) {
             Some(bucket) => bucket,
             None => self.open(number, height),
         };
-        let stage = Stage::Queued;
-        let slot = match bucket.find(sender, tail) {
-            None => bucket.push(KeyRow { tail, cancelled: false, sender, content, blocks: 0, stage }),
-            Some(slot) if matches!(bucket.rows[slot].stage, Stage::Awaited) => {
-                bucket.update(slot, |row| (row.content, row.stage) = (content, stage));
+        let slot = match bucket.find(name) {
+            None => bucket.push(KeyRow::new(name, Stage::Queued, content)),
+            Some(slot) if bucket.rows[slot].stage() == Stage::Awaited => {
+                bucket.update(slot, |_| KeyRow::new(name, Stage::QueuedAndCancelled, content));
                 slot
             }
             Some(_) => return None,
@@ -174,48 +122,36 @@ impl Keys {
         Some(Ticket { bucket: number, slot })
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn settle(&mut self, ticket: Ticket, outcome: Outcome) {
         let bucket = self.buckets.get_mut(&ticket.bucket).expect("buckets retire only between blocks");
         // A bucket lives for seconds, and 2^32 blocks take more than a year.
         let blocks = (outcome.height.0 - bucket.first_height.0) as u32;
-        bucket.update(ticket.slot, |row| {
-            (row.cancelled, row.blocks, row.stage) = (false, blocks, Stage::Ran(outcome.effect));
-        });
+        bucket.update(ticket.slot, |row| row.ran(blocks, outcome.effect));
     }
 
     #[inline]
     pub fn is_cancelled(&self, ticket: Ticket) -> bool {
-        self.buckets[&ticket.bucket].rows[ticket.slot].cancelled
+        self.buckets[&ticket.bucket].rows[ticket.slot].stage() == Stage::QueuedAndCancelled
     }
 
     /// Remembers a cancel of a key that may still run. False if it cannot, or was cancelled before.
     pub fn cancel(&mut self, sender: SenderId, key: Key, now: UnixMillis, height: Height) -> bool {
-        let (number, tail, in_time) = (bucket_number(key), tail(key), key.deadline() >= now);
+        let (number, name, in_time) = (bucket_number(key), Name::new(sender, key), key.deadline() >= now);
         let bucket = match self.buckets.get_mut(&number) {
             Some(bucket) => bucket,
             None if in_time => self.open(number, height),
             None => return false,
         };
-        match bucket.find(sender, tail) {
+        match bucket.find(name) {
             // A queued key runs even if its deadline passes before the seal.
-            Some(slot) if matches!(bucket.rows[slot].stage, Stage::Queued) => {
-                !mem::replace(&mut bucket.rows[slot].cancelled, true)
+            Some(slot) if bucket.rows[slot].stage() == Stage::Queued => {
+                bucket.update(slot, |row| KeyRow::new(name, Stage::QueuedAndCancelled, row.content()));
             }
-            None if in_time => {
-                let content = Fingerprint::default();
-                bucket.push(KeyRow {
-                    tail,
-                    cancelled: true,
-                    sender,
-                    content,
-                    blocks: 0,
-                    stage: Stage::Awaited,
-                });
-                true
-            }
-            _ => false,
+            None if in_time => _ = bucket.push(KeyRow::new(name, Stage::Awaited, Fingerprint::default())),
+            _ => return false,
         }
+        true
     }
 
     #[cold]
@@ -264,7 +200,7 @@ impl Keys {
     #[inline(always)]
     pub fn prefetch(&self, sender: SenderId, key: Key) {
         if let Some(bucket) = self.buckets.get(&bucket_number(key)) {
-            bucket.index.prefetch(bucket.hash(sender, tail(key)));
+            bucket.index.prefetch(bucket.index.hash(Name::new(sender, key)));
         }
     }
 
@@ -296,7 +232,7 @@ impl BorshDeserialize for Keys {
             let mut bucket = Bucket::new(first_height, rows as usize);
             for _ in 0..rows {
                 let row = KeyRow::deserialize_reader(reader)?;
-                if bucket.find(row.sender, row.tail).is_some() {
+                if bucket.find(row.name()).is_some() {
                     return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a key"));
                 }
                 bucket.push(row);
@@ -339,9 +275,8 @@ impl RetiredKeys {
     pub fn iter(&self) -> impl Iterator<Item = (SenderId, Key, Fate)> {
         self.bucket.iter().flat_map(move |bucket| {
             bucket.rows.iter().filter_map(move |row| {
-                let mut key = self.last_key();
-                key.0[5..].copy_from_slice(&row.tail);
-                Some((row.sender, key, row.fate(bucket.first_height)?))
+                let (sender, key) = row.name().expand(self.last_key());
+                Some((sender, key, row.fate(bucket.first_height)?))
             })
         })
     }

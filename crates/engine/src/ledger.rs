@@ -200,6 +200,13 @@ impl Ledger {
             after.slack_at_trigger() - before.slack_at_trigger();
     }
 
+    /// Starts loading what a fill changes in an account.
+    pub fn prefetch_account(&self, account: AccountId) {
+        self.prefetch_tally(account);
+        self.accounts.prefetch_row(account.0);
+        prefetch(&self.holdings[account.0]);
+    }
+
     #[inline(always)]
     pub fn prefetch_tally(&self, account: AccountId) {
         if let Some(tally) = self.tallies.get(account.0) {

@@ -14,6 +14,7 @@ mod cancel;
 mod engine;
 mod fences;
 mod grants;
+mod key_row;
 mod keys;
 mod ledger;
 pub mod limits;

@@ -12,7 +12,7 @@ use crate::Engine;
 use crate::account::closable;
 use crate::market::Market;
 use crate::order::{LevelList, Resting};
-use crate::store::Slot;
+use crate::store::{Keyed, Slot};
 
 /// Whether an order on `side` with this limit may trade at `price`.
 #[inline(always)]
@@ -88,6 +88,7 @@ impl Engine {
         let Plan { steps, makers } = &mut self.plan;
         steps.clear();
         makers.clear();
+        self.ledger.prefetch_account(taker.account);
         let market = &self.markets[taker.market];
         let queue = (self.books.levels(taker.market, taker.side.opposite()))
             .take_while(|&(price, _)| reaches(taker.side, taker.limit, price))
@@ -100,6 +101,9 @@ impl Engine {
             }
             reach.orders_met += 1;
             let order = &self.orders[slot];
+            self.ledger.prefetch_account(order.account);
+            self.orders.prefetch_index(self.orders.hash(order.id()));
+            order.prefetch_neighbours(&self.orders);
             if order.account == taker.account {
                 if taker.self_trade != SelfTrade::CancelIncoming {
                     steps.push(Step::Remove(slot, Removal::SelfTrade));

@@ -7,6 +7,7 @@ use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce, codec};
 
 use crate::keys::Ticket;
+use crate::store::prefetch_beyond;
 
 /// The parts of a seal in which messages run, in order.
 #[derive(Clone, Copy)]
@@ -78,7 +79,15 @@ impl OpenBlock {
     pub fn ran(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
         const RAN_TAG: u8 = 0;
         codec::append(&mut self.body, &(RAN_TAG, entry, account, effect));
+        prefetch_beyond(&self.body);
         self.executed += 1;
+    }
+
+    #[inline(always)]
+    pub fn queue(&mut self, phase: Phase, entry: &Entry, claim: Claim) {
+        let queue = &mut self.queues[phase as usize];
+        queue.push((entry.clone(), claim));
+        prefetch_beyond(queue);
     }
 
     /// The body, and the counts of keys that ran and of duplicates.

@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::OrderRef;
 use tidewater_types::{AccountId, Key, MarketId, Price, SenderId, Side, Size};
 
-use crate::store::{Keyed, Row, Slot, Table};
+use crate::store::{Keyed, Row, Slot, Sum, Table, pair};
 
 /// The end of a list.
 const NONE: Slot = Slot::MAX;
@@ -37,6 +37,14 @@ impl Resting {
     pub fn name(&self) -> OrderRef {
         OrderRef { sender: self.sender, key: self.key }
     }
+
+    #[inline(always)]
+    pub fn prefetch_neighbours(&self, orders: &Table<Self>) {
+        for link in self.links {
+            orders.prefetch_row(link.previous);
+            orders.prefetch_row(link.next);
+        }
+    }
 }
 
 impl Keyed for Resting {
@@ -48,7 +56,34 @@ impl Keyed for Resting {
     }
 }
 
-impl Row for Resting {}
+impl Row for Resting {
+    #[inline(always)]
+    fn sum(&self) -> Sum {
+        let Self {
+            key,
+            priority,
+            sender,
+            account,
+            price,
+            remaining,
+            market,
+            side,
+            reduce_only,
+            stake: _,
+            links: _,
+        } = *self;
+        let key = u128::from_le_bytes(key.0);
+        let flags = pair(market.0.into(), (side as u32) << 1 | u32::from(reduce_only));
+        Sum::of_words([
+            key as u64,
+            (key >> 64) as u64,
+            priority,
+            pair(sender.0, account.0),
+            pair(price.0, remaining.0),
+            flags,
+        ])
+    }
+}
 
 #[inline(always)]
 pub fn order_id(sender: SenderId, key: Key) -> (u128, SenderId) {

@@ -16,28 +16,43 @@ pub const WINDOW: usize = 64;
 
 impl Engine {
     pub(crate) fn prefetch_commit(&self, window: &[Routed]) {
-        let mut orders = Found::default();
+        let (mut orders, mut names) = (Found::default(), [Default::default(); WINDOW]);
         for Routed { entry, .. } in window {
             self.keys.prefetch(entry.sender, entry.key);
             if let Action::Cancel { order: old } | Action::Replace { old, .. } = entry.action {
+                names[orders.len] = (entry.sender, old);
                 orders.look_up(&self.orders, order_id(entry.sender, old));
             }
         }
-        self.prefetch_removal(orders.guess(&self.orders));
+        // An order that is not resting is looked for among the keys.
+        self.prefetch_removal(
+            orders.guess_or(&self.orders, |at| self.keys.prefetch(names[at].0, names[at].1)),
+        );
+    }
+
+    /// Most stakes hold a few orders, so their two ends are much of them.
+    pub(crate) fn prefetch_stakes(&self, stakes: &[Slot]) {
+        for &stake in stakes {
+            let list = self.stakes.slab[stake].orders;
+            list.first().into_iter().chain(list.last()).for_each(|slot| self.orders.prefetch_row(slot));
+        }
+    }
+
+    pub(crate) fn prefetch_sweep(&self, orders: &[Slot]) {
+        orders.iter().for_each(|&slot| self.orders.prefetch_row(slot));
+        orders.iter().for_each(|&slot| self.orders.prefetch_index(self.orders.hash(self.orders[slot].id())));
+        self.prefetch_removal(orders);
     }
 
     /// For orders whose own rows are on their way.
-    pub(crate) fn prefetch_removal(&self, orders: &[Slot]) {
+    fn prefetch_removal(&self, orders: &[Slot]) {
         let mut levels = Found::default();
         for &slot in orders {
             let order = &self.orders[slot];
             self.stakes.slab.prefetch_row(order.stake);
             levels.look_up(&self.books.slab, level_id(order.market, order.side, order.price));
             self.ledger.prefetch_tally(order.account);
-            for link in order.links {
-                self.orders.prefetch_row(link.previous);
-                self.orders.prefetch_row(link.next);
-            }
+            order.prefetch_neighbours(&self.orders);
         }
         levels.guess(&self.books.slab);
         for &slot in orders {
@@ -94,12 +109,20 @@ impl Found {
     /// Starts loading the rows that the cells point to.
     #[inline(always)]
     fn guess<T: Keyed>(&mut self, slab: &Slab<T>) -> &[Slot] {
+        self.guess_or(slab, |_| {})
+    }
+
+    /// Also tells `missing` the number of each look-up that finds nothing.
+    #[inline(always)]
+    fn guess_or<T: Keyed>(&mut self, slab: &Slab<T>, mut missing: impl FnMut(usize)) -> &[Slot] {
         let mut len = 0;
         for at in 0..self.len {
             if let Some(slot) = slab.guess(self.items[at]) {
                 slab.prefetch_row(slot);
                 self.items[len] = slot;
                 len += 1;
+            } else {
+                missing(at);
             }
         }
         &self.items[..len]

@@ -97,7 +97,7 @@ impl Engine {
     /// Merges the account's stakes, each of which is in order of key.
     fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
         let head = |slot: Slot| Reverse((self.orders[slot].name(), slot));
-        let first = |&stake: &Slot| {
+        let first = |stake: Slot| {
             let key = match after.map(|after| (self.stakes.slab[stake].sender.cmp(&after.sender), after.key))
             {
                 Some((Ordering::Less, _)) => return None,
@@ -106,7 +106,7 @@ impl Engine {
             };
             self.stakes.after(&self.orders, stake, key).map(head)
         };
-        let mut heads: BinaryHeap<_> = self.stakes.of_account(account).iter().filter_map(first).collect();
+        let mut heads: BinaryHeap<_> = self.stakes.of_account(account).filter_map(first).collect();
         let mut orders = Vec::new();
         while orders.len() < PAGE
             && let Some(Reverse((order, slot))) = heads.pop()

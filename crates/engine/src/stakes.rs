@@ -50,7 +50,7 @@ pub struct Stakes {
     pub slab: Slab<Stake>,
     /// Each sender's and each account's stakes that may hold orders. Empty ones leave at the next
     /// sweep, so that a cancel never touches a roster.
-    rosters: [Pages<Vec<Slot>>; 2],
+    rosters: [Pages<Vec<(Slot, MarketId)>>; 2],
     signposts: BTreeMap<(Slot, Key), Slot>,
 }
 
@@ -91,7 +91,7 @@ impl Stakes {
         }
         for (roster, number) in [(BY_SENDER, order.sender.0), (BY_ACCOUNT, order.account.0)] {
             if !mem::replace(&mut stake.on_roster[roster], true) {
-                self.rosters[roster][number].push(order.stake);
+                self.rosters[roster][number].push((order.stake, order.market));
             }
         }
     }
@@ -138,13 +138,15 @@ impl Stakes {
             .min_by_key(|&(roster, number)| self.rosters[roster][number].len())
             .expect("a scope names a sender or an account");
         let mut found = Vec::new();
-        self.rosters[roster][number].retain(|&slot| {
+        self.rosters[roster][number].retain(|&(slot, market)| {
+            if scope.market.is_some_and(|wanted| wanted != market) {
+                return true;
+            }
             let stake = &mut self.slab[slot];
             stake.on_roster[roster] = stake.len > 0;
             if stake.len > 0
                 && scope.sender.is_none_or(|sender| sender == stake.sender)
                 && scope.account.is_none_or(|account| account == stake.account)
-                && scope.market.is_none_or(|market| market == stake.market)
             {
                 found.push((stake.id(), slot));
             }
@@ -155,8 +157,8 @@ impl Stakes {
     }
 
     /// Every stake of the account that holds orders, and perhaps others, in no fixed order.
-    pub fn of_account(&self, account: AccountId) -> &[Slot] {
-        &self.rosters[BY_ACCOUNT][account.0]
+    pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = Slot> {
+        self.rosters[BY_ACCOUNT][account.0].iter().map(|&(stake, _)| stake)
     }
 }
 

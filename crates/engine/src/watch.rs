@@ -12,7 +12,7 @@ use crate::market::Market;
 struct Holders {
     by_trigger: BTreeSet<(i128, AccountId)>,
     /// By cost per lot, which is negative for shorts: the most profitable come first.
-    by_entry: BTreeSet<(i128, AccountId)>,
+    by_entry: BTreeSet<(i64, AccountId)>,
     lots: u64,
 }
 
@@ -33,7 +33,8 @@ impl Watch {
             |position: &Position| Some((position.side()?, position.watched.then_some(position.trigger)?));
         let entry = |position: &Position| {
             let side = position.side()?;
-            Some((side, position.cost / (i128::from(position.lots.abs()) * i128::from(market.tick_value))))
+            let ticks = position.cost / (i128::from(position.lots.abs()) * i128::from(market.tick_value));
+            Some((side, ticks as i64))
         };
         shift(sides, |holders| &mut holders.by_trigger, after.account, trigger(before), trigger(after));
         if (before.lots, before.cost) != (after.lots, after.cost) {
@@ -64,12 +65,12 @@ impl Watch {
 }
 
 /// Moves an account within, into or out of one kind of set.
-fn shift(
+fn shift<Rank: Ord>(
     sides: &mut [Holders; 2],
-    set: fn(&mut Holders) -> &mut BTreeSet<(i128, AccountId)>,
+    set: fn(&mut Holders) -> &mut BTreeSet<(Rank, AccountId)>,
     account: AccountId,
-    from: Option<(Side, i128)>,
-    to: Option<(Side, i128)>,
+    from: Option<(Side, Rank)>,
+    to: Option<(Side, Rank)>,
 ) {
     if from == to {
         return;

@@ -188,13 +188,7 @@ impl Action {
     /// Tells a retry from a key that was reused for other content.
     #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
-        let mut short = [0; 64];
-        let mut unused = &mut short[..];
-        let hash = match self.serialize(&mut unused).map(|()| unused.len()) {
-            Ok(unused) => xxhash_rust::xxh3::xxh3_64(&short[..short.len() - unused]),
-            Err(_) => xxhash_rust::xxh3::xxh3_64(&crate::codec::encode(self)),
-        };
-        Fingerprint(hash as u32)
+        Fingerprint(crate::codec::with_encoding(self, xxhash_rust::xxh3::xxh3_64) as u32)
     }
 }
 

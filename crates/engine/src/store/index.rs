@@ -1,17 +1,22 @@
 //! A hash index that grows one small segment at a time (extendible hashing).
 //!
 //! A library hash map stops for milliseconds when it doubles at a million entries, and cannot be
-//! prefetched. Here the top bits of a hash pick a segment, the low bits a cell in it, and a full
+//! prefetched. Here the top bits of a hash pick a segment, the low bits a cache line in it, and a full
 //! segment splits in two without reading any row.
 
 use std::hash::{BuildHasher, Hash};
 
 use foldhash::quality::RandomState;
+use wide::u32x8;
 
 use super::{Slot, prefetch};
 
-const CELLS: usize = 1024;
-const SPLIT_AT: u32 = 640;
+const GROUPS: usize = 128;
+const CELLS: usize = 7;
+/// Five eighths full, at which one group in twelve overflows.
+const SPLIT_AT: u32 = 560;
+/// No hash has this value.
+const EMPTY: u32 = 0;
 
 /// Maps hashes to slots. The seed is secret, so clients cannot choose keys that collide; and the index
 /// cannot be iterated, so the seed changes nothing but speed.
@@ -23,66 +28,92 @@ pub struct Index {
     segments: Vec<Segment>,
 }
 
+/// One cache line, searched without a branch per cell.
 #[derive(Clone, Copy)]
-struct Cell {
-    hash: u32,
-    slot: Slot,
+#[repr(C, align(64))]
+struct Group {
+    /// The last is always empty. It fills the vector.
+    hashes: [u32; CELLS + 1],
+    slots: [Slot; CELLS],
+    /// How many entries found this group full and went on to the next.
+    passed: u32,
 }
 
-impl Cell {
-    const EMPTY: Self = Self { hash: 0, slot: Slot::MAX };
-
+impl Group {
+    /// A bit for each cell that holds `hash`.
     #[inline(always)]
-    fn is_empty(self) -> bool {
-        self.slot == Slot::MAX
+    fn matches(&self, hash: u32) -> u32 {
+        u32x8::from_array(self.hashes).simd_eq(u32x8::splat(hash)).to_bitmask()
     }
 }
 
-/// Linear probing. Never full, so every probe ends.
 struct Segment {
-    cells: Box<[Cell; CELLS]>,
+    groups: Box<[Group; GROUPS]>,
     len: u32,
     /// How many top bits all of its hashes share.
     depth: u32,
 }
 
+/// The groups that may hold `hash`, in the order to try them.
+#[inline(always)]
+fn path(hash: u32) -> impl Iterator<Item = usize> {
+    (0..GROUPS).map(move |step| (hash as usize).wrapping_add(step) % GROUPS)
+}
+
 impl Segment {
     fn new(depth: u32) -> Self {
-        Self { cells: Box::new([Cell::EMPTY; CELLS]), len: 0, depth }
+        let group = Group { hashes: [EMPTY; CELLS + 1], slots: [0; CELLS], passed: 0 };
+        Self { groups: Box::new([group; GROUPS]), len: 0, depth }
     }
 
-    /// The first cell on `hash`'s path that is empty or that `stop` accepts.
+    /// The group and cell with this hash whose slot `is_match` accepts.
     #[inline(always)]
-    fn probe(&self, hash: u32, mut stop: impl FnMut(Cell) -> bool) -> usize {
-        let mut at = hash as usize % CELLS;
-        while !self.cells[at].is_empty() && !stop(self.cells[at]) {
-            at = (at + 1) % CELLS;
-        }
-        at
-    }
-
-    #[inline(always)]
-    fn insert(&mut self, cell: Cell) {
-        self.cells[self.probe(cell.hash, |_| false)] = cell;
-        self.len += 1;
-    }
-
-    /// Closes the hole by moving later cells back, so that churn leaves no tombstones.
-    #[inline]
-    fn remove(&mut self, hash: u32, slot: Slot) {
-        let mut hole = self.probe(hash, |cell| cell.slot == slot);
-        assert!(!self.cells[hole].is_empty(), "a row is missing from its index");
-        let mut at = (hole + 1) % CELLS;
-        while !self.cells[at].is_empty() {
-            let from_home = at.wrapping_sub(self.cells[at].hash as usize) % CELLS;
-            if from_home >= at.wrapping_sub(hole) % CELLS {
-                self.cells[hole] = self.cells[at];
-                hole = at;
+    fn find(&self, hash: u32, mut is_match: impl FnMut(Slot) -> bool) -> Option<(usize, usize)> {
+        for at in path(hash) {
+            let group = &self.groups[at];
+            let mut cells = group.matches(hash);
+            while cells != 0 {
+                let cell = cells.trailing_zeros() as usize;
+                if is_match(group.slots[cell]) {
+                    return Some((at, cell));
+                }
+                cells &= cells - 1;
             }
-            at = (at + 1) % CELLS;
+            if group.passed == 0 {
+                break;
+            }
         }
-        self.cells[hole] = Cell::EMPTY;
+        None
+    }
+
+    #[inline(always)]
+    fn insert(&mut self, hash: u32, slot: Slot) {
+        self.len += 1;
+        for at in path(hash) {
+            let group = &mut self.groups[at];
+            let cell = group.matches(EMPTY).trailing_zeros() as usize;
+            if cell < CELLS {
+                (group.hashes[cell], group.slots[cell]) = (hash, slot);
+                return;
+            }
+            group.passed += 1;
+        }
+        unreachable!("a segment splits before it is full");
+    }
+
+    #[inline(always)]
+    fn remove(&mut self, hash: u32, slot: Slot) {
+        let (at, cell) = self.find(hash, |held| held == slot).expect("every row is in its index");
+        self.groups[at].hashes[cell] = EMPTY;
         self.len -= 1;
+        for passed in path(hash).take_while(|&passed| passed != at) {
+            self.groups[passed].passed -= 1;
+        }
+    }
+
+    fn entries(&self) -> impl Iterator<Item = (u32, Slot)> {
+        let cells = self.groups.iter().flat_map(|group| group.hashes.into_iter().zip(group.slots));
+        cells.filter(|&(hash, _)| hash != EMPTY)
     }
 }
 
@@ -106,27 +137,26 @@ impl Index {
 
     #[inline(always)]
     pub fn hash(&self, id: impl Hash) -> u32 {
-        self.hasher.hash_one(id) as u32
+        (self.hasher.hash_one(id) as u32).max(EMPTY + 1)
     }
 
     /// The slot with this hash that `is_match` accepts.
     #[inline(always)]
-    pub fn find(&self, hash: u32, mut is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
+    pub fn find(&self, hash: u32, is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
         let segment = &self.segments[self.segment_of(hash)];
-        let cell = segment.cells[segment.probe(hash, |cell| cell.hash == hash && is_match(cell.slot))];
-        (!cell.is_empty()).then_some(cell.slot)
+        segment.find(hash, is_match).map(|(at, cell)| segment.groups[at].slots[cell])
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn insert(&mut self, hash: u32, slot: Slot) {
         while self.segments[self.segment_of(hash)].len >= SPLIT_AT {
             self.split(hash);
         }
         let segment = self.segment_of(hash);
-        self.segments[segment].insert(Cell { hash, slot });
+        self.segments[segment].insert(hash, slot);
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn remove(&mut self, hash: u32, slot: Slot) {
         let segment = self.segment_of(hash);
         self.segments[segment].remove(hash, slot);
@@ -134,7 +164,7 @@ impl Index {
 
     #[inline(always)]
     pub fn prefetch(&self, hash: u32) {
-        prefetch(&self.segments[self.segment_of(hash)].cells[hash as usize % CELLS]);
+        prefetch(&self.segments[self.segment_of(hash)].groups[hash as usize % GROUPS]);
     }
 
     #[inline(always)]
@@ -151,8 +181,8 @@ impl Index {
             self.depth = depth;
         }
         let mut halves = [Segment::new(depth), Segment::new(depth)];
-        for &cell in self.segments[low].cells.iter().filter(|cell| !cell.is_empty()) {
-            halves[top_bits(cell.hash, depth) & 1].insert(cell);
+        for (hash, slot) in self.segments[low].entries() {
+            halves[top_bits(hash, depth) & 1].insert(hash, slot);
         }
         let span = 1 << (self.depth - depth);
         let first = (top_bits(hash, depth) | 1) * span;

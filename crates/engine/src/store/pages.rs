@@ -8,7 +8,7 @@ use std::mem;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use super::Slot;
+use super::{Slot, prefetch_beyond};
 
 /// Growing never moves more than one page.
 pub struct Pages<T> {
@@ -141,13 +141,15 @@ impl<T: Clone> Pages<T> {
         self.len
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn push(&mut self, item: T) -> Slot {
         if self.len.is_multiple_of(N) {
             // The first page grows by doubling, so that small vectors stay small.
             self.pages.push(Page::Own(Vec::with_capacity(self.len.min(N))));
         }
-        self.pages[self.len / N].own().push(item);
+        let items = self.pages[self.len / N].own();
+        items.push(item);
+        prefetch_beyond(items);
         self.len += 1;
         (self.len - 1) as Slot
     }

@@ -23,6 +23,11 @@ pub trait Row: Keyed + BorshSerialize + BorshDeserialize {
     fn is_blank(&self) -> bool {
         false
     }
+
+    /// Covers every field that is stored.
+    fn sum(&self) -> Sum {
+        if self.is_blank() { Sum::default() } else { Sum::of(self) }
+    }
 }
 
 /// The sum of the XXH3-128 hashes of a set of values. It does not depend on their order, and a change
@@ -33,12 +38,14 @@ pub struct Sum(u128);
 impl Sum {
     #[inline(always)]
     pub fn of(value: &impl BorshSerialize) -> Self {
-        let mut short = [0; 96];
-        let mut unused = &mut short[..];
-        Self(match value.serialize(&mut unused).map(|()| unused.len()) {
-            Ok(unused) => xxh3_128(&short[..short.len() - unused]),
-            Err(_) => xxh3_128(&codec::encode(value)),
-        })
+        Self(codec::with_encoding(value, xxh3_128))
+    }
+
+    /// For the rows that every message changes. Whole words go from registers to the hash, where the
+    /// small fields of an encoding would stall the processor on their way through memory.
+    #[inline(always)]
+    pub fn of_words<const N: usize>(words: [u64; N]) -> Self {
+        Self(xxh3_128(words.map(u64::to_le_bytes).as_flattened()))
     }
 
     #[inline(always)]
@@ -49,11 +56,6 @@ impl Sum {
     #[inline(always)]
     pub fn subtract(&mut self, other: Self) {
         self.0 = self.0.wrapping_sub(other.0);
-    }
-
-    #[inline(always)]
-    fn of_row(row: &impl Row) -> Self {
-        if row.is_blank() { Self::default() } else { Self::of(row) }
     }
 }
 
@@ -186,14 +188,14 @@ impl<T: Row> Table<T> {
 
     #[inline(always)]
     pub fn insert(&mut self, row: T) -> Slot {
-        self.sum.add(Sum::of_row(&row));
+        self.sum.add(row.sum());
         self.slab.insert(row)
     }
 
     #[inline(always)]
     pub fn remove(&mut self, slot: Slot) -> T {
         let row = self.slab.remove(slot);
-        self.sum.subtract(Sum::of_row(&row));
+        self.sum.subtract(row.sum());
         row
     }
 
@@ -205,9 +207,9 @@ impl<T: Row> Table<T> {
     /// `change` must keep the row's id.
     pub fn update<R>(&mut self, slot: Slot, change: impl FnOnce(&mut T) -> R) -> R {
         let row = &mut self.slab[slot];
-        self.sum.subtract(Sum::of_row(row));
+        self.sum.subtract(row.sum());
         let result = change(row);
-        self.sum.add(Sum::of_row(row));
+        self.sum.add(row.sum());
         result
     }
 

@@ -73,7 +73,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "60b2e68cf45107fbb1f5d99d5f32f1e58070be415ca2b06538ab236a50acec3f"
+        "d2b4b228dde26e9232f90433cf67bc49bf6586f314640633784fde9da73a0caa"
     );
 }
 

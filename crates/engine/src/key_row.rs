@@ -1,0 +1,134 @@
+//! One remembered key in 32 bytes. At full rate there are 18 million of them.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::action::Fingerprint;
+use tidewater_types::{AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size, codec};
+
+use crate::store::{Sum, pair};
+
+/// The bits of a key below its first five bytes, which its bucket implies.
+const TAIL: u128 = (1 << 88) - 1;
+
+/// From the top: a free byte, the sender, and the key's tail.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub struct Name(u128);
+
+impl Name {
+    #[inline(always)]
+    pub fn new(sender: SenderId, key: Key) -> Self {
+        Self(u128::from(sender.0) << 88 | key.as_u128() & TAIL)
+    }
+
+    /// `neighbour` is any key of the same bucket.
+    pub fn expand(self, neighbour: Key) -> (SenderId, Key) {
+        (SenderId((self.0 >> 88) as u32), Key((neighbour.as_u128() & !TAIL | self.0 & TAIL).to_be_bytes()))
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Known only from a cancel.
+    Awaited,
+    Queued,
+    QueuedAndCancelled,
+    Ran,
+}
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct KeyRow {
+    /// A [`Name`]. Its free byte holds the stage, plus the kind of effect once the key has run.
+    head: u128,
+    /// The fingerprint, and the height at which the key ran less its bucket's first.
+    content_and_blocks: u64,
+    /// The effect's fields.
+    detail: u64,
+}
+
+impl KeyRow {
+    #[inline(always)]
+    pub fn new(name: Name, stage: Stage, content: Fingerprint) -> Self {
+        Self { head: (stage as u128) << 120 | name.0, content_and_blocks: pair(content.0, 0), detail: 0 }
+    }
+
+    #[inline(always)]
+    pub fn ran(self, blocks: u32, effect: Effect) -> Self {
+        let (kind, detail) = pack(effect);
+        let head = u128::from(Stage::Ran as u8 + kind) << 120 | self.name().0;
+        Self { head, content_and_blocks: pair(self.content().0, blocks), detail }
+    }
+
+    #[inline(always)]
+    pub fn name(&self) -> Name {
+        Name(self.head << 8 >> 8)
+    }
+
+    #[inline(always)]
+    pub fn content(&self) -> Fingerprint {
+        Fingerprint((self.content_and_blocks >> 32) as u32)
+    }
+
+    #[inline(always)]
+    pub fn stage(&self) -> Stage {
+        match self.head >> 120 {
+            0 => Stage::Awaited,
+            1 => Stage::Queued,
+            2 => Stage::QueuedAndCancelled,
+            _ => Stage::Ran,
+        }
+    }
+
+    /// No key is queued between blocks, so the state hash never needs such a row.
+    #[inline(always)]
+    pub fn sum(&self) -> Sum {
+        match self.stage() {
+            Stage::Queued | Stage::QueuedAndCancelled => Sum::default(),
+            _ => Sum::of_words([
+                self.head as u64,
+                (self.head >> 64) as u64,
+                self.content_and_blocks,
+                self.detail,
+            ]),
+        }
+    }
+
+    pub fn fate(&self, first_height: Height) -> Option<Fate> {
+        let content = self.content();
+        match self.stage() {
+            Stage::Awaited => None,
+            Stage::Queued | Stage::QueuedAndCancelled => Some(Fate::Committed { content }),
+            Stage::Ran => {
+                let height = Height(first_height.0 + u64::from(self.content_and_blocks as u32));
+                let effect = unpack((self.head >> 120) as u8 - Stage::Ran as u8, self.detail);
+                Some(Fate::Ran { content, outcome: Outcome { height, effect } })
+            }
+        }
+    }
+}
+
+#[inline(always)]
+fn pack(effect: Effect) -> (u8, u64) {
+    match effect {
+        Effect::Placed { filled, resting } => (0, pair(filled.0, resting.0)),
+        Effect::Cancelled { size } => (1, size.0.into()),
+        Effect::Swept { orders } => (2, orders.into()),
+        Effect::Registered { sender } => (3, sender.0.into()),
+        Effect::Opened { account } => (4, account.0.into()),
+        Effect::Listed { market } => (5, market.0.into()),
+        Effect::Done => (6, 0),
+        Effect::Rejected(rejection) => (7, codec::with_encoding(&rejection, |tag| tag[0].into())),
+    }
+}
+
+fn unpack(kind: u8, detail: u64) -> Effect {
+    let (high, low) = ((detail >> 32) as u32, detail as u32);
+    match kind {
+        0 => Effect::Placed { filled: Size(high), resting: Size(low) },
+        1 => Effect::Cancelled { size: Size(low) },
+        2 => Effect::Swept { orders: low },
+        3 => Effect::Registered { sender: SenderId(low) },
+        4 => Effect::Opened { account: AccountId(low) },
+        5 => Effect::Listed { market: MarketId(low as u16) },
+        6 => Effect::Done,
+        _ => Effect::Rejected(borsh::from_slice(&[low as u8]).expect("it was packed from a rejection")),
+    }
+}
