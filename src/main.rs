@@ -1,13 +1,11 @@
 //! The one binary: every role of a venue, and the tools to trade on it, operate it and test it.
 
 mod commands;
+mod memory;
 
 use std::process::ExitCode;
 
 use clap::Parser;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 #[derive(Parser)]
 #[command(version, about)]

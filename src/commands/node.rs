@@ -4,8 +4,11 @@ use std::process::ExitCode;
 
 use tidewater_config::{ClusterFile, Folder, NodeName};
 use tidewater_node::Options;
+use tidewater_types::NodeId;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
+
+use crate::memory;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -24,6 +27,12 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
     start_logging();
+    memory::keep_freed_memory();
+    // The reserve costs about 150 MB a process. That is too much for each of a replica's workers, and
+    // of no use where the pace is already as long as the stall that it saves.
+    if !matches!(args.name.0, NodeId::Worker(..)) && cluster.pace_us <= 2 * ClusterFile::default_pace_us() {
+        memory::stay_ahead_of_the_heap()?;
+    }
     let options = Options { launched: args.launched, force_start: args.force_start };
     if let Err(error) = tidewater_node::run(&cluster, args.name.0, options) {
         tracing::error!("{error:#}");

@@ -1,0 +1,62 @@
+//! The allocator, set up so that a node's machines do not wait for the kernel to find memory.
+//!
+//! The first touch of a huge page can take several milliseconds on a virtual machine, and a burst makes
+//! every heap grow at the worst moment. So a node never gives memory back, and a spare thread touches
+//! what the allocator will hand out next.
+
+#![allow(unsafe_code)]
+
+use std::collections::BTreeSet;
+use std::hint::black_box;
+use std::time::Duration;
+use std::{io, thread};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+/// `mi_option_purge_delay`, which the bindings leave unnamed.
+const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
+/// mimalloc fills its arena in aligned chunks of this size, taking the lowest that is free.
+const CHUNK_BYTES: usize = 32 << 20;
+const INTERVAL: Duration = Duration::from_millis(20);
+
+/// Call it before any other thread starts.
+pub fn keep_freed_memory() {
+    // SAFETY: it stores one number, and no other thread is reading it yet.
+    unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
+}
+
+pub fn stay_ahead_of_the_heap() -> io::Result<()> {
+    let watch = || {
+        let mut touched = BTreeSet::new();
+        loop {
+            // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
+            for probe_bytes in [64, 64 << 10, CHUNK_BYTES + 1] {
+                let chunk = next_address(probe_bytes) / CHUNK_BYTES;
+                if touched.insert(chunk) {
+                    touch(chunk * CHUNK_BYTES);
+                }
+            }
+            thread::sleep(INTERVAL);
+        }
+    };
+    thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
+}
+
+/// Where the allocator would put a block of this size now.
+fn next_address(bytes: usize) -> usize {
+    let probe = black_box(Vec::<u8>::with_capacity(bytes));
+    probe.as_ptr().addr()
+}
+
+/// In small steps, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
+/// call costs only time.
+fn touch(chunk: usize) {
+    const STEP_BYTES: usize = 2 << 20;
+    for start in (chunk..chunk + CHUNK_BYTES).step_by(STEP_BYTES) {
+        // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
+        unsafe {
+            libc::madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, libc::MADV_POPULATE_WRITE)
+        };
+    }
+}
