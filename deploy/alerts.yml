@@ -9,7 +9,7 @@ groups:
           summary: No replica has committed a block for 30 s. `tidewater status` says what they wait for.
 
       - alert: QuorumAtRisk
-        expr: (sum(tidewater_executor_serving{node=~"executor-.*"}) or vector(0)) <= 4
+        expr: (sum(tidewater_serving{node=~"executor-.*"}) or vector(0)) <= 4
         for: 30s
         labels: { severity: page }
         annotations:

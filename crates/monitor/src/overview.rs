@@ -63,7 +63,7 @@ impl Overview {
         let silent =
             now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
         let waiting = now.reports.values().filter_map(|report| {
-            Some((report.node, format!("is waiting for {}", report.status.waiting_for.as_ref()?)))
+            Some((report.node, format!("is waiting for: {}", report.status.waiting_for.as_ref()?)))
         });
         Self {
             replicas: ReplicaId::all()
