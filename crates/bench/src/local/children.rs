@@ -4,6 +4,7 @@
 //! of JSON with its progress several times a second, and ends if its input closes.
 
 use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{self, Child, Command, Stdio};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -87,7 +88,13 @@ impl Generator {
 
 fn spawn(executable: &Path) -> Result<Generator> {
     let mut command = Command::new(executable);
-    let mut process = command.arg(GENERATOR_COMMAND).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn()?;
+    // In a group of its own, it leaves Ctrl-C to the parent.
+    let mut process = command
+        .arg(GENERATOR_COMMAND)
+        .process_group(0)
+        .stdin(Stdio::piped())
+        .stdout(Stdio::piped())
+        .spawn()?;
     let lines = BufReader::new(process.stdout.take().expect("it was piped")).lines();
     let progress = Arc::new(Mutex::new(Progress::default()));
     let latest = progress.clone();

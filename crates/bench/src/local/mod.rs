@@ -56,7 +56,8 @@ pub fn run(run: Run) -> Result<Ending> {
         spare_gateway: true,
         ..Options::default()
     };
-    let cluster = LocalCluster::start(&scratch.cluster, &options)?;
+    let cluster = Arc::new(LocalCluster::start(&scratch.cluster, &options)?);
+    scratch.clear_if_interrupted(Arc::downgrade(&cluster))?;
     let played = play(&run, &population, &cluster, &scratch, slices, &meter);
     // A node that stopped by itself explains more than whatever went wrong because of it.
     let casualties: Vec<String> =

@@ -1,11 +1,15 @@
 //! The folders of a local run. Those that the user did not name go when the run ends.
 
-use std::fs;
 use std::path::{Path, PathBuf};
+use std::sync::Weak;
+use std::{fs, io, process, thread};
 
 use anyhow::{Context, Result, ensure};
+use futures_util::future::select_all;
 use nix::sys::statvfs::statvfs;
 use tempfile::{Builder, TempDir};
+use tidewater_cluster::{LocalCluster, Target};
+use tokio::signal::unix::{SignalKind, signal};
 
 use super::Run;
 
@@ -16,7 +20,7 @@ const HISTORY_BYTES_PER_MESSAGE: f64 = 500.0;
 pub(super) struct Scratch {
     pub cluster: PathBuf,
     pub history: PathBuf,
-    _temporary: Vec<TempDir>,
+    temporary: Vec<TempDir>,
 }
 
 impl Scratch {
@@ -36,7 +40,24 @@ impl Scratch {
         let fits =
             2.0 * run.workload.expected_messages() * HISTORY_BYTES_PER_MESSAGE + 1e9 < free_bytes as f64;
         let history = folder(run.history, if fits { MEMORY_FOLDER.into() } else { std::env::temp_dir() })?;
-        Ok(Self { cluster: folder(run.keep, std::env::temp_dir())?, history, _temporary: temporary })
+        Ok(Self { cluster: folder(run.keep, std::env::temp_dir())?, history, temporary })
+    }
+
+    /// A history can be gigabytes, so an interrupted run clears up too, and exits with 2.
+    pub fn clear_if_interrupted(&self, cluster: Weak<LocalCluster>) -> Result<()> {
+        let folders: Vec<PathBuf> = self.temporary.iter().map(|folder| folder.path().into()).collect();
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let kinds = [SignalKind::interrupt(), SignalKind::terminate(), SignalKind::hangup()];
+        let mut signals =
+            runtime.block_on(async { kinds.map(signal).into_iter().collect::<io::Result<Vec<_>>>() })?;
+        thread::spawn(move || {
+            runtime.block_on(select_all(signals.iter_mut().map(|signal| Box::pin(signal.recv()))));
+            // Nothing is left to report a failure to. The generators end when this process does.
+            let _ = cluster.upgrade().map(|cluster| cluster.kill(Target::All));
+            folders.iter().for_each(|folder| drop(fs::remove_dir_all(folder)));
+            process::exit(2)
+        });
+        Ok(())
     }
 }
 
