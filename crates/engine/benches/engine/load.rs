@@ -41,8 +41,6 @@ pub struct Timing {
 pub struct Load {
     pub engine: Engine,
     pub timing: Timing,
-    /// Every block's time and entries.
-    pub tape: Vec<(UnixMillis, Vec<Routed>)>,
     pub rng: Xoshiro256PlusPlus,
     /// The makers come first.
     pub traders: Vec<Trader>,
@@ -57,16 +55,11 @@ fn public_key(number: u32) -> PublicKey {
     PublicKey(Digest::of(&number.to_le_bytes()).0)
 }
 
-pub fn genesis() -> Genesis {
-    Genesis { operator: public_key(0), oracle: public_key(1) }
-}
-
 impl Load {
     /// Forty makers with 125 accounts and 30 markets each, and `quiet` traders with one account and 3.
     pub fn new(quiet: usize, market_skew: f64) -> Self {
         let mut load = Self {
-            engine: Engine::new(&genesis()),
-            tape: Vec::new(),
+            engine: Engine::new(&Genesis { operator: public_key(0), oracle: public_key(1) }),
             timing: Timing::default(),
             rng: Xoshiro256PlusPlus::seed_from_u64(1),
             traders: Vec::new(),
@@ -234,7 +227,7 @@ impl Load {
         self.timing.sealing += took;
         self.timing.longest_seal = self.timing.longest_seal.max(took);
         self.timing.messages += self.unsent.len();
-        self.tape.push((self.now, std::mem::take(&mut self.unsent)));
+        self.unsent.clear();
         self.engine.take_retired();
         self.now += BLOCK_MS;
         block

@@ -3,7 +3,6 @@
 //! Figures include duplicate checks, margin, records, notices and both hashes, but not decoding.
 
 mod load;
-mod parallel;
 
 use std::hint::black_box;
 use std::mem;
@@ -24,8 +23,7 @@ const FULL_BLOCK: usize = 1500 * BLOCK_MS as usize;
 const QUIET: usize = 55_000;
 const SKEW: f64 = 1.1;
 
-const SCENARIOS: [(&str, fn()); 12] = [
-    ("parallel", parallel::compare),
+const SCENARIOS: [(&str, fn()); 11] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
     ("accounts", || mix("mix, 600,000 accounts", 595_000, SKEW, 8000, 300)),
