@@ -1,4 +1,6 @@
-//! Times the engine alone, on one thread: `cargo bench -p tidewater-engine [-- SCENARIO...]`.
+//! Times the engine alone, on one thread:
+//! `MIMALLOC_PURGE_DELAY=-1 cargo bench -p tidewater-engine [-- SCENARIO...]`. It needs 4 GB, and the
+//! variable keeps that memory mapped.
 //!
 //! Figures include duplicate checks, margin, records, notices and both hashes, but not decoding.
 

@@ -104,3 +104,34 @@ fn retired_spans_tile_time_and_hold_every_key_that_ran() {
     let listed = retired.iter().flat_map(|span| span.iter()).filter(|&(other, ..)| other == sender);
     assert!(listed.eq(ran.into_iter().map(|(key, fate, _)| (sender, key, fate))));
 }
+
+/// Enough pages that some take patches, some are copied, and a second snapshot meets both kinds.
+#[test]
+fn writes_to_shared_pages_reach_the_engine_and_not_the_snapshot() {
+    let mut venue = Venue::new();
+    let (sender, account) = venue.open(1 << 60);
+    let place = |n: usize| Action::Place(order(account, Side::Buy, 1, 9000 + n as u32 % 50));
+    let keys: Vec<Key> = (0..20_000).map(|n| venue.send(sender, place(n))).collect();
+    venue.seal();
+    let mut held = Vec::new();
+    for round in 0..6 {
+        let snapshot = venue.engine.snapshot();
+        held.push((bytes(&snapshot), snapshot));
+        for (n, &order) in keys.iter().enumerate().skip(round).step_by(60) {
+            let key = venue.send(sender, Action::Cancel { order });
+            assert_eq!(venue.effect(sender, key), Effect::Cancelled { size: Size(1) });
+            venue.send(sender, place(n));
+        }
+        venue.seal();
+        for (written_at_once, snapshot) in &held {
+            assert!(*written_at_once == bytes(snapshot));
+            assert_eq!(restored(snapshot).header(), snapshot.header());
+        }
+        if round == 3 {
+            held.clear();
+        }
+    }
+    let cancel_all = Action::CancelAll { account: None, market: None, agent: None };
+    let key = venue.send(sender, cancel_all);
+    assert_eq!(venue.effect(sender, key), Effect::Swept { orders: 20_000 });
+}
