@@ -1,0 +1,36 @@
+# Keeping page faults off the hot threads
+
+## Problem
+
+On the test machine, a virtual one, the first touch of fresh memory costs milliseconds for each huge
+page, and a burst makes every heap grow. A profile of `signal-burst` (10 s, two bursts, `perf` at 499 Hz)
+had 12% of the executors' time inside the page-fault handler.
+
+## Options
+
+The machine was busy with other work throughout (load average 60 to 140), so latency said nothing. I
+compared the share of each hot thread's samples that were in page faults, from one run each, and a
+replica's peak memory in 14 s of `calm`. These figures steered the choice and are not current ones.
+
+| option | executor | worker | gateway | replica in `calm` |
+|---|---|---|---|---|
+| mimalloc as it comes | 11.6% | 8.0% | 3.6% | 620 MB |
+| Never give memory back | 15.3% | 5.1% | 2.7% | not measured |
+| That, and a spare thread touches the next 32 MiB chunk | 1.5% | 0.7% | 0.5% | 1,130 MB |
+
+I had expected that never purging would do most of the job. It did little, because in the first
+seconds the heaps really grow: the engine remembers more than ten seconds of keys.
+
+The spare thread works, but mimalloc keeps a separate chunk for each of several sizes of block, so the
+reserve cost about 140 MB for a worker and 190 MB for a primary with its executor. With it everywhere a
+replica passed its budget of 1 GB.
+
+## Choice
+
+Commit c3a7d47 never purges in any node, and keeps the reserve in all but workers. By the figures above
+that is about 810 MB for a replica; I did not measure that mix. The reserve is also off where the pace is
+over 2 ms, which spares a small machine's demo some gigabytes. The price is that a node's memory stays
+at its peak, and that `src/memory.rs` knows two details of mimalloc. If those change it costs time, not
+correctness, since the touch alters no content.
+
+Not tried: a reserve of a few MiB past each size's frontier, which might make it cheap enough for workers.
