@@ -170,10 +170,17 @@ impl Gateway {
         }
     }
 
-    /// Says that the clients' sockets were last read after `at_us`, and whether input was `left` in
-    /// any. Marks wait for it. A driver that hands over each request as it arrives need not call this.
+    /// Says that all that quiet clients had sent by `at_us` has been handed over, and whether noisy ones
+    /// have input `left`. Marks wait for it. A driver whose clients never wait for it needs neither this
+    /// nor [`Self::set_output_written`]; any other calls both in every turn.
     pub fn set_input_read(&mut self, at_us: Micros, left: bool) {
         self.marks.input_read(at_us, left);
+    }
+
+    /// Says that the replies so far were written by `at_us`. Returns when `poll` is due for a mark.
+    pub fn set_output_written(&mut self, at_us: Micros) -> Option<Micros> {
+        self.marks.announced(at_us);
+        self.marks.due_us()
     }
 
     pub fn replies(&mut self) -> Drain<'_, (ConnectionId, Reply)> {
@@ -240,7 +247,7 @@ impl Gateway {
 
     fn publish(&mut self, now: Now, height: Height) {
         if self.venue.publish(now, height) {
-            self.marks.published(now.mono_us, height);
+            self.marks.published(height);
             self.copies.block_published();
         }
     }

@@ -14,7 +14,9 @@ const UNREAD_US: Micros = 4_000;
 #[derive(Default)]
 pub struct Marks {
     released: Height,
-    /// Published blocks, and when each may be marked.
+    /// The newest block that clients have not been sent word of yet.
+    unannounced: Option<Height>,
+    /// Announced blocks, and when each may be marked.
     waiting: VecDeque<(Height, Micros)>,
     read_at_us: Option<Micros>,
     unread_input: bool,
@@ -25,12 +27,20 @@ impl Marks {
         (self.read_at_us, self.unread_input) = (Some(at_us), left);
     }
 
-    pub fn published(&mut self, now_us: Micros, height: Height) {
-        self.waiting.push_back((height, now_us + IN_TRANSIT_US));
+    pub fn published(&mut self, height: Height) {
+        self.unannounced = Some(height);
+    }
+
+    /// The replies so far have gone out, so what was published is on its way to the clients.
+    pub fn announced(&mut self, now_us: Micros) {
+        self.waiting.extend(self.unannounced.take().map(|height| (height, now_us + IN_TRANSIT_US)));
     }
 
     /// The mark to send after the copies of this turn.
     pub fn release(&mut self, now_us: Micros) -> Height {
+        if self.read_at_us.is_none() {
+            self.announced(now_us);
+        }
         let read_at_us = self.read_at_us.unwrap_or(now_us);
         while self.due_us().is_some_and(|due_us| due_us <= read_at_us) {
             self.released = self.waiting.pop_front().expect("a mark is due").0;

@@ -14,12 +14,15 @@ use std::net::TcpListener;
 use tidewater_config::{ClusterFile, tls};
 use tidewater_gateway::Gateway;
 use tidewater_net::{listen, mono_us};
-use tidewater_types::GatewayId;
+use tidewater_types::{GatewayId, Micros};
 
 use self::bridged::Bridged;
 use self::pool::Pool;
 use self::sockets::Sockets;
 use crate::Driver;
+
+/// How long marks wait for a gateway that cannot keep up even with its quiet clients.
+const MAX_MARK_DELAY_US: Micros = 20_000;
 
 pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> anyhow::Result<()> {
     let config = &cluster.gateways[usize::from(id.0)];
@@ -34,15 +37,19 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
     let mut bridged = Bridged::new(port);
     let _api = tidewater_api::serve(TcpListener::from(listen(config.http.resolve()?)?), tls, bridge)?;
 
-    let mut deadline_us = 0;
+    let (mut deadline_us, mut caught_up_us) = (0, 0);
     loop {
         // Whatever a client had sent by this time, the wait reports.
         let read_at_us = mono_us();
+        deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
         let now = driver.wait(&mut gateway, deadline_us)?;
         sockets.admit(now, driver.net.registry(), &mut gateway);
         sockets.notice(driver.net.ready());
         let unread = sockets.read(now, &mut gateway) | bridged.read(now, &mut gateway);
-        gateway.set_input_read(read_at_us, unread);
+        if !sockets.has_quiet_input() {
+            caught_up_us = read_at_us;
+        }
+        gateway.set_input_read(caught_up_us.max(read_at_us.saturating_sub(MAX_MARK_DELAY_US)), unread);
         pool.finished().for_each(|done| gateway.handle_done(now, done));
 
         deadline_us = driver.settle(&mut gateway)?;

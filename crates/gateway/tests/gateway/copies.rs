@@ -136,6 +136,22 @@ fn only_so_many_copies_of_one_key_may_wait() {
 }
 
 #[test]
+fn a_mark_counts_from_when_its_block_was_written_to_clients() {
+    let mut rig = Rig::new();
+    rig.run_ms(5);
+    let before = rig.marks[&worker(0)];
+    rig.gateway.set_input_read(rig.now.mono_us, false);
+    rig.run_ms(9);
+    let due_us = rig.gateway.set_output_written(rig.now.mono_us).unwrap();
+    rig.run_ms(2);
+    for (read_at_us, mark) in [(due_us - 1, before), (due_us, Some(rig.height()))] {
+        rig.gateway.set_input_read(read_at_us, false);
+        rig.settle();
+        assert_eq!(rig.marks[&worker(0)], mark);
+    }
+}
+
+#[test]
 fn a_mark_trails_its_block_and_waits_a_little_for_unread_input() {
     let mut rig = Rig::new();
     let marked = |rig: &Rig| rig.marks[&worker(0)].unwrap().0;

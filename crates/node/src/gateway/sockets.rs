@@ -135,6 +135,11 @@ impl Sockets {
         self.readers.iter().any(|queue| !queue.is_empty())
     }
 
+    /// Whether a socket that has become readable has not had its first read yet.
+    pub fn has_quiet_input(&self) -> bool {
+        !self.readers[0].is_empty()
+    }
+
     fn read_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) -> usize {
         let Some(client) = self.clients.get_mut(&id) else { return 0 };
         let result = client.stream.receive_at_most(READ_BYTES);
