@@ -10,6 +10,8 @@ use tidewater_bench::{Meter, Roster, Site, Slice, conductor, local, setup};
 use tidewater_check::{History, Report};
 use tidewater_workload::{Population, Workload};
 
+use crate::memory;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The workload file
@@ -89,6 +91,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
             conductor::run(&site()?, &Population::new(workload), made(history()?)?, start_us)?
         }
         Some(Step::Generate) => {
+            avoid_page_faults()?;
             let mut meter = Meter::new(workload.duration_us);
             let job = Job {
                 site: site()?,
@@ -106,6 +109,18 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+/// The child process of a local run.
+pub fn serve_as_generator() -> Result<ExitCode> {
+    avoid_page_faults()?;
+    local::serve_as_generator().map(|()| ExitCode::SUCCESS)
+}
+
+/// A generator's heap grows in a burst, just as a node's does, and a pause there would count as latency.
+fn avoid_page_faults() -> Result<()> {
+    memory::keep_freed_memory();
+    Ok(memory::stay_ahead_of_the_heap()?)
 }
 
 fn conclude(args: &Args, report: &Report) -> Result<ExitCode> {

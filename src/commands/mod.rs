@@ -47,7 +47,7 @@ impl Command {
     pub fn run(self) -> anyhow::Result<ExitCode> {
         match self {
             Self::Up(args) => up::run(args),
-            Self::BenchGenerator => tidewater_bench::local::serve_as_generator().map(|()| ExitCode::SUCCESS),
+            Self::BenchGenerator => bench::serve_as_generator(),
             Self::Demo => demo::run(),
             Self::Bench(args) => bench::run(args),
             Self::Sim(args) => sim::run(args),

@@ -60,10 +60,10 @@ pub(super) struct Ledger {
 impl Ledger {
     /// Room for `capacity` keys is reserved at once, since growing would pause the thread.
     pub fn new(policies: impl IntoIterator<Item = Option<Retry>>, capacity: usize) -> Self {
-        let queue = |policy: Retry| RetryQueue { policy, timers: VecDeque::with_capacity(capacity / 2) };
+        let queue = |policy: Retry| RetryQueue { policy, timers: touched_ring(capacity / 2) };
         Self {
             flights: Slab::with_capacity(capacity),
-            copies: VecDeque::with_capacity(capacity),
+            copies: touched_ring(capacity),
             first_copy: 0,
             retries: policies
                 .into_iter()
@@ -237,4 +237,12 @@ impl Ledger {
             self.first_copy += 1;
         }
     }
+}
+
+/// A ring works its way through all of its memory, so the page faults are taken now.
+fn touched_ring<T: Clone + Default>(capacity: usize) -> VecDeque<T> {
+    let mut ring = VecDeque::with_capacity(capacity);
+    ring.resize(capacity, T::default());
+    std::hint::black_box(&mut ring).clear();
+    ring
 }
