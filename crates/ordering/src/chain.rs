@@ -54,8 +54,8 @@ impl Chain {
                 "this data was not written with {shards} workers a replica"
             )));
         }
-        // Only damage leaves a chain that starts above what is known to be committed.
-        let rooted = accepted[0].0.id.index <= committed;
+        // Only damage leaves a chain that lacks the newest anchor known to be committed.
+        let rooted = accepted.iter().any(|(anchor, _)| anchor.id.index == committed);
         if !rooted {
             (accepted, committed) = (genesis(), 0);
         }

@@ -49,6 +49,11 @@ impl Election {
         (self.progress_us, self.leaderless_since_us, self.forced) = (now_us, None, false);
     }
 
+    /// This replica's workers have fallen so far behind that it skipped batches.
+    pub fn note_skip(&mut self, now_us: Micros, view: &View) {
+        self.disgraced_until_us = self.disgraced_until_us.max(now_us + view.timing.silence_us);
+    }
+
     /// This replica has stepped down for lack of progress.
     pub fn disgrace(&mut self, now_us: Micros, view: &View) {
         self.resigned = true;
@@ -76,7 +81,11 @@ impl Election {
     pub fn cost_us(&self, now_us: Micros, view: &View) -> u32 {
         let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
         let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
-        let handicaps = stuck as u64 + u64::from(now_us < self.disgraced_until_us);
+        // A worker that hears no peers still reports, but cannot tell a leader when to seal.
+        let long_ago =
+            view.chain.committed().id.index.saturating_sub(view.timing.silence_us / view.timing.pace_us);
+        let deaf = view.chain.get(long_ago).is_some_and(|anchor| view.holdings.missing(anchor) > 0);
+        let handicaps = stuck as u64 + u64::from(deaf) + u64::from(now_us < self.disgraced_until_us);
         u32::try_from(view.peers.cost_us(now_us, &view.layout) + handicaps * HANDICAP_US).unwrap_or(u32::MAX)
     }
 

@@ -71,8 +71,9 @@ impl Holdings {
     }
 
     /// The running workers, for the leader to open lanes for. One that has been replaced and is still
-    /// alive shows as down, since its lanes must never open twice.
-    pub fn incarnations(&self, replica: ReplicaId, cut: &Cut) -> Vec<Incarnation> {
+    /// alive shows as down, since its lanes must never open twice. So does one that has been silent
+    /// since `since_us`, so that a new leader does not wait for its marks all over again.
+    pub fn incarnations(&self, replica: ReplicaId, cut: &Cut, since_us: Micros) -> Vec<Incarnation> {
         let current = |(shard, (worker, runs)): (u8, (&Worker, &Vec<Incarnation>))| {
             let lane = LaneId {
                 shard: Shard(shard),
@@ -82,7 +83,7 @@ impl Holdings {
             };
             let replaced =
                 runs.last() != Some(&worker.incarnation) || (worker.opened && cut.tip(lane).is_none());
-            if replaced { Incarnation(0) } else { worker.incarnation }
+            if replaced || worker.heard_us < since_us { Incarnation(0) } else { worker.incarnation }
         };
         (0..).zip(self.workers.iter().zip(&self.runs)).map(current).collect()
     }

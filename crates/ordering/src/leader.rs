@@ -121,7 +121,8 @@ impl Leader {
 
     /// Gives each restarted worker new lanes. Its old ones end where the anchor before left them.
     fn open_lanes(&mut self, now_us: Micros, view: &View, anchor: &mut Anchor) {
-        let own = view.holdings.incarnations(view.me, &anchor.cut);
+        let own =
+            view.holdings.incarnations(view.me, &anchor.cut, now_us.saturating_sub(view.timing.patience_us));
         // A vertex that votes in this term is newer than any that an earlier leader acted on.
         let others = view.peers.heard(now_us).filter(|(replica, vertex)| {
             vertex.vote.term == self.term && vertex.incarnation == anchor.members[replica.index()]

@@ -274,7 +274,11 @@ impl Primary {
             cost: self.election.cost_us(now_us, view),
             successor,
             clock: now.wall_ms,
-            workers: view.holdings.incarnations(view.me, &view.chain.tip().cut),
+            workers: view.holdings.incarnations(
+                view.me,
+                &view.chain.tip().cut,
+                now_us.saturating_sub(view.timing.patience_us),
+            ),
             receipts: view.holdings.receipts(&view.chain.tip().cut),
             snapshot: self.feed.snapshot(),
             base: view.chain.base().id.index,
@@ -304,6 +308,9 @@ impl Primary {
         let lacking = chain.get(gone).is_some_and(|anchor| holdings.missing(anchor) > 0);
         chain.prune(if lacking { gone } else { covered.min(own) });
         holdings.follow(chain);
+        if lacking {
+            self.election.note_skip(now_us, &self.view);
+        }
     }
 
     fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
