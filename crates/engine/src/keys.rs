@@ -30,7 +30,8 @@ fn bucket_number(key: Key) -> u64 {
 struct Bucket {
     /// The block that was open when the bucket was made.
     first_height: Height,
-    rows: Pages<KeyRow>,
+    /// In large pages, since a snapshot pays for each page and old rows seldom change.
+    rows: Pages<KeyRow, 8192>,
     index: Index,
     sum: Sum,
 }

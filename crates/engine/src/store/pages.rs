@@ -10,13 +10,12 @@ use std::sync::Arc;
 
 use super::{Slot, prefetch_beyond};
 
-/// Growing never moves more than one page.
-pub struct Pages<T> {
+/// Growing never moves more than one page of `N` items.
+pub struct Pages<T, const N: usize = 1024> {
     pages: Vec<Page<T>>,
     len: usize,
 }
 
-const N: usize = 1024;
 /// A page has at most 255 patches, numbered from 0.
 const UNPATCHED: u8 = u8::MAX;
 
@@ -130,13 +129,13 @@ impl<T: Clone> Page<T> {
     }
 }
 
-impl<T> Default for Pages<T> {
+impl<T, const N: usize> Default for Pages<T, N> {
     fn default() -> Self {
         Self { pages: Vec::new(), len: 0 }
     }
 }
 
-impl<T: Clone> Pages<T> {
+impl<T: Clone, const N: usize> Pages<T, N> {
     pub fn len(&self) -> usize {
         self.len
     }
@@ -176,7 +175,7 @@ impl<T: Clone> Pages<T> {
     }
 }
 
-impl<T> Index<Slot> for Pages<T> {
+impl<T, const N: usize> Index<Slot> for Pages<T, N> {
     type Output = T;
 
     #[inline(always)]
@@ -185,7 +184,7 @@ impl<T> Index<Slot> for Pages<T> {
     }
 }
 
-impl<T: Clone> IndexMut<Slot> for Pages<T> {
+impl<T: Clone, const N: usize> IndexMut<Slot> for Pages<T, N> {
     #[inline(always)]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
         self.pages[slot as usize / N].get_mut(slot as usize % N)
