@@ -278,7 +278,13 @@ impl Copies {
                     if copy.may_run() { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
                 self.finish(ticket, verdict, cx);
             } else {
-                self.look_up(ticket);
+                // A notice is on its way for what was sent. Asking would only slow a slow executor more.
+                let expects_notice = matches!(copy.stage, Stage::Held | Stage::Sent(_))
+                    && copy.entry.key.deadline() >= cx.venue.committed_time()
+                    && now_us < copy.since_us + LOST_AFTER_PATIENCES * cx.venue.patience_us;
+                if !expects_notice {
+                    self.look_up(ticket);
+                }
                 self.checks.push_back((now_us + cx.venue.patience_us, ticket));
             }
         }

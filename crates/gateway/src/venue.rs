@@ -4,12 +4,20 @@ use tidewater_types::machine::Now;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Height, Micros, UnixMillis};
 
+/// The most that the clock is taken to be ahead of what executors say, since it may really stand still.
+const MAX_LAG_US: Micros = 10_000_000;
+/// The lag is forgotten at one part in this many of the time that passes, more than any clock drifts.
+const FORGET_ONE_IN: Micros = 1_000;
+
 pub struct Venue {
     published: Height,
     published_at_us: Micros,
     /// The time of the newest anchor that any executor has run.
     time: UnixMillis,
     time_at_us: Micros,
+    /// How old `time` was when it came. Executors that fall behind must not slow the clock down, or
+    /// honest keys would seem to come from the future.
+    lag_us: Micros,
     /// How long copies are held with no sign of progress. It outlasts a change of leader.
     pub outage_us: Micros,
     /// How long a copy may take to be committed while all is well.
@@ -24,6 +32,7 @@ impl Venue {
             published_at_us: 0,
             time: 0,
             time_at_us: 0,
+            lag_us: 0,
             outage_us: 1_000_000 + round_trips_us,
             patience_us: 40_000 + round_trips_us + 10 * layout.pace_us,
         }
@@ -45,6 +54,10 @@ impl Venue {
 
     pub fn hear_time(&mut self, now: Now, time: UnixMillis) {
         if time > self.time {
+            let elapsed_us = now.mono_us.saturating_sub(self.time_at_us);
+            let gained_us =
+                (time - self.time).saturating_mul(1000).saturating_add(elapsed_us.div_ceil(FORGET_ONE_IN));
+            self.lag_us = (self.lag_us + elapsed_us).saturating_sub(gained_us).min(MAX_LAG_US);
             (self.time, self.time_at_us) = (time, now.mono_us);
         }
     }
@@ -56,7 +69,8 @@ impl Venue {
 
     /// The best guess at the venue's clock, once an executor has told it.
     pub fn clock(&self, now: Now) -> Option<UnixMillis> {
-        (self.time > 0).then(|| self.time + now.mono_us.saturating_sub(self.time_at_us) / 1000)
+        (self.time > 0)
+            .then(|| self.time + (self.lag_us + now.mono_us.saturating_sub(self.time_at_us)) / 1000)
     }
 
     /// Blocks come also when the venue is idle, so their absence means no quorum within reach.

@@ -112,6 +112,19 @@ fn the_future_is_judged_by_the_venues_clock() {
 }
 
 #[test]
+fn executors_that_fall_behind_make_no_key_a_future_one_and_are_not_pestered() {
+    let mut rig = Rig::new();
+    for _ in 0..300 {
+        rig.backlog_ms += 9;
+        rig.run_ms(10);
+    }
+    rig.submit_cancel(1);
+    rig.run_ms(1_500);
+    assert_eq!(rig.verdicts(), []);
+    assert_eq!(rig.metric("gateway_lookups_total"), 0.0);
+}
+
+#[test]
 fn nobody_sends_as_another_or_goes_round_admission() {
     let mut rig = Rig::new();
     let entry = rig.cancel();

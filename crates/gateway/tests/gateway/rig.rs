@@ -61,6 +61,8 @@ pub struct Rig {
     pub gateway: Gateway,
     pub now: Now,
     pub sealing: bool,
+    /// How far the executors trail the venue's clock.
+    pub backlog_ms: u64,
     pub faults: BTreeMap<NodeId, Fault>,
     pub dialled: BTreeSet<NodeId>,
     pub attached: BTreeSet<NodeId>,
@@ -102,6 +104,7 @@ impl Rig {
             // The local wall clock is useless, as it may be.
             now: Now { mono_us: 0, wall_ms: 5 },
             sealing: true,
+            backlog_ms: 0,
             faults: BTreeMap::new(),
             dialled: BTreeSet::new(),
             attached: BTreeSet::new(),
@@ -235,7 +238,7 @@ impl Rig {
     }
 
     fn beat(&mut self) {
-        let time = self.venue_ms();
+        let time = self.venue_ms() - self.backlog_ms;
         let sealed = self.sealing.then(|| {
             let header = BlockHeader { height: Height(self.height().0 + 1), time, ..BlockHeader::default() };
             let body: Vec<u8> = self.records.drain(..).flat_map(|record| codec::encode(&record)).collect();

@@ -1,0 +1,35 @@
+# How a gateway fails over without making things worse
+
+**Problem.** A gateway must leave a failed worker or executor within 250 ms, with no help from the client.
+But on a machine that is short of CPU every node looks failed now and then, and each remedy adds load.
+
+**Design.** Warm links go to three replicas: home, one neighbour and one in another region. More are dialled
+one at a time, and only while there is no good spare, so links grow with the gateways alone. A node is left
+when its link drops, after 80 ms of silence, or when it says that it is unfit. Traffic goes home after a
+second of good health, and its marks go first.
+
+A copy that was sent to a node that then failed is *in doubt* for good: it can get an outcome or `InDoubt`,
+never a refusal. A property test checks that under random faults.
+
+The figures below come from runs on an oversubscribed machine. That makes them useless as timings, and good
+at showing feedback loops.
+
+| first version | what it did | now |
+|---|---|---|
+| Every copy sent again skipped the duplicate filter (4c15da4) | 8% of block entries were duplicates in a starved `calm`, from workers that were only late | Only a dropped link does that. A slow worker's batch that reached the next worker is waited for (4451b5b) |
+| Any copy unanswered for 100 ms was looked up, every 100 ms (4c15da4) | In a starved `signal-burst`, 873,000 look-ups in half a second went to executors that were already behind | A copy that a healthy worker took is first looked up after about 2 s. A change of executor still looks up all. Not measured again |
+| The venue's clock was the last anchor's time plus what had elapsed (4c15da4) | With executors over 1 s behind, 70,000 honest keys were refused as coming from the future | The estimate keeps running at the speed of real time, up to 10 s ahead of the executors |
+| After an outage, the first worker to recover was taken (4c15da4) | Seen by reading: a change of leader could send every waiting copy again | A spare must have been good for two round trips |
+
+A long gap between two of its own turns is not held against its peers, so a paused gateway moves nothing.
+
+**Still open.** In that starved `signal-burst`, gateways left slow workers at the peak and sent 188,000
+copies again; 4% of block entries were duplicates. A gateway cannot tell a starved worker from a frozen one
+in 80 ms.
+
+## Feeds
+
+A subscription is only a cursor into the chain of blocks, and nothing is queued for it. Resuming, catching
+up, reading slowly and crossing a change of executor are then one code path: a block is streamed, fetched or
+already on the shelf. An agent's right to read is asked of the engine again before any block that holds a
+grant or a revocation naming it, so the gateway holds no copy of the rules of authority.
