@@ -36,6 +36,7 @@ class Client:
 
     async def close(self) -> None:
         """Disconnects for good. A message that has no fate yet gets `FateUnknown`."""
+        self._link.closed = True
         for task in self._shared.tasks:
             task.cancel()
         await asyncio.gather(*self._shared.tasks, return_exceptions=True)

@@ -2,6 +2,7 @@
 everyone who waits on it is given `None`."""
 
 import asyncio
+import math
 from collections import deque
 from typing import Any, NoReturn, TypeAlias
 
@@ -12,6 +13,7 @@ from ._keys import SigningKey
 
 # Updates held for a subscriber that is not reading. Past that, it resumes from its cursor.
 _FEED_DEPTH = 1024
+_SWEEP_EVERY_S = 0.5
 
 Request: TypeAlias = dict[str, Any]
 Feed: TypeAlias = asyncio.Queue[wire.Feed | wire.FeedEnded | None]
@@ -34,22 +36,23 @@ class Connection:
         # Bounded by the client's windows, since each message has a caller that waits for its reply.
         self._unsent: deque[bytes] = deque()
         self._has_unsent = asyncio.Event()
-        self._calls: dict[int | str, asyncio.Future[wire.Reply | None]] = {}
+        self._calls: dict[int | str, tuple[asyncio.Future[wire.Reply | None], float]] = {}
         self._feeds: dict[int, Feed] = {}
 
-    def call(self, request: Request) -> asyncio.Future[wire.Reply | None]:
-        """Sends a request that has one final reply."""
+    def call(self, request: Request, until_s: float = math.inf) -> asyncio.Future[wire.Reply | None]:
+        """Sends a request that has one final reply, and gives up soon after the loop time `until_s`."""
         call_id = self._next_id()
-        return self._call(call_id, {**request, "id": call_id})
+        return self._call(call_id, {**request, "id": call_id}, until_s)
 
     async def login(self, key: SigningKey) -> wire.Reply | None:
-        reply = self._calls.get(key.public_key)
-        if reply is None:
-            signature = key.sign_login(self._challenge)
-            reply = self._call(
-                key.public_key, {"type": "login", "public_key": key.public_key, "signature": signature}
-            )
-        return await asyncio.shield(reply)
+        if call := self._calls.get(key.public_key):
+            return await asyncio.shield(call[0])
+        request = {
+            "type": "login",
+            "public_key": key.public_key,
+            "signature": key.sign_login(self._challenge),
+        }
+        return await asyncio.shield(self._call(key.public_key, request, math.inf))
 
     def subscribe(self, request: Request) -> tuple[int, Feed]:
         feed_id = self._next_id()
@@ -82,15 +85,24 @@ class Connection:
                 await self._socket.send(self._unsent.popleft(), text=True)
             self._has_unsent.clear()
 
+    async def give_up_on_overdue_calls(self) -> NoReturn:
+        """One sweep for all calls costs far less than a timer for each."""
+        while True:
+            await asyncio.sleep(_SWEEP_EVERY_S)
+            now_s = asyncio.get_running_loop().time()
+            for name in [name for name, (_, until_s) in self._calls.items() if until_s < now_s]:
+                self._finish(name, None)
+
     def _next_id(self) -> int:
         while True:
             self._last_id = (self._last_id + 1) % 2**32
             if self._last_id not in self._calls and self._last_id not in self._feeds:
                 return self._last_id
 
-    def _call(self, name: int | str, request: Request) -> asyncio.Future[wire.Reply | None]:
+    def _call(self, name: int | str, request: Request, until_s: float) -> asyncio.Future[wire.Reply | None]:
         self._send(request)
-        self._calls[name] = reply = asyncio.get_running_loop().create_future()
+        reply = asyncio.get_running_loop().create_future()
+        self._calls[name] = (reply, until_s)
         if self.closed:
             self._finish(name, None)
         return reply
@@ -104,9 +116,9 @@ class Connection:
         self._has_unsent.set()
 
     def _finish(self, name: int | str, reply: wire.Reply | None) -> None:
-        caller = self._calls.pop(name, None)
-        if caller is not None and not caller.done():
-            caller.set_result(reply)
+        call = self._calls.pop(name, None)
+        if call and not call[0].done():
+            call[0].set_result(reply)
 
     def _deliver(self, reply: wire.Reply) -> None:
         match reply:

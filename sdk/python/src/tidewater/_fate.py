@@ -4,7 +4,8 @@ One copy is in flight at a time. A copy that is not explicitly refused may have 
 then on only the venue's replicated word settles the key: an outcome, or "never ran"."""
 
 import asyncio
-from typing import NamedTuple, TypeAlias
+from collections.abc import Callable
+from typing import Any, NamedTuple, TypeAlias
 from uuid import UUID
 
 import msgspec
@@ -36,6 +37,10 @@ Pauses: TypeAlias = dict[TrafficClass | None, Pause]
 _Copy: TypeAlias = tuple[Connection, asyncio.Future[wire.Reply | None]]
 
 
+def _verdict_of(reply: wire.Reply | None) -> wire.Verdict:
+    return reply.verdict if isinstance(reply, wire.Copy) else _IN_DOUBT
+
+
 class Tracker:
     def __init__(
         self, link: Link, reader: Reader, pauses: Pauses, action: Action, used_key: UUID | None
@@ -58,14 +63,38 @@ class Tracker:
         if len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
         elif link.current is not None and self._pause() is None:
-            self._in_flight = (link.current, link.current.call(self._request))
+            self._in_flight = (link.current, link.current.call(self._request, self._deadline_s))
 
-    async def settle(self) -> Outcome | Failure:
+    def when_settled(
+        self, report: Callable[[Outcome | Failure], None], tasks: set[asyncio.Task[Any]]
+    ) -> None:
+        """Calls `report` once. Nearly every first copy gets an outcome, so only the rest cost a task."""
+
+        def task_ended(task: asyncio.Task[Outcome | Failure]) -> None:
+            tasks.discard(task)
+            report(FateUnknown(self.key) if task.cancelled() else task.result())
+
+        def proceed(first_reply: asyncio.Future[wire.Reply | None] | None) -> None:
+            copy = first_reply.result() if first_reply else None
+            if isinstance(copy, wire.Copy) and copy.verdict.outcome:
+                report(copy.verdict.outcome)
+            elif self._link.closed:
+                report(FateUnknown(self.key))
+            else:
+                tasks.add(task := asyncio.create_task(self._settle()))
+                task.add_done_callback(task_ended)
+
+        if self._in_flight:
+            self._in_flight[1].add_done_callback(proceed)
+        else:
+            proceed(None)
+
+    async def _settle(self) -> Outcome | Failure:
         backoff = Backoff()
         due_s = self._now_s()
         while copy := await self._next_copy(due_s):
             connection, reply = copy
-            verdict = await self._verdict(reply, self._deadline_s)
+            verdict = _verdict_of(await reply)
             if fate := self._fate_of(verdict):
                 return fate
             due_s = self._now_s() + backoff.next_wait_s()
@@ -110,15 +139,7 @@ class Tracker:
                 connection = await self._link.connection()
         except (TimeoutError, Unreachable):
             return None
-        return connection, connection.call(self._request)
-
-    async def _verdict(self, reply: asyncio.Future[wire.Reply | None], until_s: float | None) -> wire.Verdict:
-        try:
-            async with asyncio.timeout_at(until_s):
-                copy = await reply
-        except TimeoutError:
-            return _IN_DOUBT
-        return copy.verdict if isinstance(copy, wire.Copy) else _IN_DOUBT
+        return connection, connection.call(self._request, self._deadline_s)
 
     def _fate_of(self, verdict: wire.Verdict) -> Outcome | Failure | None:
         match verdict.type:
@@ -155,7 +176,7 @@ class Tracker:
         """The key has run, so one more copy can do nothing but show whether it ran with this action."""
         verdict = _IN_DOUBT
         if self._last_refusal.code != "invalid":
-            verdict = await self._verdict((await self._link.connection()).call(self._request), None)
+            verdict = _verdict_of(await (await self._link.connection()).call(self._request))
         if (verdict.error or self._last_refusal).code == "invalid":
             return KeyReused(self.key)
         return self._fate_of(verdict)

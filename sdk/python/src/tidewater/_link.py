@@ -28,14 +28,14 @@ class Link:
         self.current: Connection | None = None
         self._changed = asyncio.Event()
         self._trouble = "still connecting"
-        self._closed = False
+        self.closed = False
         self._tls = options.tls_context()
         self._keys: dict[str, SigningKey] = {}
 
     async def connection(self) -> Connection:
         """Waits for an open connection."""
         while self.current is None:
-            if self._closed:
+            if self.closed:
                 raise Unreachable("the client is closed")
             await self._changed.wait()
         return self.current
@@ -85,7 +85,6 @@ class Link:
                         backoff = Backoff()
                 await asyncio.sleep(backoff.next_wait_s())
         finally:
-            self._closed = True
             self._offer(None)
 
     def _offer(self, connection: Connection | None) -> None:
@@ -119,6 +118,7 @@ class Link:
             async with asyncio.TaskGroup() as tasks:
                 tasks.create_task(connection.read())
                 tasks.create_task(connection.write())
+                tasks.create_task(connection.give_up_on_overdue_calls())
                 tasks.create_task(self._watch(connection))
                 tasks.create_task(self._serve(connection))
         finally:

@@ -9,7 +9,7 @@ from ._fate import Pauses, Tracker
 from ._link import Link
 from ._reader import Reader
 from .actions import Action, TrafficClass, traffic_class
-from .errors import Failure, FateUnknown
+from .errors import Failure
 from .outcomes import Outcome
 
 
@@ -25,10 +25,10 @@ class Shared(NamedTuple):
 class Pending:
     """A message on its way. Await it for its outcome. Dropping it, or cancelling the wait, stops nothing."""
 
-    def __init__(self, key: UUID, task: asyncio.Task[Outcome | Failure]) -> None:
+    def __init__(self, key: UUID, fate: asyncio.Future[Outcome | Failure]) -> None:
         self.key = key
         """The message's key, which names the order if it is one."""
-        self._task = task
+        self._fate = fate
 
     def __await__(self) -> Generator[Any, None, Outcome]:
         fate = yield from self.fate().__await__()
@@ -38,9 +38,7 @@ class Pending:
 
     async def fate(self) -> Outcome | Failure:
         """As awaiting, but a `Failure` is returned rather than raised."""
-        if not self._task.done():
-            await asyncio.wait([self._task])
-        return FateUnknown(self.key) if self._task.cancelled() else self._task.result()
+        return await asyncio.shield(self._fate)
 
 
 class Sender(Reader):
@@ -76,11 +74,11 @@ class Sender(Reader):
             window.release()
             raise
 
-        def finish(task: asyncio.Task[Outcome | Failure]) -> None:
-            self._shared.tasks.discard(task)
-            window.release()
+        fate: asyncio.Future[Outcome | Failure] = asyncio.get_running_loop().create_future()
 
-        task = asyncio.create_task(tracker.settle())
-        self._shared.tasks.add(task)
-        task.add_done_callback(finish)
-        return Pending(tracker.key, task)
+        def report(result: Outcome | Failure) -> None:
+            window.release()
+            fate.set_result(result)
+
+        tracker.when_settled(report, self._shared.tasks)
+        return Pending(tracker.key, fate)
