@@ -166,6 +166,12 @@ async fn over_websocket() {
         assert_says(reply, cause);
     }
 
+    // The requests in an array stand or fall one by one.
+    let ping = json!({ "type": "ping", "id": 9 });
+    assert_eq!(alice.call(json!([7, ping])).await["type"], "error");
+    assert_eq!(alice.receive().await["type"], "pong");
+    assert_says(alice.call(json!(vec![ping; 1_025])).await, "1024 requests");
+
     let mut random = rand::rngs::StdRng::seed_from_u64(1);
     let valid = submit(&me, &key_in(HOUR_MS), bid("49000")).into_bytes();
     for _ in 0..2_000 {

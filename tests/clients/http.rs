@@ -61,6 +61,10 @@ async fn a_trade_and_every_query() {
     {
         assert_eq!((alice.get(private).await.0, operator.get(private).await.0), (403, 200), "{private}");
     }
+    // A proxy may put the requests of several senders on one connection.
+    std::mem::swap(&mut alice.token, &mut operator.token);
+    assert_eq!((alice.get("/v1/audit").await.0, operator.get("/v1/audit").await.0), (200, 403));
+    std::mem::swap(&mut alice.token, &mut operator.token);
     assert_says(operator.get(&records).await.1, r#""taker":{"account":1"#);
 
     // A market that is listed later is known at once, and a symbol is only ever text.

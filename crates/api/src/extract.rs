@@ -12,7 +12,7 @@ use tidewater_json::ProblemCode;
 use tokio::time::timeout;
 
 use crate::failure::Failure;
-use crate::session::Session;
+use crate::session::{Session, Spare};
 use crate::{Api, limits};
 
 /// A JSON body, whatever content type it claims.
@@ -58,6 +58,7 @@ impl<P: DeserializeOwned + Send, Q: DeserializeOwned, S: Sync + Send> FromReques
 pub struct Caller {
     pub api: Arc<Api>,
     pub session: Session,
+    pub spare: Spare,
 }
 
 impl FromRequestParts<Arc<Api>> for Caller {
@@ -73,6 +74,11 @@ impl FromRequestParts<Arc<Api>> for Caller {
             })?;
         let public_key = (api.notary.bearer(token.trim()))
             .ok_or_else(|| refuse("the token has expired, or is from another gateway; log in again"))?;
-        Ok(Self { api: api.clone(), session: Session::open(&api.bridge, public_key).await? })
+        let spare: Spare = parts.extensions.remove().unwrap_or_default();
+        let session = match spare.take(public_key) {
+            Some(session) => session,
+            None => Session::open(&api.bridge, public_key).await?,
+        };
+        Ok(Self { api: api.clone(), session, spare })
     }
 }

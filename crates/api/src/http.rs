@@ -130,7 +130,7 @@ struct Submitted {
     (status = "default", description = "This copy entered no batch", body = Failure),
 ))]
 async fn submit(
-    Caller { api, mut session }: Caller,
+    Caller { api, mut session, spare }: Caller,
     Body(Submission { key, action }): Body<Submission>,
 ) -> Response {
     let request = Request::Submit { id: 0, sender: session.identity.sender.0, key, action };
@@ -142,13 +142,14 @@ async fn submit(
         },
         Err(error) => (Verdict::Refused { error }, None),
     };
+    spare.keep(session);
     let (status, headers) = head_of(&verdict);
     (status, headers, Json(Submitted { verdict, arrived })).into_response()
 }
 
 type Answered = Result<Json<Answer>, Failure>;
 
-async fn ask(Caller { api, mut session }: Caller, query: Query) -> Answered {
+async fn ask(Caller { api, mut session, spare }: Caller, query: Query) -> Answered {
     let asker = Some(session.public_key);
     // The only thing in a query that can be invalid is the market in its path.
     let not_found = |problem: Problem| match problem.code {
@@ -156,7 +157,9 @@ async fn ask(Caller { api, mut session }: Caller, query: Query) -> Answered {
         _ => problem,
     };
     let query = api.directory.translate(asker, |catalog| query.resolve(catalog)).await.map_err(not_found)?;
-    let answer = session.query(query).await?;
+    let answer = session.query(query).await;
+    spare.keep(session);
+    let answer = answer?;
     Ok(Json(api.directory.translate(asker, |catalog| Answer::describe(&answer, catalog)).await?))
 }
 

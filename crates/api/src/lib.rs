@@ -12,6 +12,7 @@ mod http;
 pub mod limits;
 mod listener;
 mod openapi;
+mod outbox;
 mod session;
 mod websocket;
 

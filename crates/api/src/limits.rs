@@ -4,6 +4,8 @@ use std::time::Duration;
 
 /// The longest HTTP body or WebSocket message.
 pub const MESSAGE_BYTES: usize = 64 << 10;
+/// Requests in one WebSocket message.
+pub const BATCH: usize = 1024;
 /// The longest request line and headers.
 pub const HEAD_BYTES: usize = 16 << 10;
 /// Connections at once, HTTP and WebSocket together. More wait in the kernel's queue.

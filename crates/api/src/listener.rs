@@ -15,6 +15,7 @@ use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::limits;
+use crate::session::Spare;
 
 /// After an error such as having no file descriptor left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
@@ -54,9 +55,10 @@ async fn serve(
 ) -> Result<(), axum::BoxError> {
     socket.set_nodelay(true)?;
     let stream = timeout(limits::READ_TIME, acceptor.accept(socket)).await??;
-    let router = TowerToHyperService::new(router);
+    let (router, spare) = (TowerToHyperService::new(router), Spare::default());
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(place.clone());
+        request.extensions_mut().insert(spare.clone());
         router.call(request)
     });
     let connection = http1::Builder::new()

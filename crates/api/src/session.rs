@@ -1,5 +1,7 @@
 //! A bridge connection that carries one request at a time, for one sender.
 
+use std::sync::{Arc, Mutex};
+
 use tidewater_bridge::{Bridge, Replies, Requests};
 use tidewater_json::{Problem, ProblemCode};
 use tidewater_types::PublicKey;
@@ -13,8 +15,29 @@ use crate::limits::ANSWER_TIME;
 pub struct Session {
     requests: Requests,
     replies: Replies,
+    owes_reply: bool,
     pub public_key: PublicKey,
     pub identity: Identity,
+}
+
+/// The session of an HTTP connection's last request. The next is nearly always from the same sender,
+/// and then saves a round trip to the gateway's thread.
+#[derive(Clone, Default)]
+pub struct Spare(Arc<Mutex<Option<Session>>>);
+
+impl Spare {
+    pub fn take(&self, public_key: PublicKey) -> Option<Session> {
+        let session = self.0.lock().expect("no holder of this lock panics").take();
+        // Any reply that waits now is the gateway's goodbye.
+        session.filter(|it| it.public_key == public_key && it.replies.is_empty() && !it.replies.is_closed())
+    }
+
+    /// A session that still owes a reply is dropped: the next request would take that reply for its own.
+    pub fn keep(&self, session: Session) {
+        if !session.owes_reply {
+            *self.0.lock().expect("no holder of this lock panics") = Some(session);
+        }
+    }
 }
 
 pub fn unavailable() -> Problem {
@@ -37,7 +60,9 @@ impl Session {
         let (requests, mut replies) = bridge.connect();
         requests.vouch(public_key).await.map_err(|_| unavailable())?;
         match final_reply(&mut replies).await {
-            Some(Reply::LoggedIn { identity, .. }) => Ok(Self { requests, replies, public_key, identity }),
+            Some(Reply::LoggedIn { identity, .. }) => {
+                Ok(Self { requests, replies, owes_reply: false, public_key, identity })
+            }
             Some(Reply::LoginFailed { reason, .. }) => Err(Problem::new(ProblemCode::NotLoggedIn, reason)),
             _ => Err(unavailable()),
         }
@@ -45,8 +70,11 @@ impl Session {
 
     /// `None` means that the request may have been taken, and was not answered.
     pub async fn call(&mut self, request: Request) -> Option<Reply> {
+        self.owes_reply = true;
         self.requests.send(request).await.ok()?;
-        final_reply(&mut self.replies).await
+        let reply = final_reply(&mut self.replies).await?;
+        self.owes_reply = matches!(reply, Reply::Goodbye { .. });
+        Some(reply)
     }
 
     pub async fn query(&mut self, query: Query) -> Result<Answer, Problem> {

@@ -12,15 +12,19 @@ use axum::extract::ws::{Message, WebSocket, WebSocketUpgrade};
 use axum::response::Response;
 use futures_util::SinkExt;
 use serde::Deserialize;
+use serde_json::value::RawValue;
 use tidewater_bridge::{Replies, Requests};
 use tidewater_json::{self as json, Answer, Problem, ProblemCode, Verdict};
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::{Height, PublicKey};
 use tokio::time::timeout;
+use utoipa::IntoParams;
 
+use crate::extract::Params;
 use crate::failure::Failure;
 use crate::feeds::{Feed, Feeds};
 use crate::listener::Place;
+use crate::outbox::Outbox;
 use crate::{Api, limits};
 
 /// The library's default of 128 KiB each way would cost 2,500 connections 640 MB.
@@ -29,14 +33,24 @@ const WRITE_BUFFER_BYTES: usize = 16 << 10;
 /// Replies written before the socket is flushed and looked at again.
 const REPLIES_PER_TURN: usize = 128;
 
+#[derive(Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct Framing {
+    /// Makes every message from the gateway an array of replies.
+    #[serde(default)]
+    batch: bool,
+}
+
 /// Open a WebSocket, which carries `Request`s one way and `Reply`s the other
-#[utoipa::path(get, path = "/v1/ws", security(), responses(
+#[utoipa::path(get, path = "/v1/ws", security(), params(Framing), responses(
     (status = 101, description = "The gateway's first message is a `hello`"),
     (status = "default", description = "The request was not a WebSocket handshake", body = Failure),
 ))]
 pub async fn upgrade(
     State(api): State<Arc<Api>>,
     Extension(place): Extension<Place>,
+    Params((), framing): Params<(), Framing>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Failure> {
     let upgrade = upgrade
@@ -47,8 +61,8 @@ pub async fn upgrade(
         .max_message_size(limits::MESSAGE_BYTES);
     Ok(upgrade.on_upgrade(async move |socket| {
         let (requests, replies) = api.bridge.connect();
-        let mut link =
-            Link { api, socket, requests, feeds: Feeds::default(), asker: None, height: Height(0) };
+        let (feeds, outbox) = (Feeds::default(), Outbox::new(framing.batch));
+        let mut link = Link { api, socket, outbox, requests, feeds, asker: None, height: Height(0) };
         let Err(reason) = link.translate(replies).await;
         timeout(limits::PARTING_TIME, link.part(reason)).await.ok();
         drop(place);
@@ -58,6 +72,7 @@ pub async fn upgrade(
 struct Link {
     api: Arc<Api>,
     socket: WebSocket,
+    outbox: Outbox,
     requests: Requests,
     feeds: Feeds,
     /// Some sender that has logged in here.
@@ -84,24 +99,43 @@ impl Link {
             tokio::select! {
                 count = replies.recv_many(&mut batch, REPLIES_PER_TURN) => {
                     if count == 0 {
-                        return Err("the gateway closed the connection".into());
+                        return Err("unavailable: the gateway closed the connection".into());
                     }
                     for reply in batch.drain(..) {
                         self.pass_reply(reply).await?;
                     }
-                    within_stall_time(self.socket.flush()).await?;
+                    self.write().await?;
                 }
                 message = self.socket.recv() => match message {
-                    Some(Ok(Message::Text(text))) => self.pass_request(text.as_bytes()).await?,
-                    Some(Ok(Message::Binary(bytes))) => self.pass_request(&bytes).await?,
+                    Some(Ok(Message::Text(text))) => self.pass_message(text.as_bytes()).await?,
+                    Some(Ok(Message::Binary(bytes))) => self.pass_message(&bytes).await?,
                     // The library has queued its pong. A client that never reads must not pile those up.
-                    Some(Ok(Message::Ping(_))) => within_stall_time(self.socket.flush()).await?,
+                    Some(Ok(Message::Ping(_))) => self.write().await?,
                     Some(Ok(Message::Pong(_))) => {}
-                    Some(Err(error)) => return Err(error.to_string()),
+                    Some(Err(error)) => return Err(format!("invalid: {error}")),
                     Some(Ok(Message::Close(_))) | None => return Err("the client closed the connection".into()),
                 },
             }
         }
+    }
+
+    /// A message is one request, or an array of requests that stand or fall one by one.
+    async fn pass_message(&mut self, text: &[u8]) -> Flow {
+        if !text.trim_ascii_start().starts_with(b"[") {
+            return self.pass_request(text).await;
+        }
+        let problem = match serde_json::from_slice::<Vec<&RawValue>>(text) {
+            Ok(requests) if requests.len() <= limits::BATCH => {
+                for request in requests {
+                    self.pass_request(request.get().as_bytes()).await?;
+                }
+                return Ok(());
+            }
+            Ok(_) => format!("an array may hold {} requests", limits::BATCH),
+            Err(error) => error.to_string(),
+        };
+        self.outbox.push(&json::Reply::Error { error: Problem::new(ProblemCode::Invalid, problem) });
+        self.write().await
     }
 
     async fn pass_request(&mut self, text: &[u8]) -> Flow {
@@ -145,7 +179,8 @@ impl Link {
                 }
                 _ => json::Reply::Error { error },
             };
-        within_stall_time(self.socket.send(text_of(&reply))).await
+        self.outbox.push(&reply);
+        self.write().await
     }
 
     async fn pass_reply(&mut self, mut reply: Reply) -> Flow {
@@ -177,41 +212,36 @@ impl Link {
                 json::Reply::Answer { id, answer: Answer::Error { error } }
             }
             // Skipping an update would leave a gap. The client resumes from its cursor.
-            (Err(error), _) => return Err(error.message),
+            (Err(error), _) => return Err(format!("unavailable: {}", error.message)),
         };
-        within_stall_time(self.socket.feed(text_of(&described))).await?;
+        self.outbox.push(&described);
         if let Some((number, cursor)) = advance
             && let Some(feed) = self.feeds.get_mut(number)
         {
             feed.cursor = Some(cursor);
         }
-        Ok(())
+        if self.outbox.is_full() { self.write().await } else { Ok(()) }
+    }
+
+    async fn write(&mut self) -> Flow {
+        match timeout(limits::STALL_TIME, self.outbox.write(&mut self.socket)).await {
+            Ok(written) => written.map_err(|error| error.to_string()),
+            Err(_) => {
+                Err(format!("slow: a write waited {} s for the client to read", limits::STALL_TIME.as_secs()))
+            }
+        }
     }
 
     /// Tells the client where to resume each subscription, and why the connection ends.
     async fn part(self, reason: String) -> Result<(), axum::Error> {
-        let Self { mut socket, feeds, requests, .. } = self;
+        let Self { mut socket, mut outbox, feeds, requests, .. } = self;
         drop(requests);
-        let said = async {
-            for Feed { id, cursor, .. } in feeds.into_open() {
-                let (next, error) =
-                    (cursor.map(|next| next.0), Problem::new(ProblemCode::Unavailable, &reason));
-                socket.feed(text_of(&json::Reply::FeedEnded { id, next, error })).await?;
-            }
-            socket.feed(text_of(&json::Reply::Goodbye { reason })).await
+        for Feed { id, cursor, .. } in feeds.into_open() {
+            let (next, error) = (cursor.map(|next| next.0), Problem::new(ProblemCode::Unavailable, &reason));
+            outbox.push(&json::Reply::FeedEnded { id, next, error });
         }
-        .await;
+        outbox.push(&json::Reply::Goodbye { reason });
+        let said = outbox.write(&mut socket).await;
         socket.close().await.and(said)
-    }
-}
-
-fn text_of(reply: &json::Reply) -> Message {
-    Message::text(serde_json::to_string(reply).expect("a reply is plain data"))
-}
-
-async fn within_stall_time(write: impl Future<Output = Result<(), axum::Error>>) -> Flow {
-    match timeout(limits::STALL_TIME, write).await {
-        Ok(written) => written.map_err(|error| error.to_string()),
-        Err(_) => Err(format!("slow reader: a write waited for {} s", limits::STALL_TIME.as_secs())),
     }
 }

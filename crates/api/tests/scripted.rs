@@ -188,5 +188,5 @@ async fn a_slow_reader_is_dropped_with_a_reason_and_its_cursor() {
         [&ended["type"], &ended["id"], &ended["next"]],
         [&json!("feed_ended"), &json!(7), &json!(next)]
     );
-    assert!(rig.receive().await["reason"].as_str().unwrap().starts_with("slow reader"));
+    assert!(rig.receive().await["reason"].as_str().unwrap().starts_with("slow:"));
 }

@@ -142,7 +142,7 @@ impl Reply {
                 Self::Feed { id, height: height.0, update: Update::describe(update, topic, catalog)? }
             }
             R::FeedEnded { id, next, reason } => {
-                Self::FeedEnded { id, next: Some(next.0), error: reason.into() }
+                Self::FeedEnded { id, next: (next.0 > 0).then_some(next.0), error: reason.into() }
             }
             R::Pong { id, time, height } => Self::Pong { id, time_ms: time, height: height.0 },
             R::Goodbye { ref reason } => Self::Goodbye { reason: reason.clone() },

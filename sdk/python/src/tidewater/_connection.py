@@ -13,6 +13,7 @@ from ._keys import SigningKey
 
 # Updates held for a subscriber that is not reading. Past that, it resumes from its cursor.
 _FEED_DEPTH = 1024
+_BATCH = 256
 _SWEEP_EVERY_S = 0.5
 
 Request: TypeAlias = dict[str, Any]
@@ -74,15 +75,16 @@ class Connection:
 
     async def read(self) -> NoReturn:
         while True:
-            reply = wire.decoder.decode(await self._socket.recv(decode=False))
+            replies = wire.decoder.decode(await self._socket.recv(decode=False))
             self.heard = True
-            self._deliver(reply)
+            for reply in replies:
+                self._deliver(reply)
 
     async def write(self) -> NoReturn:
         while True:
             await self._has_unsent.wait()
             while self._unsent:
-                await self._socket.send(self._unsent.popleft(), text=True)
+                await self._socket.send(self._next_batch(), text=True)
             self._has_unsent.clear()
 
     async def give_up_on_overdue_calls(self) -> NoReturn:
@@ -92,6 +94,14 @@ class Connection:
             now_s = asyncio.get_running_loop().time()
             for name in [name for name, (_, until_s) in self._calls.items() if until_s < now_s]:
                 self._finish(name, None)
+
+    def _next_batch(self) -> bytes:
+        batch: list[bytes] = []
+        room = wire.MAX_MESSAGE_BYTES - len(b"[")
+        while self._unsent and len(self._unsent[0]) < room and len(batch) < _BATCH:
+            room -= len(self._unsent[0]) + len(b",")
+            batch.append(self._unsent.popleft())
+        return b"[" + b",".join(batch) + b"]"
 
     def _next_id(self) -> int:
         while True:
@@ -109,7 +119,7 @@ class Connection:
 
     def _send(self, request: Request) -> None:
         message = wire.encode(request)
-        if len(message) > wire.MAX_MESSAGE_BYTES:
+        if len(message) + len(b"[]") > wire.MAX_MESSAGE_BYTES:
             # The gateway would close the connection, on every other message too.
             raise ValueError(f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
         self._unsent.append(message)

@@ -94,7 +94,7 @@ class Link:
 
     async def _use(self, gateway: str) -> None:
         socket = await connect(
-            f"wss://{gateway}/v1/ws",
+            f"wss://{gateway}/v1/ws?batch=true",
             ssl=self._tls,
             proxy=None,
             compression=None,
@@ -104,7 +104,7 @@ class Link:
         )
         try:
             async with asyncio.timeout(self.options.silence_s):
-                hello = wire.decoder.decode(await socket.recv())
+                hello = wire.decoder.decode(await socket.recv())[0]
             if not isinstance(hello, wire.Hello) or hello.version != wire.PROTOCOL_VERSION:
                 raise LeaveGateway(f"it began with {hello}")
             self.clock.observe(hello.height, hello.time_ms)

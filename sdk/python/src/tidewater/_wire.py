@@ -92,5 +92,5 @@ class Goodbye(Tagged):
 
 Reply: TypeAlias = Hello | LoggedIn | LoginFailed | Copy | Answer | Feed | FeedEnded | Pong | Error | Goodbye
 
-decoder: msgspec.json.Decoder[Reply] = msgspec.json.Decoder(Reply)
+decoder: msgspec.json.Decoder[list[Reply]] = msgspec.json.Decoder(list[Reply])
 encode = msgspec.json.Encoder().encode

@@ -52,8 +52,7 @@ class Peer:
 
         logged_in = False
         await self.reply("hello", version=1, challenge="00" * 32, **clock())
-        async for message in self.socket:
-            request = json.loads(message)
+        async for request in (request async for message in self.socket for request in json.loads(message)):
             if self.frozen:
                 continue
             if request["type"] == "login":
@@ -65,7 +64,7 @@ class Peer:
                 self.requests.put_nowait(request)
 
     async def reply(self, kind: str, **fields: object) -> None:
-        await self.socket.send(json.dumps({"type": kind, **fields}))
+        await self.socket.send(json.dumps([{"type": kind, **fields}]))
 
     async def request(self, kind: str) -> Json:
         while (request := await self.requests.get())["type"] == "unsubscribe" != kind:

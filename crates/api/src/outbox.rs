@@ -1,0 +1,48 @@
+//! The replies that one WebSocket has yet to write.
+
+use std::collections::VecDeque;
+
+use axum::extract::ws::{Message, WebSocket};
+use futures_util::SinkExt;
+use tidewater_json::Reply;
+
+/// It is written out as soon as it holds this much, so it never holds more than that and one reply.
+const FULL_BYTES: usize = 32 << 10;
+
+pub struct Outbox {
+    /// Whether the client asked for arrays of replies.
+    batch: bool,
+    texts: VecDeque<String>,
+    bytes: usize,
+}
+
+impl Outbox {
+    pub fn new(batch: bool) -> Self {
+        Self { batch, texts: VecDeque::new(), bytes: 0 }
+    }
+
+    pub fn push(&mut self, reply: &Reply) {
+        let text = serde_json::to_string(reply).expect("a reply is plain data");
+        self.bytes += text.len();
+        self.texts.push_back(text);
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.bytes >= FULL_BYTES
+    }
+
+    /// Safe to cancel: a reply leaves the outbox only once the socket has room for it.
+    pub async fn write(&mut self, socket: &mut WebSocket) -> Result<(), axum::Error> {
+        while !self.texts.is_empty() {
+            std::future::poll_fn(|context| socket.poll_ready_unpin(context)).await?;
+            let text = if self.batch {
+                format!("[{}]", Vec::from_iter(self.texts.drain(..)).join(","))
+            } else {
+                self.texts.pop_front().expect("it is not empty")
+            };
+            socket.start_send_unpin(Message::text(text))?;
+        }
+        self.bytes = 0;
+        socket.flush().await
+    }
+}
