@@ -3,6 +3,7 @@
 use tidewater_types::Height;
 use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::query::QueryError;
+use tokio::time::{Instant, sleep_until};
 
 use crate::backoff::Backoff;
 use crate::connection::Feed;
@@ -15,6 +16,8 @@ pub struct Subscription {
     cursor: Option<Height>,
     feed: Option<Feed>,
     backoff: Backoff,
+    /// Kept here, or a caller that keeps cancelling `next` would keep restarting the wait.
+    resume_at: Instant,
 }
 
 impl Sender {
@@ -25,8 +28,14 @@ impl Sender {
             (Some(_), _) | (None, Topic::Book(_)) => from,
             (None, _) => Some(Height(self.client().height().await?.0 + 1)),
         };
-        let mut subscription =
-            Subscription { sender: self.clone(), topic, cursor, feed: None, backoff: Backoff::new() };
+        let mut subscription = Subscription {
+            sender: self.clone(),
+            topic,
+            cursor,
+            feed: None,
+            backoff: Backoff::new(),
+            resume_at: Instant::now(),
+        };
         subscription.feed = self.client().shared.patiently(async { Ok(subscription.open().await) }).await?;
         Ok(subscription)
     }
@@ -43,7 +52,9 @@ impl Subscription {
     pub async fn next(&mut self) -> Result<(Height, Update), Error> {
         loop {
             let Some(feed) = &mut self.feed else {
-                self.backoff.wait().await;
+                if Instant::now() < self.resume_at {
+                    sleep_until(self.resume_at).await;
+                }
                 self.feed = self.open().await;
                 continue;
             };
@@ -66,6 +77,7 @@ impl Subscription {
                 _ => {}
             }
             self.feed = None;
+            self.resume_at = Instant::now() + self.backoff.next_wait();
         }
     }
 

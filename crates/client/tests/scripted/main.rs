@@ -192,6 +192,24 @@ async fn a_subscription_resumes_after_the_last_block_delivered() {
 }
 
 #[tokio::test]
+async fn a_subscription_resumes_even_if_every_wait_on_it_is_cancelled() {
+    let (sender, mut peer) = Venue::new(0).await.login().await;
+    let mut trades = sender.subscribe(TRADES, Some(Height(1))).await.unwrap();
+    let (id, _) = subscribed(&mut peer).await;
+    peer.reply(Reply::FeedEnded { id, next: Height(1), reason: QueryError::Busy });
+    let impatient = async {
+        for _ in 0..5_000 {
+            assert!(futures_util::FutureExt::now_or_never(trades.next()).is_none());
+            tokio::time::sleep(Duration::from_millis(5)).await;
+        }
+    };
+    tokio::select! {
+        _ = subscribed(&mut peer) => {}
+        () = impatient => panic!("it never resumed"),
+    }
+}
+
+#[tokio::test]
 async fn a_subscriber_that_falls_behind_misses_nothing() {
     let (sender, mut peer) = Venue::new(0).await.login().await;
     let mut trades = sender.subscribe(TRADES, Some(Height(1))).await.unwrap();

@@ -1,6 +1,7 @@
 """Streams that carry on from their cursor, at any gateway, with no gap or repeat."""
 
 import asyncio
+import time
 from typing import Any, Generic, Self, TypeVar, cast
 
 from . import _wire as wire
@@ -26,6 +27,8 @@ class Subscription(Generic[U]):
         self._is_book = topic["type"] == "book"
         self._stream: tuple[Connection, int, Feed] | None = None
         self._closed = False
+        # Kept here, or a caller that keeps cancelling its wait would keep restarting the back-off.
+        self._backoff, self._resume_at_s = Backoff(), 0.0
 
     @classmethod
     async def open(cls, link: Link, sender: int, topic: dict[str, Any], start: int | None) -> Self:
@@ -51,18 +54,19 @@ class Subscription(Generic[U]):
         return self
 
     async def __anext__(self) -> tuple[int, U]:
-        backoff = Backoff()
         while not self._closed:
             if self._stream is None:
-                await asyncio.sleep(backoff.next_wait_s())
+                if (wait_s := self._resume_at_s - time.monotonic()) > 0:
+                    await asyncio.sleep(wait_s)
                 self._subscribe(await self._link.connection())
                 continue
             connection, _, feed = self._stream
             reply = await feed.get()
             if isinstance(reply, wire.Feed):
-                self.cursor = reply.height + 1
+                self.cursor, self._backoff = reply.height + 1, Backoff()
                 return reply.height, cast(U, reply.update)
             self._unsubscribe()
+            self._resume_at_s = time.monotonic() + self._backoff.next_wait_s()
             if reply is not None:
                 self._heed(reply, connection)
         raise StopAsyncIteration

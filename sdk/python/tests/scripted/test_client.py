@@ -178,6 +178,17 @@ async def test_a_subscription_resumes_after_the_last_block_delivered(venue: Venu
         await update
 
 
+async def test_a_subscription_resumes_even_if_every_wait_on_it_is_cancelled(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    trades, subscribe = await sender.watch_trades("A", start=1), await peer.request("subscribe")
+    await peer.reply("feed_ended", id=subscribe["id"], next=1, error={"code": "busy", "message": "busy"})
+    resumed = asyncio.create_task(peer.request("subscribe"))
+    async with asyncio.timeout(30):
+        while not resumed.done():
+            with pytest.raises(TimeoutError):
+                await asyncio.wait_for(anext(trades), 0.001)
+
+
 async def test_a_subscriber_that_falls_behind_misses_nothing(venue: Venue) -> None:
     sender, peer = await venue.login()
     trades = await sender.watch_trades("A", start=1)

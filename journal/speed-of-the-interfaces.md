@@ -1,0 +1,43 @@
+# What each interface costs
+
+`cargo bench --bench clients` at 5c9ae9a, seven replicas on loopback with no injected delay, medians. The
+32-core machine had a load average between 40 and 140 from other work, so these figures only show where
+to look.
+
+| | Rust client | WebSocket | HTTP | Python SDK |
+|---|---|---|---|---|
+| one cancel | 2.9 ms | 3.2 ms | 4.2 ms | 3.6 ms |
+| cancels a second, many at once | 182,000 | 230,000 | 41,000 | 10,300 |
+| book, 1 level | 0.39 ms | 0.48 ms | 1.00 ms | 0.68 ms |
+| book, 1,000 levels | 0.58 ms | 1.6 ms | 2.9 ms | 2.6 ms |
+| 150 markets | 0.53 ms | 1.3 ms | 2.3 ms | 2.8 ms |
+| 20,000 open orders | 32 ms | 69 ms | 100 ms | 158 ms |
+| feed of 20,000 orders | 11 ms | 117 ms | | 194 ms |
+
+## Python's rate, the widest gap
+
+A profile put asyncio's task and timer for each message at the top, with the WebSocket library's work for
+each frame spread out below. CPU time of the client for one cancel, in three runs of 20,000 against a
+stand-in gateway that answers at once, on the same loaded machine:
+
+| version | µs |
+|---|---|
+| a task, a timer and a frame for each message (5c9ae9a) | 144, 109, 88 |
+| no task or timer unless the first copy fails | 95, 102, 92 |
+| that, and arrays of messages in both directions | 54, 79, 58 |
+
+I expected most from the first step, and it is within the noise. The arrays made the difference. They are
+part of the API rather than a trick inside the SDK, since any language with a slow WebSocket library pays
+the same. Replies come in arrays only on request, so that the simplest client stays simple.
+
+## HTTP's extra half millisecond
+
+Tokens are sealed rather than stored, so at first each request opened a connection to the gateway's thread
+and logged in on it: two round trips where WebSocket has one, which fits 1.00 ms against 0.48. A table of
+sessions by token would let clients make the server hold memory. Instead a TCP connection keeps the session
+of its last request, so the limit on connections bounds them. I have not measured the result.
+
+## Left
+
+A JSON feed costs about 6 µs a record, writing and reading together, ten times the binary one. Each decimal
+and symbol is a `String`, and serde buffers tagged objects when it reads them.
