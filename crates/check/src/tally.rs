@@ -23,9 +23,9 @@ impl Scope {
         if run.measured_us() <= 120 * SECOND_US { SECOND_US / 10 } else { SECOND_US }
     }
 
-    /// Retries that are due after the measured time count in its last step.
+    /// `at_us` must be in the measured time.
     pub fn step_number(run: &Run, at_us: Micros) -> u32 {
-        (at_us.saturating_sub(run.facts.start_us).min(run.measured_us() - 1) / Self::step_us(run)) as u32
+        ((at_us - run.facts.start_us) / Self::step_us(run)) as u32
     }
 
     pub fn step(run: &Run, at_us: Micros) -> Self {

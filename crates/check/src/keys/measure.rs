@@ -17,7 +17,7 @@ impl Case<'_> {
         if !self.run.is_measured(first.due_us) {
             return;
         }
-        for copy in &self.copies {
+        for copy in self.copies.iter().filter(|copy| self.run.is_measured(copy.due_us)) {
             self.measure_copy(copy, sender.group, tally);
         }
         if !self.executions.is_empty() {

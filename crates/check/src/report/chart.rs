@@ -118,7 +118,7 @@ fn round_up(value: f64) -> f64 {
 fn short(value: f64) -> String {
     let (scaled, suffix) = match value {
         1e6.. => (value / 1e6, "M"),
-        1e4.. => (value / 1e3, "k"),
+        1e3.. => (value / 1e3, "k"),
         _ => (value, ""),
     };
     format!("{}{suffix}", (scaled * 100.0).round() / 100.0)

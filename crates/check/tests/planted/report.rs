@@ -24,7 +24,8 @@ fn the_report_counts_keys_and_times_them_from_their_due_time() {
     let mut script = stale_fill();
     script.facts.start_us = T;
     script.facts.bursts.push(Burst { start_us: 1800 * MS, end_us: 1901 * MS, cancels: true });
-    script.refuse(3 * T, MAKER, client::Verdict::Refused(Refusal::KeyInFuture));
+    let refused = script.refuse(3 * T, MAKER, client::Verdict::Refused(Refusal::KeyInFuture));
+    script.answer(11 * T, &refused, client::Verdict::Refused(Refusal::KeyInFuture));
     let report = serde_json::to_value(script.report()).unwrap();
     assert_eq!(report["ok"], true);
     assert_eq!(report["violations"].as_object().unwrap().len(), 13);
