@@ -103,6 +103,11 @@ impl Lanes {
         }
     }
 
+    /// Whether the next anchor lacks batches of this lane.
+    pub fn is_awaited(&self, id: LaneId) -> bool {
+        self.lanes.get(&id).is_some_and(|lane| lane.end().seq < lane.needed)
+    }
+
     /// Takes the answer to a request, and says whether it helped.
     pub fn fetched(&mut self, id: LaneId, batches: Vec<Batch>, now_us: Micros) -> bool {
         let lane = self.touch(id, now_us);

@@ -181,9 +181,11 @@ impl Feed for ReplicaFeed {
             }
             (NodeId::Worker(_, shard), ToExecutor::Fetched { lane, batches }) => {
                 let Some(source) = self.sources.get_mut(usize::from(shard.0)) else { return };
+                let awaited = self.lanes.is_awaited(lane);
                 if self.lanes.fetched(lane, batches, now_us) {
                     source.made_progress();
-                    self.blocked_us = None;
+                    // Reading ahead in other lanes can go on for ever while one batch is gone for good.
+                    self.blocked_us.take_if(|_| awaited);
                 } else {
                     source.note_lack(from);
                 }
