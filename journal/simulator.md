@@ -1,0 +1,74 @@
+# The simulator, and what it found
+
+## Shape
+
+Every role is a state machine, so one event loop can run them all. Links are modelled as TCP gives them:
+ordered, losing messages only in a reset, each end learning of it in its own time. A cut holds packets back.
+Dropping single messages would have tested a network that the venue never sees.
+
+The fault model limits bad disks by which replicas have caught up, which no schedule can know beforehand. So
+faults are drawn as the run goes, and a kill that would leave the model is skipped.
+
+A seed took 0.27 core-seconds in a release build on a busy machine, with a flat profile: no function had over
+7%. Seeds that judge service need over 4 s of simulated time, because faults excuse a second either side, so I
+cut them from 16% of seeds to 10%. The tests' 300 seeds now take 15 s on four cores.
+
+## Bugs in the venue
+
+| seed, as numbered then | bug |
+|---|---|
+| 15 of the first 300 | A cold start deadlocked. Some replicas lacked batches that the others had pruned, and could move their own base only on the word of caught-up peers. There were none |
+| 2116 | The same, when the laggards had no newer snapshot and no block could be sealed to take one |
+| 3849, 6526 | Damage left a log with a commit index and no anchors. The primary panicked at every start |
+| 2559 | An executor waited for ever for a pruned batch, because reading ahead in other lanes counted as progress |
+| 1752 | A leader whose worker heard no peers kept leading, had no marks, and sealed blocks early: `late` |
+| 2054 | The leader's worker froze. The new leader waited out its patience again, and the gap was 261 ms |
+
+All six are fixed. Two findings are not:
+
+- **Faults on `global`.** 38 of about 120 seeds with one fault there broke `late` or `wrongly_throttled`, mostly
+  just after the excused second. Tripling the seal's patience still failed 28 of those 38. Blocks of at least
+  88 ms on top of that failed 9 of 38 fresh draws, which is no clear gain. I took both out again, and the seeds
+  still fail.
+- **A login can fail for good at a replica that is behind.** Seed 1729 logged in a sender that had just been
+  registered, through a cut-off executor, and was told that the key is unknown. No promise covers it, and the
+  simulated clients log in again.
+
+Three early failures were the simulator's own: a lag that went on delivering late after its end, a replica
+destroyed before the venue had ever started, and probes that superseded each other.
+
+## Planted bugs
+
+The first version had random storms and one ambush: keep three replicas in the dark, make the one in the
+overlap forget, and take the other three away. Failures in 300 seeds are below. Ten seeds then deadlocked with
+no bug planted, so for that column I count only other kinds of failure, or a clear excess.
+
+| bug | first version | now: a seed that catches it |
+|---|---|---|
+| `elect-a-stale-chain` | 37 forks | 5, a fork |
+| `elect-with-three` | 34 forks | 5, a fork |
+| `commit-with-three` | 18 forks | 16, a fork |
+| `cold-start-with-four` | 17 forks | 18, a fork |
+| `cold-start-with-five` | 5 forks | 6, a fork |
+| `vote-before-sync` | 7 forks | 6, a fork |
+| `ignore-checksums` | over 60 | 20, a primary cannot start |
+| `prune-without-snapshots` | 45 stuck | 17, no progress |
+| `seal-without-marks` | 10 late | 1, `late` |
+| `refuse-what-is-in-doubt` | 48 assertions, 2 `refused_but_executed` | 20, the assertion |
+| `vote-before-catch-up` | caught for the wrong reason | 19, a fork |
+| `receipt-before-sync` | caught for the wrong reason | 8, no progress |
+| `vote-without-batches` | missed | 10, no progress |
+| `rejoin-without-batches` | missed | 8, no progress |
+
+My first patches for two of them broke something else as well (one made reads fail, the other kept any restarted
+replica from rejoining), so I rewrote them. For the rest I added ambushes: destroy a minority that ran ahead, cut the power to slow disks, and destroy
+the holders the moment that a wiped replica claims to have caught up.
+
+Four were never caught:
+
+- Rejoining without the batches, but with the state. The executor's snapshots then make up for them. The patch
+  now drops that condition too.
+- Keeping a restarted worker's receipts. I ran it on the first version only, and then dropped it.
+- Counting a replaced incarnation's ballots, and counting a vote shown under a later promise. Neither forked in
+  4,000 seeds, even with an ambush that cuts off each new leader as it starts. They need several elections to
+  line up within a round trip. The model check finds both, which is the reason to have both tools.
