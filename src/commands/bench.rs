@@ -52,6 +52,9 @@ pub struct Args {
         help_heading = "On many machines"
     )]
     slice: Slice,
+    /// Keep senders off the cluster's last gateway, and read blocks through it. Give it to every step
+    #[arg(long, requires = "cluster", help_heading = "On many machines")]
+    spare_gateway: bool,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -74,7 +77,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
         write(path, "")?;
     }
     let history = || args.history.as_deref().context("this step needs --history");
-    let site = || Site::open(args.cluster.as_deref().context("this step needs --cluster")?).map(Arc::new);
+    let site = || open_site(&args).map(Arc::new);
     let start_us = u64::from(args.start.unwrap_or(0)) * 1_000_000;
     match args.step {
         None => {
@@ -109,6 +112,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
         }
     }
     Ok(ExitCode::SUCCESS)
+}
+
+fn open_site(args: &Args) -> Result<Site> {
+    let site = Site::open(args.cluster.as_deref().context("this step needs --cluster")?)?;
+    if args.spare_gateway { site.with_observer() } else { Ok(site) }
 }
 
 /// The child process of a local run.

@@ -26,8 +26,9 @@ impl Site {
     }
 
     /// Keeps the last gateway as the observer.
-    pub(crate) fn with_observer(self) -> Self {
-        Self { observer: self.gateways().next_back(), ..self }
+    pub fn with_observer(self) -> Result<Self> {
+        ensure!(self.file.gateways.len() > 1, "the cluster has only one gateway, so none can be spare");
+        Ok(Self { observer: self.gateways().next_back(), ..self })
     }
 
     /// Those that senders may use.

@@ -119,7 +119,7 @@ pub fn serve_as_generator() -> Result<()> {
         process::exit(2)
     });
     let job = Job {
-        site: Arc::new(Site::open(&briefing.cluster)?.with_observer()),
+        site: Arc::new(Site::open(&briefing.cluster)?.with_observer()?),
         population: Arc::new(Population::new(workload)),
         slice: Slice { index, count },
         history: &briefing.history,

@@ -87,7 +87,7 @@ fn play(
 ) -> Result<()> {
     let workload = &population.workload;
     cluster.wait_ready(STARTING)?;
-    let site = Arc::new(Site::open(&scratch.cluster)?.with_observer());
+    let site = Arc::new(Site::open(&scratch.cluster)?.with_observer()?);
 
     step(
         meter,
