@@ -109,6 +109,14 @@ pub struct Fill {
     pub taker: Party,
 }
 
+impl Fill {
+    /// The fill as `account` may see it, with nothing of any other account.
+    pub fn shown_to(self, account: AccountId) -> Self {
+        let show = |party: Party| if party.account == account { party } else { Party::HIDDEN };
+        Self { maker: show(self.maker), taker: show(self.taker), ..self }
+    }
+}
+
 /// One side of a fill. A liquidated taker has no order, and in auto-deleveraging neither side has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Party {

@@ -1,7 +1,7 @@
 //! Answers one query, from the engine or from history.
 
 use tidewater_engine::Engine;
-use tidewater_types::block::{Block, Party, Record};
+use tidewater_types::block::{Block, Record};
 use tidewater_types::disk::Disk;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Fate, Height, Key, Micros, SenderId};
@@ -82,15 +82,10 @@ impl Reader<'_> {
                 Err(_) => break,
             };
             for record in block.records().map_while(Result::ok) {
-                if let Record::Fill(mut fill) = record
+                if let Record::Fill(fill) = record
                     && (fill.maker.account == account || fill.taker.account == account)
                 {
-                    for party in [&mut fill.maker, &mut fill.taker] {
-                        if party.account != account {
-                            *party = Party::HIDDEN;
-                        }
-                    }
-                    fills.push((next, fill));
+                    fills.push((next, fill.shown_to(account)));
                 }
             }
             bytes += block.bytes();

@@ -1,8 +1,7 @@
 //! Finds a topic's records in a block, and turns them into what its subscribers may see.
 
 use borsh::BorshDeserialize;
-use tidewater_types::Action;
-use tidewater_types::block::{Party, Record};
+use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
 
 /// Each topic with the offset of each of its records in a block's body, in order. It is one flat
@@ -53,11 +52,6 @@ fn topics(record: &Record) -> [Option<Topic>; 3] {
         Record::Ran { account: Some(account), .. }
         | Record::Removed { account, .. }
         | Record::Insurance { account, .. } => one(Topic::Account(*account)),
-        // Whether an agent may go on reading an account must not depend on the record naming it.
-        Record::Ran { entry, .. } => match entry.action {
-            Action::Grant { account, .. } | Action::Revoke { account, .. } => one(Topic::Account(account)),
-            _ => [None; 3],
-        },
         _ => [None; 3],
     }
 }
@@ -66,11 +60,8 @@ fn topics(record: &Record) -> [Option<Topic>; 3] {
 pub fn update(topic: Topic, mut records: Vec<Record>) -> Update {
     if let Topic::Account(account) = topic {
         for record in &mut records {
-            let Record::Fill(fill) = record else { continue };
-            for party in
-                [&mut fill.maker, &mut fill.taker].into_iter().filter(|party| party.account != account)
-            {
-                *party = Party::HIDDEN;
+            if let Record::Fill(fill) = record {
+                *fill = fill.shown_to(account);
             }
         }
         return Update::Account(records);

@@ -99,7 +99,9 @@ impl Subscription {
                 let grant =
                     view.grants.iter().find(|grant| grant.agent == asker).ok_or(QueryError::Forbidden)?;
                 self.grant = Some(Grant { height: view.height, expires: grant.expires });
-                // A cursor in the future must not jump over the block that revokes it.
+                // A cursor ahead of the view must not jump over the block that revokes it, nor repeat
+                // what lies between.
+                self.first = self.first.max(self.next);
                 self.next = self.next.min(Height(view.height.0 + 1));
             }
             Answer::Error(error) => return Err(error),

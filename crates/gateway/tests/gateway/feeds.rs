@@ -181,6 +181,22 @@ fn an_account_sees_its_fills_without_the_other_side() {
     assert_eq!(rig.take_replies(), [Reply::Feed { id: 1, height: rig.height(), update }]);
 }
 
+#[test]
+fn a_stranger_cannot_write_to_an_accounts_feed() {
+    let mut rig = Rig::new();
+    subscribe(&mut rig, Topic::Account(ACCOUNT), None);
+    rig.run_ms(10);
+    rig.take_replies();
+    let grant = Action::Grant { account: ACCOUNT, agent: BOB, markets: Vec::new(), expires: None };
+    for action in [grant, Action::Revoke { account: ACCOUNT, agent: BOB }] {
+        let entry = Entry { sender: BOB, action, ..rig.cancel() };
+        let effect = Effect::Rejected(Rejection::NotAuthorised);
+        rig.records.push(Record::Ran { entry, account: None, effect });
+    }
+    rig.run_ms(10);
+    assert_eq!(rig.take_replies(), []);
+}
+
 fn watch_as_agent(rig: &mut Rig, expires: Option<UnixMillis>, from: Option<Height>) {
     rig.connect(AGENT, &[BOB]);
     rig.grants = vec![GrantView { agent: BOB, markets: Vec::new(), expires }];
@@ -216,6 +232,19 @@ fn a_cursor_in_the_future_does_not_outlive_a_revocation() {
     revoke(&mut rig);
     trade(&mut rig, 2..10);
     assert_eq!(received(&mut rig), (vec![], Some((from, QueryError::Forbidden))));
+}
+
+#[test]
+fn a_grant_checked_at_a_node_that_is_behind_repeats_nothing() {
+    let mut rig = Rig::new();
+    watch_as_agent(&mut rig, None, None);
+    trade(&mut rig, 1..4);
+    let action = Action::Grant { account: ACCOUNT, agent: BOB, markets: Vec::new(), expires: None };
+    let entry = Entry { action, ..rig.cancel() };
+    rig.records.push(Record::Ran { entry, account: Some(ACCOUNT), effect: Effect::Done });
+    rig.view_lag = 3;
+    trade(&mut rig, 4..6);
+    assert_eq!(received(&mut rig), (vec![1, 2, 3, 4, 5], None));
 }
 
 #[test]

@@ -63,6 +63,8 @@ pub struct Rig {
     pub sealing: bool,
     /// How far the executors trail the venue's clock.
     pub backlog_ms: u64,
+    /// How many blocks the next view of an account trails the newest.
+    pub view_lag: u64,
     pub faults: BTreeMap<NodeId, Fault>,
     pub dialled: BTreeSet<NodeId>,
     pub attached: BTreeSet<NodeId>,
@@ -75,6 +77,8 @@ pub struct Rig {
     /// Alice owns every account, and these are its agents.
     pub grants: Vec<GrantView>,
     pub fates: BTreeMap<(SenderId, Key), Fate>,
+    /// What only a follower remembers.
+    pub archived: BTreeMap<(SenderId, Key), Fate>,
     pub submissions: Vec<(NodeId, Submission)>,
     pub marks: BTreeMap<NodeId, Option<Height>>,
     pub queried: Vec<(NodeId, Query)>,
@@ -105,6 +109,7 @@ impl Rig {
             now: Now { mono_us: 0, wall_ms: 5 },
             sealing: true,
             backlog_ms: 0,
+            view_lag: 0,
             faults: BTreeMap::new(),
             dialled: BTreeSet::new(),
             attached: BTreeSet::new(),
@@ -114,6 +119,7 @@ impl Rig {
             records: Vec::new(),
             grants: Vec::new(),
             fates: BTreeMap::new(),
+            archived: BTreeMap::new(),
             submissions: Vec::new(),
             marks: BTreeMap::new(),
             queried: Vec::new(),
@@ -314,11 +320,11 @@ impl Rig {
                 self.hear(node, ToGateway::Identified(found));
             }
             Message::Executor(ToExecutor::LookUp(keys)) => {
-                let notice = |(sender, key)| Notice { sender, key, fate: self.fate(sender, key) };
+                let notice = |(sender, key)| Notice { sender, key, fate: self.fate(node, sender, key) };
                 self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));
             }
             Message::Executor(ToExecutor::Query { id, asker, query }) => {
-                let answer = self.answer(asker, &query).unwrap_or_else(Answer::Error);
+                let answer = self.answer(node, asker, &query).unwrap_or_else(Answer::Error);
                 self.queried.push((node, query));
                 self.hear(node, ToGateway::Answer { id, answer });
             }
@@ -329,19 +335,20 @@ impl Rig {
         }
     }
 
-    fn fate(&self, sender: SenderId, key: Key) -> Fate {
+    fn fate(&self, node: NodeId, sender: SenderId, key: Key) -> Fate {
         let unseen = if key.deadline() < self.venue_ms() { Fate::NeverRan } else { Fate::Unseen };
-        self.fates.get(&(sender, key)).copied().unwrap_or(unseen)
+        let archived = self.archived.get(&(sender, key)).filter(|_| matches!(node, NodeId::Follower(_)));
+        archived.or(self.fates.get(&(sender, key))).copied().unwrap_or(unseen)
     }
 
-    fn answer(&self, asker: SenderId, query: &Query) -> Result<Answer, QueryError> {
+    fn answer(&mut self, node: NodeId, asker: SenderId, query: &Query) -> Result<Answer, QueryError> {
         let block = |height: Height| match self.blocks.get(height.0 as usize - 1) {
             _ if height < self.oldest_kept => Err(QueryError::TooOld),
             block => block.cloned().ok_or(QueryError::NotFound),
         };
         let height = self.height();
         Ok(match *query {
-            Query::Fate { key } => Answer::Fate(self.fate(asker, key)),
+            Query::Fate { key } => Answer::Fate(self.fate(node, asker, key)),
             Query::Header { height: wanted } => Answer::Header(block(wanted.unwrap_or(height))?.header),
             Query::Block { height } => Answer::Block(block(height)?),
             Query::Book { market: market @ MarketId(0..2), .. } => {
@@ -351,7 +358,7 @@ impl Rig {
                 Answer::Account(AccountView {
                     id: account,
                     owner: ALICE,
-                    height,
+                    height: Height(height.0 - mem::take(&mut self.view_lag)),
                     balance: Money(0),
                     equity: Money(0),
                     initial_margin: Money(0),
