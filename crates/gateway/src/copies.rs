@@ -21,14 +21,14 @@ use tidewater_types::peer::{Decline, Notice, ToExecutor};
 use tidewater_types::{Entry, Fate, Height, HolderId, Micros, NodeId, Refusal};
 
 use crate::dispatch::Dispatch;
-use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
+use crate::limits::{MAX_COPIES_PER_KEY, MAX_OVERDUE_PER_HOLDER, MAX_PENDING, QUIET_PENDING};
 use crate::peers::Failure;
 use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
 use crate::tally::Tally;
 use crate::venue::Venue;
-use crate::{ConnectionId, shape};
+use crate::{ConnectionId, Map, shape};
 
 /// Copies checked on in one turn.
 const COPIES_PER_TURN: usize = 4096;
@@ -47,6 +47,8 @@ pub struct Copies {
     lookups_at_us: Micros,
     lookups_at_next_block: Vec<Ticket>,
     same_key: Vec<Ticket>,
+    /// How many of each holder's waiting copies came after their deadline.
+    overdue: Map<HolderId, u32>,
     pub tally: Tally,
 }
 
@@ -68,6 +70,7 @@ impl Copies {
             lookups_at_us: 0,
             lookups_at_next_block: Vec::new(),
             same_key: Vec::new(),
+            overdue: Map::default(),
             tally: Tally::default(),
         }
     }
@@ -79,7 +82,8 @@ impl Copies {
     pub fn submit(&mut self, connection: ConnectionId, id: u32, entry: Entry, cx: &mut Context) {
         self.tally.received += 1;
         let arrived = cx.venue.published();
-        let holder = match self.accept(connection, &entry, cx) {
+        let overdue = entry.key.deadline() < cx.venue.committed_time();
+        let holder = match self.accept(connection, &entry, overdue, cx) {
             Ok(holder) => holder,
             Err(refusal) => {
                 let verdict = Verdict::Refused(refusal);
@@ -87,7 +91,6 @@ impl Copies {
                 return cx.sessions.reply(connection, Reply::Copy { id, arrived, verdict });
             }
         };
-        let overdue = entry.key.deadline() < cx.venue.committed_time();
         let ticket = self.pending.insert(Copy {
             connection,
             id,
@@ -97,6 +100,7 @@ impl Copies {
             entry,
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
+            overdue,
             in_doubt: false,
             duplicate: overdue,
             insist: false,
@@ -110,18 +114,27 @@ impl Copies {
         }
     }
 
-    fn accept(&self, connection: ConnectionId, entry: &Entry, cx: &mut Context) -> Result<HolderId, Refusal> {
+    fn accept(
+        &mut self,
+        connection: ConnectionId,
+        entry: &Entry,
+        overdue: bool,
+        cx: &mut Context,
+    ) -> Result<HolderId, Refusal> {
         let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
         let holder = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
-        if self.pending.len() >= if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 } {
+        let room = if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 };
+        // Not `Invalid`, which tells a client that the message itself can never run.
+        if self.pending.len() >= room
+            || self.pending.of_key(entry.sender, entry.key).count() >= MAX_COPIES_PER_KEY
+            || overdue && self.overdue.get(&holder) == Some(&MAX_OVERDUE_PER_HOLDER)
+        {
             return Err(Refusal::Unavailable);
         }
-        if self.pending.of_key(entry.sender, entry.key).count() >= MAX_COPIES_PER_KEY {
-            return Err(Refusal::Invalid(format!(
-                "{MAX_COPIES_PER_KEY} copies of this key are waiting already"
-            )));
+        if overdue {
+            *self.overdue.entry(holder).or_default() += 1;
         }
         session.pending += 1;
         Ok(holder)
@@ -217,6 +230,9 @@ impl Copies {
     fn finish(&mut self, ticket: Ticket, verdict: Verdict, cx: &mut Context) {
         let copy = self.pending.remove(ticket).expect("the caller found it");
         assert!(!(copy.in_doubt && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
+        if copy.overdue {
+            self.overdue.entry(copy.holder).and_modify(|count| *count -= 1);
+        }
         self.tally.count(&verdict);
         if let Verdict::Outcome { duplicate: false, .. } = verdict {
             self.tally.time(copy.entry.action.class(), cx.now.mono_us.saturating_sub(copy.arrived_us));
@@ -278,11 +294,13 @@ impl Copies {
                     if copy.may_run() { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
                 self.finish(ticket, verdict, cx);
             } else {
-                // A notice is on its way for what was sent. Asking would only slow a slow executor more.
-                let expects_notice = matches!(copy.stage, Stage::Held | Stage::Sent(_))
-                    && copy.entry.key.deadline() >= cx.venue.committed_time()
-                    && now_us < copy.since_us + LOST_AFTER_PATIENCES * cx.venue.patience_us;
-                if !expects_notice {
+                // Word is on its way for what was sent or asked. Asking would only slow a slow executor more.
+                let expects_word = match copy.stage {
+                    Stage::Held | Stage::Sent(_) => copy.entry.key.deadline() >= cx.venue.committed_time(),
+                    Stage::Overdue => true,
+                    Stage::Parked | Stage::Acked => false,
+                };
+                if !expects_word || now_us >= copy.since_us + LOST_AFTER_PATIENCES * cx.venue.patience_us {
                     self.look_up(ticket);
                 }
                 self.checks.push_back((now_us + cx.venue.patience_us, ticket));

@@ -20,6 +20,8 @@ pub const MAX_PENDING: usize = 1 << 20;
 pub const QUIET_PENDING: u32 = 32;
 /// Copies of one key that wait for a verdict at one gateway.
 pub const MAX_COPIES_PER_KEY: usize = 64;
+/// Copies of one holder that came after their deadline, and wait for a look-up. They meet no admission.
+pub const MAX_OVERDUE_PER_HOLDER: u32 = 1024;
 /// Markets in one grant.
 pub const MAX_GRANT_MARKETS: usize = 1024;
 

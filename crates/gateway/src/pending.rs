@@ -46,6 +46,8 @@ pub struct Copy {
     pub stage: Stage,
     /// When it entered its stage.
     pub since_us: Micros,
+    /// It came after its key's deadline.
+    pub overdue: bool,
     /// It was sent to a worker that never said what became of it. It must never be refused.
     pub in_doubt: bool,
     /// Its fate rides on another copy, which may have gone through another gateway.

@@ -1,6 +1,7 @@
 //! What becomes of a copy while no node fails.
 
-use tidewater_gateway::limits::MAX_COPIES_PER_KEY;
+use tidewater_gateway::ConnectionId;
+use tidewater_gateway::limits::{MAX_COPIES_PER_KEY, MAX_OVERDUE_PER_HOLDER};
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::peer::Decline;
@@ -145,7 +146,31 @@ fn only_so_many_copies_of_one_key_may_wait() {
     for id in 0..=MAX_COPIES_PER_KEY {
         rig.submit(id as u32, &entry);
     }
-    assert!(matches!(rig.verdicts()[..], [(64, Verdict::Refused(Refusal::Invalid(_)))]));
+    assert_eq!(rig.verdicts(), [(64, Verdict::Refused(Refusal::Unavailable))]);
+}
+
+#[test]
+fn keys_past_their_deadline_cannot_fill_the_gateway() {
+    let mut rig = Rig::new();
+    rig.connect(ConnectionId(2), &[BOB]);
+    let created = rig.venue_ms() - 60_000;
+    let old = |rig: &mut Rig, id: u32| Entry { key: Key::new(created, id.into()), ..rig.cancel() };
+    for _ in 0..2 {
+        // No look-up is answered until time passes.
+        for id in 0..=MAX_OVERDUE_PER_HOLDER {
+            let entry = old(&mut rig, id);
+            rig.gateway.handle_request(rig.now, CLIENT, Request::Submit { id, entry });
+        }
+        let entry = Entry { sender: BOB, ..old(&mut rig, 0) };
+        rig.gateway.handle_request(rig.now, ConnectionId(2), Request::Submit { id: 0, entry });
+        rig.submit_cancel(0);
+        rig.submission();
+        rig.run_ms(5);
+        let mut verdicts = rig.verdicts();
+        assert_eq!(verdicts.remove(0), (MAX_OVERDUE_PER_HOLDER, Verdict::Refused(Refusal::Unavailable)));
+        assert_eq!(verdicts.len(), MAX_OVERDUE_PER_HOLDER as usize + 1);
+        assert!(verdicts.iter().all(|(_, verdict)| *verdict == Verdict::Expired));
+    }
 }
 
 #[test]
