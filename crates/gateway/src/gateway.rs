@@ -8,7 +8,7 @@ use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Layout;
 use tidewater_types::{
-    FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, ReplicaId, SenderId, UnixMillis,
+    Fate, FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, ReplicaId, SenderId, UnixMillis,
 };
 
 use crate::copies::{Context, Copies};
@@ -324,13 +324,25 @@ impl Machine for Gateway {
                 self.venue.hear_time(now, time);
                 self.notices(now, notices);
             }
-            ToGateway::Fates(notices) => self.notices(now, notices),
+            ToGateway::Fates(mut notices) => {
+                if let Some(archive) = self.routes.archive(from) {
+                    let forgotten = notices.extract_if(.., |notice| notice.fate == Fate::TooOld);
+                    let keys: Vec<_> = forgotten.map(|notice| (notice.sender, notice.key)).collect();
+                    if !keys.is_empty() {
+                        out.send(archive, ToExecutor::LookUp(keys));
+                    }
+                }
+                self.notices(now, notices);
+            }
             ToGateway::Identified(keys) => self.logins.identified(now.mono_us, keys, &mut self.sessions),
             ToGateway::Share { id, rates_per_s } => self.answer(now, id, Answer::Share(rates_per_s)),
-            ToGateway::Answer { id, answer } if self.queries.is_with(id, from) => {
-                self.answer(now, id, answer)
+            ToGateway::Answer { id, .. } if !self.queries.is_with(id, from) => {}
+            ToGateway::Answer { id, answer: Answer::Fate(Fate::TooOld) }
+                if self.routes.archive(from).is_some() =>
+            {
+                self.queries.refer(id)
             }
-            ToGateway::Answer { .. } => {}
+            ToGateway::Answer { id, answer } => self.answer(now, id, answer),
             ToGateway::Block(block) => self.feeds.shelf.streamed(from, block, out),
             ToGateway::BlocksEnded { .. } => self.feeds.shelf.stream_ended(now.mono_us, from),
         }

@@ -37,6 +37,8 @@ struct Asked {
     question: Question,
     since_us: Micros,
     sent_to: Option<NodeId>,
+    /// It is a look-up of a key that the executor no longer keeps.
+    forgotten: bool,
 }
 
 #[derive(Default)]
@@ -95,7 +97,8 @@ impl Queries {
         if let Some(count) = self.in_flight(&question) {
             *count += 1;
         }
-        self.asked.insert(self.next_id, Asked { question, since_us: now_us, sent_to: None });
+        self.asked
+            .insert(self.next_id, Asked { question, since_us: now_us, sent_to: None, forgotten: false });
         self.next_id += 1;
     }
 
@@ -117,6 +120,14 @@ impl Queries {
     /// Whether `id` is waiting for an answer from `node`.
     pub fn is_with(&self, id: u64, node: NodeId) -> bool {
         self.asked.get(&id).is_some_and(|asked| asked.sent_to == Some(node))
+    }
+
+    /// Makes [`Self::poll`] send the look-up `id` to the follower, which may keep more history.
+    pub fn refer(&mut self, id: u64) {
+        if let Some(asked) = self.asked.get_mut(&id) {
+            (asked.sent_to, asked.forgotten) = (None, true);
+            self.route_from = self.route_from.min(id);
+        }
     }
 
     /// The oldest query, if it has waited too long: `unsent_us` for a node to ask, or else the timeout.
@@ -148,7 +159,7 @@ impl Queries {
             asked.sent_to = match query {
                 Query::Share => routes.worker(routes.shard(*holder)),
                 // A follower may be behind an outcome that this gateway has already given.
-                Query::Fate { .. } => routes.executor(),
+                Query::Fate { .. } if !asked.forgotten => routes.executor(),
                 _ => routes.reader(),
             };
             match asked.sent_to {

@@ -56,6 +56,11 @@ impl Routes {
         self.follower.current().or(self.executor())
     }
 
+    /// The follower, which may remember a key that `asked` has forgotten.
+    pub fn archive(&self, asked: NodeId) -> Option<NodeId> {
+        self.follower.current().filter(|&follower| follower != asked)
+    }
+
     /// The group that `node` belongs to.
     pub fn peers_of(&mut self, node: NodeId) -> Option<&mut Peers> {
         match node {

@@ -2,7 +2,7 @@
 
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
-use tidewater_types::client::{Reply, Request};
+use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 
@@ -33,6 +33,23 @@ fn each_query_goes_to_the_node_that_knows() {
     rig.run_ms(150);
     rig.send(CLIENT, ask(ALICE, NEWEST));
     assert_eq!(rig.queried.pop(), Some((executor(0), NEWEST)));
+}
+
+#[test]
+fn a_key_that_the_executor_has_forgotten_is_looked_up_at_the_follower() {
+    let mut rig = Rig::with_follower(Some(FollowerId(4)));
+    let created = rig.venue_ms() - 60_000;
+    let [kept, lost] = [1, 2].map(|n| Entry { key: Key::new(created, n), ..rig.cancel() });
+    rig.archived.insert((ALICE, kept.key), ran(&kept));
+    for (entry, fate, verdict) in [(&kept, ran(&kept), outcome(true)), (&lost, Fate::TooOld, Verdict::TooOld)]
+    {
+        rig.fates.insert((ALICE, entry.key), Fate::TooOld);
+        rig.send(CLIENT, ask(ALICE, Query::Fate { key: entry.key }));
+        assert_eq!(rig.take_replies(), [Reply::Answer { id: 1, answer: Answer::Fate(fate) }]);
+        rig.submit(2, entry);
+        rig.run_ms(5);
+        assert_eq!(rig.verdicts(), [(2, verdict)]);
+    }
 }
 
 #[test]
