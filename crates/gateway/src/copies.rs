@@ -35,7 +35,7 @@ const COPIES_PER_TURN: usize = 4096;
 /// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
 const LOOKUP_EVERY_US: Micros = 1_000;
 const LOOKUPS_AT_ONCE: usize = 512;
-/// A copy that a healthy worker took is sent again if it is still unseen after this many patiences.
+/// A copy is looked up after this many patiences, even if word of it should be on its way.
 const LOST_AFTER_PATIENCES: u64 = 20;
 
 pub struct Copies {
@@ -96,6 +96,8 @@ impl Copies {
             id,
             arrived,
             arrived_us: cx.now.mono_us,
+            arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
+            passed_over: 0,
             holder,
             entry,
             stage: if overdue { Stage::Overdue } else { Stage::Held },
@@ -203,10 +205,6 @@ impl Copies {
                 (copy.duplicate, copy.insist) = (false, true);
                 return self.hold(ticket, cx);
             }
-            Stage::Sent(_) if patiences >= LOST_AFTER_PATIENCES => {
-                copy.in_doubt = true;
-                return self.hold(ticket, cx);
-            }
             _ => {}
         }
         // Notices go only to the gateway whose copy ran, so a duplicate has to keep asking.
@@ -289,7 +287,12 @@ impl Copies {
             };
             let Some(copy) = self.pending.get(ticket) else { continue };
             let stranded = copy.stage == Stage::Held && now_us >= copy.since_us + cx.venue.outage_us;
-            if stranded || !cx.venue.is_live(cx.now) {
+            // Blocks and heartbeats still come when only what this gateway sends is being lost. A slow
+            // executor is another matter, so this counts only once it has run the commits of that time.
+            let uncommitted = matches!(copy.stage, Stage::Held | Stage::Sent(_) | Stage::Parked);
+            copy.passed_over += u8::from(uncommitted && cx.venue.committed_time() > copy.arrived_time);
+            let lost = Micros::from(copy.passed_over) * cx.venue.patience_us >= cx.venue.outage_us;
+            if stranded || lost || !cx.venue.is_live(cx.now) {
                 let verdict =
                     if copy.may_run() { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
                 self.finish(ticket, verdict, cx);

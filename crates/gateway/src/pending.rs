@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use tidewater_types::{Entry, Height, HolderId, Key, Micros, NodeId, SenderId};
+use tidewater_types::{Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis};
 
 use crate::ConnectionId;
 use crate::limits::MAX_PENDING;
@@ -41,6 +41,10 @@ pub struct Copy {
     pub id: u32,
     pub arrived: Height,
     pub arrived_us: Micros,
+    /// The venue's clock at that moment.
+    pub arrived_time: UnixMillis,
+    /// How many checks have found it uncommitted although later commits had run.
+    pub passed_over: u8,
     pub holder: HolderId,
     pub entry: Entry,
     pub stage: Stage,

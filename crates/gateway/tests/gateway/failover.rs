@@ -152,6 +152,19 @@ fn without_a_quorum_every_copy_is_answered() {
 }
 
 #[test]
+fn a_gateway_that_hears_the_venue_but_is_not_heard_says_so() {
+    let mut rig = Rig::new();
+    rig.submit_cancel(1);
+    let acked = rig.submit_cancel(2);
+    rig.notify(&acked, Fate::Committed { content: acked.action.fingerprint() });
+    assert_eq!(rig.verdicts(), [(2, Verdict::Ack)]);
+    rig.run_ms(900);
+    assert_eq!(rig.verdicts(), []);
+    rig.run_ms(400);
+    assert_eq!(rig.verdicts(), [(1, Verdict::InDoubt)]);
+}
+
+#[test]
 fn a_gateway_that_was_paused_blames_nobody() {
     let mut rig = Rig::new();
     rig.submit_cancel(1);
