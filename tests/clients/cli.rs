@@ -81,7 +81,8 @@ async fn an_operator() {
     for line in ["fund-insurance 10", "weight carol 3", "capacity 50000", "budgets 10 40 30 20"] {
         ok(&format!("operator {line}"));
     }
-    let policy = ok("policy");
+    assert!(!ok("policy").contains("weight"), "another holder's weight is private");
+    let policy = ok("policy --as operator");
     for expected in ["50000 messages", "exit 10%, cancel 40%, make 30%, take 20%", "holder 5 has weight 3"] {
         assert_says(&policy, expected);
     }

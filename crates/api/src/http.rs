@@ -235,7 +235,7 @@ async fn share(caller: Caller) -> Answered {
     ask(caller, Query::Share).await
 }
 
-/// The venue's capacity, budgets and weights
+/// The venue's capacity and budgets, and the caller's weight, or to the operator everyone's
 #[utoipa::path(get, path = "/v1/policy", responses(Answers))]
 async fn policy(caller: Caller) -> Answered {
     ask(caller, Query::Policy).await

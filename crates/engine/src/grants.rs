@@ -74,10 +74,12 @@ impl Grants {
     /// In order of agent.
     pub fn views(&self, account: AccountId) -> impl Iterator<Item = GrantView> {
         let agents = self.in_force.range((account, SenderId(0))..=(account, SenderId(u32::MAX)));
-        agents.filter_map(|&(account, agent)| {
-            let Terms { markets, expires } = self.terms(account, agent)?.clone();
-            Some(GrantView { agent, markets, expires })
-        })
+        agents.filter_map(|&(account, agent)| self.view(account, agent))
+    }
+
+    pub fn view(&self, account: AccountId, agent: SenderId) -> Option<GrantView> {
+        let Terms { markets, expires } = self.terms(account, agent)?.clone();
+        Some(GrantView { agent, markets, expires })
     }
 
     pub fn grant(

@@ -7,6 +7,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::query::{
     AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
 };
+use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, MarketId, Money, SenderId, Side};
 
 use crate::Engine;
@@ -21,14 +22,14 @@ impl Engine {
             Query::Markets => Ok(Answer::Markets(self.market_views())),
             Query::Book { market, depth } => self.book_view(market, depth).map(Answer::Book),
             Query::Account { account } => {
-                self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(account)))
+                self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(asker, account)))
             }
             Query::OpenOrders { account, after } => {
                 self.check_reader(asker, account).map(|()| self.open_orders(account, after))
             }
             Query::Audit if asker == SenderId::OPERATOR => Ok(Answer::Audit(self.audit())),
             Query::Audit => Err(QueryError::Forbidden),
-            Query::Policy => Ok(Answer::Policy(self.policy.clone())),
+            Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
             Query::Fate { .. }
             | Query::Fills { .. }
             | Query::Share
@@ -43,6 +44,13 @@ impl Engine {
     fn check_reader(&self, asker: SenderId, account: AccountId) -> Result<(), QueryError> {
         self.ledger.owner(account).map_err(|_| QueryError::NotFound)?;
         if self.may_read(asker, account) { Ok(()) } else { Err(QueryError::Forbidden) }
+    }
+
+    /// A holder's weight is its own business and the operator's.
+    fn policy_view(&self, asker: SenderId) -> Policy {
+        let (Policy { capacity, budgets, weights }, own) = (&self.policy, self.senders.holder(asker));
+        let shown = weights.iter().filter(|(holder, _)| asker == SenderId::OPERATOR || own == Some(*holder));
+        Policy { capacity: *capacity, budgets: *budgets, weights: shown.copied().collect() }
     }
 
     fn market_views(&self) -> Vec<MarketView> {
@@ -78,7 +86,12 @@ impl Engine {
         views.collect()
     }
 
-    fn account_view(&self, account: AccountId) -> AccountView {
+    fn account_view(&self, asker: SenderId, account: AccountId) -> AccountView {
+        let mut grants: Vec<_> = self.grants.views(account).take(PAGE).collect();
+        // A gateway lets an agent follow the account by the terms that it finds here.
+        if grants.last().is_some_and(|last| last.agent < asker) {
+            grants.extend(self.grants.view(account, asker));
+        }
         let standing = self.ledger.appraise(&self.markets, account);
         AccountView {
             id: account,
@@ -90,7 +103,7 @@ impl Engine {
             maintenance_margin: Money(standing.maintenance),
             open_orders: self.ledger.open_orders(account),
             positions: self.position_views(account),
-            grants: self.grants.views(account).take(PAGE).collect(),
+            grants,
         }
     }
 

@@ -51,8 +51,12 @@ impl Senders {
         self.table.by_id(*public_key).map(|row| row.identity)
     }
 
+    pub fn holder(&self, sender: SenderId) -> Option<HolderId> {
+        self.table.get(sender.0).map(|row| row.identity.holder)
+    }
+
     pub fn is_holder(&self, holder: HolderId) -> bool {
-        self.table.get(holder.0).is_some_and(|row| row.identity.holder == holder)
+        self.holder(SenderId(holder.0)) == Some(holder)
     }
 
     /// Registers a holder.

@@ -52,7 +52,7 @@ pub enum Command {
     },
     /// Show your current share of each class
     Share(Venue),
-    /// Show the venue's capacity, budgets and weights
+    /// Show the venue's capacity and budgets, and your weight, or to the operator everyone's
     Policy(Venue),
     /// Show your sender number, holder and public key
     Whoami(Venue),

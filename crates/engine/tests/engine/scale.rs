@@ -221,3 +221,21 @@ fn the_largest_positions_in_every_market_survive_the_largest_moves() {
     }
     assert_eq!(open_interest(&venue, 1), 0);
 }
+
+#[test]
+fn an_agent_sees_its_own_grant_however_many_come_before_it() {
+    let mut venue = Venue::new();
+    let (owner, account) = venue.open(RICH);
+    let agents: Vec<_> = (0..PAGE + 2).map(|_| venue.onboard()).collect();
+    for &agent in &agents {
+        venue.send(owner, Action::Grant { account, agent, markets: Vec::new(), expires: None });
+    }
+    venue.seal();
+    let shown = |asker| match venue.engine.query(asker, &Query::Account { account }) {
+        Some(Answer::Account(view)) => Vec::from_iter(view.grants.iter().map(|grant| grant.agent)),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(shown(owner), agents[..PAGE]);
+    assert_eq!(shown(agents[PAGE - 1]), agents[..PAGE]);
+    assert_eq!(shown(agents[PAGE + 1]), [&agents[..PAGE], &agents[PAGE + 1..]].concat());
+}

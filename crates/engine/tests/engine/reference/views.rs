@@ -16,8 +16,11 @@ impl Reference {
     pub fn answers(&self, asker: SenderId) -> Vec<(Query, Answer)> {
         let exchange = &self.exchange;
         let forbidden = Answer::Error(QueryError::Forbidden);
+        let mut policy = exchange.policy.clone();
+        let own = exchange.senders.get(asker.0 as usize).map(|&(_, holder)| holder);
+        policy.weights.retain(|&(holder, _)| asker.0 == 0 || Some(holder) == own);
         let mut answers = vec![
-            (Query::Policy, Answer::Policy(exchange.policy.clone())),
+            (Query::Policy, Answer::Policy(policy)),
             (Query::Markets, Answer::Markets(self.audit().markets)),
             (Query::Audit, if asker.0 == 0 { Answer::Audit(self.audit()) } else { forbidden.clone() }),
         ];
