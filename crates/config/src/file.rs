@@ -1,7 +1,6 @@
 //! The cluster file. Replicas, gateways and followers are numbered from 0 in the order written.
 
 use std::collections::BTreeMap;
-use std::fs;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -9,7 +8,7 @@ use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Digest, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec};
 
-use crate::{Address, Error, Folder, check, keys, read_toml};
+use crate::{Address, Error, Folder, check, durable, keys, read_toml};
 
 /// The version of the file's format.
 pub const VERSION: u32 = 1;
@@ -119,11 +118,7 @@ impl ClusterFile {
         let path = folder.cluster_file();
         check::cluster(self).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
         let text = toml::to_string(self).map_err(Error::at(&path))?;
-        let draft = path.with_extension("draft");
-        fs::create_dir_all(folder.path())
-            .and_then(|()| fs::write(&draft, text))
-            .and_then(|()| fs::rename(&draft, &path))
-            .map_err(Error::at(&path))
+        durable::replace(&path, &text)
     }
 
     pub fn layout(&self) -> Layout {

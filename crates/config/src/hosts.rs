@@ -11,7 +11,7 @@ use tidewater_types::{FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
 use crate::tls::Authority;
 use crate::{
     Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, VERSION, Worker,
-    check, keys, read_toml,
+    check, durable, keys, read_toml,
 };
 
 /// How many followers one node feeds while all is well.
@@ -96,12 +96,12 @@ impl HostList {
             return Err(Error::at(&folder.cluster_file())(problem));
         }
         let authority = Authority::open(folder)?;
+        let ca = fs::read_to_string(folder.ca_certificate()).map_err(Error::at(&folder.ca_certificate()))?;
         cluster.save(folder)?;
         for (host, nodes) in cluster.nodes_by_host() {
             let own = folder.host(host);
             cluster.save(&own)?;
-            fs::copy(folder.ca_certificate(), own.ca_certificate())
-                .map_err(Error::at(&own.ca_certificate()))?;
+            durable::replace(&own.ca_certificate(), &ca)?;
             nodes.iter().try_for_each(|&node| authority.issue(&cluster, node, &own))?;
             // A node that has moved to another host leaves no key behind in this one's folder.
             for gone in cluster.nodes().filter(|node| !nodes.contains(node)) {

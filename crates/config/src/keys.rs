@@ -1,15 +1,13 @@
 //! Senders' Ed25519 keys. A key file holds the 32-byte seed as 64 hex digits.
 
-use std::fs::{self, DirBuilder, OpenOptions};
-use std::io::Write;
-use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::fs;
 use std::path::Path;
 
 pub use ed25519_dalek::SigningKey;
 use hex::FromHex;
 use tidewater_types::PublicKey;
 
-use crate::Error;
+use crate::{Error, durable};
 
 pub fn generate() -> SigningKey {
     SigningKey::from_bytes(&rand::random())
@@ -34,7 +32,7 @@ pub fn read(path: &Path) -> Result<SigningKey, Error> {
 
 /// Makes a file that only its owner can read. It never overwrites one.
 pub fn write(path: &Path, key: &SigningKey) -> Result<(), Error> {
-    write_secret(path, &format!("{}\n", hex::encode(key.to_bytes())))
+    durable::create_secret(path, &format!("{}\n", hex::encode(key.to_bytes())))
 }
 
 /// Reads the key at `path`, after making one if there is none.
@@ -43,16 +41,4 @@ pub fn read_or_generate(path: &Path) -> Result<SigningKey, Error> {
         write(path, &generate())?;
     }
     read(path)
-}
-
-pub(crate) fn write_secret(path: &Path, text: &str) -> Result<(), Error> {
-    let write = || {
-        if let Some(parent) = path.parent() {
-            DirBuilder::new().recursive(true).mode(0o700).create(parent)?;
-        }
-        let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?;
-        file.write_all(text.as_bytes())?;
-        file.sync_all()
-    };
-    write().map_err(Error::at(path))
 }

@@ -2,6 +2,7 @@
 
 mod address;
 mod check;
+mod durable;
 mod error;
 mod file;
 mod folder;

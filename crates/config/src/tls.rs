@@ -20,8 +20,7 @@ use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tidewater_types::{GatewayId, NodeId};
 
-use crate::keys::write_secret;
-use crate::{ClusterFile, Error, Folder};
+use crate::{ClusterFile, Error, Folder, durable};
 
 /// A name that every gateway's certificate carries, beside the gateway's own host.
 pub const GATEWAY_NAME: &str = "gateway.tidewater";
@@ -52,8 +51,8 @@ impl Authority {
         if !certificate_path.exists() {
             let key = generate_key().map_err(Error::at(&key_path))?;
             let certificate = params.self_signed(&key).map_err(Error::at(&certificate_path))?;
-            write_secret(&key_path, &key.serialize_pem())?;
-            fs::write(&certificate_path, certificate.pem()).map_err(Error::at(&certificate_path))?;
+            durable::create_secret(&key_path, &key.serialize_pem())?;
+            durable::replace(&certificate_path, &certificate.pem())?;
         }
         let pem = fs::read_to_string(&key_path).map_err(Error::at(&key_path))?;
         let key = KeyPair::from_pem(&pem).map_err(Error::at(&key_path))?;
@@ -83,8 +82,8 @@ impl Authority {
 
         let key = generate_key().map_err(Error::at(&key_path))?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(Error::at(&certificate_path))?;
-        write_secret(&key_path, &key.serialize_pem())?;
-        fs::write(&certificate_path, certificate.pem()).map_err(Error::at(&certificate_path))
+        durable::create_secret(&key_path, &key.serialize_pem())?;
+        durable::replace(&certificate_path, &certificate.pem())
     }
 }
 

@@ -1,0 +1,49 @@
+//! Writing the files that a node cannot start without, so that they outlive a power cut as its data does.
+
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::Path;
+
+use crate::Error;
+
+/// Replaces the file at `path`. A reader, or a crash, sees the old content or the new.
+pub(crate) fn replace(path: &Path, text: &str) -> Result<(), Error> {
+    let draft = path.with_extension("draft");
+    let replace = || {
+        make_folder(parent(path), 0o777)?;
+        fill(File::create(&draft)?, text)?;
+        fs::rename(&draft, path)?;
+        File::open(parent(path))?.sync_all()
+    };
+    replace().map_err(Error::at(path))
+}
+
+/// Makes a file that only its owner can read. It never overwrites one.
+pub(crate) fn create_secret(path: &Path, text: &str) -> Result<(), Error> {
+    let create = || {
+        make_folder(parent(path), 0o700)?;
+        fill(OpenOptions::new().write(true).create_new(true).mode(0o600).open(path)?, text)?;
+        File::open(parent(path))?.sync_all()
+    };
+    create().map_err(Error::at(path))
+}
+
+fn fill(mut file: File, text: &str) -> io::Result<()> {
+    file.write_all(text.as_bytes())?;
+    file.sync_all()
+}
+
+/// A name lasts only once the folder that holds it is synced, and that goes for a folder's name too.
+fn make_folder(folder: &Path, mode: u32) -> io::Result<()> {
+    if folder.try_exists()? {
+        return Ok(());
+    }
+    make_folder(parent(folder), mode)?;
+    DirBuilder::new().recursive(true).mode(mode).create(folder)?;
+    File::open(parent(folder))?.sync_all()
+}
+
+fn parent(path: &Path) -> &Path {
+    path.parent().filter(|parent| !parent.as_os_str().is_empty()).unwrap_or(Path::new("."))
+}
