@@ -32,11 +32,6 @@ pub(crate) fn claim(cluster: &ClusterFile, node: NodeId) -> Result<Option<File>>
             }
         }
         File::create(path.join(owner))?;
-
-        // A new folder must outlive a power cut, or all that is synced inside it goes with it.
-        for ancestor in fs::canonicalize(&path)?.ancestors().take(3) {
-            File::open(ancestor)?.sync_all()?;
-        }
         Ok(Some(folder))
     };
     claim().with_context(|| format!("cannot use {}", path.display()))

@@ -9,6 +9,8 @@ use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
 
 use crossbeam_channel::{Receiver, Sender};
+use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
+use nix::fcntl::posix_fadvise;
 use tidewater_types::disk::{Disk, Producer, Ticket};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
@@ -60,6 +62,7 @@ impl RealDisk {
                 File::open(path)?.sync_all()?;
             }
         }
+        // A new folder must outlive a power cut, or all that is synced inside it goes with it.
         for ancestor in folder.canonicalize()?.ancestors().take(3) {
             File::open(ancestor)?.sync_all()?;
         }
@@ -194,7 +197,9 @@ impl Writer {
                     None => (path.to_owned(), OpenOptions::new().write(true).open(path)?),
                 };
                 file.write_all_at(&bytes, offset)?;
-                file.sync_data()?;
+                // After a failed sync Linux keeps the pages and calls them clean. A restart would read
+                // them back, and vouch for records that are not on the disk.
+                file.sync_data().inspect_err(|_| _ = posix_fadvise(&file, 0, 0, POSIX_FADV_DONTNEED))?;
                 self.open = Some((path, file));
                 Ok(())
             }
