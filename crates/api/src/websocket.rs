@@ -242,6 +242,9 @@ impl Link {
         }
         outbox.push(&json::Reply::Goodbye { reason });
         let said = outbox.write(&mut socket).await;
-        socket.close().await.and(said)
+        socket.close().await.and(said)?;
+        // Closing with input unread resets the connection, which can destroy those last words.
+        while socket.recv().await.transpose()?.is_some() {}
+        Ok(())
     }
 }

@@ -190,3 +190,14 @@ async fn a_slow_reader_is_dropped_with_a_reason_and_its_cursor() {
     );
     assert!(rig.receive().await["reason"].as_str().unwrap().starts_with("slow:"));
 }
+
+#[tokio::test]
+async fn a_client_that_is_still_sending_gets_its_goodbye() {
+    let mut rig = Rig::new().await;
+    rig.replies.send(Reply::Goodbye { reason: "busy: for now".into() }).await.unwrap();
+    assert!(matches!(rig.gateway.event().await, Event::Closed));
+    for _ in 0..1_000 {
+        rig.socket.send(" ".repeat(30_000).into()).await.unwrap();
+    }
+    assert_eq!(rig.receive().await["reason"], "busy: for now");
+}
