@@ -9,7 +9,7 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
 
 use crate::author::Author;
-use crate::seen::{self, Seen};
+use crate::seen::Seen;
 
 /// An encoded [`Routed`] starts with its gateway, which is no part of the message.
 const GATEWAY_BYTES: usize = size_of::<GatewayId>();
@@ -36,7 +36,7 @@ impl Intake {
             // Shorter than the leader's patience with a lane, so one slow gateway does not cost the
             // others theirs.
             marks: Marks::new(50_000 + layout.longest_round_trip_us() + 4 * layout.pace_us),
-            seen: Seen::default(),
+            seen: Seen::new(incarnation.0),
             duplicates: 0,
             scratch: Vec::new(),
         }
@@ -47,7 +47,7 @@ impl Intake {
         let entry = &copy.entry;
         self.scratch.clear();
         codec::append(&mut self.scratch, &(gateway, entry));
-        let print = seen::print(&self.scratch[GATEWAY_BYTES..]);
+        let print = self.seen.print(&self.scratch[GATEWAY_BYTES..]);
         if !copy.insist && self.seen.contains(entry.key, print) {
             self.duplicates += 1;
             return Err(Decline::Duplicate);
@@ -73,7 +73,8 @@ impl Intake {
         while !rest.is_empty() {
             let start = rest;
             let Ok(routed) = Routed::deserialize(&mut rest) else { return };
-            self.seen.insert(routed.entry.key, seen::print(&start[GATEWAY_BYTES..start.len() - rest.len()]));
+            self.seen
+                .insert(routed.entry.key, self.seen.print(&start[GATEWAY_BYTES..start.len() - rest.len()]));
         }
     }
 }

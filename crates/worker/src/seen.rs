@@ -13,18 +13,23 @@ use tidewater_types::{Key, UnixMillis};
 const BUCKET_MS: u64 = 64;
 const BUCKETS: usize = ((KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS) / BUCKET_MS) as usize;
 
-#[derive(Default)]
 pub struct Seen {
+    /// Unknown to clients, who could otherwise make every entry fall in one place of a table.
+    seed: u64,
     first: u64,
     buckets: VecDeque<HashTable<u64>>,
 }
 
-/// Names an entry by all of its bytes: a key reused for other content must reach the engine.
-pub fn print(encoded_entry: &[u8]) -> u64 {
-    xxhash_rust::xxh3::xxh3_64(encoded_entry)
-}
-
 impl Seen {
+    pub fn new(seed: u64) -> Self {
+        Self { seed, first: 0, buckets: VecDeque::new() }
+    }
+
+    /// Names an entry by all of its bytes: a key reused for other content must reach the engine.
+    pub fn print(&self, encoded_entry: &[u8]) -> u64 {
+        xxhash_rust::xxh3::xxh3_64_with_seed(encoded_entry, self.seed)
+    }
+
     /// Forgets the keys whose deadline has passed.
     pub fn advance(&mut self, venue_time: UnixMillis) {
         let first = (venue_time.saturating_sub(KEY_LIFETIME_MS) / BUCKET_MS).max(self.first);
