@@ -41,7 +41,7 @@ pub struct Position {
     /// If `watched`, the account is reviewed once the health of a lot falls below this. Else 0.
     pub trigger: i128,
     pub watched: bool,
-    /// Lots in resting orders, by side.
+    /// Lots in resting orders, and in spent ones that are still attached, by side.
     #[borsh(skip)]
     pub open_lots: [i64; 2],
 }

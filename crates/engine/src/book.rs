@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use tidewater_types::block::Record;
 use tidewater_types::{MarketId, Price, Side, Size};
 
-use crate::order::{LevelList, Resting};
-use crate::store::{Keyed, Slab, Slot, Table};
+use crate::order::Resting;
+use crate::queue::{Queue, Queues};
+use crate::store::{Keyed, Slab, Slot};
 
 /// A market, side and price in one word, which sorts as they do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -31,7 +32,7 @@ impl LevelId {
 #[repr(align(32))]
 pub struct Level {
     id: LevelId,
-    pub orders: LevelList,
+    pub orders: Queue,
     pub lots: u64,
     /// It is in `Books::changed`.
     changed: bool,
@@ -61,6 +62,7 @@ struct Ladder {
 #[derive(Default)]
 pub struct Books {
     pub slab: Slab<Level>,
+    pub queues: Queues,
     ladders: Vec<[Ladder; 2]>,
     changed: Vec<LevelId>,
 }
@@ -82,33 +84,41 @@ impl Books {
     }
 
     /// Puts the order last at its price.
-    #[inline]
-    pub fn add(&mut self, orders: &mut Table<Resting>, slot: Slot) {
-        let order = orders[slot];
-        self.change(&order, |level| {
+    #[inline(always)]
+    pub fn add(&mut self, order: &mut Resting, slot: Slot) {
+        let id = level_id(order.market, order.side, order.price);
+        let at = self.slab.find(id).unwrap_or_else(|| self.open(id));
+        self.change(at, |level, queues| {
             level.lots += u64::from(order.remaining.0);
-            level.orders.insert(orders, level.orders.last(), slot);
+            order.sit(at, queues.join(&mut level.orders, slot));
         });
     }
 
-    #[inline]
-    pub fn remove(&mut self, orders: &mut Table<Resting>, order: &Resting) {
-        self.change(order, |level| {
+    #[inline(always)]
+    pub fn remove(&mut self, order: &Resting) {
+        let (at, seat) = order.seat();
+        self.change(at, |level, queues| {
             level.lots -= u64::from(order.remaining.0);
-            level.orders.unlink(orders, order);
+            queues.leave(&mut level.orders, seat);
         });
     }
 
     pub fn reduce(&mut self, order: &Resting, by: Size) {
-        self.change(order, |level| level.lots -= u64::from(by.0));
+        self.change(order.seat().0, |level, _| level.lots -= u64::from(by.0));
     }
 
     #[inline(always)]
-    fn change(&mut self, order: &Resting, change: impl FnOnce(&mut Level)) {
-        let id = level_id(order.market, order.side, order.price);
-        let slot = self.slab.find(id).unwrap_or_else(|| self.open(id));
+    pub fn prefetch_removal(&self, order: &Resting) {
+        let (level, seat) = order.seat();
+        self.slab.prefetch_row(level);
+        self.queues.prefetch_seat(seat);
+    }
+
+    #[inline(always)]
+    fn change(&mut self, slot: Slot, change: impl FnOnce(&mut Level, &mut Queues)) {
         let level = &mut self.slab[slot];
-        change(level);
+        let id = level.id;
+        change(level, &mut self.queues);
         if !level.changed {
             level.changed = true;
             self.changed.push(id);
@@ -121,7 +131,7 @@ impl Books {
 
     #[inline(never)]
     fn open(&mut self, id: LevelId) -> Slot {
-        let slot = self.slab.insert(Level { id, orders: LevelList::default(), lots: 0, changed: false });
+        let slot = self.slab.insert(Level { id, orders: Queue::default(), lots: 0, changed: false });
         self.set_rung(id, Some(slot));
         slot
     }

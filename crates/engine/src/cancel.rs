@@ -9,16 +9,13 @@ use crate::engine::Verdict;
 use crate::fences::Scope;
 use crate::order::{StakeList, order_id};
 use crate::prefetch::WINDOW;
-use crate::store::Slot;
+use crate::store::{Keyed, Slot};
 
 impl Engine {
     #[inline]
     pub(crate) fn cancel(&mut self, sender: SenderId, key: Key, order: Key) -> Verdict {
-        match self.orders.find(order_id(sender, order)) {
-            Some(slot) => {
-                let order = self.unrest(slot);
-                (Some(order.account), Ok(Effect::Cancelled { size: order.remaining }))
-            }
+        match self.unrest(order_id(sender, order)) {
+            Some(order) => (Some(order.account), Ok(Effect::Cancelled { size: order.remaining })),
             None => {
                 (None, self.cancel_early(sender, key, order).map(|()| Effect::Cancelled { size: Size(0) }))
             }
@@ -29,9 +26,8 @@ impl Engine {
     /// of replaces leaves only its last order, whichever way round they arrive.
     #[inline]
     pub(crate) fn cancel_replaced(&mut self, sender: SenderId, key: Key, old: Key) -> Result<(), Rejection> {
-        match self.orders.find(order_id(sender, old)) {
-            Some(slot) => self.remove(slot, Removal::Replaced { by: key }),
-            None => self.cancel_early(sender, key, old)?,
+        if !self.remove(order_id(sender, old), Removal::Replaced { by: key }) {
+            self.cancel_early(sender, key, old)?;
         }
         Ok(())
     }
@@ -91,20 +87,33 @@ impl Engine {
         most: usize,
         cause: Removal,
     ) -> usize {
-        let mut slots = Vec::new();
+        let (mut removed, mut slots) = (0, Vec::new());
         for window in stakes.chunks(WINDOW) {
             self.prefetch_stakes(window);
-            for &stake in window {
-                let listed = StakeList::forwards(&self.orders, self.stakes.slab[stake].orders.first());
-                let swept =
-                    listed.take_while(|&slot| below.is_none_or(|below| self.orders[slot].key < below));
-                slots.extend(swept.take(most - slots.len()));
+            let listed = window.iter().flat_map(|&stake| {
+                StakeList::forwards(&self.orders, self.stakes.slab[stake].orders.first())
+                    .take_while(|&slot| below.is_none_or(|below| self.orders[slot].key < below))
+            });
+            for slot in listed {
+                if removed == most {
+                    break;
+                }
+                removed += usize::from(!self.orders[slot].is_spent());
+                slots.push(slot);
             }
         }
         for window in slots.chunks(WINDOW) {
             self.prefetch_sweep(window);
-            window.iter().for_each(|&slot| self.remove(slot, cause));
+            for &slot in window {
+                if !self.orders[slot].is_spent() {
+                    self.remove(self.orders[slot].id(), cause);
+                }
+                // So that no later sweep meets it. A full pile has reclaimed it already.
+                if self.orders.get(slot).is_some() {
+                    self.detach(slot);
+                }
+            }
         }
-        slots.len()
+        removed
     }
 }

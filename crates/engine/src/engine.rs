@@ -24,6 +24,7 @@ use crate::open_block::{Claim, OpenBlock, Phase};
 use crate::order::Resting;
 use crate::prefetch::WINDOW;
 use crate::senders::Senders;
+use crate::spent::Piles;
 use crate::stakes::Stakes;
 use crate::store::{Sum, Table};
 
@@ -61,6 +62,7 @@ pub struct Engine {
     pub(crate) orders: Table<Resting>,
     pub(crate) books: Books,
     pub(crate) stakes: Stakes,
+    pub(crate) piles: Piles,
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
     /// The hash of the policy, and the version that it was taken at.
@@ -96,6 +98,7 @@ impl Engine {
             orders: Table::default(),
             books: Books::default(),
             stakes: Stakes::default(),
+            piles: Piles::default(),
             block: OpenBlock::default(),
             plan: Plan::default(),
             policy_sum: None,
@@ -121,6 +124,7 @@ impl Engine {
                 let fate = self.commit(*gateway, entry, content);
                 notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate });
             }
+            self.block.body.catch_up();
         }
     }
 
@@ -217,16 +221,17 @@ impl Engine {
         self.keys.retire(self.now);
         self.fences.forget(self.now);
         self.grants.forget(self.now);
+        self.tidy();
 
-        let (body, executed, duplicates) = self.block.finish();
+        let (body, body_hash) = self.block.body.finish();
         self.header = BlockHeader {
             height: self.open_height(),
             time: self.now,
             parent: self.header.digest(),
-            body: Digest::of(&body),
+            body: body_hash,
             state: Digest::default(),
-            executed,
-            duplicates,
+            executed: mem::take(&mut self.block.executed),
+            duplicates: mem::take(&mut self.block.duplicates),
         };
         self.header.state = self.state_hash();
         Block { header: self.header, body: body.into() }
@@ -240,6 +245,7 @@ impl Engine {
                 let fate = self.run(entry, *claim);
                 notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
             }
+            self.block.body.catch_up();
         }
         queue.clear();
         self.block.queues[phase as usize] = queue;
@@ -253,6 +259,7 @@ impl Engine {
     /// Call after adding a sender or an account.
     pub(crate) fn fit_rosters(&mut self) {
         self.stakes.grow(self.senders.table.len(), self.ledger.accounts.len());
+        self.piles.grow(self.ledger.accounts.len());
     }
 
     /// The newest sealed block's header. Before block 1 its height is 0.

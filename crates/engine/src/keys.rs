@@ -205,6 +205,15 @@ impl Keys {
         }
     }
 
+    /// For a key whose cell of the index is on its way.
+    pub fn prefetch_row(&self, sender: SenderId, key: Key) {
+        if let Some(bucket) = self.buckets.get(&bucket_number(key))
+            && let Some(slot) = bucket.index.find(bucket.index.hash(Name::new(sender, key)), |_| true)
+        {
+            prefetch(&bucket.rows[slot]);
+        }
+    }
+
     #[inline(always)]
     pub fn prefetch_ticket(&self, ticket: Ticket) {
         prefetch(&self.buckets[&ticket.bucket].rows[ticket.slot]);

@@ -20,7 +20,6 @@ struct Tally {
     /// Exact if `epoch` is that of the markets.
     standing: Standing,
     epoch: u64,
-    open_orders: u32,
 }
 
 #[derive(Clone, Default)]
@@ -87,11 +86,6 @@ impl Ledger {
         held.map(|&(_, slot)| (slot, &self.positions[slot])).filter(|(_, position)| position.lots != 0)
     }
 
-    #[inline]
-    pub fn open_orders(&self, account: AccountId) -> u32 {
-        self.tallies[account.0].open_orders
-    }
-
     /// Deposits less withdrawals, with realised profit, fees and funding.
     pub fn balance(&self, markets: &Markets, account: AccountId) -> i128 {
         let funding =
@@ -123,12 +117,11 @@ impl Ledger {
 
     /// Follows a change in the resting orders behind a position.
     #[inline(always)]
-    pub fn expose(&mut self, markets: &Markets, slot: Slot, side: Side, lots: i64, orders: i32) {
+    pub fn expose(&mut self, markets: &Markets, slot: Slot, side: Side, lots: i64) {
         let position = self.positions.derived_mut(slot);
         let before = position.worst_lots();
         position.open_lots[side as usize] += lots;
         let tally = &mut self.tallies[position.account.0];
-        tally.open_orders = tally.open_orders.strict_add_signed(orders);
         if tally.epoch == markets.epoch() {
             let per_lot = markets[position.market].initial;
             tally.standing.initial += i128::from(position.worst_lots() - before) * i128::from(per_lot);

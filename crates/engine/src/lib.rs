@@ -9,6 +9,7 @@
 
 mod account;
 mod authority;
+mod body;
 mod book;
 mod cancel;
 mod engine;
@@ -28,8 +29,10 @@ mod orders;
 mod place;
 mod prefetch;
 mod query;
+mod queue;
 mod senders;
 mod snapshot;
+mod spent;
 mod stakes;
 mod store;
 mod watch;

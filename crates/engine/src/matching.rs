@@ -11,7 +11,7 @@ use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 use crate::Engine;
 use crate::account::closable;
 use crate::market::Market;
-use crate::order::{LevelList, Resting};
+use crate::order::Resting;
 use crate::store::{Keyed, Slot};
 
 /// Whether an order on `side` with this limit may trade at `price`.
@@ -92,7 +92,7 @@ impl Engine {
         let market = &self.markets[taker.market];
         let queue = (self.books.levels(taker.market, taker.side.opposite()))
             .take_while(|&(price, _)| reaches(taker.side, taker.limit, price))
-            .flat_map(|(_, level)| LevelList::forwards(&self.orders, level.orders.first()));
+            .flat_map(|(_, level)| self.books.queues.orders(level.orders));
         let mut reach = Reach::default();
         for slot in queue {
             if reach.orders_met == most {
@@ -103,7 +103,7 @@ impl Engine {
             let order = &self.orders[slot];
             self.ledger.prefetch_account(order.account);
             self.orders.prefetch_index(self.orders.hash(order.id()));
-            order.prefetch_neighbours(&self.orders);
+            self.piles.prefetch(order.account);
             if order.account == taker.account {
                 if taker.self_trade != SelfTrade::CancelIncoming {
                     steps.push(Step::Remove(slot, Removal::SelfTrade));
@@ -137,7 +137,7 @@ impl Engine {
         let mut steps = mem::take(&mut self.plan.steps);
         for step in steps.drain(..) {
             match step {
-                Step::Remove(slot, cause) => self.remove(slot, cause),
+                Step::Remove(slot, cause) => _ = self.remove(self.orders[slot].id(), cause),
                 Step::Fill(slot, size) => self.fill(taker, slot, size),
             }
         }

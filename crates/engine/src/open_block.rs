@@ -1,11 +1,10 @@
 //! The block that is being built: its records so far, and the messages that wait for its seal.
 
-use std::mem;
-
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{OrderRef, Record};
-use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce, codec};
+use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce};
 
+use crate::body::Body;
 use crate::keys::Ticket;
 use crate::store::prefetch_beyond;
 
@@ -55,7 +54,7 @@ pub struct Claim {
 
 #[derive(Default)]
 pub struct OpenBlock {
-    body: Vec<u8>,
+    pub body: Body,
     pub executed: u32,
     pub duplicates: u32,
     /// By phase.
@@ -71,15 +70,14 @@ impl OpenBlock {
 
     #[inline]
     pub fn record(&mut self, record: &Record) {
-        codec::append(&mut self.body, record);
+        self.body.append(record);
     }
 
     /// Writes a [`Record::Ran`] without cloning the entry.
     #[inline]
     pub fn ran(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
         const RAN_TAG: u8 = 0;
-        codec::append(&mut self.body, &(RAN_TAG, entry, account, effect));
-        prefetch_beyond(&self.body);
+        self.body.append(&(RAN_TAG, entry, account, effect));
         self.executed += 1;
     }
 
@@ -88,11 +86,5 @@ impl OpenBlock {
         let queue = &mut self.queues[phase as usize];
         queue.push((entry.clone(), claim));
         prefetch_beyond(queue);
-    }
-
-    /// The body, and the counts of keys that ran and of duplicates.
-    pub fn finish(&mut self) -> (Vec<u8>, u32, u32) {
-        let next = Vec::with_capacity(self.body.len() + self.body.len() / 4);
-        (mem::replace(&mut self.body, next), mem::take(&mut self.executed), mem::take(&mut self.duplicates))
     }
 }

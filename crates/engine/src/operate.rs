@@ -113,6 +113,7 @@ impl Engine {
         {
             return Err(Rejection::StaleOracle);
         }
+        self.reclaim_all(account);
         let free = self.ledger.standing(&self.markets, account).free();
         if amount.0 > free.min(self.ledger.balance(&self.markets, account)).min(self.totals.deposits) {
             return Err(Rejection::Margin);

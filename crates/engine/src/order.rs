@@ -1,4 +1,4 @@
-//! A resting order, and the lists that are threaded through resting orders.
+//! A resting order, and the list that is threaded through the orders of a stake.
 
 use std::iter;
 
@@ -6,10 +6,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::OrderRef;
 use tidewater_types::{AccountId, Key, MarketId, Price, SenderId, Side, Size};
 
-use crate::store::{Keyed, Row, Slot, Sum, Table, pair};
-
-/// The end of a list.
-const NONE: Slot = Slot::MAX;
+use crate::queue::Seat;
+use crate::store::{Keyed, NONE, Row, Slot, Sum, Table, pair, some};
 
 /// One cache line.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -25,10 +23,21 @@ pub struct Resting {
     pub market: MarketId,
     pub side: Side,
     pub reduce_only: bool,
+    /// `NONE` once a spent row has been detached.
     #[borsh(skip)]
     pub stake: Slot,
     #[borsh(skip)]
-    pub links: [Link; 2],
+    pub link: Link,
+    #[borsh(skip)]
+    pub whereabouts: Whereabouts,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Whereabouts {
+    /// For a spent row, the one below it on its pile.
+    level_or_below: Slot,
+    /// `None` for a spent row.
+    seat: Option<Seat>,
 }
 
 const _: () = assert!(size_of::<Option<Resting>>() == 64);
@@ -39,16 +48,39 @@ impl Resting {
     }
 
     #[inline(always)]
-    pub fn prefetch_neighbours(&self, orders: &Table<Self>) {
-        for link in self.links {
-            orders.prefetch_row(link.previous);
-            orders.prefetch_row(link.next);
-        }
+    pub fn is_spent(&self) -> bool {
+        self.whereabouts.seat.is_none()
+    }
+
+    #[inline(always)]
+    pub fn is_attached(&self) -> bool {
+        self.stake != NONE
+    }
+
+    #[inline(always)]
+    pub fn sit(&mut self, level: Slot, seat: Seat) {
+        self.whereabouts = Whereabouts { level_or_below: level, seat: Some(seat) };
+    }
+
+    /// Its level and its place there.
+    #[inline(always)]
+    pub fn seat(&self) -> (Slot, Seat) {
+        (self.whereabouts.level_or_below, self.whereabouts.seat.expect("the order is on the book"))
+    }
+
+    #[inline(always)]
+    pub fn spend(&mut self, below: Slot) {
+        self.whereabouts = Whereabouts { level_or_below: below, seat: None };
+    }
+
+    #[inline(always)]
+    pub fn below(&self) -> Slot {
+        self.whereabouts.level_or_below
     }
 }
 
 impl Keyed for Resting {
-    type Id = (u128, SenderId);
+    type Id = OrderId;
 
     #[inline(always)]
     fn id(&self) -> Self::Id {
@@ -57,6 +89,10 @@ impl Keyed for Resting {
 }
 
 impl Row for Resting {
+    fn is_blank(&self) -> bool {
+        self.is_spent()
+    }
+
     #[inline(always)]
     fn sum(&self) -> Sum {
         let Self {
@@ -70,7 +106,8 @@ impl Row for Resting {
             side,
             reduce_only,
             stake: _,
-            links: _,
+            link: _,
+            whereabouts: _,
         } = *self;
         let key = u128::from_le_bytes(key.0);
         let flags = pair(market.0.into(), (side as u32) << 1 | u32::from(reduce_only));
@@ -85,8 +122,10 @@ impl Row for Resting {
     }
 }
 
+pub type OrderId = (u128, SenderId);
+
 #[inline(always)]
-pub fn order_id(sender: SenderId, key: Key) -> (u128, SenderId) {
+pub fn order_id(sender: SenderId, key: Key) -> OrderId {
     (u128::from_le_bytes(key.0), sender)
 }
 
@@ -96,30 +135,20 @@ pub struct Link {
     pub next: Slot,
 }
 
-/// The orders at one price, by priority.
-pub type LevelList = List<0>;
-/// The orders of one stake, by key.
-pub type StakeList = List<1>;
-
-/// A doubly linked list through each order's link number `L`.
+/// The rows of one stake, by key, in a doubly linked list.
 #[derive(Clone, Copy)]
-pub struct List<const L: usize> {
+pub struct StakeList {
     first: Slot,
     last: Slot,
 }
 
-impl<const L: usize> Default for List<L> {
+impl Default for StakeList {
     fn default() -> Self {
         Self { first: NONE, last: NONE }
     }
 }
 
-#[inline(always)]
-fn some(slot: Slot) -> Option<Slot> {
-    (slot != NONE).then_some(slot)
-}
-
-impl<const L: usize> List<L> {
+impl StakeList {
     #[inline(always)]
     pub fn first(&self) -> Option<Slot> {
         some(self.first)
@@ -132,13 +161,13 @@ impl<const L: usize> List<L> {
 
     /// `from` and the orders after it.
     pub fn forwards(orders: &Table<Resting>, from: Option<Slot>) -> impl Iterator<Item = Slot> {
-        iter::successors(from, |&slot| some(orders[slot].links[L].next))
+        iter::successors(from, |&slot| some(orders[slot].link.next))
     }
 
     /// The order before `slot`.
     #[inline(always)]
     pub fn previous(orders: &Table<Resting>, slot: Slot) -> Option<Slot> {
-        some(orders[slot].links[L].previous)
+        some(orders[slot].link.previous)
     }
 
     /// The order after `slot`, or the first.
@@ -147,7 +176,7 @@ impl<const L: usize> List<L> {
         match slot {
             None => self.first(),
             Some(slot) if slot == self.last => None,
-            Some(slot) => some(orders[slot].links[L].next),
+            Some(slot) => some(orders[slot].link.next),
         }
     }
 
@@ -156,13 +185,13 @@ impl<const L: usize> List<L> {
     pub fn insert(&mut self, orders: &mut Table<Resting>, previous: Option<Slot>, slot: Slot) {
         let link =
             Link { previous: previous.unwrap_or(NONE), next: self.after(orders, previous).unwrap_or(NONE) };
-        orders.derived_mut(slot).links[L] = link;
+        orders.derived_mut(slot).link = link;
         self.point(orders, link, slot, slot);
     }
 
     #[inline(always)]
     pub fn unlink(&mut self, orders: &mut Table<Resting>, order: &Resting) {
-        let link = order.links[L];
+        let link = order.link;
         self.point(orders, link, link.next, link.previous);
     }
 
@@ -171,11 +200,11 @@ impl<const L: usize> List<L> {
     fn point(&mut self, orders: &mut Table<Resting>, link: Link, forwards: Slot, backwards: Slot) {
         match link.previous {
             NONE => self.first = forwards,
-            previous => orders.derived_mut(previous).links[L].next = forwards,
+            previous => orders.derived_mut(previous).link.next = forwards,
         }
         match link.next {
             NONE => self.last = backwards,
-            next => orders.derived_mut(next).links[L].previous = backwards,
+            next => orders.derived_mut(next).link.previous = backwards,
         }
     }
 }

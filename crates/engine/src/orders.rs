@@ -4,8 +4,8 @@ use tidewater_types::block::{Record, Removal};
 use tidewater_types::{AccountId, MarketId, SenderId, Size};
 
 use crate::Engine;
-use crate::order::Resting;
-use crate::store::Slot;
+use crate::order::{OrderId, Resting};
+use crate::store::{Keyed, Slot};
 
 impl Engine {
     /// The stake with these names, which must all exist.
@@ -19,43 +19,46 @@ impl Engine {
     #[inline]
     pub(crate) fn rest(&mut self, order: Resting) {
         let slot = self.orders.insert(order);
-        self.books.add(&mut self.orders, slot);
+        self.books.add(self.orders.derived_mut(slot), slot);
         self.stakes.add(&mut self.orders, slot);
-        self.expose(&order, order.remaining.0.into(), 1);
+        self.piles.count_new_order(order.account);
+        self.expose(&order, order.remaining.0.into());
     }
 
-    #[inline]
-    pub(crate) fn unrest(&mut self, slot: Slot) -> Resting {
-        let order = self.orders.remove(slot);
-        self.books.remove(&mut self.orders, &order);
-        self.stakes.remove(&mut self.orders, &order);
-        self.expose(&order, -i64::from(order.remaining.0), -1);
-        order
+    /// Takes the order with this id off the books, if it is there.
+    #[inline(always)]
+    pub(crate) fn unrest(&mut self, id: OrderId) -> Option<Resting> {
+        let slot = self.orders.unlist(id)?;
+        let order = self.orders[slot];
+        self.books.remove(&order);
+        self.spend(slot);
+        Some(order)
     }
 
     /// Takes a filled part off an order.
     pub(crate) fn reduce(&mut self, slot: Slot, by: Size) {
         let order = self.orders[slot];
         if by == order.remaining {
-            self.unrest(slot);
+            self.unrest(order.id());
         } else {
             self.orders.update(slot, |order| order.remaining.0 -= by.0);
             self.books.reduce(&order, by);
-            self.expose(&order, -i64::from(by.0), 0);
+            self.expose(&order, -i64::from(by.0));
         }
     }
 
-    /// Takes an order off the books, and records why.
+    /// Takes the order with this id off the books and records why. False if it is not there.
     #[inline]
-    pub(crate) fn remove(&mut self, slot: Slot, cause: Removal) {
-        let order = self.unrest(slot);
+    pub(crate) fn remove(&mut self, id: OrderId, cause: Removal) -> bool {
+        let Some(order) = self.unrest(id) else { return false };
         let Resting { account, market, remaining: size, .. } = order;
         self.block.record(&Record::Removed { order: order.name(), account, market, size, cause });
+        true
     }
 
     #[inline(always)]
-    fn expose(&mut self, order: &Resting, lots: i64, orders: i32) {
+    pub(crate) fn expose(&mut self, order: &Resting, lots: i64) {
         let position = self.stakes.slab[order.stake].position;
-        self.ledger.expose(&self.markets, position, order.side, lots, orders);
+        self.ledger.expose(&self.markets, position, order.side, lots);
     }
 }

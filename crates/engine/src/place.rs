@@ -34,8 +34,13 @@ impl Engine {
         }
         let position = self.stakes.slab[stake].position;
         let price = self.check_price(order)?;
-        let size = self.check_size(order, position)?;
-        self.check_margin(order, position, price, size)?;
+        self.reclaim(account);
+        let size = loop {
+            match self.check_limits(order, position, price) {
+                Err(_) if self.reclaim_all(account) => {}
+                result => break result?,
+            }
+        };
 
         let mut filled = 0;
         let mut rests = may_rest(order);
@@ -67,7 +72,7 @@ impl Engine {
 
         let remaining = Size(if rests { size.0 - filled } else { 0 });
         if remaining.0 > 0 {
-            let (priority, links) = (self.totals.next_priority, Default::default());
+            let priority = self.totals.next_priority;
             self.totals.next_priority += 1;
             self.rest(Resting {
                 key,
@@ -80,7 +85,8 @@ impl Engine {
                 side,
                 reduce_only,
                 stake,
-                links,
+                link: Default::default(),
+                whereabouts: Default::default(),
             });
         }
         Ok(Effect::Placed { filled: Size(filled), resting: remaining })
@@ -99,6 +105,13 @@ impl Engine {
         }
     }
 
+    /// The checks that spent orders can make fail, and never pass.
+    #[inline]
+    fn check_limits(&mut self, order: &Order, position: Slot, price: Price) -> Result<Size, Rejection> {
+        let size = self.check_size(order, position)?;
+        self.check_margin(order, position, price, size).map(|()| size)
+    }
+
     /// The order's size, cut to the position if it is reduce-only.
     #[inline]
     fn check_size(&self, order: &Order, position: Slot) -> Result<Size, Rejection> {
@@ -107,7 +120,7 @@ impl Engine {
         if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
             return Err(Rejection::TooSmall);
         }
-        let is_full = self.ledger.open_orders(order.account) >= MAX_ORDERS_PER_ACCOUNT
+        let is_full = self.piles.open_orders(order.account) >= MAX_ORDERS_PER_ACCOUNT
             || self.orders.len() >= MAX_ORDERS;
         if is_full && may_rest(order) {
             return Err(Rejection::TooManyOrders);

@@ -1,15 +1,15 @@
 //! Loads what a window of messages will touch, before they run.
 //!
-//! A cancel touches about ten cache lines, each found through the one before. Taking a window through
+//! A message touches several cache lines, each found through the one before. Taking a window through
 //! those steps together overlaps the misses. Nothing here changes any result.
 
 use tidewater_types::batch::Routed;
-use tidewater_types::{Action, Entry};
+use tidewater_types::{AccountId, Action, Entry};
 
 use crate::Engine;
 use crate::book::level_id;
 use crate::open_block::Claim;
-use crate::order::order_id;
+use crate::order::{Resting, order_id};
 use crate::store::{Keyed, Slab, Slot};
 
 pub const WINDOW: usize = 64;
@@ -25,9 +25,14 @@ impl Engine {
             }
         }
         // An order that is not resting is looked for among the keys.
-        self.prefetch_removal(
-            orders.guess_or(&self.orders, |at| self.keys.prefetch(names[at].0, names[at].1)),
-        );
+        let mut missing = 0;
+        let resting = orders.guess_or(&self.orders, |at| {
+            self.keys.prefetch(names[at].0, names[at].1);
+            names[missing] = names[at];
+            missing += 1;
+        });
+        resting.iter().for_each(|&slot| self.prefetch_removal(&self.orders[slot]));
+        names[..missing].iter().for_each(|&(sender, key)| self.keys.prefetch_row(sender, key));
     }
 
     /// Most stakes hold a few orders, so their two ends are much of them.
@@ -38,30 +43,35 @@ impl Engine {
         }
     }
 
-    pub(crate) fn prefetch_sweep(&self, orders: &[Slot]) {
-        orders.iter().for_each(|&slot| self.orders.prefetch_row(slot));
-        orders.iter().for_each(|&slot| self.orders.prefetch_index(self.orders.hash(self.orders[slot].id())));
-        self.prefetch_removal(orders);
+    pub(crate) fn prefetch_sweep(&self, slots: &[Slot]) {
+        slots.iter().for_each(|&slot| self.orders.prefetch_row(slot));
+        for order in slots.iter().map(|&slot| &self.orders[slot]).filter(|order| !order.is_spent()) {
+            self.orders.prefetch_index(self.orders.hash(order.id()));
+            self.prefetch_removal(order);
+        }
+        self.prefetch_detachment(slots);
     }
 
-    /// For orders whose own rows are on their way.
-    fn prefetch_removal(&self, orders: &[Slot]) {
-        let mut levels = Found::default();
-        for &slot in orders {
-            let order = &self.orders[slot];
+    #[inline(always)]
+    fn prefetch_removal(&self, order: &Resting) {
+        self.books.prefetch_removal(order);
+        self.piles.prefetch(order.account);
+    }
+
+    /// For rows that are themselves on their way.
+    fn prefetch_detachment(&self, slots: &[Slot]) {
+        let orders = slots.iter().map(|&slot| &self.orders[slot]).filter(|order| order.is_attached());
+        for order in orders.clone() {
             self.stakes.slab.prefetch_row(order.stake);
-            levels.look_up(&self.books.slab, level_id(order.market, order.side, order.price));
-            self.ledger.prefetch_tally(order.account);
-            order.prefetch_neighbours(&self.orders);
+            self.orders.prefetch_row(order.link.previous);
+            self.orders.prefetch_row(order.link.next);
         }
-        levels.guess(&self.books.slab);
-        for &slot in orders {
-            self.ledger.positions.prefetch_row(self.stakes.slab[self.orders[slot].stake].position);
-        }
+        orders.for_each(|order| self.ledger.positions.prefetch_row(self.stakes.slab[order.stake].position));
     }
 
     pub(crate) fn prefetch_seal(&self, window: &[(Entry, Claim)]) {
-        let (mut stakes, mut levels) = (Found::default(), Found::default());
+        let (mut stakes, mut levels, mut spent) = (Found::default(), Found::default(), Found::default());
+        let mut accounts = Found::default();
         for (entry, claim) in window {
             self.keys.prefetch_ticket(claim.ticket);
             if let Action::Place(order) | Action::Replace { order, .. } = &entry.action {
@@ -69,23 +79,27 @@ impl Engine {
                 levels.look_up(&self.books.slab, level_id(order.market, order.side, order.price));
                 self.orders.prefetch_index(self.orders.hash(order_id(entry.sender, entry.key)));
                 self.ledger.prefetch_tally(order.account);
+                self.piles.prefetch(order.account);
+                accounts.push(order.account.0);
             }
         }
         let (stakes, levels) = (stakes.guess(&self.stakes.slab), levels.guess(&self.books.slab));
-        self.orders.prefetch_free(stakes.len());
-        let prefetch_order = |slot: Option<Slot>| slot.inspect(|&slot| self.orders.prefetch_row(slot));
+        for slot in accounts.items().iter().filter_map(|&account| self.piles.top(AccountId(account))) {
+            self.orders.prefetch_row(slot);
+            spent.push(slot);
+        }
+        self.orders.prefetch_free(accounts.len - spent.len);
         for &slot in stakes {
             let stake = &self.stakes.slab[slot];
             self.ledger.positions.prefetch_row(stake.position);
-            prefetch_order(stake.orders.last());
+            stake.orders.last().inspect(|&slot| self.orders.prefetch_row(slot));
         }
-        for &slot in levels {
-            prefetch_order(self.books.slab[slot].orders.last());
-        }
+        levels.iter().for_each(|&slot| self.books.queues.prefetch_end(self.books.slab[slot].orders));
+        self.prefetch_detachment(spent.items());
     }
 }
 
-/// A window's look-ups in one slab: first their hashes, and then their slots.
+/// A number for each of a window's messages. For look-ups in a slab, first hashes and then slots.
 struct Found {
     items: [u32; WINDOW],
     len: usize,
@@ -98,12 +112,23 @@ impl Default for Found {
 }
 
 impl Found {
+    #[inline(always)]
+    fn push(&mut self, item: u32) {
+        self.items[self.len] = item;
+        self.len += 1;
+    }
+
+    #[inline(always)]
+    fn items(&self) -> &[u32] {
+        &self.items[..self.len]
+    }
+
     /// Starts loading the id's cell of the index.
     #[inline(always)]
     fn look_up<T: Keyed>(&mut self, slab: &Slab<T>, id: T::Id) {
-        self.items[self.len] = slab.hash(id);
-        slab.prefetch_index(self.items[self.len]);
-        self.len += 1;
+        let hash = slab.hash(id);
+        slab.prefetch_index(hash);
+        self.push(hash);
     }
 
     /// Starts loading the rows that the cells point to.

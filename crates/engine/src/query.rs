@@ -1,7 +1,7 @@
 //! Answers to questions about the state.
 
 use std::cmp::{Ordering, Reverse};
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use tidewater_types::block::OrderRef;
 use tidewater_types::query::{
@@ -11,8 +11,9 @@ use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, MarketId, Money, SenderId, Side};
 
 use crate::Engine;
+use crate::account::Position;
 use crate::limits::PAGE;
-use crate::order::Resting;
+use crate::order::{Resting, StakeList};
 use crate::store::Slot;
 
 impl Engine {
@@ -99,17 +100,32 @@ impl Engine {
             height: self.header.height,
             balance: Money(self.ledger.balance(&self.markets, account)),
             equity: Money(standing.equity),
-            initial_margin: Money(standing.initial),
+            initial_margin: Money(standing.initial - self.overstated_margin(account)),
             maintenance_margin: Money(standing.maintenance),
-            open_orders: self.ledger.open_orders(account),
+            open_orders: self.piles.open_orders(account),
             positions: self.position_views(account),
             grants,
         }
     }
 
+    /// The initial margin that the account's spent orders still hold.
+    fn overstated_margin(&self, account: AccountId) -> i128 {
+        let mut exact = BTreeMap::new();
+        for order in self.overstating(account) {
+            let slot = self.stakes.slab[order.stake].position;
+            let position = exact.entry(slot).or_insert(self.ledger.positions[slot]);
+            position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
+        }
+        let initial = |position: &Position| position.standing(&self.markets[position.market]).initial;
+        exact.iter().map(|(&slot, exact)| initial(&self.ledger.positions[slot]) - initial(exact)).sum()
+    }
+
     /// Merges the account's stakes, each of which is in order of key.
     fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
-        let head = |slot: Slot| Reverse((self.orders[slot].name(), slot));
+        let head = |from: Option<Slot>| {
+            let slot = StakeList::forwards(&self.orders, from).find(|&slot| !self.orders[slot].is_spent())?;
+            Some(Reverse((self.orders[slot].name(), slot)))
+        };
         let first = |stake: Slot| {
             let key = match after.map(|after| (self.stakes.slab[stake].sender.cmp(&after.sender), after.key))
             {
@@ -117,7 +133,7 @@ impl Engine {
                 Some((Ordering::Equal, key)) => Some(key),
                 Some((Ordering::Greater, _)) | None => None,
             };
-            self.stakes.after(&self.orders, stake, key).map(head)
+            head(self.stakes.after(&self.orders, stake, key))
         };
         let mut heads: BinaryHeap<_> = self.stakes.of_account(account).filter_map(first).collect();
         let mut orders = Vec::new();
@@ -126,7 +142,7 @@ impl Engine {
         {
             let Resting { market, side, price, remaining, reduce_only, stake, .. } = self.orders[slot];
             orders.push(OpenOrder { order, market, side, price, remaining, reduce_only });
-            heads.extend(self.stakes.slab[stake].orders.after(&self.orders, Some(slot)).map(head));
+            heads.extend(head(self.stakes.slab[stake].orders.after(&self.orders, Some(slot))));
         }
         Answer::OpenOrders { orders, more: !heads.is_empty() }
     }

@@ -102,13 +102,14 @@ impl Segment {
     }
 
     #[inline(always)]
-    fn remove(&mut self, hash: u32, slot: Slot) {
-        let (at, cell) = self.find(hash, |held| held == slot).expect("every row is in its index");
+    fn take(&mut self, hash: u32, is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
+        let (at, cell) = self.find(hash, is_match)?;
         self.groups[at].hashes[cell] = EMPTY;
         self.len -= 1;
         for passed in path(hash).take_while(|&passed| passed != at) {
             self.groups[passed].passed -= 1;
         }
+        Some(self.groups[at].slots[cell])
     }
 
     fn entries(&self) -> impl Iterator<Item = (u32, Slot)> {
@@ -156,10 +157,11 @@ impl Index {
         self.segments[segment].insert(hash, slot);
     }
 
+    /// Removes what [`find`](Self::find) would return.
     #[inline(always)]
-    pub fn remove(&mut self, hash: u32, slot: Slot) {
+    pub fn take(&mut self, hash: u32, is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
         let segment = self.segment_of(hash);
-        self.segments[segment].remove(hash, slot);
+        self.segments[segment].take(hash, is_match)
     }
 
     #[inline(always)]

@@ -11,6 +11,14 @@ pub use table::{FrozenTable, Keyed, Row, Slab, Sum, Table};
 /// A row's place in its container. It differs between replicas, so it never decides anything.
 pub type Slot = u32;
 
+/// The end of a list.
+pub const NONE: Slot = Slot::MAX;
+
+#[inline(always)]
+pub fn some(slot: Slot) -> Option<Slot> {
+    (slot != NONE).then_some(slot)
+}
+
 #[inline(always)]
 pub fn pair(high: u32, low: u32) -> u64 {
     u64::from(high) << 32 | u64::from(low)

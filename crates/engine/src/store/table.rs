@@ -64,17 +64,18 @@ pub struct Slab<T> {
     rows: Pages<Option<T>>,
     free: Vec<Slot>,
     index: Index,
+    len: usize,
 }
 
 impl<T> Default for Slab<T> {
     fn default() -> Self {
-        Self { rows: Pages::default(), free: Vec::new(), index: Index::default() }
+        Self { rows: Pages::default(), free: Vec::new(), index: Index::default(), len: 0 }
     }
 }
 
 impl<T: Keyed> Slab<T> {
     pub fn len(&self) -> usize {
-        self.rows.len() - self.free.len()
+        self.len
     }
 
     #[inline(always)]
@@ -108,13 +109,15 @@ impl<T: Keyed> Slab<T> {
         let slot = self.free.pop().unwrap_or_else(|| self.rows.push(None));
         self.rows[slot] = Some(row);
         self.index.insert(hash, slot);
+        self.len += 1;
         slot
     }
 
     #[inline(always)]
     pub fn remove(&mut self, slot: Slot) -> T {
         let row = self.rows[slot].take().expect("the slot holds a row");
-        self.index.remove(self.hash(row.id()), slot);
+        self.index.take(self.hash(row.id()), |held| held == slot).expect("every row is in its index");
+        self.len -= 1;
         self.free.push(slot);
         row
     }
@@ -202,6 +205,25 @@ impl<T: Row> Table<T> {
     /// Takes the row with this id out, if there is one.
     pub fn take(&mut self, id: T::Id) -> Option<T> {
         self.find(id).map(|slot| self.remove(slot))
+    }
+
+    /// Takes the row with this id out of the state, but leaves it in its slot until [`release`](Self::release).
+    /// The caller must make it blank, so that no snapshot stores it.
+    #[inline(always)]
+    pub fn unlist(&mut self, id: T::Id) -> Option<Slot> {
+        let Slab { rows, index, len, .. } = &mut self.slab;
+        let slot =
+            index.take(index.hash(id), |slot| rows[slot].as_ref().is_some_and(|row| row.id() == id))?;
+        *len -= 1;
+        self.sum.subtract(self.slab[slot].sum());
+        Some(slot)
+    }
+
+    /// Frees the slot of a row that was unlisted.
+    #[inline(always)]
+    pub fn release(&mut self, slot: Slot) {
+        self.slab.rows[slot] = None;
+        self.slab.free.push(slot);
     }
 
     /// `change` must keep the row's id.

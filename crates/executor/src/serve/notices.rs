@@ -41,7 +41,9 @@ impl Notices {
         for (number, notices) in self.gateways.iter_mut().enumerate() {
             if let Some(notices) = notices.as_mut().filter(|notices| sealed.is_some() || !notices.is_empty())
             {
-                let message = ToGateway::Executed { time, notices: mem::take(notices), sealed };
+                // A copy of just the right size, and a buffer that stays in cache.
+                let message = ToGateway::Executed { time, notices: notices.clone(), sealed };
+                notices.clear();
                 out.send(NodeId::Gateway(GatewayId(number as u16)), message);
             }
         }

@@ -1,0 +1,75 @@
+//! The records of the open block, hashed as they gather so that a seal has little left to do.
+
+use std::io::{self, Write};
+
+use borsh::BorshSerialize;
+use tidewater_types::Digest;
+
+use crate::store::prefetch_beyond;
+
+/// BLAKE3 is fastest on whole powers of two, and this much is still in cache.
+const HASH_STEP_BYTES: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct Body {
+    /// Used again for every block, so that a burst does not grow and copy it anew for each.
+    buffer: Vec<u8>,
+    len: usize,
+    hasher: blake3::Hasher,
+}
+
+impl Body {
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+
+    #[inline(always)]
+    pub fn append(&mut self, record: &impl BorshSerialize) {
+        record.serialize(self).expect("writing to memory cannot fail");
+        prefetch_beyond(&self.buffer[..self.len]);
+    }
+
+    /// Hashes the whole steps that have gathered.
+    #[inline]
+    pub fn catch_up(&mut self) {
+        let (hashed, whole) = (self.hasher.count() as usize, self.len - self.len % HASH_STEP_BYTES);
+        if hashed < whole {
+            self.hasher.update(&self.buffer[hashed..whole]);
+        }
+    }
+
+    /// Takes the bytes and their hash, and starts again.
+    pub fn finish(&mut self) -> (Vec<u8>, Digest) {
+        let bytes = &self.buffer[..std::mem::take(&mut self.len)];
+        let digest = self.hasher.update(&bytes[self.hasher.count() as usize..]).finalize();
+        self.hasher.reset();
+        (bytes.to_vec(), Digest(digest.into()))
+    }
+
+    #[cold]
+    fn grow(&mut self, least: usize) {
+        self.buffer.resize(least + HASH_STEP_BYTES, 0);
+    }
+}
+
+/// Unlike a `Vec`'s, these writes are always inlined, so that a field is one move.
+impl Write for Body {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.write_all(bytes).map(|()| bytes.len())
+    }
+
+    #[inline(always)]
+    fn write_all(&mut self, bytes: &[u8]) -> io::Result<()> {
+        let (start, end) = (self.len, self.len + bytes.len());
+        if end > self.buffer.len() {
+            self.grow(end);
+        }
+        self.buffer[start..end].copy_from_slice(bytes);
+        self.len = end;
+        Ok(())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

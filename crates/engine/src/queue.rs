@@ -1,0 +1,138 @@
+//! The orders at each price, by priority.
+//!
+//! A queue is a linked list of *runs*, each with cells for 32 orders and a bit for each cell in use. An
+//! order leaves by clearing its bit, which touches no other order, and a run goes when its last does.
+
+use std::iter;
+use std::num::NonZeroU32;
+
+use crate::store::{NONE, Pages, Slot, prefetch, some};
+
+const CELLS: u32 = u32::BITS;
+
+/// An order's run and cell.
+#[derive(Clone, Copy)]
+pub struct Seat(NonZeroU32);
+
+impl Seat {
+    #[inline(always)]
+    fn new(run: Slot, cell: u32) -> Self {
+        Self(NonZeroU32::MIN.saturating_add(run * CELLS + cell))
+    }
+
+    #[inline(always)]
+    fn run(self) -> Slot {
+        (self.0.get() - 1) / CELLS
+    }
+
+    #[inline(always)]
+    fn cell(self) -> u32 {
+        (self.0.get() - 1) % CELLS
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Queue {
+    first: Slot,
+    last: Slot,
+}
+
+impl Default for Queue {
+    fn default() -> Self {
+        Self { first: NONE, last: NONE }
+    }
+}
+
+#[derive(Clone, Copy, Default)]
+struct Run {
+    /// Never 0 while the run is in a queue.
+    in_use: u32,
+    previous: Slot,
+    next: Slot,
+}
+
+#[derive(Default)]
+pub struct Queues {
+    runs: Pages<Run, 4096>,
+    /// Apart from the runs, which so are few enough cache lines to stay near.
+    cells: Pages<[Slot; CELLS as usize], 512>,
+    free: Vec<Slot>,
+}
+
+impl Queues {
+    #[inline(always)]
+    pub fn join(&mut self, queue: &mut Queue, order: Slot) -> Seat {
+        let cell = self.next_cell(queue).unwrap_or_else(|| {
+            self.extend(queue);
+            0
+        });
+        self.runs[queue.last].in_use |= 1 << cell;
+        self.cells[queue.last][cell as usize] = order;
+        Seat::new(queue.last, cell)
+    }
+
+    #[inline(always)]
+    pub fn leave(&mut self, queue: &mut Queue, seat: Seat) {
+        let run = &mut self.runs[seat.run()];
+        run.in_use &= !(1 << seat.cell());
+        if run.in_use == 0 {
+            self.unlink(queue, seat.run());
+        }
+    }
+
+    /// From the front.
+    pub fn orders(&self, queue: Queue) -> impl Iterator<Item = Slot> {
+        iter::successors(some(queue.first), |&run| some(self.runs[run].next)).flat_map(move |run| {
+            let rest = |bits: &u32| Some(bits & (bits - 1)).filter(|&bits| bits != 0);
+            iter::successors(Some(self.runs[run].in_use), rest)
+                .map(move |bits| self.cells[run][bits.trailing_zeros() as usize])
+        })
+    }
+
+    #[inline(always)]
+    pub fn prefetch_seat(&self, seat: Seat) {
+        prefetch(&self.runs[seat.run()]);
+    }
+
+    #[inline(always)]
+    pub fn prefetch_end(&self, queue: Queue) {
+        prefetch(&self.runs[queue.last]);
+        let cells = &self.cells[queue.last];
+        prefetch(&cells[0]);
+        prefetch(&cells[CELLS as usize / 2]);
+    }
+
+    /// The cell behind the queue's last order, unless that ends its run.
+    #[inline(always)]
+    fn next_cell(&self, queue: &Queue) -> Option<u32> {
+        Some(CELLS - self.runs[some(queue.last)?].in_use.leading_zeros()).filter(|&cell| cell < CELLS)
+    }
+
+    #[inline(never)]
+    fn extend(&mut self, queue: &mut Queue) {
+        let run = self.free.pop().unwrap_or_else(|| {
+            self.cells.push([NONE; CELLS as usize]);
+            self.runs.push(Run::default())
+        });
+        self.runs[run] = Run { in_use: 0, previous: queue.last, next: NONE };
+        match queue.last {
+            NONE => queue.first = run,
+            last => self.runs[last].next = run,
+        }
+        queue.last = run;
+    }
+
+    #[inline(never)]
+    fn unlink(&mut self, queue: &mut Queue, run: Slot) {
+        let Run { previous, next, .. } = self.runs[run];
+        match previous {
+            NONE => queue.first = next,
+            _ => self.runs[previous].next = next,
+        }
+        match next {
+            NONE => queue.last = previous,
+            _ => self.runs[next].previous = previous,
+        }
+        self.free.push(run);
+    }
+}

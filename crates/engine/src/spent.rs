@@ -1,0 +1,125 @@
+//! Orders that have left the book and still have a row.
+//!
+//! A cancel does only what others can see: the order leaves the state, the index and its level. Its row
+//! stays in its stake's list, and its lots in its position's open lots, until the account's next order
+//! *reclaims* it. That moves most of the cache misses from cancels, which come in bursts and must be
+//! quick, to the quotes that follow.
+//!
+//! Which rows are spent differs between replicas, so it must decide nothing. They can only overstate an
+//! account's margin and open lots. A check that passes with them therefore passes without them, and one
+//! that fails is made again after [`Engine::reclaim_all`]. Every walk of a stake's list skips them.
+
+use std::iter;
+
+use tidewater_types::AccountId;
+
+use crate::Engine;
+use crate::order::Resting;
+use crate::store::{NONE, Pages, Slot, prefetch, some};
+
+/// Bounds the work of reclaiming or skipping all of one account's.
+const MAX_SPENT_PER_ACCOUNT: u32 = 256;
+/// Rows reclaimed or accounts passed in each block, for the sake of those that place nothing more.
+const TIDY_STEPS_PER_BLOCK: usize = 16;
+
+#[derive(Clone, Copy)]
+struct Pile {
+    open_orders: u32,
+    spent: u32,
+    /// The newest spent row, which names the one below.
+    top: Slot,
+}
+
+/// Each account's count of open orders, and its spent rows.
+#[derive(Default)]
+pub struct Piles {
+    piles: Pages<Pile, 4096>,
+    next_to_tidy: Slot,
+}
+
+impl Piles {
+    pub fn grow(&mut self, accounts: usize) {
+        while self.piles.len() < accounts {
+            self.piles.push(Pile { open_orders: 0, spent: 0, top: NONE });
+        }
+    }
+
+    #[inline(always)]
+    pub fn open_orders(&self, account: AccountId) -> u32 {
+        self.piles[account.0].open_orders
+    }
+
+    #[inline(always)]
+    pub fn count_new_order(&mut self, account: AccountId) {
+        self.piles[account.0].open_orders += 1;
+    }
+
+    /// The row that the account's next order will reclaim. `None` also if there is no such account.
+    #[inline(always)]
+    pub fn top(&self, account: AccountId) -> Option<Slot> {
+        some(self.piles.get(account.0)?.top)
+    }
+
+    #[inline(always)]
+    pub fn prefetch(&self, account: AccountId) {
+        if let Some(pile) = self.piles.get(account.0) {
+            prefetch(pile);
+        }
+    }
+}
+
+impl Engine {
+    /// Puts a row that has just left the book on its account's pile.
+    #[inline(always)]
+    pub(crate) fn spend(&mut self, slot: Slot) {
+        let order = self.orders.derived_mut(slot);
+        let account = order.account;
+        let pile = &mut self.piles.piles[account.0];
+        order.spend(pile.top);
+        *pile = Pile { open_orders: pile.open_orders - 1, spent: pile.spent + 1, top: slot };
+        if pile.spent > MAX_SPENT_PER_ACCOUNT {
+            self.reclaim(account);
+        }
+    }
+
+    /// Frees the account's newest spent row. False if it has none.
+    #[inline]
+    pub(crate) fn reclaim(&mut self, account: AccountId) -> bool {
+        let Some(slot) = self.piles.top(account) else { return false };
+        self.detach(slot);
+        let pile = &mut self.piles.piles[account.0];
+        (pile.top, pile.spent) = (self.orders[slot].below(), pile.spent - 1);
+        self.orders.release(slot);
+        true
+    }
+
+    /// Makes the account's margin exact. False if it was already.
+    pub(crate) fn reclaim_all(&mut self, account: AccountId) -> bool {
+        iter::from_fn(|| self.reclaim(account).then_some(())).count() > 0
+    }
+
+    /// Takes a spent row out of its stake and its position, unless that has been done.
+    #[inline(always)]
+    pub(crate) fn detach(&mut self, slot: Slot) {
+        let order = self.orders[slot];
+        if order.is_attached() {
+            self.orders.derived_mut(slot).stake = NONE;
+            self.stakes.remove(&mut self.orders, &order);
+            self.expose(&order, -i64::from(order.remaining.0));
+        }
+    }
+
+    /// The account's spent rows that still count in its positions' open lots.
+    pub(crate) fn overstating(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
+        let slots = iter::successors(self.piles.top(account), |&slot| some(self.orders[slot].below()));
+        slots.map(|slot| &self.orders[slot]).filter(|order| order.is_attached())
+    }
+
+    pub(crate) fn tidy(&mut self) {
+        for _ in 0..TIDY_STEPS_PER_BLOCK.min(self.piles.piles.len()) {
+            if !self.reclaim(AccountId(self.piles.next_to_tidy)) {
+                self.piles.next_to_tidy = (self.piles.next_to_tidy + 1) % self.piles.piles.len() as Slot;
+            }
+        }
+    }
+}
