@@ -10,7 +10,7 @@ const PROBATION_US: Micros = 1_000_000;
 
 #[derive(Clone, Copy)]
 pub struct Timing {
-    /// A node reports every 10 ms, and is left after this long without a word.
+    /// A node reports at least twice in this time, and is left if it has not.
     pub silence_us: Micros,
     /// A node is left once it is this late with a block that another has.
     pub lag_us: Micros,

@@ -253,7 +253,7 @@ pub enum Step {
 pub enum ToGateway {
     /// From a worker: copies that entered no batch.
     Declined(Vec<(u64, Decline)>),
-    /// From a worker, every 10 ms, to each gateway with a link. It is healthy while its lanes keep up.
+    /// From a worker, every ten paces and on a change, to each gateway with a link. It is healthy while its lanes keep up.
     Health {
         healthy: bool,
     },

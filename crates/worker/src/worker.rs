@@ -55,6 +55,10 @@ pub struct Worker {
     fetch_due_us: Micros,
     usage_due_us: Micros,
     heartbeat_due_us: Micros,
+    /// Every gateway hears from three workers of each shard, so these are a large venue's commonest packets.
+    health_every_us: Micros,
+    /// When gateways are next told of this worker's health, and what they were last told.
+    health_told: (Micros, bool),
     dialled: bool,
     halt: Option<Halt>,
 }
@@ -87,6 +91,8 @@ impl Worker {
             fetch_due_us: 0,
             usage_due_us: 0,
             heartbeat_due_us: 0,
+            health_every_us: 10 * layout.pace_us,
+            health_told: (0, false),
             dialled: false,
             halt: None,
         })
@@ -227,6 +233,14 @@ impl Worker {
         }
     }
 
+    fn tell_health(&mut self, now_us: Micros, out: &mut Outbox) {
+        let healthy = self.condition(now_us) == Condition::Healthy;
+        if now_us >= self.health_told.0 || healthy != self.health_told.1 {
+            self.health_told = (now_us + self.health_every_us, healthy);
+            out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::Health { healthy });
+        }
+    }
+
     fn serve_fetch(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
         while now_us >= self.fetch_due_us
             && let Some(Fetch { asker, lane, from, to }) = self.fetches.pop_front()
@@ -304,8 +318,7 @@ impl Machine for Worker {
         }
         if heartbeat {
             self.heartbeat_due_us = now_us + HEARTBEAT_US;
-            let healthy = self.condition(now_us) == Condition::Healthy;
-            out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::Health { healthy });
+            self.tell_health(now_us, out);
         }
         let fetch_due_us = self.serve_fetch(now_us, out)?;
         let stream_due_us = if self.arrived.is_empty() { Micros::MAX } else { self.stream_due_us };
