@@ -3,6 +3,7 @@
 mod account;
 mod deficit;
 mod first_come;
+mod tally;
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -12,6 +13,7 @@ use tidewater_types::{Class, HolderId, Micros, SenderId};
 use self::account::{Account, Grant};
 use self::deficit::{Deficit, Refill};
 use self::first_come::FirstCome;
+use self::tally::Tally;
 use crate::control::Limits;
 use crate::curve::Curve;
 use crate::gossip::Used;
@@ -58,14 +60,20 @@ struct Holder {
 #[derive(Default)]
 struct Sender {
     slow_epoch: u32,
-    /// Where its entry in `unreported` is, if that entry names it.
-    unreported: u32,
     deficit: Deficit,
 }
 
+/// Most holders only ever use their own key, so both fit one pair of cache lines.
+#[derive(Default)]
+#[repr(align(128))]
+struct Slot {
+    holder: Holder,
+    owner: Sender,
+}
+
 struct ClassLedger {
-    holders: Table<Holder>,
-    senders: Table<Sender>,
+    holders: Table<Slot>,
+    minted: Table<Sender>,
     fast: Windows,
     slow: Windows,
     refill: Refill,
@@ -79,7 +87,9 @@ pub struct Ledger {
     delay_s: f64,
     weights: Vec<(HolderId, u32)>,
     classes: [ClassLedger; 4],
-    unreported: Vec<Used>,
+    /// Admitted here while their class was not limited, and not yet entered under their holders.
+    unsettled: Tally,
+    unreported: Tally,
     dice: Xoshiro256PlusPlus,
     first_come: FirstCome,
 }
@@ -89,7 +99,7 @@ impl Ledger {
         let capacity_per_s = f64::from(Policy::default().capacity);
         let class = |_| ClassLedger {
             holders: Table::default(),
-            senders: Table::default(),
+            minted: Table::default(),
             fast: Windows::new(FAST_HALF_US),
             slow: Windows::new(SLOW_HALF_US),
             refill: Refill::new(capacity_per_s),
@@ -101,7 +111,8 @@ impl Ledger {
             delay_s: seconds(delay_us),
             weights: Vec::new(),
             classes: std::array::from_fn(class),
-            unreported: Vec::new(),
+            unsettled: Tally::default(),
+            unreported: Tally::default(),
             dice: Xoshiro256PlusPlus::seed_from_u64(seed),
             first_come: FirstCome::default(),
         }
@@ -120,6 +131,7 @@ impl Ledger {
     }
 
     pub fn roll(&mut self, now_us: Micros) {
+        self.settle(now_us);
         for ledger in &mut self.classes {
             ledger.fast.roll(now_us);
             if ledger.slow.roll(now_us) {
@@ -136,13 +148,19 @@ impl Ledger {
         (curves, classes.map(|ledger| ledger.slow.weight()))
     }
 
-    pub fn has_unreported(&self) -> bool {
-        !self.unreported.is_empty()
+    /// What was judged here since the last call.
+    pub fn take_unreported(&mut self, now_us: Micros) -> Vec<Used> {
+        self.settle(now_us);
+        let next = Vec::with_capacity(self.unreported.entries.len());
+        std::mem::replace(&mut self.unreported.entries, next)
     }
 
-    pub fn take_unreported(&mut self) -> Vec<Used> {
-        let next = Vec::with_capacity(self.unreported.len());
-        std::mem::replace(&mut self.unreported, next)
+    fn settle(&mut self, now_us: Micros) {
+        for used in self.unsettled.entries.drain(..) {
+            let ledger = &mut self.classes[used.class as usize];
+            ledger.offer(now_us, &used, self.shards, &self.weights).0.holder.count_here(used.offered);
+            self.unreported.add(used);
+        }
     }
 
     pub fn share_per_s(&self, holder: HolderId, class: Class) -> f64 {
@@ -153,7 +171,7 @@ impl Ledger {
     pub fn busiest(&self, now_us: Micros, class: Class) -> impl Iterator<Item = (HolderId, f64)> {
         let ledger = &self.classes[class as usize];
         ledger.busiest.holders().filter_map(move |id| {
-            let holder = ledger.holders.get((id.0 / self.shards) as usize)?;
+            let holder = &ledger.holders.get((id.0 / self.shards) as usize)?.holder;
             let mut counts = holder.slow;
             if holder.slow_epoch != ledger.slow.epoch {
                 counts.shift(ledger.slow.epoch.wrapping_sub(holder.slow_epoch));
@@ -171,34 +189,27 @@ impl Ledger {
         sender: SenderId,
         class: Class,
     ) -> Result<(), Throttle> {
-        let mut used = Used { holder, sender, class, offered: 1, admitted: 0, relieved: 0 };
-        let ledger = &mut self.classes[class as usize];
+        let used = Used { holder, sender, class, offered: 1, admitted: 1, relieved: 0 };
+        if cfg!(feature = "first-come") || self.classes[class as usize].refill.enforced {
+            return self.judge_limited(now_us, used);
+        }
+        self.unsettled.add(used);
+        Ok(())
+    }
+
+    fn judge_limited(&mut self, now_us: Micros, used: Used) -> Result<(), Throttle> {
+        let ledger = &mut self.classes[used.class as usize];
         let (mut account, lead_s) = ledger.offer(now_us, &used, self.shards, &self.weights);
-        account.holder.fast_here.add(1);
-        account.holder.slow_here.add(1);
+        account.holder.count_here(1);
         let verdict = if cfg!(feature = "first-come") {
             self.first_come.judge(now_us)
-        } else if account.refill.enforced {
+        } else {
             // Copies that went elsewhere were counted late, which makes them look bunched.
             let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
             account.judge(now_us, lead_s <= FLOOR_LEAD_S + late_s, &mut self.dice)
-        } else {
-            Ok(Grant::Plain)
         };
-        used.relieved = u32::from(verdict == Ok(Grant::Relief));
-        used.admitted = u32::from(verdict.is_ok());
-
-        match self.unreported.get_mut(account.sender.unreported as usize) {
-            Some(entry) if entry.sender == sender && entry.class == class => {
-                entry.offered += 1;
-                entry.admitted += used.admitted;
-                entry.relieved += used.relieved;
-            }
-            _ => {
-                account.sender.unreported = self.unreported.len() as u32;
-                self.unreported.push(used);
-            }
-        }
+        let (admitted, relieved) = (verdict.is_ok().into(), (verdict == Ok(Grant::Relief)).into());
+        self.unreported.add(Used { admitted, relieved, ..used });
         verdict.map(drop)
     }
 
@@ -226,7 +237,7 @@ impl ClassLedger {
         shards: u32,
         weights: &[(HolderId, u32)],
     ) -> (Account<'_>, f64) {
-        let holder = self.holders.entry((used.holder.0 / shards) as usize);
+        let Slot { holder, owner } = self.holders.entry((used.holder.0 / shards) as usize);
         if (holder.fast_epoch, holder.slow_epoch) != (self.fast.epoch, self.slow.epoch) {
             holder.catch_up(&mut self.fast, &mut self.slow, || weight_of(weights, used.holder));
         }
@@ -234,7 +245,8 @@ impl ClassLedger {
         self.slow.count(&mut holder.slow, holder.weight, used.offered);
         self.busiest.note(used.holder, holder.slow.young, used.offered);
 
-        let sender = self.senders.entry(used.sender.0 as usize);
+        let is_owner = used.sender.0 == used.holder.0;
+        let sender = if is_owner { owner } else { self.minted.entry(used.sender.0 as usize) };
         let halves = self.slow.epoch.wrapping_sub(std::mem::replace(&mut sender.slow_epoch, self.slow.epoch));
         holder.senders.young += u32::from(halves > 0);
         holder.senders.old += u32::from(halves > 1);
@@ -249,7 +261,6 @@ impl ClassLedger {
         for done_s in [&mut holder.floor_done_s.old, &mut holder.floor_done_s.young] {
             *done_s = done_s.max(now_s) + takes_s;
         }
-        let is_owner = used.sender.0 == used.holder.0;
         (
             Account { holder, sender, is_owner, refill: &self.refill, fast: &self.fast, slow: &self.slow },
             lead_s,
@@ -258,6 +269,12 @@ impl ClassLedger {
 }
 
 impl Holder {
+    #[inline]
+    fn count_here(&mut self, copies: u32) {
+        self.fast_here.add(copies);
+        self.slow_here.add(copies);
+    }
+
     /// Whether it has sent through another replica lately.
     #[inline]
     fn is_spread(&self) -> bool {

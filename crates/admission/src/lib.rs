@@ -113,12 +113,16 @@ impl Admission {
     /// What to tell the same shard on the other replicas, if anything. Call it once a pace.
     pub fn take_usage(&mut self, now_us: Micros) -> Option<Bytes> {
         let span_us = now_us.saturating_sub(self.reported_us);
-        if span_us < USAGE_US || !(self.ledger.has_unreported() || self.limits_are_news) {
+        if span_us < USAGE_US {
+            return None;
+        }
+        let used = self.ledger.take_unreported(now_us);
+        if used.is_empty() && !self.limits_are_news {
             return None;
         }
         self.reported_us = now_us;
         let limits = std::mem::take(&mut self.limits_are_news).then(|| self.controller.limits());
-        let usage = Usage { span_us, limits, used: self.ledger.take_unreported() };
+        let usage = Usage { span_us, limits, used };
         Some(codec::encode(&usage).into())
     }
 
