@@ -24,12 +24,13 @@ cut them from 16% of seeds to 10%. The tests' 300 seeds now take 15 s on four co
 | 1752 | A leader whose worker heard no peers kept leading, had no marks, and sealed blocks early: `late` |
 | 2054 | The leader's worker froze. The new leader waited out its patience again, and the gap was 261 ms |
 
-All six are fixed. Two findings are not:
+All six are fixed. Three findings are not:
 
 - **Faults on `global`.** 38 of about 120 seeds with one fault there broke `late` or `wrongly_throttled`, mostly
   just after the excused second. Tripling the seal's patience still failed 28 of those 38. Blocks of at least
-  88 ms on top of that failed 9 of 38 fresh draws, which is no clear gain. I took both out again, and the seeds
-  still fail.
+  88 ms on top of that failed 9 of 38 fresh draws, which is no clear gain. I took both out again, and such seeds
+  still fail, though fewer since other changes to the gateway.
+- **Seed 8353** cuts off a worker at a pace of 10 ms, and leaves a gap of 274 ms. I have not traced it.
 - **A login can fail for good at a replica that is behind.** Seed 1729 logged in a sender that had just been
   registered, through a cut-off executor, and was told that the key is unknown. No promise covers it, and the
   simulated clients log in again.
