@@ -1,0 +1,1 @@
+"""An independent audit of Tidewater, written from its documentation alone."""

@@ -1,0 +1,32 @@
+"""Each check yields one line for each violation of the promise that it is named after."""
+
+from collections.abc import Callable, Iterator
+
+from audit.checks import chain, money, readers, replay, replies, service
+from audit.history import History
+
+Check = Callable[[History], Iterator[str]]
+
+SAFETY: list[Check] = [
+    replies.lost,
+    replies.unanswered,
+    replies.refused_but_executed,
+    replies.executed_twice,
+    replies.deadline,
+    chain.diverged,
+    chain.block_order,
+    chain.recovery,
+    replay.cancel_missed,
+    replay.revocation,
+    replay.matching,
+    money.money,
+    readers.feeds,
+    readers.privacy,
+]
+SERVICE: list[Check] = [
+    service.wrongly_throttled,
+    service.late,
+    service.unfair,
+    service.stalled,
+    service.silent,
+]

@@ -1,0 +1,78 @@
+"""Each `Audit` that the operator read, against the sum of all records up to its height."""
+
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+
+from audit.client.wire import Value
+from audit.history import History
+
+
+class _Books:
+    def __init__(self) -> None:
+        self.paid_in = self.fees = 0
+        self.cash: Counter[int] = Counter()
+        """By account: its balance, less what its positions cost."""
+        self.lots: Counter[tuple[int, int]] = Counter()
+        self._tick_values: dict[int, int] = {}
+
+    def follow(self, record: Value) -> None:
+        if record.kind == "Fill":
+            fill = record.value
+            lots = fill.size if fill.taker_side.kind == "Buy" else -fill.size
+            for party, bought in ((fill.taker, lots), (fill.maker, -lots)):
+                self.lots[party.account, fill.market] += bought
+                self.cash[party.account] -= bought * fill.price * self._tick_values[fill.market]
+                self.cash[party.account] -= party.fee
+                self.fees += party.fee
+        elif record.kind == "Funding":
+            for (account, market), lots in self.lots.items():
+                self.cash[account] -= lots * record.per_lot * (market == record.market)
+        elif record.kind == "Insurance":
+            self.cash[record.account] += record.amount
+        elif record.kind == "Ran" and record.effect.kind != "Rejected":
+            action = record.entry.action
+            self._ran(action.value if action.kind == "Operate" else action, record.effect)
+
+    def _ran(self, action: Value, effect: Value) -> None:
+        if action.kind == "ListMarket":
+            spec = action.value
+            self._tick_values[effect.market] = spec.tick_micros * spec.lot_micros // 10**6
+        elif action.kind == "FundInsurance":
+            self.paid_in += action.amount
+        elif action.kind == "OpenAccount":
+            self._pay(effect.account, action.deposit)
+        elif action.kind in ("Deposit", "Withdraw"):
+            self._pay(action.account, action.amount * (1 if action.kind == "Deposit" else -1))
+
+    def _pay(self, account: int, amount: int) -> None:
+        self.paid_in += amount
+        self.cash[account] += amount
+
+    def compare(self, audit: Value) -> Iterator[str]:
+        total = audit.fees + audit.insurance
+        net_lots: Counter[int] = Counter()
+        for account, (balance, positions) in enumerate(audit.accounts):
+            cash = balance - sum(position.cost for position in positions)
+            held = {position.market: position.size for position in positions if position.size}
+            due = {m: lots for (a, m), lots in self.lots.items() if a == account and lots}
+            if (cash, held) != (self.cash[account], due):
+                yield f"account {account} has {cash, held}, not {self.cash[account], due}"
+            total += cash
+            net_lots.update(held)
+        # With longs equal to shorts, the marks drop out of the sum of open profit.
+        if any(net_lots.values()):
+            yield f"longs and shorts differ by {dict(net_lots)}"
+        if (total, audit.fees) != (self.paid_in, self.fees):
+            yield f"the total and the fees are {total, audit.fees}, not {self.paid_in, self.fees}"
+
+
+def money(history: History) -> Iterator[str]:
+    audits = defaultdict(list)
+    for _, audit in history.answers("Audit"):
+        audits[audit.height].append(audit)
+    books = _Books()
+    for height, block in history.blocks.items():
+        for record in block.records:
+            books.follow(record)
+        for audit in audits[height]:
+            yield from (f"at block {height}, {how}" for how in books.compare(audit))

@@ -1,0 +1,1 @@
+"""A client of the binary protocol that records every frame."""

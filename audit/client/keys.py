@@ -1,0 +1,28 @@
+"""Signing keys and idempotency keys."""
+
+import itertools
+import time
+
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+DEADLINE_MS = 10_000
+OPERATOR, ORACLE = 0, 1
+
+_serial = itertools.count()
+
+
+class Signer:
+    def __init__(self, seed: bytes) -> None:
+        self._secret = Ed25519PrivateKey.from_private_bytes(seed)
+        self.public_key = self._secret.public_key().public_bytes_raw()
+
+    def answer(self, challenge: bytes) -> bytes:
+        return self._secret.sign(b"tidewater login v1" + challenge)
+
+
+def new_key(age_ms: int = 0) -> bytes:
+    return (int(time.time() * 1000) - age_ms).to_bytes(6) + next(_serial).to_bytes(10)
+
+
+def created_ms(key: bytes) -> int:
+    return int.from_bytes(key[:6])

@@ -1,0 +1,225 @@
+"""Shows that the checks can fail: each plant spoils a real history, and its check must object.
+
+A plant that finds nothing to spoil fails too, since the run then proved nothing about it.
+"""
+
+import os
+from collections.abc import Callable, Iterator
+from random import Random
+
+from audit.checks import Check, chain, money, readers, replay, replies, service
+from audit.client.keys import DEADLINE_MS, OPERATOR
+from audit.client.wire import Value, variant
+from audit.history import Exchange, History, name_of
+
+Plant = Callable[[History], None]
+_PLANTS: list[tuple[Check, Plant]] = []
+
+
+def _breaks(check: Check) -> Callable[[Plant], None]:
+    return lambda plant: _PLANTS.append((check, plant))
+
+
+def _served(history: History) -> Exchange:
+    """An order that ran from its only copy, on a connection that lasted."""
+    return next(
+        copy
+        for copy in reversed(history.copies)
+        if copy.verdict.kind == "Outcome"
+        and copy.verdict.outcome.effect.kind == "Placed"
+        and len(history.copies_of[copy.name]) == 1
+        and not copy.session.broken
+    )
+
+
+def _ran(history: History, effect: str) -> tuple[int, Value]:
+    return next((h, r) for h, r in history.records("Ran") if r.effect.kind == effect)
+
+
+def _insert(history: History, height: int, sender: int, action: Value, effect: Value) -> None:
+    entry = Value(sender=sender, key=b"\xfe" * 16, action=action)
+    history.blocks[height].records.insert(0, variant("Ran", entry=entry, effect=effect))
+
+
+def _first_fill(history: History) -> tuple[int, Value]:
+    return next((h, r.value) for h, r in history.records("Fill") if r.value.maker.order)
+
+
+@_breaks(replies.lost)
+def an_acknowledged_key_is_in_no_block(history: History) -> None:
+    copy = _served(history)
+    copy.replies = [Value(verdict=variant("Ack"))]
+    del history.ran[copy.name]
+
+
+@_breaks(replies.lost)
+def an_outcome_changes(history: History) -> None:
+    _served(history).verdict.outcome.height += 1
+
+
+@_breaks(replies.unanswered)
+def a_copy_gets_silence(history: History) -> None:
+    _served(history).replies.clear()
+
+
+@_breaks(replies.refused_but_executed)
+def a_refused_copy_runs(history: History) -> None:
+    _served(history).replies[-1].verdict = variant("Refused", variant("Unavailable"))
+
+
+@_breaks(replies.refused_but_executed)
+def a_look_up_denies_a_key_that_ran(history: History) -> None:
+    next(fate for _, _, fate in history.fates() if fate.kind == "Ran").kind = "NeverRan"
+
+
+@_breaks(replies.executed_twice)
+def a_key_runs_again(history: History) -> None:
+    history.blocks[len(history.blocks)].records.append(_ran(history, "Placed")[1])
+
+
+@_breaks(replies.executed_twice)
+def other_content_gets_the_outcome(history: History) -> None:
+    _served(history).request.entry.action.kind = "Other"
+
+
+@_breaks(replies.deadline)
+def a_key_runs_after_its_deadline(history: History) -> None:
+    history.blocks[_ran(history, "Placed")[0] - 1].header.time += 2 * DEADLINE_MS
+
+
+@_breaks(chain.diverged)
+def a_replica_has_another_state(history: History) -> None:
+    block = next(history.updates("Block"))[1].update.block
+    block.header = Value(**vars(block.header) | {"state": bytes(32)})
+
+
+@_breaks(chain.diverged)
+def a_body_differs(history: History) -> None:
+    next(history.updates("Block"))[1].update.block.body += b"\0"
+
+
+@_breaks(chain.block_order)
+def a_cancel_follows_a_fill(history: History) -> None:
+    history.blocks[_first_fill(history)[0]].records.append(_ran(history, "Cancelled")[1])
+
+
+@_breaks(chain.recovery)
+def a_block_is_gone(history: History) -> None:
+    history.blocks.popitem()
+
+
+@_breaks(replay.cancel_missed)
+def an_order_outruns_its_cancel(history: History) -> None:
+    sender, key = name_of(_ran(history, "Placed")[1].entry)
+    _insert(history, 1, sender, variant("Cancel", order=key), variant("Cancelled", size=0))
+
+
+@_breaks(replay.cancel_missed)
+def an_order_outruns_a_cancel_all(history: History) -> None:
+    sweep = variant("CancelAll", account=None, market=None, agent=None)
+    _insert(history, 1, _ran(history, "Placed")[1].entry.sender, sweep, variant("Swept", orders=0))
+
+
+@_breaks(replay.revocation)
+def an_agent_trades_after_its_revocation(history: History) -> None:
+    owners = replay.Replay(history).owners
+    height, record = next(
+        (height, record)
+        for height, record in history.records("Ran")
+        if record.effect.kind == "Placed" and owners[record.account] != record.entry.sender
+    )
+    revoke = variant("Revoke", account=record.account, agent=record.entry.sender)
+    _insert(history, height, owners[record.account], revoke, variant("Swept", orders=0))
+
+
+@_breaks(replay.matching)
+def a_fill_is_off_its_price(history: History) -> None:
+    _first_fill(history)[1].price += 1
+
+
+@_breaks(money.money)
+def a_millionth_appears(history: History) -> None:
+    next(history.answers("Audit"))[1].insurance += 1
+
+
+@_breaks(money.money)
+def a_fee_is_not_charged(history: History) -> None:
+    _first_fill(history)[1].taker.fee += 1
+
+
+@_breaks(readers.feeds)
+def a_feed_skips_a_block(history: History) -> None:
+    feed, reply = next(
+        (feed, reply)
+        for feed, reply in history.updates("Levels")
+        if reply.update.value and reply in feed.replies[1:-1]
+    )
+    feed.replies.remove(reply)
+
+
+@_breaks(readers.feeds)
+def a_feed_names_the_other_party(history: History) -> None:
+    records = (r for _, reply in history.updates("Account") for r in reply.update.value)
+    fill = next(record.value for record in records if record.kind == "Fill")
+    fill.maker.account = fill.taker.account = 0
+
+
+@_breaks(readers.privacy)
+def a_trader_reads_the_audit(history: History) -> None:
+    next(history.answers("Audit"))[0].request.asker = OPERATOR + 2
+
+
+@_breaks(readers.privacy)
+def a_feed_goes_to_another_owner(history: History) -> None:
+    owners = replay.Replay(history).owners
+    feed = next(f for f, _ in history.updates("Account") if f.request.asker == owners[0])
+    feed.request.asker = owners[1]
+
+
+@_breaks(service.wrongly_throttled)
+def a_quiet_sender_is_throttled(history: History) -> None:
+    _served(history).replies[-1].verdict = variant("Refused", variant("Throttled"))
+
+
+@_breaks(service.late)
+def a_message_takes_four_blocks(history: History) -> None:
+    history.notes.clear()
+    copy = _served(history)
+    copy.replies[-1].arrived = copy.verdict.outcome.height - 4
+
+
+@_breaks(service.unfair)
+def a_flood_is_admitted_at_random(history: History) -> None:
+    random = Random(0)
+    for copy in history.copies:
+        if copy.request.entry.action.kind == "Cancel" and copy.replies:
+            throttle = variant("Refused", variant("Throttled"))
+            copy.replies[-1].verdict = random.choice([throttle, variant("Outcome")])
+
+
+@_breaks(service.stalled)
+def blocks_stop_for_a_second(history: History) -> None:
+    history.blocks[len(history.blocks)].header.time += 1000
+
+
+@_breaks(service.silent)
+def a_gateway_says_nothing_for_long(history: History) -> None:
+    history.notes.clear()
+    _served(history).request.at_s -= 2 * service.SILENCE_S
+
+
+def missed(history: History, checks: list[Check]) -> Iterator[str]:
+    """The plants that their checks let through. Each spoils a forked copy of the history."""
+    for check, plant in _PLANTS:
+        if check not in checks:
+            continue
+        if (child := os.fork()) == 0:
+            caught = False
+            try:
+                before = set(check(history))
+                plant(history)
+                caught = any(how not in before for how in check(history))
+            finally:
+                os._exit(0 if caught else 1)
+        if os.waitpid(child, 0)[1] != 0:
+            yield plant.__name__.replace("_", " ")

@@ -1,0 +1,1 @@
+"""A real venue on loopback, and the faults done to it."""

@@ -1,0 +1,157 @@
+"""Faults, each within the fault model. One ends, and all catch up, before the next begins."""
+
+import asyncio
+import contextlib
+import signal
+from collections.abc import AsyncIterator, Awaitable, Callable
+from random import Random
+
+from audit.client.record import Recorder
+from audit.rig import disks
+from audit.rig.layout import REPLICAS, Node
+from audit.rig.venue import Venue
+
+BAD_DISKS = ["wiped", "old", "damaged", "torn"]
+
+
+class Faults:
+    def __init__(self, venue: Venue, recorder: Recorder, random: Random, longest_s: float) -> None:
+        self._venue, self._recorder, self._random = venue, recorder, random
+        self._longest_s = longest_s
+
+    def every_kind(self) -> list[Callable[[], Awaitable[None]]]:
+        return [
+            self.cut_then_kill_all,
+            self.cut_replicas,
+            self.spoil_replicas,
+            self.pause,
+            self.kill_processes,
+            self.cut_processes,
+            self.lose_quorum,
+            self.cut_then_spoil,
+            self.flap,
+        ]
+
+    async def remember_disks(self) -> None:
+        nodes = self._venue.of(range(REPLICAS))
+        async with self._fault("copy the disk of each, paused in turn", nodes):
+            for node in nodes:
+                self._venue.signal([node], signal.SIGSTOP)
+                await asyncio.sleep(0.02)
+                await asyncio.to_thread(disks.remember, node)
+                self._venue.signal([node], signal.SIGCONT)
+
+    async def spoil_replicas(self) -> None:
+        replicas = await self._replicas(3)
+        async with self._fault("kill", nodes := self._venue.of(replicas)):
+            await self._restart(nodes, bad=replicas)
+
+    async def lose_quorum(self) -> None:
+        replicas = await self._replicas(self._random.randint(4, 6))
+        async with self._fault("kill", nodes := self._venue.of(replicas)):
+            await self._restart(nodes, bad=replicas[:2])
+
+    async def kill_processes(self) -> None:
+        replicas = await self._replicas(3)
+        edge = [node for node in self._venue.nodes if node.replica is None]
+        nodes = self._random.sample(self._venue.of(replicas), 4) + self._random.sample(edge, 2)
+        async with self._fault("kill", nodes):
+            await self._restart(nodes, bad=replicas[: self._random.randint(0, 3)])
+
+    async def flap(self) -> None:
+        replicas = await self._replicas(3)
+        async with self._fault("kill again while recovering", nodes := self._venue.of(replicas)):
+            for _ in range(4):
+                some = self._random.sample(nodes, 6)
+                await self._restart(some, bad=replicas[:2], down_s=0)
+                await asyncio.sleep(self._random.random() * 0.6)
+
+    async def pause(self) -> None:
+        nodes = self._venue.of(await self._replicas(self._random.choice([1, 2, 3, 4, 7])))
+        nodes += self._random.sample(self._venue.nodes, 2)
+        async with self._fault("pause", nodes):
+            self._venue.signal(nodes, signal.SIGSTOP)
+            await asyncio.sleep(self._duration_s())
+            self._venue.signal(nodes, signal.SIGCONT)
+
+    async def cut_replicas(self) -> None:
+        replicas = await self._replicas(self._random.randint(1, 4), self._venue.relayed)
+        # Each takes its gateway along, so that clients keep talking to the far side.
+        near = {f"gateway-{replica}" for replica in replicas}
+        await self._isolate(
+            self._venue.of(replicas) + [node for node in self._venue.nodes if node.name in near]
+        )
+
+    async def cut_processes(self) -> None:
+        await self._isolate(self._random.sample(self._venue.of(self._venue.relayed), 2))
+
+    async def cut_then_kill_all(self) -> None:
+        """Four commit alone. Then all die, and two of those four come back on bad disks."""
+        async with self._fault("cut some off, then kill", self._venue.nodes):
+            witnesses = await self._leave_behind()
+            await self._restart(self._venue.nodes, bad=witnesses[:2])
+
+    async def cut_then_spoil(self) -> None:
+        """Four commit alone. The cut heals, and at once three of those four lose their disks."""
+        async with self._fault(
+            "cut some off, then spoil three of", self._venue.of(range(REPLICAS))
+        ):
+            spoilt = (await self._leave_behind())[:3]
+            await self._restart(self._venue.of(spoilt), bad=spoilt)
+
+    async def _leave_behind(self) -> list[int]:
+        """Cuts three replicas off for a while, and gives the others."""
+        behind = await self._replicas(3, self._venue.relayed)
+        others = [replica for replica in await self._replicas(REPLICAS) if replica not in behind]
+        await self._cut(self._venue.of(behind), "reset", 1 + self._duration_s())
+        return others
+
+    async def _replicas(self, count: int, among: list[int] | None = None) -> list[int]:
+        """Draws replicas, the leader first more often than not."""
+        replicas = list(among or range(REPLICAS))
+        self._random.shuffle(replicas)
+        if self._random.random() < 0.6:
+            leaders = await self._venue.leaders()
+            replicas.sort(key=lambda replica: replica not in leaders)
+        return replicas[:count]
+
+    def _duration_s(self) -> float:
+        # Mostly short, where the races are, and at times past a key's deadline.
+        return 0.2 + self._longest_s * self._random.random() ** 3
+
+    async def _restart(
+        self, nodes: list[Node], bad: list[int], down_s: float | None = None
+    ) -> None:
+        how = {replica: self._random.choice(BAD_DISKS) for replica in bad}
+        print(f"    disks by replica: {how}", flush=True)
+        await self._venue.kill(nodes)
+        for node in nodes:
+            if node.replica is not None:
+                seeded = Random(self._random.random())
+                await asyncio.to_thread(disks.spoil, node, how.get(node.replica, "kept"), seeded)
+        await asyncio.sleep(self._duration_s() if down_s is None else down_s)
+        self._venue.start(self._random.sample(nodes, len(nodes)))
+
+    async def _isolate(self, nodes: list[Node]) -> None:
+        mode = self._random.choice(["both", "out", "in", "reset"])
+        async with self._fault(f"cut ({mode})", nodes):
+            await self._cut(nodes, mode, self._duration_s())
+
+    async def _cut(self, nodes: list[Node], mode: str, duration_s: float) -> None:
+        others = [node for node in self._venue.nodes if node not in nodes]
+        outward = {(node.name, other.name) for node in nodes for other in others}
+        inward = {link[::-1] for link in outward}
+        links = {"out": outward, "in": inward}.get(mode, outward | inward)
+        self._venue.relay.cut(links, reset=mode == "reset")
+        await asyncio.sleep(duration_s)
+        self._venue.relay.cut(set())
+
+    @contextlib.asynccontextmanager
+    async def _fault(self, what: str, nodes: list[Node]) -> AsyncIterator[None]:
+        names = sorted({node.name for node in nodes})
+        print(f"  {what}:", *(name[0] + name.partition("-")[2] for name in names), flush=True)
+        self._recorder.write("fault", what=what, nodes=names)
+        yield
+        self._recorder.write("undone")
+        await self._venue.until_ready()
+        self._recorder.write("recovered")

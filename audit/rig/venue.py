@@ -1,0 +1,111 @@
+"""The venue's processes, one `tidewater node` each."""
+
+import asyncio
+import ctypes
+import re
+import signal
+import subprocess
+import time
+from collections.abc import Iterable
+from pathlib import Path
+
+from audit.client.keys import Signer
+from audit.rig.layout import HOST, Node, lay_out
+from audit.rig.relay import Relay
+
+PATIENCE_S = 180
+"""Tells a venue that is stuck from one that is slow. No promise is timed by it."""
+
+_PR_SET_PDEATHSIG = 1
+_libc = ctypes.CDLL(None)
+
+
+class StuckError(Exception):
+    """The venue did not come back from a fault that it must survive."""
+
+
+class Venue:
+    def __init__(self, binary: Path, folder: Path, pace_us: int, relayed: list[int]) -> None:
+        self.binary, self.folder, self.relayed = binary, folder, relayed
+        self.relay = Relay()
+        self.nodes = lay_out(binary, folder, pace_us, self.relay, relayed)
+        self.ports = [node.clients_port for node in self.nodes if node.clients_port]
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self.relay.start()
+
+    def signer(self, name: str) -> Signer:
+        return Signer(bytes.fromhex((self.folder / "secrets" / f"{name}.key").read_text()))
+
+    def of(self, replicas: Iterable[int]) -> list[Node]:
+        return [node for replica in replicas for node in self.nodes if node.replica == replica]
+
+    def start(self, nodes: Iterable[Node]) -> None:
+        for node in nodes:
+            with (node.folder / "log").open("a") as log:
+                self._processes[node.name] = subprocess.Popen(
+                    [self.binary, "node", node.name, "--dir", node.folder],
+                    stdout=log,
+                    stderr=log,
+                    preexec_fn=lambda: _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
+                )
+
+    def signal(self, nodes: Iterable[Node], number: signal.Signals) -> None:
+        for node in nodes:
+            self._processes[node.name].send_signal(number)
+
+    async def kill(self, nodes: list[Node]) -> None:
+        self._expect_running()
+        self.signal(nodes, signal.SIGKILL)
+        for node in nodes:
+            await asyncio.to_thread(self._processes[node.name].wait)
+            del self._processes[node.name]
+
+    def stop(self) -> None:
+        for process in self._processes.values():
+            process.kill()
+        for process in self._processes.values():
+            process.wait()
+
+    def _expect_running(self) -> None:
+        for name, process in self._processes.items():
+            if process.poll() is not None:
+                last = (self.folder / "nodes" / name / "log").read_text().splitlines()[-3:]
+                raise StuckError(f"{name} exited with {process.returncode}: {last}")
+
+    async def until_ready(self) -> None:
+        """Waits until every node says that it has caught up, as the fault model needs."""
+        give_up_s = time.monotonic() + PATIENCE_S
+        while True:
+            self._expect_running()
+            pages = await asyncio.gather(*(_get(node, "/ready") for node in self.nodes))
+            waiting = {
+                node.name: page.rpartition("\r\n")[2]
+                for node, page in zip(self.nodes, pages, strict=True)
+                if not re.match(r"HTTP/\S+ 200", page)
+            }
+            if not waiting:
+                return
+            if time.monotonic() > give_up_s:
+                raise StuckError(f"not ready after {PATIENCE_S} s: {waiting}")
+            await asyncio.sleep(0.2)
+
+    async def leaders(self) -> list[int]:
+        return [
+            node.replica
+            for node in self.nodes
+            if node.replica is not None
+            and node.name.startswith("primary")
+            and re.search(r"^tidewater_leading\S* 1", await _get(node, "/metrics"), re.MULTILINE)
+        ]
+
+
+async def _get(node: Node, path: str) -> str:
+    try:
+        async with asyncio.timeout(10):
+            reader, writer = await asyncio.open_connection(HOST, node.admin_port)
+            writer.write(f"GET {path} HTTP/1.0\r\n\r\n".encode())
+            page = await reader.read()
+            writer.close()
+            return page.decode()
+    except OSError as error:
+        return repr(error)

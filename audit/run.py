@@ -1,0 +1,144 @@
+"""One run: start a venue, trade through overload and faults, drain, and leave a record."""
+
+import asyncio
+import contextlib
+import itertools
+import subprocess
+import time
+from collections.abc import Coroutine
+from dataclasses import dataclass
+from pathlib import Path
+from random import Random
+
+from audit.client.keys import DEADLINE_MS, OPERATOR, Signer
+from audit.client.pool import RETRY_S, Pool
+from audit.client.record import Recorder
+from audit.client.wire import variant
+from audit.load import cast, readers
+from audit.load.flood import flood
+from audit.load.traffic import Traffic
+from audit.rig.faults import Faults
+from audit.rig.layout import REPLICAS
+from audit.rig.venue import PATIENCE_S, StuckError, Venue
+
+
+@dataclass
+class Plan:
+    pace_us: int
+    relayed_replicas: int
+    plays_per_s: float
+    calm_s: float
+    flood_s: float
+    faults: int
+    longest_fault_s: float
+    between_faults_s: float
+
+
+SHORT = Plan(20_000, 2, 60, 2, 1, 5, 1.5, 1)
+LONG = Plan(10_000, 7, 120, 8, 10, 27, 12, 2.5)
+
+
+def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None:
+    relayed = Random(seed).sample(range(REPLICAS), plan.relayed_replicas)
+    venue = Venue(binary, folder, plan.pace_us, relayed)
+    with contextlib.closing(Recorder(record)) as recorder:
+        try:
+            asyncio.run(_Run(venue, recorder, plan, seed).play())
+        except* (StuckError, TimeoutError) as errors:
+            recorder.write("stuck", why=repr(errors.exceptions[0]))
+        finally:
+            venue.stop()
+        archive = folder / "nodes" / "follower-0" / "data" / "follower-0"
+        verify = subprocess.run([binary, "verify", archive], capture_output=True, text=True)
+        recorder.write("verified", code=verify.returncode, said=verify.stdout + verify.stderr)
+
+
+class _Run:
+    def __init__(self, venue: Venue, recorder: Recorder, plan: Plan, seed: int) -> None:
+        self._venue, self._recorder, self._plan, self._seed = venue, recorder, plan, seed
+        self._group = asyncio.TaskGroup()
+        self._tasks: list[asyncio.Task[None]] = []
+
+    def _spawn(self, work: Coroutine[None, None, None]) -> asyncio.Task[None]:
+        self._tasks.append(self._group.create_task(work))
+        return self._tasks[-1]
+
+    def _pool(self, signers: list[Signer]) -> Pool:
+        pool = Pool(self._recorder, self._venue.folder / "ca.pem", self._venue.ports, signers)
+        self._spawn(pool.keep_up())
+        return pool
+
+    def _random(self, purpose: str) -> Random:
+        return Random(f"{self._seed} {purpose}")
+
+    async def play(self) -> None:
+        async with self._group:
+            self._venue.start(self._venue.nodes)
+            await self._venue.until_ready()
+            async with asyncio.timeout(PATIENCE_S):
+                await self._set_up()
+            load = [
+                self._spawn(self._traffic.run(self._plan.plays_per_s)),
+                self._spawn(readers.pry(self._stranger, self._cast, self._random("pry"))),
+            ]
+            self._recorder.write("trading")
+            await asyncio.sleep(self._plan.calm_s)
+            async with asyncio.timeout(PATIENCE_S):
+                await flood(self._traders, self._cast, self._plan.flood_s)
+            await asyncio.sleep(self._plan.between_faults_s)
+            await self._inflict_faults()
+            for task in load:
+                task.cancel()
+            async with asyncio.timeout(PATIENCE_S):
+                await self._drain()
+            for task in self._tasks:
+                task.cancel()
+
+    async def _set_up(self) -> None:
+        officers = [self._venue.signer("operator"), self._venue.signer("oracle")]
+        self._officers = self._pool(officers)
+        blocks = variant("Blocks")
+        self._witnesses = [
+            readers.Reader(self._officers, OPERATOR, blocks, gateway)
+            for gateway in (None, *self._officers.gateways)
+        ]
+        self._cast = await cast.onboard(self._officers, self._random("cast"))
+        self._stranger = self._pool(self._cast.signers[-1:])
+        await cast.mint(self._pool(list(self._cast.signers)), self._cast, self._random("mint"))
+        self._traders = self._pool(officers + self._cast.signers)
+        self._traffic = Traffic(self._traders, self._cast, self._random("traffic"))
+        for reader in self._witnesses + readers.roaming(self._traders, self._cast):
+            self._spawn(reader.run())
+        for gateway in self._traders.gateways:
+            await self._traders.pick(gateway)
+
+    async def _inflict_faults(self) -> None:
+        plan, random = self._plan, self._random("faults")
+        faults = Faults(self._venue, self._recorder, random, plan.longest_fault_s)
+        await faults.remember_disks()
+        for fault in itertools.islice(itertools.cycle(faults.every_kind()), plan.faults):
+            await fault()
+            await asyncio.sleep(plan.between_faults_s)
+
+    async def _drain(self) -> None:
+        """Lets every key pass its deadline, and asks again about a sample of them."""
+        if self._traffic.plays:
+            done, _ = await asyncio.wait(self._traffic.plays, timeout=PATIENCE_S / 3)
+            await asyncio.gather(*done)
+        last_deadline_s = time.time() + DEADLINE_MS / 1000
+        await asyncio.sleep(last_deadline_s - time.time())
+        await self._seal_a_block()
+        self._recorder.write("drained")
+        sent = self._traffic.sent
+        sample = self._random("sample").sample(sent, min(len(sent), 2000))
+        await asyncio.gather(
+            *(self._traders.query(sender, variant("Fate", key=key)) for sender, key, _ in sample),
+            *(self._officers.query(OPERATOR, variant("Audit"), g) for g in self._traders.gateways),
+        )
+        await self._seal_a_block()
+
+    async def _seal_a_block(self) -> None:
+        """Returns once every gateway has shown a block that was sealed after the call."""
+        outcome = await cast.operate(self._officers, variant("FundInsurance", amount=1))
+        while any(witness.height <= outcome.height for witness in self._witnesses):
+            await asyncio.sleep(RETRY_S)
