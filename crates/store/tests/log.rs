@@ -32,11 +32,10 @@ fn power_cuts_lose_no_durable_record_and_disk_use_stays_flat() {
         for _ in 0..8 {
             let (mut log, condition, mut records) = open(disk.handle());
             assert_ne!(condition, Condition::Damaged, "seed {seed}");
-            let mut next = records.last().map_or(1, |last| last.0 + 1);
+            let next = records.last().map_or(1, |last| last.0 + 1);
             assert!(next > durable && records.first().is_none_or(|first| first.0 <= oldest), "seed {seed}");
-            for _ in 0..random.random_range(0..200) {
+            for next in next..next + random.random_range(0..200) {
                 records.push((next, log.append(&record(next))));
-                next += 1;
                 log.sync();
                 (0..random.random_range(0..4)).for_each(|_| disk.step());
                 let synced = log.poll().unwrap();
