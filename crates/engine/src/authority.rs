@@ -84,7 +84,7 @@ impl Engine {
         terms.markets.dedup();
         terms.markets.shrink_to_fit();
         // A grant replaces the one before, so orders in markets that it leaves out must go.
-        let mut lost = self.stakes.in_scope(agent_scope(account, agent));
+        let mut lost = self.stakes.in_scope(agent_scope(account, agent), None);
         lost.retain(|&stake| !terms.covers(self.stakes.slab[stake].market));
         self.grants.grant(account, agent, key, terms)?;
         self.sweep(&lost, None, usize::MAX, Removal::Revoked);

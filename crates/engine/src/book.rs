@@ -64,7 +64,8 @@ pub struct Books {
     pub slab: Slab<Level>,
     pub queues: Queues,
     ladders: Vec<[Ladder; 2]>,
-    changed: Vec<LevelId>,
+    /// With the slot that each had. A level that has emptied since may be back in another.
+    changed: Vec<(LevelId, Slot)>,
 }
 
 impl Books {
@@ -121,7 +122,7 @@ impl Books {
         change(level, &mut self.queues);
         if !level.changed {
             level.changed = true;
-            self.changed.push(id);
+            self.changed.push((id, slot));
         }
         if level.lots == 0 {
             self.slab.remove(slot);
@@ -149,10 +150,11 @@ impl Books {
 
     /// A record for each level that was touched since the last call, by market, side and price.
     pub fn take_changes(&mut self) -> impl Iterator<Item = Record> {
-        self.changed.sort_unstable();
-        self.changed.dedup();
-        self.changed.drain(..).map(|id| {
-            let size = self.slab.find(id).map_or(0, |slot| {
+        self.changed.sort_unstable_by_key(|&(id, _)| id);
+        self.changed.dedup_by_key(|&mut (id, _)| id);
+        self.changed.drain(..).map(|(id, slot)| {
+            let is_unmoved = self.slab.get(slot).is_some_and(|level| level.id == id);
+            let size = is_unmoved.then_some(slot).or_else(|| self.slab.find(id)).map_or(0, |slot| {
                 let level = &mut self.slab[slot];
                 level.changed = false;
                 level.lots

@@ -8,8 +8,10 @@ use crate::Engine;
 use crate::engine::Verdict;
 use crate::fences::Scope;
 use crate::order::{StakeList, order_id};
-use crate::prefetch::WINDOW;
 use crate::store::{Keyed, Slot};
+
+/// Stakes whose orders are loaded together.
+const WINDOW: usize = 32;
 
 impl Engine {
     #[inline]
@@ -61,7 +63,7 @@ impl Engine {
         market.map(|market| self.markets.get(market)).transpose()?;
         let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
         self.fences.raise(scope, key);
-        let stakes = self.stakes.in_scope(scope);
+        let stakes = self.stakes.in_scope(scope, Some(key));
         Ok(Effect::Swept { orders: self.sweep(&stakes, Some(key), usize::MAX, Removal::CancelAll) as u32 })
     }
 
@@ -75,7 +77,7 @@ impl Engine {
 
     /// Removes every resting order in `scope`, and returns how many.
     pub(crate) fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
-        let stakes = self.stakes.in_scope(scope);
+        let stakes = self.stakes.in_scope(scope, None);
         self.sweep(&stakes, None, usize::MAX, cause)
     }
 
@@ -102,18 +104,16 @@ impl Engine {
                 slots.push(slot);
             }
         }
-        for window in slots.chunks(WINDOW) {
-            self.prefetch_sweep(window);
-            for &slot in window {
-                if !self.orders[slot].is_spent() {
-                    self.remove(self.orders[slot].id(), cause);
-                }
-                // So that no later sweep meets it. A full pile has reclaimed it already.
-                if self.orders.get(slot).is_some() {
-                    self.detach(slot);
-                }
+        self.pipeline(&slots, |engine, &slot| {
+            if !engine.orders[slot].is_spent() {
+                engine.remove(engine.orders[slot].id(), cause);
             }
-        }
+            // So that no later sweep meets it. A full pile has reclaimed it already.
+            if engine.orders.get(slot).is_some() {
+                engine.detach(slot);
+            }
+        });
+        stakes.iter().for_each(|&stake| self.stakes.raise_floor(&self.orders, stake));
         removed
     }
 }

@@ -22,7 +22,6 @@ use crate::market::Markets;
 use crate::matching::Plan;
 use crate::open_block::{Claim, OpenBlock, Phase};
 use crate::order::Resting;
-use crate::prefetch::WINDOW;
 use crate::senders::Senders;
 use crate::spent::Piles;
 use crate::stakes::Stakes;
@@ -113,19 +112,11 @@ impl Engine {
     /// Takes in one committed batch, and gives each entry a notice. Cancels, exits and operator actions
     /// that move no money run at once. The rest get a second notice at the seal.
     pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
-        for window in entries.chunks(WINDOW) {
-            self.prefetch_commit(window);
-            // Worked out while the last of that is loading.
-            let mut contents = [Fingerprint::default(); WINDOW];
-            for (content, routed) in contents.iter_mut().zip(window) {
-                *content = routed.entry.action.fingerprint();
-            }
-            for (Routed { gateway, entry }, content) in window.iter().zip(contents) {
-                let fate = self.commit(*gateway, entry, content);
-                notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate });
-            }
-            self.block.body.catch_up();
-        }
+        self.pipeline(entries, |engine, Routed { gateway, entry }| {
+            let fate = engine.commit(*gateway, entry, entry.action.fingerprint());
+            notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate });
+        });
+        self.block.body.catch_up();
     }
 
     #[inline(always)]
@@ -239,14 +230,11 @@ impl Engine {
 
     fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut queue = mem::take(&mut self.block.queues[phase as usize]);
-        for window in queue.chunks(WINDOW) {
-            self.prefetch_seal(window);
-            for (entry, claim) in window {
-                let fate = self.run(entry, *claim);
-                notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
-            }
-            self.block.body.catch_up();
-        }
+        self.pipeline(&queue, |engine, (entry, claim)| {
+            let fate = engine.run(entry, *claim);
+            notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
+            engine.block.body.catch_up();
+        });
         queue.clear();
         self.block.queues[phase as usize] = queue;
     }

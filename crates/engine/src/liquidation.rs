@@ -87,7 +87,7 @@ impl Engine {
         if !positions.iter().all(is_trading) || self.ledger.standing(&self.markets, account).slack() >= 0 {
             return;
         }
-        let stakes = self.stakes.in_scope(Scope { sender: None, account: Some(account), market: None });
+        let stakes = self.stakes.in_scope(Scope { sender: None, account: Some(account), market: None }, None);
         *steps -= self.sweep(&stakes, None, *steps, Removal::Liquidation);
         for &slot in &positions {
             if *steps == 0 || self.ledger.standing(&self.markets, account).slack() >= 0 {

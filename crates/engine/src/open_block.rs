@@ -84,7 +84,12 @@ impl OpenBlock {
     #[inline(always)]
     pub fn queue(&mut self, phase: Phase, entry: &Entry, claim: Claim) {
         let queue = &mut self.queues[phase as usize];
-        queue.push((entry.clone(), claim));
+        // Orders are copied whole. A clone goes field by field through memory, which stalls the processor.
+        let Entry { sender, key, .. } = *entry;
+        match entry.action {
+            Action::Place(order) => queue.push((Entry { sender, key, action: Action::Place(order) }, claim)),
+            _ => queue.push((entry.clone(), claim)),
+        }
         prefetch_beyond(queue);
     }
 }

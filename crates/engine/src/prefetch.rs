@@ -1,38 +1,51 @@
-//! Loads what a window of messages will touch, before they run.
+//! Loads what the coming messages will touch, while earlier ones run.
 //!
-//! A message touches several cache lines, each found through the one before. Taking a window through
-//! those steps together overlaps the misses. Nothing here changes any result.
+//! A message touches several cache lines, each found through the one before. It passes through one stage
+//! for each of those steps, a few messages apart, so its misses overlap with the work of others. The
+//! state changes between stages, so a slot is only ever a guess. Nothing here changes any result.
 
 use tidewater_types::batch::Routed;
-use tidewater_types::{AccountId, Action, Entry};
+use tidewater_types::{Action, Entry};
 
 use crate::Engine;
 use crate::book::level_id;
 use crate::open_block::Claim;
 use crate::order::{Resting, order_id};
-use crate::store::{Keyed, Slab, Slot};
+use crate::store::{Keyed, NONE, Slab, Slot};
 
-pub const WINDOW: usize = 64;
+const STAGES: usize = 4;
+/// Messages from one stage to the next.
+const GAP: usize = 8;
+
+/// What one stage leaves for the next: hashes at first, and then slots.
+type Notes = [u32; 3];
+
+pub trait Prefetch {
+    fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes);
+}
 
 impl Engine {
-    pub(crate) fn prefetch_commit(&self, window: &[Routed]) {
-        let (mut orders, mut names) = (Found::default(), [Default::default(); WINDOW]);
-        for Routed { entry, .. } in window {
-            self.keys.prefetch(entry.sender, entry.key);
-            if let Action::Cancel { order: old } | Action::Replace { old, .. } = entry.action {
-                names[orders.len] = (entry.sender, old);
-                orders.look_up(&self.orders, order_id(entry.sender, old));
+    /// Calls `run` for each item in turn.
+    #[inline(always)]
+    pub(crate) fn pipeline<T: Prefetch>(&mut self, items: &[T], mut run: impl FnMut(&mut Self, &T)) {
+        let mut notes = [[NONE; 3]; STAGES * GAP];
+        let gap = GAP.min(items.len());
+        for step in 0..items.len() + STAGES * gap {
+            self.stage::<0, T>(items, step, &mut notes);
+            self.stage::<1, T>(items, step.wrapping_sub(gap), &mut notes);
+            self.stage::<2, T>(items, step.wrapping_sub(2 * gap), &mut notes);
+            self.stage::<3, T>(items, step.wrapping_sub(3 * gap), &mut notes);
+            if let Some(item) = items.get(step.wrapping_sub(STAGES * gap)) {
+                run(self, item);
             }
         }
-        // An order that is not resting is looked for among the keys.
-        let mut missing = 0;
-        let resting = orders.guess_or(&self.orders, |at| {
-            self.keys.prefetch(names[at].0, names[at].1);
-            names[missing] = names[at];
-            missing += 1;
-        });
-        resting.iter().for_each(|&slot| self.prefetch_removal(&self.orders[slot]));
-        names[..missing].iter().for_each(|&(sender, key)| self.keys.prefetch_row(sender, key));
+    }
+
+    #[inline(always)]
+    fn stage<const N: usize, T: Prefetch>(&self, items: &[T], at: usize, notes: &mut [Notes; STAGES * GAP]) {
+        if let Some(item) = items.get(at) {
+            item.prefetch(self, N, &mut notes[at % notes.len()]);
+        }
     }
 
     /// Most stakes hold a few orders, so their two ends are much of them.
@@ -43,113 +56,124 @@ impl Engine {
         }
     }
 
-    pub(crate) fn prefetch_sweep(&self, slots: &[Slot]) {
-        slots.iter().for_each(|&slot| self.orders.prefetch_row(slot));
-        for order in slots.iter().map(|&slot| &self.orders[slot]).filter(|order| !order.is_spent()) {
-            self.orders.prefetch_index(self.orders.hash(order.id()));
-            self.prefetch_removal(order);
-        }
-        self.prefetch_detachment(slots);
-    }
-
     #[inline(always)]
     fn prefetch_removal(&self, order: &Resting) {
         self.books.prefetch_removal(order);
         self.piles.prefetch(order.account);
     }
 
-    /// For rows that are themselves on their way.
-    fn prefetch_detachment(&self, slots: &[Slot]) {
-        let orders = slots.iter().map(|&slot| &self.orders[slot]).filter(|order| order.is_attached());
-        for order in orders.clone() {
-            self.stakes.slab.prefetch_row(order.stake);
-            self.orders.prefetch_row(order.link.previous);
-            self.orders.prefetch_row(order.link.next);
-        }
-        orders.for_each(|order| self.ledger.positions.prefetch_row(self.stakes.slab[order.stake].position));
+    /// Returns the row's stake.
+    #[inline(always)]
+    fn prefetch_detachment(&self, slot: Slot) -> Slot {
+        let Some(order) = self.orders.get(slot) else { return NONE };
+        self.stakes.slab.prefetch_row(order.stake);
+        self.orders.prefetch_row(order.link.previous);
+        self.orders.prefetch_row(order.link.next);
+        order.stake
     }
 
-    pub(crate) fn prefetch_seal(&self, window: &[(Entry, Claim)]) {
-        let (mut stakes, mut levels, mut spent) = (Found::default(), Found::default(), Found::default());
-        let mut accounts = Found::default();
-        for (entry, claim) in window {
-            self.keys.prefetch_ticket(claim.ticket);
-            if let Action::Place(order) | Action::Replace { order, .. } = &entry.action {
-                stakes.look_up(&self.stakes.slab, (order.account, entry.sender, order.market));
-                levels.look_up(&self.books.slab, level_id(order.market, order.side, order.price));
-                self.orders.prefetch_index(self.orders.hash(order_id(entry.sender, entry.key)));
-                self.ledger.prefetch_tally(order.account);
-                self.piles.prefetch(order.account);
-                accounts.push(order.account.0);
-            }
-        }
-        let (stakes, levels) = (stakes.guess(&self.stakes.slab), levels.guess(&self.books.slab));
-        for slot in accounts.items().iter().filter_map(|&account| self.piles.top(AccountId(account))) {
-            self.orders.prefetch_row(slot);
-            spent.push(slot);
-        }
-        self.orders.prefetch_free(accounts.len - spent.len);
-        for &slot in stakes {
-            let stake = &self.stakes.slab[slot];
+    #[inline(always)]
+    fn prefetch_position(&self, stake: Slot) {
+        if let Some(stake) = self.stakes.slab.get(stake) {
             self.ledger.positions.prefetch_row(stake.position);
-            stake.orders.last().inspect(|&slot| self.orders.prefetch_row(slot));
         }
-        levels.iter().for_each(|&slot| self.books.queues.prefetch_end(self.books.slab[slot].orders));
-        self.prefetch_detachment(spent.items());
     }
 }
 
-/// A number for each of a window's messages. For look-ups in a slab, first hashes and then slots.
-struct Found {
-    items: [u32; WINDOW],
-    len: usize,
-}
-
-impl Default for Found {
-    fn default() -> Self {
-        Self { items: [0; WINDOW], len: 0 }
+/// A message at its commit.
+impl Prefetch for Routed {
+    #[inline(always)]
+    fn prefetch(&self, engine: &Engine, stage: usize, [order, ..]: &mut Notes) {
+        let Entry { sender, key, ref action } = self.entry;
+        if stage == 0 {
+            engine.keys.prefetch(sender, key);
+        }
+        let (Action::Cancel { order: old } | Action::Replace { old, .. }) = *action else { return };
+        match stage {
+            0 => *order = look_up(&engine.orders, order_id(sender, old)),
+            1 => *order = guess(&engine.orders, *order),
+            // An order that is not resting is looked for among the keys.
+            2 if *order == NONE => engine.keys.prefetch(sender, old),
+            3 if *order == NONE => engine.keys.prefetch_row(sender, old),
+            3 => {
+                if let Some(order) = engine.orders.get(*order).filter(|order| !order.is_spent()) {
+                    engine.prefetch_removal(order);
+                }
+            }
+            _ => {}
+        }
     }
 }
 
-impl Found {
+/// A message at the seal.
+impl Prefetch for (Entry, Claim) {
     #[inline(always)]
-    fn push(&mut self, item: u32) {
-        self.items[self.len] = item;
-        self.len += 1;
-    }
-
-    #[inline(always)]
-    fn items(&self) -> &[u32] {
-        &self.items[..self.len]
-    }
-
-    /// Starts loading the id's cell of the index.
-    #[inline(always)]
-    fn look_up<T: Keyed>(&mut self, slab: &Slab<T>, id: T::Id) {
-        let hash = slab.hash(id);
-        slab.prefetch_index(hash);
-        self.push(hash);
-    }
-
-    /// Starts loading the rows that the cells point to.
-    #[inline(always)]
-    fn guess<T: Keyed>(&mut self, slab: &Slab<T>) -> &[Slot] {
-        self.guess_or(slab, |_| {})
-    }
-
-    /// Also tells `missing` the number of each look-up that finds nothing.
-    #[inline(always)]
-    fn guess_or<T: Keyed>(&mut self, slab: &Slab<T>, mut missing: impl FnMut(usize)) -> &[Slot] {
-        let mut len = 0;
-        for at in 0..self.len {
-            if let Some(slot) = slab.guess(self.items[at]) {
-                slab.prefetch_row(slot);
-                self.items[len] = slot;
-                len += 1;
-            } else {
-                missing(at);
+    fn prefetch(&self, engine: &Engine, stage: usize, [stake, level, spent]: &mut Notes) {
+        let (Entry { sender, key, action }, claim) = self;
+        let (Action::Place(order) | Action::Replace { order, .. }) = action else { return };
+        match stage {
+            0 => {
+                *stake = look_up(&engine.stakes.slab, (order.account, *sender, order.market));
+                *level = look_up(&engine.books.slab, level_id(order.market, order.side, order.price));
+                engine.piles.prefetch(order.account);
+                engine.keys.prefetch_ticket(claim.ticket);
+            }
+            1 => {
+                (*stake, *level) = (guess(&engine.stakes.slab, *stake), guess(&engine.books.slab, *level));
+                *spent = engine.piles.top(order.account).unwrap_or(NONE);
+                engine.orders.prefetch_row(*spent);
+                engine.ledger.prefetch_tally(order.account);
+            }
+            2 => {
+                engine.prefetch_position(*stake);
+                if let Some(last) = engine.stakes.slab.get(*stake).and_then(|stake| stake.orders.last()) {
+                    engine.orders.prefetch_row(last);
+                }
+                if *spent == NONE {
+                    engine.orders.prefetch_free(2 * GAP);
+                }
+                *spent = engine.prefetch_detachment(*spent);
+            }
+            _ => {
+                engine.prefetch_position(*spent);
+                look_up(&engine.orders, order_id(*sender, *key));
+                if let Some(level) = engine.books.slab.get(*level) {
+                    engine.books.queues.prefetch_end(level.orders);
+                }
             }
         }
-        &self.items[..len]
     }
+}
+
+/// The row of an order that is being swept.
+impl Prefetch for Slot {
+    #[inline(always)]
+    fn prefetch(&self, engine: &Engine, stage: usize, [stake, ..]: &mut Notes) {
+        match stage {
+            0 => engine.orders.prefetch_row(*self),
+            1 => *stake = engine.prefetch_detachment(*self),
+            2 => engine.prefetch_position(*stake),
+            _ => {
+                if let Some(order) = engine.orders.get(*self).filter(|order| !order.is_spent()) {
+                    look_up(&engine.orders, order.id());
+                    engine.prefetch_removal(order);
+                    engine.ledger.prefetch_tally(order.account);
+                }
+            }
+        }
+    }
+}
+
+/// Starts loading the id's cell of the index, and returns its hash.
+#[inline(always)]
+fn look_up<T: Keyed>(slab: &Slab<T>, id: T::Id) -> u32 {
+    let hash = slab.hash(id);
+    slab.prefetch_index(hash);
+    hash
+}
+
+/// Starts loading the row that the cell points to, and returns its slot or `NONE`.
+#[inline(always)]
+fn guess<T: Keyed>(slab: &Slab<T>, hash: u32) -> Slot {
+    slab.guess(hash).inspect(|&slot| slab.prefetch_row(slot)).unwrap_or(NONE)
 }

@@ -6,6 +6,7 @@
 
 use std::collections::BTreeMap;
 use std::mem;
+use std::ops::Range;
 
 use tidewater_types::{AccountId, Key, MarketId, SenderId};
 
@@ -27,11 +28,15 @@ pub struct Stake {
     /// The version of the grants at which the sender was last seen to have authority here.
     pub authorised_at: Option<u64>,
     pub orders: StakeList,
+    /// No listed order has a smaller key. With it, a cancel-all passes by without reading any.
+    floor: Key,
     len: u32,
     signposts: u32,
     /// Whether it is on its sender's and its account's roster.
     on_roster: [bool; 2],
 }
+
+const _: () = assert!(size_of::<Option<Stake>>() == 64);
 
 impl Keyed for Stake {
     type Id = (AccountId, SenderId, MarketId);
@@ -42,15 +47,34 @@ impl Keyed for Stake {
     }
 }
 
+/// Stakes that may hold orders. Empty ones leave at the next sweep, so that a cancel never touches it.
+#[derive(Clone, Default)]
+struct Roster {
+    stakes: Vec<(MarketId, Slot)>,
+    is_sorted: bool,
+}
+
+impl Roster {
+    /// Where the stakes in `market`, or all of them, are.
+    fn range(&mut self, market: Option<MarketId>) -> Range<usize> {
+        let Some(market) = market else { return 0..self.stakes.len() };
+        if !mem::replace(&mut self.is_sorted, true) {
+            // A stable sort takes one pass over what was sorted before.
+            self.stakes.sort_by_key(|&(market, _)| market);
+        }
+        self.stakes.partition_point(|&(other, _)| other < market)
+            ..self.stakes.partition_point(|&(other, _)| other <= market)
+    }
+}
+
 const BY_SENDER: usize = 0;
 const BY_ACCOUNT: usize = 1;
 
 #[derive(Default)]
 pub struct Stakes {
     pub slab: Slab<Stake>,
-    /// Each sender's and each account's stakes that may hold orders. Empty ones leave at the next
-    /// sweep, so that a cancel never touches a roster.
-    rosters: [Pages<Vec<(Slot, MarketId)>>; 2],
+    /// Each sender's and each account's.
+    rosters: [Pages<Roster>; 2],
     signposts: BTreeMap<(Slot, Key), Slot>,
 }
 
@@ -63,6 +87,7 @@ impl Stakes {
             position,
             authorised_at: None,
             orders: StakeList::default(),
+            floor: Key::default(),
             len: 0,
             signposts: 0,
             on_roster: [false; 2],
@@ -73,7 +98,7 @@ impl Stakes {
     pub fn grow(&mut self, senders: usize, accounts: usize) {
         for (rosters, len) in self.rosters.iter_mut().zip([senders, accounts]) {
             while rosters.len() < len {
-                rosters.push(Vec::new());
+                rosters.push(Roster::default());
             }
         }
     }
@@ -84,6 +109,9 @@ impl Stakes {
         let previous = self.last_up_to(orders, order.stake, order.key);
         let stake = &mut self.slab[order.stake];
         stake.orders.insert(orders, previous, slot);
+        if previous.is_none() {
+            stake.floor = order.key;
+        }
         stake.len += 1;
         if stake.len > SIGNPOST_GAP && may_be_signpost(orders, &order) {
             stake.signposts += 1;
@@ -91,7 +119,9 @@ impl Stakes {
         }
         for (roster, number) in [(BY_SENDER, order.sender.0), (BY_ACCOUNT, order.account.0)] {
             if !mem::replace(&mut stake.on_roster[roster], true) {
-                self.rosters[roster][number].push((order.stake, order.market));
+                let roster = &mut self.rosters[roster][number];
+                roster.stakes.push((order.market, order.stake));
+                roster.is_sorted = false;
             }
         }
     }
@@ -129,36 +159,45 @@ impl Stakes {
         Some(at)
     }
 
-    /// The stakes in `scope` that hold orders, by account, sender and market.
-    pub fn in_scope(&mut self, scope: Scope) -> Vec<Slot> {
+    /// Makes the stake's floor exact.
+    pub fn raise_floor(&mut self, orders: &Table<Resting>, stake: Slot) {
+        let stake = &mut self.slab[stake];
+        if let Some(first) = stake.orders.first() {
+            stake.floor = orders[first].key;
+        }
+    }
+
+    /// The stakes in `scope` that may hold orders with keys below `below`, by account, sender and market.
+    pub fn in_scope(&mut self, scope: Scope, below: Option<Key>) -> Vec<Slot> {
         let (roster, number) = [scope.sender.map(|sender| sender.0), scope.account.map(|account| account.0)]
             .into_iter()
             .enumerate()
             .filter_map(|(roster, number)| Some((roster, number?)))
-            .min_by_key(|&(roster, number)| self.rosters[roster][number].len())
+            .min_by_key(|&(roster, number)| self.rosters[roster][number].stakes.len())
             .expect("a scope names a sender or an account");
         let mut found = Vec::new();
-        self.rosters[roster][number].retain(|&(slot, market)| {
-            if scope.market.is_some_and(|wanted| wanted != market) {
-                return true;
-            }
+        let listed = &mut self.rosters[roster][number];
+        let range = listed.range(scope.market);
+        let empty = listed.stakes.extract_if(range, |&mut (_, slot)| {
             let stake = &mut self.slab[slot];
             stake.on_roster[roster] = stake.len > 0;
             if stake.len > 0
+                && below.is_none_or(|below| stake.floor.as_u128() < below.as_u128())
                 && scope.sender.is_none_or(|sender| sender == stake.sender)
                 && scope.account.is_none_or(|account| account == stake.account)
             {
                 found.push((stake.id(), slot));
             }
-            stake.len > 0
+            stake.len == 0
         });
+        empty.for_each(drop);
         found.sort_unstable();
         found.into_iter().map(|(_, slot)| slot).collect()
     }
 
     /// Every stake of the account that holds orders, and perhaps others, in no fixed order.
     pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = Slot> {
-        self.rosters[BY_ACCOUNT][account.0].iter().map(|&(stake, _)| stake)
+        self.rosters[BY_ACCOUNT][account.0].stakes.iter().map(|&(_, stake)| stake)
     }
 }
 

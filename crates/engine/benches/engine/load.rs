@@ -128,6 +128,13 @@ impl Load {
         key
     }
 
+    /// Like [`send`](Self::send), with a key made this long ago.
+    pub fn send_late(&mut self, sender: SenderId, action: Action, age_ms: u64) {
+        self.now -= age_ms;
+        self.send(sender, action);
+        self.now += age_ms;
+    }
+
     /// An order a few ticks behind the mark if it is post-only, and through the book if not.
     pub fn order(&mut self, trader: usize, time_in_force: TimeInForce) -> Order {
         let Trader { accounts, markets, .. } = &self.traders[trader];

@@ -170,6 +170,9 @@ fn sweeps() {
     messages("cancel-all that finds nothing", &mut load, 20, 1500, |load| {
         load.send(busy, Action::CancelAll { account: None, market: unused, agent: None });
     });
+    messages("cancel-all older than all orders", &mut load, 20, 100, |load| {
+        load.send_late(busy, cancel_all.clone(), 9000);
+    });
 }
 
 /// 40,000 accounts at 20 times leverage go under water, with an empty book and no insurance.

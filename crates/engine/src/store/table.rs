@@ -127,10 +127,12 @@ impl<T: Keyed> Slab<T> {
         self.index.prefetch(hash);
     }
 
-    /// Starts loading the slots that the next `count` insertions will reuse.
+    /// Starts loading the slot that will be reused after `others` have been.
     #[inline(always)]
-    pub fn prefetch_free(&self, count: usize) {
-        self.free.iter().rev().take(count).for_each(|&slot| self.prefetch_row(slot));
+    pub fn prefetch_free(&self, others: usize) {
+        if let Some(&slot) = self.free.iter().nth_back(others) {
+            self.prefetch_row(slot);
+        }
     }
 
     /// The slot that most likely has this hash, found without reading any row.

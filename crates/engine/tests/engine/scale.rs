@@ -2,6 +2,7 @@
 
 use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_engine::Engine;
 use tidewater_engine::limits::*;
 use tidewater_types::action::Operation;
 use tidewater_types::block::{OrderRef, Record};
@@ -238,4 +239,42 @@ fn an_agent_sees_its_own_grant_however_many_come_before_it() {
     assert_eq!(shown(owner), agents[..PAGE]);
     assert_eq!(shown(agents[PAGE - 1]), agents[..PAGE]);
     assert_eq!(shown(agents[PAGE + 1]), [&agents[..PAGE], &agents[PAGE + 1..]].concat());
+}
+
+fn initial_margin(engine: &Engine, account: AccountId) -> i128 {
+    let Some(Answer::Account(view)) = engine.query(SenderId::OPERATOR, &Query::Account { account }) else {
+        panic!()
+    };
+    view.initial_margin.0
+}
+
+/// The engine tidies up after a cancel only later, and after the first few hundred at once.
+#[test]
+fn cancels_free_their_margin_at_once_and_leave_the_queue_in_order() {
+    for cancelled in [100, 900] {
+        let mut venue = Venue::new();
+        // Margin for 1,000 lots, and for the fee on as many.
+        let ((maker, bids), (taker, sells)) = (venue.open(10_050 * DOLLAR), venue.open(RICH));
+        let bid = |lots| Action::Place(order(bids, Side::Buy, lots, 10_000));
+        let mut keys: Vec<Key> = (0..1000).map(|_| venue.send(maker, bid(1))).collect();
+        venue.seal();
+        keys.shuffle(&mut Xoshiro256PlusPlus::seed_from_u64(1));
+        keys.drain(..cancelled).for_each(|order| _ = venue.send(maker, Action::Cancel { order }));
+        keys.sort();
+        venue.seal();
+        for engine in [&restored(&venue.engine.snapshot()), &venue.engine] {
+            assert_eq!(initial_margin(engine, bids), keys.len() as i128 * 10 * DOLLAR);
+        }
+        assert_eq!(all_open_orders(&venue, bids), keys);
+
+        keys.push(venue.send(maker, bid(cancelled as u32)));
+        let too_much = venue.send(maker, bid(6));
+        venue.send(taker, Action::Place(order(sells, Side::Sell, 1000, 10_000)));
+        let filled = venue.seal().into_iter().filter_map(|record| match record {
+            Record::Fill(fill) => Some(fill.maker.order?.key),
+            _ => None,
+        });
+        assert_eq!(filled.collect::<Vec<_>>(), keys);
+        assert_eq!(venue.effect(maker, too_much), Effect::Rejected(Rejection::Margin));
+    }
 }
