@@ -26,6 +26,11 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
 }
 
+/// Touches this much memory now, and leaves it with the allocator.
+pub fn reserve(bytes: usize) {
+    drop(black_box(vec![1_u8; bytes]));
+}
+
 pub fn stay_ahead_of_the_heap() -> io::Result<()> {
     let watch = || {
         let mut touched = BTreeSet::new();

@@ -28,10 +28,17 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
     start_logging();
     memory::keep_freed_memory();
-    // The reserve costs about 150 MB a process. That is too much for each of a replica's workers, and
-    // of no use where the pace is already as long as the stall that it saves.
-    if !matches!(args.name.0, NodeId::Worker(..)) && cluster.pace_us <= 2 * ClusterFile::default_pace_us() {
-        memory::stay_ahead_of_the_heap()?;
+    // A reserve is of no use where the pace is already as long as the stall that it saves.
+    if cluster.pace_us <= 3 * ClusterFile::default_pace_us() {
+        let megabytes = match args.name.0 {
+            NodeId::Worker(..) => 160,
+            NodeId::Gateway(_) => 224,
+            _ => 512,
+        };
+        memory::reserve(megabytes << 20);
+        if !matches!(args.name.0, NodeId::Worker(..)) {
+            memory::stay_ahead_of_the_heap()?;
+        }
     }
     let options = Options { launched: args.launched, force_start: args.force_start };
     if let Err(error) = tidewater_node::run(&cluster, args.name.0, options) {

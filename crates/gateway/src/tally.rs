@@ -51,7 +51,7 @@ impl Tally {
     pub fn time(&mut self, class: Option<Class>, took_us: Micros) {
         if class.is_some() {
             let bucket = WITHIN_MS.partition_point(|&within_ms| within_ms * 1000 < took_us);
-            self.latencies[LaneKind::of(class) as usize][bucket] += 1;
+            self.latencies[usize::from(LaneKind::of(class) == LaneKind::Orders)][bucket] += 1;
         }
     }
 

@@ -2,14 +2,14 @@
 
 use std::collections::VecDeque;
 
+use tidewater_types::Micros;
 use tidewater_types::peer::ToExecutor;
-use tidewater_types::{Height, Micros};
 
 use crate::chain::Chain;
 
 /// Anchors sent and not yet reported as executed.
 const WINDOW: u64 = 4_096;
-const MAX_UNEXECUTED_BLOCKS: usize = 1_024;
+const MAX_UNEXECUTED_RUNS: usize = 1_024;
 
 #[derive(Default)]
 pub struct Feed {
@@ -18,10 +18,9 @@ pub struct Feed {
     told_active: bool,
     told_base: u64,
     executed: u64,
-    executed_height: Height,
     snapshot: u64,
-    /// When each block that the executor has yet to run was committed.
-    unexecuted: VecDeque<(Height, Micros)>,
+    /// When each run of anchors that the executor has yet to finish was committed.
+    unexecuted: VecDeque<(u64, Micros)>,
 }
 
 impl Feed {
@@ -33,9 +32,9 @@ impl Feed {
         self.sent = None;
     }
 
-    pub fn record(&mut self, index: u64, height: Height, snapshot: u64) {
-        (self.executed, self.executed_height, self.snapshot) = (index, height, snapshot);
-        while self.unexecuted.pop_front_if(|(block, _)| *block <= height).is_some() {}
+    pub fn record(&mut self, index: u64, snapshot: u64) {
+        (self.executed, self.snapshot) = (index, snapshot);
+        while self.unexecuted.pop_front_if(|(last, _)| *last <= index).is_some() {}
     }
 
     pub fn executed(&self) -> u64 {
@@ -54,9 +53,9 @@ impl Feed {
     /// The next message for the executor, if there is anything new.
     pub fn next(&mut self, now_us: Micros, chain: &Chain, active: bool) -> Option<ToExecutor> {
         let (base, committed) = (chain.base().id.index, chain.committed());
-        let known = self.unexecuted.back().map_or(self.executed_height, |&(height, _)| height);
-        if committed.height > known && self.unexecuted.len() < MAX_UNEXECUTED_BLOCKS {
-            self.unexecuted.push_back((committed.height, now_us));
+        let known = self.unexecuted.back().map_or(self.executed, |&(last, _)| last);
+        if committed.id.index > known && self.unexecuted.len() < MAX_UNEXECUTED_RUNS {
+            self.unexecuted.push_back((committed.id.index, now_us));
         }
         let (sent, newest) = (self.sent?, committed.id.index);
         if sent < base {

@@ -1,37 +1,27 @@
-//! Writing anchors: which batches to name, and when to seal a block.
+//! Writing anchors: who belongs, which lanes are open, and when to seal a block.
 //!
 //! Nothing here bears on safety. A bad choice can only fail to get votes, or cost time or fairness.
 
-use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
-use tidewater_types::batch::{LaneId, LaneKind, Tip};
-use tidewater_types::dag::{Anchor, AnchorId, Cut, Standing, Start, Term, WorkerTips};
+use tidewater_types::batch::{LaneId, LaneKind};
+use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term, WorkerTips};
 use tidewater_types::machine::Now;
 use tidewater_types::marks::Marks;
 use tidewater_types::peer::Receipt;
-use tidewater_types::{Height, Incarnation, Micros, QUORUM, ReplicaId, Shard};
+use tidewater_types::{Height, Incarnation, Micros, QUORUM, Shard};
 
+use crate::cutter::Cutter;
 use crate::view::View;
 
 /// Block `h` holds all that arrived before its gateway published `h - 2`, so a message that arrived
 /// after block `g` was published is in block `g + 3` at the latest.
 const MARK_DISTANCE: u64 = 2;
-/// Receipts remembered for a lane that cannot be named.
-const MAX_WAITING_RECEIPTS: usize = 1024;
-
-#[derive(Default)]
-struct Lane {
-    /// This replica's receipts that are not named yet, and when each came.
-    waiting: VecDeque<(Micros, Receipt)>,
-    /// The newest receipt that is named.
-    named: Option<Receipt>,
-}
 
 pub struct Leader {
     term: Term,
     start: Start,
-    lanes: BTreeMap<LaneId, Lane>,
+    cutter: Cutter,
     /// By the place of a lane in a cut, so that a restarted worker inherits its record.
     marks: Marks<(usize, LaneKind)>,
     proposed_us: Option<Micros>,
@@ -43,7 +33,7 @@ impl Leader {
         let mut leader = Self {
             term: view.chain.term(),
             start,
-            lanes: BTreeMap::new(),
+            cutter: Cutter::new(now_us, view),
             marks: Marks::new(view.timing.patience_us),
             proposed_us: None,
             sealed_us: now_us,
@@ -55,11 +45,7 @@ impl Leader {
     }
 
     pub fn note_receipts(&mut self, now_us: Micros, receipts: &[Receipt]) {
-        for receipt in receipts {
-            let waiting = &mut self.lanes.entry(receipt.lane).or_default().waiting;
-            waiting.truncate(MAX_WAITING_RECEIPTS - 1);
-            waiting.push_back((now_us, *receipt));
-        }
+        self.cutter.note_receipts(now_us, receipts);
     }
 
     pub fn late_lanes(&self) -> usize {
@@ -83,7 +69,7 @@ impl Leader {
         let mut anchor = Anchor::clone(before);
         self.admit_members(now_us, view, &mut anchor);
         if self.start == Start::Warm {
-            self.name_batches(now_us, view, &mut anchor.cut);
+            self.cutter.advance(now_us, view, &mut anchor.cut);
             self.open_lanes(now_us, view, &mut anchor);
         }
         if self.may_seal(now_us, view, &anchor) {
@@ -137,51 +123,7 @@ impl Leader {
                 }
             }
         }
-        self.lanes.retain(|&lane, _| anchor.cut.tip(lane).is_some());
-    }
-
-    /// Moves each lane's tip as far as a quorum holds it, or is about to.
-    fn name_batches(&mut self, now_us: Micros, view: &View, cut: &mut Cut) {
-        let before = &view.chain.tip().cut;
-        let active: Vec<ReplicaId> = view.peers.active(now_us).map(|(replica, _)| replica).collect();
-        let farthest_us = active.iter().map(|&other| view.layout.round_trip_us(view.me, other)).max();
-        for (id, named) in before.lanes() {
-            let receipts = active.iter().filter_map(|&replica| view.peers.receipt(replica, id, before));
-            let committed = view.chain.committed().cut.tip(id).unwrap_or_default();
-            let keeping_up = receipts.clone().filter(|tip| tip.seq >= committed.seq).count();
-            let certified = view.holdings.certified(&view.peers, id, before);
-            // Every vote waits for a batch that is named early, so name it early only if it is known
-            // to have left its author, and enough replicas are taking its lane in.
-            let limit = if keeping_up + 1 < QUORUM {
-                certified.seq
-            } else if id.replica == view.me {
-                receipts.map(|tip| tip.seq).max().unwrap_or(0)
-            } else {
-                u64::MAX
-            };
-            // Orders wait until cancels sent at the same moment in the farthest region have come.
-            let hold_us = match id.kind {
-                LaneKind::Cancels => 0,
-                LaneKind::Orders => {
-                    let nearer_us = farthest_us
-                        .unwrap_or(0)
-                        .saturating_sub(view.layout.round_trip_us(view.me, id.replica));
-                    nearer_us / 2 + view.timing.order_margin_us
-                }
-            };
-            let lane = self.lanes.entry(id).or_default();
-            let ready = |(at_us, receipt): &mut (Micros, Receipt)| {
-                receipt.tip.seq <= named.seq || (receipt.tip.seq <= limit && *at_us + hold_us <= now_us)
-            };
-            while let Some((_, receipt)) = lane.waiting.pop_front_if(ready) {
-                lane.named = Some(receipt);
-            }
-            let own = lane.named.map_or_else(Tip::default, |receipt| receipt.tip);
-            // With this replica's worker behind or down, the others' receipts must do.
-            let others = if certified.seq > view.holdings.tip(id).seq { certified } else { named };
-            let furthest = [named, own, others].into_iter().max_by_key(|tip| tip.seq);
-            cut.0[id.worker_index()].tips[id.kind as usize] = furthest.unwrap_or(named);
-        }
+        self.cutter.forget_ended(&anchor.cut);
     }
 
     fn may_seal(&mut self, now_us: Micros, view: &View, anchor: &Anchor) -> bool {
@@ -194,7 +136,7 @@ impl Leader {
                 || others.iter().any(|(replica, vertex)| {
                     *replica == id.replica && vertex.workers[usize::from(id.shard.0)] == id.incarnation
                 });
-            let mark = match self.lanes.get(&id).and_then(|lane| lane.named) {
+            let mark = match self.cutter.named(id) {
                 Some(receipt) => receipt.mark,
                 None => (tip.seq > 0).then_some(Height(0)),
             };

@@ -10,11 +10,13 @@
 
 mod catch_up;
 mod chain;
+mod cutter;
 mod divergence;
 mod election;
 mod feed;
 mod holdings;
 mod leader;
+mod pacer;
 mod peers;
 mod primary;
 pub mod quorum;

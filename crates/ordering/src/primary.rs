@@ -150,7 +150,7 @@ impl Primary {
             }
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (NodeId::Executor(_), ToPrimary::Executed { index, height, header, snapshot }) => {
-                self.feed.record(index, height, snapshot);
+                self.feed.record(index, snapshot);
                 self.divergence.record(self.view.me, height, header)?;
             }
             _ => tracing::warn!(%from, "ignored a message that this peer should not send"),

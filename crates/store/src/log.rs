@@ -10,7 +10,9 @@ use crate::format::{self, FRAME_BYTES, Header, VERSION};
 use crate::recover::{Condition, file_name, recover};
 
 /// Files kept ready, so that a burst never waits for one to be made.
-const MIN_SPARE_FILES: usize = 2;
+const MIN_SPARE_FILES: usize = 3;
+/// Groups this large are a burst, which has better uses for the disk than making files ahead of need.
+const BUSY_GROUP_BYTES: usize = 24 << 10;
 /// Files kept for reuse after a busy spell.
 const MAX_SPARE_FILES: usize = 128;
 
@@ -35,6 +37,8 @@ pub struct Log {
     /// Records not yet handed to the disk, and their offset in the last segment.
     group: Vec<u8>,
     group_offset: u64,
+    /// A moving average.
+    typical_group_bytes: usize,
     /// Where the last segment's records end.
     end: u64,
     appended: Position,
@@ -63,6 +67,7 @@ impl Log {
             next_file: found.next_file,
             group: Vec::new(),
             group_offset: 0,
+            typical_group_bytes: 0,
             end: found.end,
             appended: last,
             syncing: VecDeque::new(),
@@ -145,6 +150,7 @@ impl Log {
             return;
         }
         format::pad(&mut self.group);
+        self.typical_group_bytes = (7 * self.typical_group_bytes + self.group.len()) / 8;
         let offset = self.group_offset;
         self.group_offset += self.group.len() as u64;
         let name = file_name(self.last_segment().1);
@@ -180,7 +186,8 @@ impl Log {
         if let Some((_, file)) = self.preparing.take_if(|(ticket, _)| *ticket <= completed) {
             self.spare_files.push_back(file);
         }
-        if self.preparing.is_none() && self.spare_files.len() < MIN_SPARE_FILES {
+        let wanted = if self.typical_group_bytes > BUSY_GROUP_BYTES { 1 } else { MIN_SPARE_FILES };
+        if self.preparing.is_none() && self.spare_files.len() < wanted {
             let file = self.new_file();
             self.preparing = Some((self.chores.prepare(&file_name(file), self.disk.segment_bytes()), file));
         }

@@ -5,18 +5,23 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::{Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
+use crate::{
+    Action, Class, Entry, GatewayId, Height, Incarnation, Key, REPLICAS, ReplicaId, SenderId, Shard, codec,
+};
 
-/// Each worker writes two lanes, so that no cancel waits behind orders.
+/// Each worker writes three lanes, so that no cancel waits behind orders, and no quiet holder's behind
+/// a heavy one's.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum LaneKind {
     /// Exits, cancels, oracle prices and operator actions.
     Cancels,
+    /// What a holder cancels beyond a few thousand orders a second.
+    HeavyCancels,
     Orders,
 }
 
 impl LaneKind {
-    pub const ALL: [Self; 2] = [Self::Cancels, Self::Orders];
+    pub const ALL: [Self; 3] = [Self::Cancels, Self::HeavyCancels, Self::Orders];
 
     pub fn of(class: Option<Class>) -> Self {
         match class {
@@ -55,6 +60,24 @@ pub struct Tip {
 pub struct Routed {
     pub gateway: GatewayId,
     pub entry: Entry,
+}
+
+impl Routed {
+    /// Takes one encoded entry off `bytes` and returns it with its key, without decoding the common
+    /// actions, whose sizes are fixed.
+    #[inline]
+    pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
+        const KEY_AT: usize = size_of::<GatewayId>() + size_of::<SenderId>();
+        const ORDER_BYTES: usize = 18;
+        let (key, action) = bytes.get(KEY_AT..)?.split_first_chunk()?;
+        let action_bytes = match action.first()? {
+            0 => 1 + ORDER_BYTES,
+            1 => 1 + key.len(),
+            2 => 1 + key.len() + ORDER_BYTES,
+            _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
+        };
+        Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + action_bytes)?))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -27,12 +27,12 @@ pub struct AnchorId {
     pub index: u64,
 }
 
-/// The two lanes of one run of a worker.
+/// The lanes of one run of a worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct WorkerTips {
     pub incarnation: Incarnation,
     /// In the order of [`LaneKind::ALL`].
-    pub tips: [Tip; 2],
+    pub tips: [Tip; 3],
 }
 
 /// How far each worker's lanes reach, by [`LaneId::worker_index`].

@@ -1,7 +1,7 @@
 //! Idempotency keys.
 
-use std::fmt;
 use std::str::FromStr;
+use std::{fmt, io};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use uuid::Uuid;
@@ -15,8 +15,25 @@ pub const KEY_FUTURE_MS: u64 = 1_000;
 
 /// A message's idempotency key, scoped to its sender: the 16 bytes of a UUIDv7 or ULID, whose first
 /// six are its creation time, big-endian. Keys compare as byte strings. An order is named by its key.
-#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Key(pub [u8; 16]);
+
+// The derived forms are not inlined, and every message has one or two keys.
+impl BorshSerialize for Key {
+    #[inline(always)]
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        writer.write_all(&self.0)
+    }
+}
+
+impl BorshDeserialize for Key {
+    #[inline(always)]
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let mut bytes = [0; 16];
+        reader.read_exact(&mut bytes)?;
+        Ok(Self(bytes))
+    }
+}
 
 impl Key {
     /// The key with this creation time, and the low 80 bits of `rest` after it.

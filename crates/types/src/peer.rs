@@ -28,7 +28,7 @@ impl Message {
     /// Order holds within each connection only.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Worker(ToWorker::Batch { batch, .. }) => batch.lane.kind == LaneKind::Orders,
+            Self::Worker(ToWorker::Batch { batch, .. }) => batch.lane.kind != LaneKind::Cancels,
             Self::Worker(ToWorker::Fetched { .. })
             | Self::Executor(
                 ToExecutor::Fetched { .. }
@@ -70,7 +70,7 @@ pub enum ToPrimary {
     Follow {
         after: u64,
     },
-    /// From the executor, after each block and each stored snapshot.
+    /// From the executor, as it runs anchors and after each stored snapshot.
     Executed {
         index: u64,
         height: Height,
@@ -85,6 +85,8 @@ pub struct Receipt {
     pub lane: LaneId,
     pub tip: Tip,
     pub mark: Option<Height>,
+    /// The size of the batches that this receipt adds to the last.
+    pub bytes: u32,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,14 +1,14 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
-use borsh::BorshDeserialize;
 use tidewater_admission::Admission;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::marks::Marks;
 use tidewater_types::peer::{Decline, Submission};
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
+use tidewater_types::{Class, GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
 
 use crate::author::Author;
+use crate::heavy::Heavy;
 use crate::seen::Seen;
 
 /// An encoded [`Routed`] starts with its gateway, which is no part of the message.
@@ -16,10 +16,11 @@ const GATEWAY_BYTES: usize = size_of::<GatewayId>();
 
 pub struct Intake {
     pub admission: Admission,
-    pub authors: [Author; 2],
+    pub authors: [Author; 3],
     pub marks: Marks<GatewayId>,
     pub seen: Seen,
     pub duplicates: u64,
+    heavy: Heavy,
     scratch: Vec<u8>,
 }
 
@@ -27,7 +28,7 @@ impl Intake {
     pub fn new(replica: ReplicaId, shard: Shard, layout: &Layout, incarnation: Incarnation) -> Self {
         let author = |kind| {
             // Orders wait for the seal anyway, so they can do with fewer batches.
-            let pace_us = layout.pace_us * if kind == LaneKind::Orders { 3 } else { 1 };
+            let pace_us = layout.pace_us * if kind == LaneKind::Orders { 2 } else { 1 };
             Author::new(LaneId { shard, replica, kind, incarnation }, pace_us)
         };
         Self {
@@ -38,6 +39,7 @@ impl Intake {
             marks: Marks::new(50_000 + layout.longest_round_trip_us() + 4 * layout.pace_us),
             seen: Seen::new(incarnation.0),
             duplicates: 0,
+            heavy: Heavy::new(layout.shards),
             scratch: Vec::new(),
         }
     }
@@ -63,7 +65,9 @@ impl Intake {
             })?;
         }
         self.seen.insert(entry.key, print);
-        self.authors[LaneKind::of(class) as usize].push(&self.scratch);
+        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder);
+        let kind = if heavy { LaneKind::HeavyCancels } else { LaneKind::of(class) };
+        self.authors[kind as usize].push(&self.scratch);
         Ok(())
     }
 
@@ -71,10 +75,8 @@ impl Intake {
     pub fn observe(&mut self, batch: &Batch) {
         let mut rest = &batch.body[..];
         while !rest.is_empty() {
-            let start = rest;
-            let Ok(routed) = Routed::deserialize(&mut rest) else { return };
-            self.seen
-                .insert(routed.entry.key, self.seen.print(&start[GATEWAY_BYTES..start.len() - rest.len()]));
+            let Some((key, routed)) = Routed::split_off(&mut rest) else { return };
+            self.seen.insert(key, self.seen.print(&routed[GATEWAY_BYTES..]));
         }
     }
 }

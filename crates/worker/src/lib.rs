@@ -1,4 +1,4 @@
-//! The worker: it admits one shard's messages, writes them into its two lanes, and stores that shard's
+//! The worker: it admits one shard's messages, writes them into its lanes, and stores that shard's
 //! lanes from every replica.
 //!
 //! A receipt only ever says what is on this disk now, so a worker needs no recovery protocol: after a
@@ -6,6 +6,7 @@
 
 mod author;
 mod health;
+mod heavy;
 mod intake;
 mod repair;
 mod seen;

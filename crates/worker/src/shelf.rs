@@ -1,6 +1,6 @@
 //! Every lane of this shard, on disk: each an unbroken run of batches above a floor that snapshots cover.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -59,8 +59,8 @@ pub struct Shelf {
     log: Log,
     lanes: BTreeMap<LaneId, Lane>,
     unsynced: VecDeque<(Position, Batch)>,
-    /// Lanes whose receipts the primary has not had.
-    changed: BTreeSet<LaneId>,
+    /// Lanes whose receipts the primary has not had, and the bytes that those add.
+    changed: BTreeMap<LaneId, u32>,
     early_bytes: usize,
     sync_due_us: Micros,
     /// A record of the floors, and how far the log can be trimmed once that is synced.
@@ -90,7 +90,7 @@ impl Shelf {
             log,
             lanes,
             unsynced: VecDeque::new(),
-            changed: BTreeSet::new(),
+            changed: BTreeMap::new(),
             early_bytes: 0,
             sync_due_us: 0,
             trim: None,
@@ -177,7 +177,7 @@ impl Shelf {
         let listed = |id: &LaneId| progress.lanes.iter().any(|listed| listed.lane == *id);
         for (id, lane) in self.lanes.extract_if(.., |id, lane| lane.since <= progress.base && !listed(id)) {
             self.early_bytes -= lane.early.values().map(weight).sum::<usize>();
-            self.changed.insert(id);
+            self.changed.entry(id).or_default();
             moved = true;
         }
         for listed in &progress.lanes {
@@ -187,7 +187,7 @@ impl Shelf {
                 lane.floor = floor;
                 if lane.synced.0.seq < floor.seq {
                     lane.synced = (floor, None);
-                    self.changed.insert(listed.lane);
+                    self.changed.entry(listed.lane).or_default();
                 }
                 self.extend(listed.lane)?;
                 moved = true;
@@ -224,22 +224,23 @@ impl Shelf {
                 self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
             {
                 lane.synced = (batch.tip, batch.mark);
-                self.changed.insert(batch.lane);
+                let bytes = self.changed.entry(batch.lane).or_default();
+                *bytes = bytes.saturating_add(batch.body.len() as u32);
             }
         }
         if let Some((_, keep)) = self.trim.take_if(|(record, _)| *record <= durable) {
             self.log.trim(keep);
         }
-        let receipt = |lane| {
+        let receipt = |(lane, bytes)| {
             let (tip, mark) = self.lanes.get(&lane).map_or_else(Default::default, |lane| lane.synced);
-            Receipt { lane, tip, mark }
+            Receipt { lane, tip, mark, bytes }
         };
         Ok(std::mem::take(&mut self.changed).into_iter().map(receipt).collect())
     }
 
     /// Makes the next receipts cover every lane.
     pub fn repeat_receipts(&mut self) {
-        self.changed.extend(self.lanes.keys());
+        self.lanes.keys().for_each(|&lane| _ = self.changed.entry(lane).or_default());
     }
 
     pub fn disk_bytes(&self) -> u64 {

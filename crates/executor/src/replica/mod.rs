@@ -6,12 +6,12 @@ mod source;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::batch::{LaneId, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Outbox, Status};
 use tidewater_types::peer::{Step, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
-use tidewater_types::{Height, Micros, NodeId, ReplicaId, Shard};
+use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
 use self::lanes::Lanes;
 use self::source::Source;
@@ -22,17 +22,8 @@ use crate::runner::{Job, Runner};
 /// The distance between them keeps a busy executor from flapping.
 const NEAR_ANCHORS: u64 = 50;
 const FAR_ANCHORS: u64 = 1_500;
-/// The primary sends only so far ahead of the last report, so one goes out even without a block.
-const REPORT_EVERY_ANCHORS: u64 = 256;
 /// How often a blocked executor looks at its requests.
 const RETRY_US: Micros = 2_000;
-
-#[derive(Clone, Copy)]
-struct Report {
-    index: u64,
-    height: Height,
-    snapshot: u64,
-}
 
 pub struct ReplicaFeed {
     replica: ReplicaId,
@@ -51,7 +42,8 @@ pub struct ReplicaFeed {
     blocked_us: Option<Micros>,
     /// A snapshot is the only way past this anchor.
     impassable: u64,
-    reported: Option<Report>,
+    /// The anchor and the snapshot that the primary last heard of.
+    reported: Option<(u64, u64)>,
     /// The version of the policy that the workers have been sent.
     policy_sent: Option<u64>,
 }
@@ -122,14 +114,10 @@ impl ReplicaFeed {
 
     fn report(&mut self, runner: &Runner, snapshot: u64, out: &mut Outbox) {
         let (index, height) = (runner.anchor.id.index, runner.anchor.height);
-        // A primary rejoins only once it hears that a certain anchor has run, and no block may follow it.
-        let every = if self.active { REPORT_EVERY_ANCHORS } else { 1 };
-        if self.reported.is_none_or(|last| {
-            (last.height, last.snapshot) != (height, snapshot) || index >= last.index + every
-        }) {
+        // The leader paces heavy cancels by how long anchors wait here, so each one is reported.
+        if self.reported.replace((index, snapshot)) != Some((index, snapshot)) {
             let header = runner.header().digest();
             out.send(self.primary(), ToPrimary::Executed { index, height, header, snapshot });
-            self.reported = Some(Report { index, height, snapshot });
         }
     }
 }
@@ -222,9 +210,8 @@ impl Feed for ReplicaFeed {
         // Each worker has its turn at being first. Cancel lanes run before order lanes.
         let workers = anchor.cut.0.len();
         let first = (anchor.id.index % workers as u64) as usize;
-        lanes.sort_unstable_by_key(|(lane, _)| {
-            (lane.kind != LaneKind::Cancels, (lane.worker_index() + workers - first) % workers)
-        });
+        lanes
+            .sort_unstable_by_key(|(lane, _)| (lane.kind, (lane.worker_index() + workers - first) % workers));
         let mut steps = vec![Step::Advance(anchor.time)];
         for (lane, tip) in lanes {
             steps.extend(self.lanes.take(lane, tip).filter(|body| !body.is_empty()).map(Step::Apply));

@@ -1,0 +1,156 @@
+//! Which batches the leader's next anchor names.
+//!
+//! Cancels are named at once. Heavy holders' cancels are named oldest first, as fast as the executors
+//! run them. Orders are named only after every cancel that was sent before them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::dag::Cut;
+use tidewater_types::peer::Receipt;
+use tidewater_types::{Micros, QUORUM, ReplicaId};
+
+use crate::pacer::Pacer;
+use crate::view::View;
+
+/// Receipts remembered for a lane that cannot be named.
+const MAX_WAITING_RECEIPTS: usize = 1024;
+
+#[derive(Default)]
+struct Lane {
+    /// This replica's receipts that are not named yet, and when each came.
+    waiting: VecDeque<(Micros, Receipt)>,
+    /// The newest receipt that is named.
+    named: Option<Receipt>,
+    /// How far the lane may be named.
+    limit: u64,
+    /// How long its batches take to come from their author.
+    one_way_us: Micros,
+}
+
+impl Lane {
+    /// When the next receipt's batches were sent, if they may be named.
+    fn next_sent_us(&self) -> Option<Micros> {
+        let (at_us, receipt) = self.waiting.front()?;
+        (receipt.tip.seq <= self.limit).then(|| at_us.saturating_sub(self.one_way_us))
+    }
+
+    fn name_next(&mut self, pacer: &mut Pacer) {
+        self.named = self.waiting.pop_front().map(|(_, receipt)| receipt);
+        pacer.spend(self.named.map_or(0, |receipt| receipt.bytes));
+    }
+}
+
+pub struct Cutter {
+    lanes: BTreeMap<LaneId, Lane>,
+    pacer: Pacer,
+    /// When the oldest heavy cancels that the pacer holds back were sent.
+    held_us: Option<Micros>,
+}
+
+impl Cutter {
+    pub fn new(now_us: Micros, view: &View) -> Self {
+        Self { lanes: BTreeMap::new(), pacer: Pacer::new(now_us, view.timing.pace_us), held_us: None }
+    }
+
+    pub fn note_receipts(&mut self, now_us: Micros, receipts: &[Receipt]) {
+        for receipt in receipts {
+            let waiting = &mut self.lanes.entry(receipt.lane).or_default().waiting;
+            waiting.truncate(MAX_WAITING_RECEIPTS - 1);
+            waiting.push_back((now_us, *receipt));
+        }
+    }
+
+    pub fn forget_ended(&mut self, cut: &Cut) {
+        self.lanes.retain(|&lane, _| cut.tip(lane).is_some());
+    }
+
+    /// The newest of this replica's receipts for `lane` that an anchor names.
+    pub fn named(&self, lane: LaneId) -> Option<Receipt> {
+        self.lanes.get(&lane)?.named
+    }
+
+    /// Moves each lane's tip as far as a quorum holds it, or is about to.
+    pub fn advance(&mut self, now_us: Micros, view: &View, cut: &mut Cut) {
+        let active: Vec<ReplicaId> = view.peers.active(now_us).map(|(replica, _)| replica).collect();
+        self.set_limits(view, &active, cut);
+
+        // The slowest executor is left out, so that one sick replica cannot slow the venue.
+        let mut backlogs_us: Vec<u32> =
+            view.peers.active(now_us).map(|(_, vertex)| vertex.backlog_us).collect();
+        backlogs_us.sort_unstable();
+        let backlog_us = backlogs_us.iter().rev().nth(1).copied().unwrap_or(0);
+        self.pacer.refill(now_us, backlog_us.into(), self.held_us.is_some());
+
+        self.name_sent_by(LaneKind::Cancels, now_us);
+        self.name_heavy_cancels();
+        // Cancels that were sent in the farthest region are still on their way.
+        let farthest_us = active.iter().map(|&other| view.layout.round_trip_us(view.me, other) / 2).max();
+        let complete_us = now_us.saturating_sub(farthest_us.unwrap_or(0)).min(self.held_us.unwrap_or(now_us));
+        self.name_sent_by(LaneKind::Orders, complete_us.saturating_sub(view.timing.order_margin_us));
+
+        for (&id, lane) in &self.lanes {
+            if let (Some(named), Some(receipt)) = (cut.tip(id), lane.named) {
+                raise(cut, id, named, receipt.tip);
+            }
+        }
+    }
+
+    fn set_limits(&mut self, view: &View, active: &[ReplicaId], cut: &mut Cut) {
+        let before = &view.chain.tip().cut;
+        for (id, named) in before.lanes() {
+            let receipts = active.iter().filter_map(|&replica| view.peers.receipt(replica, id, before));
+            let committed = view.chain.committed().cut.tip(id).unwrap_or_default();
+            let keeping_up = receipts.clone().filter(|tip| tip.seq >= committed.seq).count();
+            let certified = view.holdings.certified(&view.peers, id, before);
+            let lane = self.lanes.entry(id).or_default();
+            lane.one_way_us = view.layout.round_trip_us(view.me, id.replica) / 2;
+            // Every vote waits for a batch that is named early, so name it early only if it is known
+            // to have left its author, and enough replicas are taking its lane in.
+            lane.limit = named.seq.max(if keeping_up + 1 < QUORUM {
+                certified.seq
+            } else if id.replica == view.me {
+                receipts.map(|tip| tip.seq).max().unwrap_or(0)
+            } else {
+                u64::MAX
+            });
+            // What is named already costs nothing, and its marks count at once.
+            while let Some((_, receipt)) =
+                lane.waiting.pop_front_if(|(_, receipt)| receipt.tip.seq <= named.seq)
+            {
+                lane.named = Some(receipt);
+            }
+            // With this replica's worker behind or down, the others' receipts must do.
+            if certified.seq > view.holdings.tip(id).seq {
+                raise(cut, id, named, certified);
+            }
+        }
+    }
+
+    fn name_sent_by(&mut self, kind: LaneKind, until_us: Micros) {
+        for (_, lane) in self.lanes.iter_mut().filter(|(id, _)| id.kind == kind) {
+            while lane.next_sent_us().is_some_and(|sent_us| sent_us <= until_us) {
+                lane.name_next(&mut self.pacer);
+            }
+        }
+    }
+
+    fn name_heavy_cancels(&mut self) {
+        loop {
+            let heavy = self.lanes.iter_mut().filter(|(id, _)| id.kind == LaneKind::HeavyCancels);
+            let ready = heavy.filter_map(|(_, lane)| Some((lane.next_sent_us()?, lane)));
+            match ready.min_by_key(|(sent_us, _)| *sent_us) {
+                Some((_, lane)) if self.pacer.has_credit() || lane.waiting[0].1.bytes == 0 => {
+                    lane.name_next(&mut self.pacer);
+                }
+                oldest => return self.held_us = oldest.map(|(sent_us, _)| sent_us),
+            }
+        }
+    }
+}
+
+fn raise(cut: &mut Cut, lane: LaneId, named: Tip, tip: Tip) {
+    if tip.seq > named.seq {
+        cut.0[lane.worker_index()].tips[lane.kind as usize] = tip;
+    }
+}

@@ -1,0 +1,52 @@
+//! How fast the leader names heavy holders' cancels.
+//!
+//! Executors run commits in order, so whatever queues there delays every cancel behind it. Naming
+//! heavy lanes no faster than the executors run them keeps that queue in the lanes, where a quiet
+//! holder's cancel passes it. Nothing is refused, and the seal still waits for all of it.
+
+use tidewater_types::Micros;
+
+/// In bytes of batches a microsecond. A cancel is 39 bytes, so this starts at 1.5 million a second.
+const FIRST_RATE: f64 = 60.0;
+const LEAST_RATE: f64 = 4.0;
+const MOST_RATE: f64 = 400.0;
+/// The rate changes by a factor of e in no less than this, several times the delay of the feedback.
+const ADAPT_US: f64 = 150_000.0;
+
+pub struct Pacer {
+    rate: f64,
+    credit_bytes: f64,
+    refilled_us: Micros,
+    pace_us: Micros,
+    /// The wait at the executors to aim for.
+    target_us: Micros,
+}
+
+impl Pacer {
+    pub fn new(now_us: Micros, pace_us: Micros) -> Self {
+        Self { rate: FIRST_RATE, credit_bytes: 0.0, refilled_us: now_us, pace_us, target_us: 3_000 + pace_us }
+    }
+
+    /// `backlog_us` is how long commits wait at the executors, and `holding` says that batches were
+    /// left waiting last time. Only then does the backlog say anything about the rate.
+    pub fn refill(&mut self, now_us: Micros, backlog_us: Micros, holding: bool) {
+        let elapsed_us =
+            (now_us - std::mem::replace(&mut self.refilled_us, now_us)).min(4 * self.pace_us) as f64;
+        let excess = (backlog_us as f64 / self.target_us as f64 - 1.0).min(1.0);
+        if holding {
+            self.rate = (self.rate * (1.0 - excess * elapsed_us / ADAPT_US)).clamp(LEAST_RATE, MOST_RATE);
+        }
+        // Ease off at once as well, so that a queue which has already formed drains.
+        let rate = self.rate * (1.0 - excess.max(0.0) / 4.0);
+        let most_bytes = rate * 2.0 * self.pace_us as f64;
+        self.credit_bytes = (self.credit_bytes + rate * elapsed_us).clamp(-4.0 * most_bytes, most_bytes);
+    }
+
+    pub fn has_credit(&self) -> bool {
+        self.credit_bytes > 0.0
+    }
+
+    pub fn spend(&mut self, bytes: u32) {
+        self.credit_bytes -= f64::from(bytes);
+    }
+}
