@@ -70,6 +70,13 @@ impl Cutter {
         self.lanes.get(&lane)?.named
     }
 
+    /// The newest that an anchor could name, if the leader held nothing back.
+    pub fn nameable(&self, lane: LaneId) -> Option<Receipt> {
+        let lane = self.lanes.get(&lane)?;
+        let waiting = lane.waiting.iter().rev().map(|&(_, receipt)| receipt);
+        waiting.chain(lane.named).find(|receipt| receipt.tip.seq <= lane.limit)
+    }
+
     /// Moves each lane's tip as far as a quorum holds it, or is about to.
     pub fn advance(&mut self, now_us: Micros, view: &View, cut: &mut Cut) {
         let active: Vec<ReplicaId> = view.peers.active(now_us).map(|(replica, _)| replica).collect();

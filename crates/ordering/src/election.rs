@@ -152,7 +152,7 @@ impl Election {
     /// For a leader: the replica that should take over, if one has been better placed for a while.
     pub fn successor(&mut self, now_us: Micros, view: &View) -> Option<ReplicaId> {
         let own_us = u64::from(self.cost_us(now_us, view));
-        let margin_us = 8_000 + view.timing.round_trip_us / 4 + 8 * view.timing.pace_us;
+        let margin_us = 8_000 + view.timing.round_trip_us / 4;
         let committed = view.chain.committed().id;
         let best = view
             .peers

@@ -4,7 +4,7 @@
 
 use std::sync::Arc;
 
-use tidewater_types::batch::{LaneId, LaneKind};
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term, WorkerTips};
 use tidewater_types::machine::Now;
 use tidewater_types::marks::Marks;
@@ -136,15 +136,23 @@ impl Leader {
                 || others.iter().any(|(replica, vertex)| {
                     *replica == id.replica && vertex.workers[usize::from(id.shard.0)] == id.incarnation
                 });
-            let mark = match self.cutter.named(id) {
-                Some(receipt) => receipt.mark,
-                None => (tip.seq > 0).then_some(Height(0)),
-            };
             let waited_for = self.start == Start::Warm && running && shards.contains(&id.shard);
-            self.marks.set((id.worker_index(), id.kind), mark.filter(|_| waited_for));
+            // A lane that the leader itself holds back is not late.
+            let mark = mark_of(self.cutter.nameable(id), tip).filter(|_| waited_for);
+            self.marks.set((id.worker_index(), id.kind), mark);
         }
-        let covered = self.marks.lowest(now_us).is_none_or(|mark| mark.0 + MARK_DISTANCE > anchor.height.0);
+        self.marks.lowest(now_us);
+        let mut waited =
+            anchor.cut.lanes().filter(|(id, _)| self.marks.waits_for(&(id.worker_index(), id.kind)));
+        let covered = waited.all(|(id, tip)| {
+            mark_of(self.cutter.named(id), tip).is_none_or(|mark| mark.0 + MARK_DISTANCE > anchor.height.0)
+        });
         let open_us = now_us - self.sealed_us;
         open_us >= if covered { view.timing.shortest_block_us } else { view.timing.longest_block_us }
     }
+}
+
+/// A lane that has batches, but no receipt here yet, may hold anything.
+fn mark_of(receipt: Option<Receipt>, named: Tip) -> Option<Height> {
+    receipt.map_or((named.seq > 0).then_some(Height(0)), |receipt| receipt.mark)
 }

@@ -115,7 +115,9 @@ impl Peers {
     pub fn cost_us(&self, now_us: Micros, layout: &Layout) -> Micros {
         let reachable = self.live(now_us).map(|(replica, _)| {
             let measured = self.peers[replica.index()].round_trips_us.into_iter().flatten().min();
-            measured.unwrap_or(0).max(layout.round_trip_us(self.me, replica))
+            // What the loops themselves add to a round trip says nothing of a replica's place.
+            let overhead_us = 4_000 + 2 * self.timing.pace_us;
+            measured.unwrap_or(0).saturating_sub(overhead_us).max(layout.round_trip_us(self.me, replica))
         });
         let unreachable = REPLICAS - 1 - reachable.clone().count();
         reachable.sum::<Micros>() + unreachable as u64 * (self.timing.silence_us + self.timing.round_trip_us)

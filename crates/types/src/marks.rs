@@ -65,6 +65,10 @@ impl<K: Ord> Marks<K> {
         self.members.values().filter(|member| member.last_late_us.is_none()).map(|member| member.mark).min()
     }
 
+    pub fn waits_for(&self, member: &K) -> bool {
+        self.members.get(member).is_some_and(|member| member.last_late_us.is_none())
+    }
+
     /// How many members have been given up on.
     pub fn late(&self) -> usize {
         self.members.values().filter(|member| member.last_late_us.is_some()).count()

@@ -1,6 +1,7 @@
 //! Whether gateways should send to this worker, judged by what its primary reports.
 
 use tidewater_types::Micros;
+use tidewater_types::batch::LaneKind;
 use tidewater_types::peer::Progress;
 use tidewater_types::venue::Layout;
 
@@ -44,10 +45,21 @@ impl Health {
         self.commit_us = None;
     }
 
-    /// How long this worker's oldest batch has waited while others were committing.
+    /// How long the cancel lane has waited while others were committing. The leader may hold the other
+    /// lanes back on purpose.
     pub fn lag_us(&self, now_us: Micros, authors: &[Author]) -> Micros {
-        let oldest_us = authors.iter().filter_map(Author::waiting_since_us).min();
-        oldest_us.map_or(0, |oldest_us| now_us - oldest_us.max(self.stalled_us(now_us)))
+        self.wait_us(now_us, &authors[LaneKind::Cancels as usize])
+    }
+
+    /// How much longer than the cancel lane the others wait: the queue for the executors. A slow link
+    /// delays all alike, and is no reason to throttle anyone.
+    pub fn backlog_us(&self, now_us: Micros, authors: &[Author]) -> Micros {
+        let longest_us = authors.iter().map(|author| self.wait_us(now_us, author)).max().unwrap_or(0);
+        longest_us.saturating_sub(self.lag_us(now_us, authors).max(self.lag_limit_us / 2))
+    }
+
+    fn wait_us(&self, now_us: Micros, author: &Author) -> Micros {
+        author.waiting_since_us().map_or(0, |oldest_us| now_us - oldest_us.max(self.stalled_us(now_us)))
     }
 
     pub fn condition(&self, now_us: Micros, open: bool, authors: &[Author]) -> Condition {

@@ -12,7 +12,6 @@ use tidewater_types::peer::{
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Incarnation, Micros, NodeId, ReplicaId, Shard};
 
-use crate::author::Author;
 use crate::health::{Condition, Health};
 use crate::intake::Intake;
 use crate::repair::Repair;
@@ -24,8 +23,6 @@ const POLL_US: Micros = 5_000;
 /// Fetches are served this far apart, so that a replica catching up cannot crowd out trading.
 const FETCH_GAP_US: Micros = 400;
 const MAX_FETCHES: usize = 1_024;
-/// Waiting batches count as a backlog only when they are large: a slow link is no reason to throttle.
-const BACKLOG_BYTES: usize = 2 << 20;
 
 struct Fetch {
     asker: NodeId,
@@ -197,10 +194,8 @@ impl Worker {
                 author.commit(seq);
             }
         }
-        let authors = &self.intake.authors;
-        let crowded = authors.iter().map(Author::waiting_bytes).sum::<usize>() > BACKLOG_BYTES;
-        let replication_us = if crowded { self.health.lag_us(now_us, authors) / 2 } else { 0 };
-        self.intake.admission.set_backlog(progress.backlog_us.max(replication_us));
+        let held_us = self.health.backlog_us(now_us, &self.intake.authors);
+        self.intake.admission.set_backlog(progress.backlog_us.max(held_us));
         self.lanes = progress.lanes;
         Ok(())
     }
