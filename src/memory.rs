@@ -26,22 +26,23 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
 }
 
-/// Keeps this much free memory touched, starting before it returns.
-pub fn stay_ahead_of_the_heap(megabytes: usize) -> io::Result<()> {
-    let mut touched = BTreeSet::new();
-    let mut top_up = move || {
-        // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
-        for bytes in [64, 64 << 10, megabytes << 20] {
-            let start = next_address(bytes);
-            let chunks = start / CHUNK_BYTES..=(start + bytes - 1) / CHUNK_BYTES;
-            chunks.filter(|&chunk| touched.insert(chunk)).for_each(|chunk| touch(chunk * CHUNK_BYTES));
-        }
-    };
-    top_up();
-    let watch = move || {
+/// Touches this much memory now, and leaves it with the allocator.
+pub fn reserve(bytes: usize) {
+    drop(black_box(vec![1_u8; bytes]));
+}
+
+pub fn stay_ahead_of_the_heap() -> io::Result<()> {
+    let watch = || {
+        let mut touched = BTreeSet::new();
         loop {
+            // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
+            for probe_bytes in [64, 64 << 10, CHUNK_BYTES + 1] {
+                let chunk = next_address(probe_bytes) / CHUNK_BYTES;
+                if touched.insert(chunk) {
+                    touch(chunk * CHUNK_BYTES);
+                }
+            }
             thread::sleep(INTERVAL);
-            top_up();
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)

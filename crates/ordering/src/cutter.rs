@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Cut;
 use tidewater_types::peer::Receipt;
-use tidewater_types::{Micros, QUORUM, ReplicaId};
+use tidewater_types::{Height, Micros, QUORUM, ReplicaId};
 
 use crate::pacer::Pacer;
 use crate::view::View;
@@ -77,8 +77,9 @@ impl Cutter {
         waiting.chain(lane.named).find(|receipt| receipt.tip.seq <= lane.limit)
     }
 
-    /// Moves each lane's tip as far as a quorum holds it, or is about to.
-    pub fn advance(&mut self, now_us: Micros, view: &View, cut: &mut Cut) {
+    /// Moves each lane's tip as far as a quorum holds it, or is about to. Heavy cancels with a mark
+    /// up to `overdue` are not paced: the seal cannot wait for them any longer.
+    pub fn advance(&mut self, now_us: Micros, view: &View, overdue: Option<Height>, cut: &mut Cut) {
         let active: Vec<ReplicaId> = view.peers.active(now_us).map(|(replica, _)| replica).collect();
         self.set_limits(view, &active, cut);
 
@@ -90,7 +91,7 @@ impl Cutter {
         self.pacer.refill(now_us, backlog_us.into(), self.held_us.is_some());
 
         self.name_sent_by(LaneKind::Cancels, now_us);
-        self.name_heavy_cancels();
+        self.name_heavy_cancels(overdue);
         // Cancels that were sent in the farthest region are still on their way.
         let farthest_us = active.iter().map(|&other| view.layout.round_trip_us(view.me, other) / 2).max();
         let complete_us = now_us.saturating_sub(farthest_us.unwrap_or(0)).min(self.held_us.unwrap_or(now_us));
@@ -142,12 +143,13 @@ impl Cutter {
         }
     }
 
-    fn name_heavy_cancels(&mut self) {
+    fn name_heavy_cancels(&mut self, overdue: Option<Height>) {
+        let is_free = |Receipt { bytes, mark, .. }| bytes == 0 || (overdue.is_some() && mark <= overdue);
         loop {
             let heavy = self.lanes.iter_mut().filter(|(id, _)| id.kind == LaneKind::HeavyCancels);
             let ready = heavy.filter_map(|(_, lane)| Some((lane.next_sent_us()?, lane)));
             match ready.min_by_key(|(sent_us, _)| *sent_us) {
-                Some((_, lane)) if self.pacer.has_credit() || lane.waiting[0].1.bytes == 0 => {
+                Some((_, lane)) if self.pacer.has_credit() || is_free(lane.waiting[0].1) => {
                     lane.name_next(&mut self.pacer);
                 }
                 oldest => return self.held_us = oldest.map(|(sent_us, _)| sent_us),
