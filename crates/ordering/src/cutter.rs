@@ -24,6 +24,8 @@ struct Lane {
     named: Option<Receipt>,
     /// How far the lane may be named.
     limit: u64,
+    /// Since when four other replicas have held more of it than this one.
+    behind_us: Option<Micros>,
     /// How long its batches take to come from their author.
     one_way_us: Micros,
 }
@@ -81,14 +83,14 @@ impl Cutter {
     /// up to `overdue` are not paced: the seal cannot wait for them any longer.
     pub fn advance(&mut self, now_us: Micros, view: &View, overdue: Option<Height>, cut: &mut Cut) {
         let active: Vec<ReplicaId> = view.peers.active(now_us).map(|(replica, _)| replica).collect();
-        self.set_limits(view, &active, cut);
+        self.set_limits(now_us, view, &active, cut);
 
-        // The slowest executor is left out, so that one sick replica cannot slow the venue.
-        let mut backlogs_us: Vec<u32> =
-            view.peers.active(now_us).map(|(_, vertex)| vertex.backlog_us).collect();
+        // Gateways leave an executor that is far behind, so one sick replica need not slow the venue.
+        let others = view.peers.active(now_us).map(|(_, vertex)| Micros::from(vertex.backlog_us));
+        let mut backlogs_us: Vec<Micros> = others.chain([view.backlog_us]).collect();
         backlogs_us.sort_unstable();
-        let backlog_us = backlogs_us.iter().rev().nth(1).copied().unwrap_or(0);
-        self.pacer.refill(now_us, backlog_us.into(), self.held_us.is_some());
+        backlogs_us.pop_if(|backlog_us| *backlog_us > view.timing.patience_us);
+        self.pacer.refill(now_us, backlogs_us.pop().unwrap_or(0), self.held_us.is_some());
 
         self.name_sent_by(LaneKind::Cancels, now_us);
         self.name_heavy_cancels(overdue);
@@ -104,7 +106,7 @@ impl Cutter {
         }
     }
 
-    fn set_limits(&mut self, view: &View, active: &[ReplicaId], cut: &mut Cut) {
+    fn set_limits(&mut self, now_us: Micros, view: &View, active: &[ReplicaId], cut: &mut Cut) {
         let before = &view.chain.tip().cut;
         for (id, named) in before.lanes() {
             let receipts = active.iter().filter_map(|&replica| view.peers.receipt(replica, id, before));
@@ -128,8 +130,12 @@ impl Cutter {
             {
                 lane.named = Some(receipt);
             }
-            // With this replica's worker behind or down, the others' receipts must do.
-            if certified.seq > view.holdings.tip(id).seq {
+            // With this replica's worker behind or down, the others' receipts must do. They skip the
+            // queues above, so lanes that can wait do not use them for a sync that is a little slow.
+            let behind = certified.seq > view.holdings.tip(id).seq;
+            lane.behind_us = behind.then(|| lane.behind_us.unwrap_or(now_us));
+            let grace_us = if id.kind == LaneKind::Cancels { 0 } else { view.timing.worker_silence_us / 2 };
+            if lane.behind_us.is_some_and(|since_us| now_us >= since_us + grace_us) {
                 raise(cut, id, named, certified);
             }
         }

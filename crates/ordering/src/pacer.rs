@@ -11,7 +11,7 @@ const FIRST_RATE: f64 = 60.0;
 const LEAST_RATE: f64 = 4.0;
 const MOST_RATE: f64 = 400.0;
 /// The rate changes by a factor of e in no less than this, several times the delay of the feedback.
-const ADAPT_US: f64 = 150_000.0;
+const ADAPT_US: f64 = 400_000.0;
 
 pub struct Pacer {
     rate: f64,
@@ -37,7 +37,7 @@ impl Pacer {
             self.rate = (self.rate * (1.0 - excess * elapsed_us / ADAPT_US)).clamp(LEAST_RATE, MOST_RATE);
         }
         // Ease off at once as well, so that a queue which has already formed drains.
-        let rate = self.rate * (1.0 - excess.max(0.0) / 4.0);
+        let rate = self.rate * (self.target_us as f64 / backlog_us.max(1) as f64).sqrt().clamp(0.4, 1.0);
         let most_bytes = rate * 2.0 * self.pace_us as f64;
         self.credit_bytes = (self.credit_bytes + rate * elapsed_us).clamp(-4.0 * most_bytes, most_bytes);
     }

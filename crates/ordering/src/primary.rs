@@ -77,6 +77,7 @@ impl Primary {
                 standing: if whole { Standing::Recovering } else { Standing::Blank },
                 peers: Peers::new(me, incarnation, timing),
                 holdings: Holdings::new(layout.shards),
+                backlog_us: 0,
                 layout,
                 timing,
                 chain,
@@ -282,7 +283,7 @@ impl Primary {
             receipts: view.holdings.receipts(&view.chain.tip().cut),
             snapshot: self.feed.snapshot(),
             base: view.chain.base().id.index,
-            backlog_us: u32::try_from(self.feed.backlog_us(now_us)).unwrap_or(u32::MAX),
+            backlog_us: u32::try_from(view.backlog_us).unwrap_or(u32::MAX),
             checkpoint: self.divergence.checkpoint(),
             anchor,
         };
@@ -316,7 +317,7 @@ impl Primary {
     fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
         let view = &self.view;
         let others = view.peers.active(now_us).map(|(_, vertex)| u64::from(vertex.backlog_us));
-        let mut backlogs_us: Vec<Micros> = others.chain([self.feed.backlog_us(now_us)]).collect();
+        let mut backlogs_us: Vec<Micros> = others.chain([view.backlog_us]).collect();
         backlogs_us.sort_unstable();
         let lanes = view.holdings.lanes(&view.chain, &view.peers);
         for shard in (0..view.layout.shards).map(Shard) {
@@ -372,6 +373,7 @@ impl Machine for Primary {
         {
             out.send(NodeId::Executor(self.view.me), message);
         }
+        self.view.backlog_us = self.feed.backlog_us(now_us);
         let anchor = self.lead(now)?;
         let mut wake_us = self.speak(now, anchor, out);
         match &self.role {

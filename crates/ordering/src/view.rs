@@ -2,7 +2,7 @@
 
 use tidewater_types::dag::Standing;
 use tidewater_types::venue::Layout;
-use tidewater_types::{Incarnation, ReplicaId};
+use tidewater_types::{Incarnation, Micros, ReplicaId};
 
 use crate::chain::Chain;
 use crate::holdings::Holdings;
@@ -19,6 +19,8 @@ pub struct View {
     pub chain: Chain,
     pub peers: Peers,
     pub holdings: Holdings,
+    /// How far this replica's executor trails its commits.
+    pub backlog_us: Micros,
 }
 
 impl View {
