@@ -19,8 +19,12 @@ needs 50. In the overloading signal, the venue then admits this many thousands a
 That is 43,000 messages over capacity, of which 20,000 are required by the promise.
 
 **Histograms that are never rebuilt.** Each copy moves its holder between bins, so no step scans holders.
-`examples/cost.rs`, on a busy machine and so for steering only: about 40 ns a copy with 40 holders, 340 to
-410 ns with 600,000 hit at random (cache misses), and no step over 0.13 ms.
+`examples/cost.rs`, on a busy machine and so for steering only, first gave about 40 ns a copy with 40
+holders, 340 to 410 ns with 600,000 hit at random (cache misses), and no step over 0.13 ms. Summing
+unlimited copies by sender before entering them took the first figure to 8 to 14 ns. It also moved the
+first touch of a holder's page into the step: 600,000 holders that all appear within 2 ms of a cold start
+cost one step 15 to 69 ms. A limited copy read 80 to 90 ns afterwards against 41 to 52 before, on cores too
+busy to say how much of that is real.
 
 **The floor test has a short memory on purpose.** The promise looks back one second, at a rate that
 depends on the next two. A token bucket with debt can be stricter than that. Two staggered buckets, each
@@ -61,3 +65,14 @@ holders bank a whole period would fix it, and would break the same promise for a
 floods steadily, which looks the same when it starts. It would also let every burst in whole. I kept shares
 as rates. Over periods of 0.3 to 1.5 s, a pulser got between 0.19 and 1.00 of a steady holder's share, and
 the venue used 97% to 102% of its capacity.
+
+## What was not measured
+
+I wrote the starting design's second stage, a replicated round robin in the executor, and dropped it
+unmeasured: it needs every entry decoded and regrouped, and its queues in each snapshot, and the leader's
+paced lane for heavy cancels does that job with neither. So there is no figure for it against admission at
+the edge alone.
+
+My runs on real processes were all at a load average of 45 to 140 on 32 cores, and give no timing. In them
+`signal-overload` throttled the forty and nobody else, and `cheat-reconnect` passed with equal shares.
+`flood` and `cheat-keys` broke `unfair`, with stalls of hundreds of milliseconds in the processes.

@@ -197,6 +197,7 @@ impl Ledger {
         Ok(())
     }
 
+    #[inline]
     fn judge_limited(&mut self, now_us: Micros, used: Used) -> Result<(), Throttle> {
         let ledger = &mut self.classes[used.class as usize];
         let (mut account, lead_s) = ledger.offer(now_us, &used, self.shards, &self.weights);

@@ -2,6 +2,7 @@
 
 mod cheats;
 mod cluster;
+mod comparison;
 mod faults;
 mod load;
 mod operator;
