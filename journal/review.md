@@ -56,5 +56,6 @@ The tests of the gateway and the WebSocket were seen to fail before their fixes.
 
 No source file was over 400 lines. A search for repeated code found 56 pairs of places. Of the first 40,
 most only share a shape, and the rest are test fixtures, lists of fields, and the JSON types that mirror
-the wire types so that the two can change apart. No public function was unused. The hand-written parts
-that a library might replace (the engine's hash index, the TLS stream, the log) each say why they exist.
+the wire types so that the two can change apart. A search by name found no unused public function. The
+hand-written parts that a library might replace were kept: the engine's hash index never pauses to grow,
+the TLS stream serves a loop with no async runtime, and the log runs on a disk that the simulator can crash.
