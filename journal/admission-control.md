@@ -23,8 +23,7 @@ That is 43,000 messages over capacity, of which 20,000 are required by the promi
 holders, 340 to 410 ns with 600,000 hit at random (cache misses), and no step over 0.13 ms. Summing
 unlimited copies by sender before entering them took the first figure to 8 to 14 ns. It also moved the
 first touch of a holder's page into the step: 600,000 holders that all appear within 2 ms of a cold start
-cost one step 15 to 69 ms. A limited copy read 80 to 90 ns afterwards against 41 to 52 before, on cores too
-busy to say how much of that is real.
+cost one step 15 to 78 ms. A limited copy costs about 54 ns.
 
 **The floor test has a short memory on purpose.** The promise looks back one second, at a rate that
 depends on the next two. A token bucket with debt can be stricter than that. Two staggered buckets, each
