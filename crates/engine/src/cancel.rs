@@ -2,10 +2,9 @@
 
 use tidewater_types::block::Removal;
 use tidewater_types::key::KEY_FUTURE_MS;
-use tidewater_types::{AccountId, Effect, Key, MarketId, Rejection, SenderId, Size};
+use tidewater_types::{AccountId, Effect, Key, MarketId, Rejection, SenderId};
 
 use crate::Engine;
-use crate::engine::Verdict;
 use crate::fences::Scope;
 use crate::order::{StakeList, order_id};
 use crate::store::{Keyed, Slot};
@@ -14,16 +13,6 @@ use crate::store::{Keyed, Slot};
 const WINDOW: usize = 32;
 
 impl Engine {
-    #[inline]
-    pub(crate) fn cancel(&mut self, sender: SenderId, key: Key, order: Key) -> Verdict {
-        match self.unrest(order_id(sender, order)) {
-            Some(order) => (Some(order.account), Ok(Effect::Cancelled { size: order.remaining })),
-            None => {
-                (None, self.cancel_early(sender, key, order).map(|()| Effect::Cancelled { size: Size(0) }))
-            }
-        }
-    }
-
     /// The cancel half of a replace. It runs even if the replace is itself cancelled, so that a chain
     /// of replaces leaves only its last order, whichever way round they arrive.
     #[inline]
@@ -35,7 +24,7 @@ impl Engine {
     }
 
     /// Cancels an order that is queued or still on its way.
-    fn cancel_early(&mut self, sender: SenderId, key: Key, order: Key) -> Result<(), Rejection> {
+    pub(crate) fn cancel_early(&mut self, sender: SenderId, key: Key, order: Key) -> Result<(), Rejection> {
         // The cancel is remembered until the order's deadline, which must not be far off.
         if order == key || order.created().saturating_sub(KEY_FUTURE_MS) > self.now.max(key.created()) {
             return Err(Rejection::OutOfRange);

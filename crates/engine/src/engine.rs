@@ -3,14 +3,13 @@
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::peer::Notice;
 use tidewater_types::venue::{Genesis, Identity, Policy};
 use tidewater_types::{
     AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, Key, Outcome, PublicKey, Rejection,
-    SenderId, UnixMillis,
+    SenderId, Size, UnixMillis,
 };
 
 use crate::book::Books;
@@ -21,7 +20,7 @@ use crate::ledger::Ledger;
 use crate::market::Markets;
 use crate::matching::Plan;
 use crate::open_block::{Claim, OpenBlock, Phase};
-use crate::order::Resting;
+use crate::order::{Resting, order_id};
 use crate::senders::Senders;
 use crate::spent::Piles;
 use crate::stakes::Stakes;
@@ -113,25 +112,38 @@ impl Engine {
     /// that move no money run at once. The rest get a second notice at the seal.
     pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
         self.pipeline(entries, |engine, Routed { gateway, entry }| {
-            let fate = engine.commit(*gateway, entry, entry.action.fingerprint());
-            notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate });
+            engine.commit(*gateway, entry, |fate| {
+                notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
+            });
         });
         self.block.body.catch_up();
     }
 
+    /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
-    fn commit(&mut self, gateway: GatewayId, entry: &Entry, content: Fingerprint) -> Fate {
+    fn commit(&mut self, gateway: GatewayId, entry: &Entry, mut tell: impl FnMut(Fate)) {
+        let content = entry.action.fingerprint();
         let Some(ticket) = self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
         else {
-            return self.skip(gateway, entry.sender, entry.key);
+            return tell(self.skip(gateway, entry.sender, entry.key));
         };
         let mut claim = Claim { gateway, content, ticket, veto: None };
-        let Some(phase) = Phase::of(&entry.action) else { return self.run(entry, claim) };
+        if let Action::Cancel { order } = entry.action
+            && let Some(order) = self.unrest(order_id(entry.sender, order))
+        {
+            return tell(self.conclude(
+                entry,
+                claim,
+                Some(order.account),
+                Effect::Cancelled { size: order.remaining },
+            ));
+        }
+        let Some(phase) = Phase::of(&entry.action) else { return tell(self.run(entry, claim)) };
         if let Action::Replace { old, .. } = entry.action {
             claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
         }
         self.block.queue(phase, entry, claim);
-        Fate::Committed { content }
+        tell(Fate::Committed { content });
     }
 
     /// Passes over a copy that repeats a key or comes too late.
@@ -157,9 +169,14 @@ impl Engine {
         };
         // A stranger must not be able to write to an account's feed.
         let is_stranger = matches!(result, Err(Rejection::NotAuthorised | Rejection::UnknownAccount));
-        let outcome = Outcome { height: self.open_height(), effect: result.unwrap_or_else(Effect::Rejected) };
+        self.conclude(entry, claim, account.filter(|_| !is_stranger), result.unwrap_or_else(Effect::Rejected))
+    }
+
+    #[inline(always)]
+    fn conclude(&mut self, entry: &Entry, claim: Claim, account: Option<AccountId>, effect: Effect) -> Fate {
+        let outcome = Outcome { height: self.open_height(), effect };
         self.keys.settle(claim.ticket, outcome);
-        self.block.ran(entry, account.filter(|_| !is_stranger), outcome.effect);
+        self.block.ran(entry, account, effect);
         Fate::Ran { content: claim.content, outcome }
     }
 
@@ -171,7 +188,10 @@ impl Engine {
             Action::Place(ref order) | Action::Replace { ref order, .. } => {
                 (Some(order.account), self.place(sender, key, order, claim))
             }
-            Action::Cancel { order } => self.cancel(sender, key, order),
+            // `commit` has found that the order is not resting.
+            Action::Cancel { order } => {
+                (None, self.cancel_early(sender, key, order).map(|()| Effect::Cancelled { size: Size(0) }))
+            }
             Action::CancelAll { account, market, agent } => (
                 account.filter(|&account| self.may_read(sender, account)),
                 self.cancel_all(sender, key, account, market, agent),

@@ -193,6 +193,20 @@ impl Ledger {
             after.slack_at_trigger() - before.slack_at_trigger();
     }
 
+    /// Starts loading step number `stage`, of four, of what [`standing`](Self::standing) will read.
+    #[inline(always)]
+    pub fn prefetch_standing(&self, markets: &Markets, account: AccountId, stage: usize) {
+        let is_stale = || self.tallies.get(account.0).is_some_and(|tally| tally.epoch != markets.epoch());
+        let held = || &self.holdings[account.0].positions;
+        match stage {
+            0 => self.prefetch_tally(account),
+            _ if !is_stale() => {}
+            1 => self.prefetch_account(account),
+            2 => held().iter().step_by(8).for_each(|item| prefetch(item)),
+            _ => held().iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot)),
+        }
+    }
+
     /// Starts loading what a fill changes in an account.
     pub fn prefetch_account(&self, account: AccountId) {
         self.prefetch_tally(account);

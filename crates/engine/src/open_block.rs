@@ -74,7 +74,7 @@ impl OpenBlock {
     }
 
     /// Writes a [`Record::Ran`] without cloning the entry.
-    #[inline]
+    #[inline(always)]
     pub fn ran(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
         const RAN_TAG: u8 = 0;
         self.body.append(&(RAN_TAG, entry, account, effect));

@@ -111,6 +111,7 @@ impl Prefetch for (Entry, Claim) {
     fn prefetch(&self, engine: &Engine, stage: usize, [stake, level, spent]: &mut Notes) {
         let (Entry { sender, key, action }, claim) = self;
         let (Action::Place(order) | Action::Replace { order, .. }) = action else { return };
+        engine.ledger.prefetch_standing(&engine.markets, order.account, stage);
         match stage {
             0 => {
                 *stake = look_up(&engine.stakes.slab, (order.account, *sender, order.market));
@@ -122,7 +123,6 @@ impl Prefetch for (Entry, Claim) {
                 (*stake, *level) = (guess(&engine.stakes.slab, *stake), guess(&engine.books.slab, *level));
                 *spent = engine.piles.top(order.account).unwrap_or(NONE);
                 engine.orders.prefetch_row(*spent);
-                engine.ledger.prefetch_tally(order.account);
             }
             2 => {
                 engine.prefetch_position(*stake);

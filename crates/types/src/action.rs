@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::venue::{Budgets, MarketSpec};
 use crate::{AccountId, HolderId, Key, MarketId, Money, Price, PublicKey, SenderId, Size, UnixMillis};
@@ -188,7 +189,16 @@ impl Action {
     /// Tells a retry from a key that was reused for other content.
     #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
-        Fingerprint(crate::codec::with_encoding(self, xxhash_rust::xxh3::xxh3_64) as u32)
+        const CANCEL_TAG: u8 = 1;
+        Fingerprint(match self {
+            // The same bytes, at a length that the compiler knows.
+            Self::Cancel { order } => {
+                let mut bytes = [CANCEL_TAG; 17];
+                bytes[1..].copy_from_slice(&order.0);
+                xxh3_64(&bytes)
+            }
+            _ => crate::codec::with_encoding(self, xxh3_64),
+        } as u32)
     }
 }
 
