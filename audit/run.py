@@ -35,7 +35,7 @@ class Plan:
 
 
 SHORT = Plan(20_000, 2, 60, 2, 1, 5, 1.5, 1)
-LONG = Plan(10_000, 7, 120, 8, 10, 27, 12, 2.5)
+LONG = Plan(10_000, 7, 120, 8, 10, 20, 12, 2.5)
 
 
 def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None:

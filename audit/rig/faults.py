@@ -26,6 +26,7 @@ class Faults:
             self.spoil_replicas,
             self.pause,
             self.kill_processes,
+            self.mute,
             self.cut_processes,
             self.lose_quorum,
             self.cut_then_spoil,
@@ -76,11 +77,18 @@ class Faults:
 
     async def cut_replicas(self) -> None:
         replicas = await self._replicas(self._random.randint(1, 4), self._venue.relayed)
-        # Each takes its gateway along, so that clients keep talking to the far side.
+        await self._isolate(self._with_gateways(replicas))
+
+    async def mute(self) -> None:
+        """Three replicas keep seeing blocks, but nothing that they send arrives."""
+        nodes = self._with_gateways(await self._replicas(3, self._venue.relayed))
+        async with self._fault("cut (out)", nodes):
+            await self._cut(nodes, "out", self._longest_s / 2)
+
+    def _with_gateways(self, replicas: list[int]) -> list[Node]:
+        """Each takes its gateway along, so that clients keep talking to the far side."""
         near = {f"gateway-{replica}" for replica in replicas}
-        await self._isolate(
-            self._venue.of(replicas) + [node for node in self._venue.nodes if node.name in near]
-        )
+        return self._venue.of(replicas) + [node for node in self._venue.nodes if node.name in near]
 
     async def cut_processes(self) -> None:
         await self._isolate(self._random.sample(self._venue.of(self._venue.relayed), 2))
