@@ -26,23 +26,30 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
 }
 
-/// Touches this much memory now, and leaves it with the allocator.
-pub fn reserve(bytes: usize) {
-    drop(black_box(vec![1_u8; bytes]));
+/// For a heap that stays small: touches this much now and leaves it with the allocator. Anything more
+/// comes in small pages, whose cost is spread thin.
+pub fn reserve(megabytes: usize) {
+    drop(black_box(vec![1_u8; megabytes << 20]));
+    // SAFETY: it sets a flag of this process, and reads no memory. A kernel that lacks it costs only time.
+    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
 }
 
-pub fn stay_ahead_of_the_heap() -> io::Result<()> {
-    let watch = || {
-        let mut touched = BTreeSet::new();
+/// For a heap that grows: keeps this much free memory touched, starting before it returns.
+pub fn stay_ahead_of_the_heap(megabytes: usize) -> io::Result<()> {
+    let mut touched = BTreeSet::new();
+    let mut top_up = move || {
+        // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
+        for bytes in [64, 64 << 10, megabytes << 20] {
+            let start = next_address(bytes);
+            let chunks = start / CHUNK_BYTES..=(start + bytes - 1) / CHUNK_BYTES;
+            chunks.filter(|&chunk| touched.insert(chunk)).for_each(|chunk| touch(chunk * CHUNK_BYTES));
+        }
+    };
+    top_up();
+    let watch = move || {
         loop {
-            // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
-            for probe_bytes in [64, 64 << 10, CHUNK_BYTES + 1] {
-                let chunk = next_address(probe_bytes) / CHUNK_BYTES;
-                if touched.insert(chunk) {
-                    touch(chunk * CHUNK_BYTES);
-                }
-            }
             thread::sleep(INTERVAL);
+            top_up();
         }
     };
     thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)

@@ -30,14 +30,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     memory::keep_freed_memory();
     // A reserve is of no use where the pace is already as long as the stall that it saves.
     if cluster.pace_us <= 3 * ClusterFile::default_pace_us() {
-        let megabytes = match args.name.0 {
-            NodeId::Worker(..) => 96,
-            NodeId::Gateway(_) => 224,
-            _ => 608,
-        };
-        memory::reserve(megabytes << 20);
-        if !matches!(args.name.0, NodeId::Worker(..)) {
-            memory::stay_ahead_of_the_heap()?;
+        match args.name.0 {
+            NodeId::Worker(..) => memory::reserve(128),
+            _ => memory::stay_ahead_of_the_heap(90)?,
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start };
