@@ -4,6 +4,9 @@ Every figure here is from `cargo bench -p tidewater-engine` on a 32-core EPYC vi
 average was 50 to 160 at the time. They are for steering only: one binary varied by a factor of two within
 minutes, so versions were compared by running them at the same moment.
 
+[cheaper-cancels.md](cheaper-cancels.md) has what came after: it replaced the windows and the levels' lists, and
+changed the known costs.
+
 ## The problem
 
 Seven replicas run 1.5 million messages a second each. I aimed at 200 ns a cancel and 300 ns a message of the
