@@ -69,7 +69,7 @@ impl Leader {
         let mut anchor = Anchor::clone(before);
         self.admit_members(now_us, view, &mut anchor);
         if self.start == Start::Warm {
-            let pressed = now_us - self.sealed_us > timing.longest_block_us * 3 / 4;
+            let pressed = now_us - self.sealed_us > timing.longest_block_us / 2;
             let overdue = pressed.then(|| Height((before.height.0 + 1).saturating_sub(MARK_DISTANCE)));
             self.cutter.advance(now_us, view, overdue, &mut anchor.cut);
             self.open_lanes(now_us, view, &mut anchor);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
-use tidewater_types::dag::{Anchor, Standing, Term, Vertex};
+use tidewater_types::dag::{Anchor, Standing, Start, Term, Vertex};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
@@ -368,9 +368,10 @@ impl Machine for Primary {
         self.view.chain.collect_syncs()?;
         self.vote_and_commit(now_us);
         self.rejoin()?;
-        while let Some(message) =
-            self.feed.next(now_us, &self.view.chain, self.view.standing == Standing::Active)
-        {
+        // The blocks of a cold start hold nothing, and must not tell gateways that the venue trades.
+        let trading =
+            self.view.standing == Standing::Active && self.view.chain.committed().start == Start::Warm;
+        while let Some(message) = self.feed.next(now_us, &self.view.chain, trading) {
             out.send(NodeId::Executor(self.view.me), message);
         }
         self.view.backlog_us = self.feed.backlog_us(now_us);
