@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
 
 use crossbeam_channel::{Receiver, Sender};
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
@@ -15,7 +16,8 @@ use tidewater_types::disk::{Disk, Producer, Ticket};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
-const PIECE_BYTES: usize = 512 << 10;
+const PIECE_BYTES: usize = 128 << 10;
+const LONGEST_REST: Duration = Duration::from_millis(2);
 /// They are freed piece by piece too: discarding one at once holds up every sync on the device.
 const FREE_BYTES: u64 = 4 << 20;
 /// The page cache keeps a write as one unit, and every later sync of a part of it visits all of it.
@@ -257,7 +259,10 @@ impl Write for SyncedPieces {
         self.unsynced_bytes += written;
         if self.unsynced_bytes >= PIECE_BYTES {
             self.unsynced_bytes = 0;
+            let started = Instant::now();
             self.file.sync_data()?;
+            // Many processes may be doing this on one disk. The busier it is, the longer each rests.
+            thread::sleep((2 * started.elapsed()).min(LONGEST_REST));
         }
         Ok(written)
     }
