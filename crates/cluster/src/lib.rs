@@ -1,6 +1,7 @@
 //! A whole venue on one machine, as child processes that die with their parent, and the faults of a
 //! workload file to inflict on it.
 
+mod cores;
 mod disks;
 mod faults;
 mod local;

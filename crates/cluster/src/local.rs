@@ -35,6 +35,7 @@ struct State {
 impl LocalCluster {
     /// Starts every node, with the keys and data in `dir` if there are any. It does not wait for them.
     pub fn start(dir: &Path, options: &Options) -> Result<Self> {
+        crate::cores::avoid_interrupts();
         let opened = fs::create_dir_all(dir).and_then(|()| File::open(dir));
         let lock = opened.with_context(|| format!("cannot use {}", dir.display()))?;
         lock.try_lock().ok().with_context(|| format!("a venue is already running in {}", dir.display()))?;

@@ -79,3 +79,14 @@ fn two_venues_never_share_a_port_even_while_nothing_listens() {
     assert_eq!(taken.len(), 500);
     assert!(taken.iter().all(|&port| port < 32_768));
 }
+
+#[test]
+fn only_a_core_that_takes_most_device_interrupts_is_avoided() {
+    let table = |disk| {
+        format!(
+            "  CPU0  CPU2  CPU3\n 24:  5  5  5  PCI net\n 25:  0  {disk}  0  PCI disk\nLOC:  900  1  1  timer\n"
+        )
+    };
+    assert_eq!(crate::cores::swamped_core(&table(100)), Some(2));
+    assert_eq!(crate::cores::swamped_core(&table(1)), None);
+}
