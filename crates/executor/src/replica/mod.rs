@@ -86,7 +86,7 @@ impl ReplicaFeed {
 
     /// Fetches ahead as far as the anchors reach, and leaves sources that hold up the next one.
     fn fetch(&mut self, context: &mut Context) {
-        let (Some(next), Some(last)) = (self.anchors.front(), self.anchors.back()) else { return };
+        let Some(next) = self.anchors.front() else { return };
         let mut blocking = vec![false; self.sources.len()];
         for (lane, tip) in moved(&self.taken, next) {
             blocking[usize::from(lane.shard.0)] |= !self.lanes.holds(lane, tip);
@@ -97,7 +97,7 @@ impl ReplicaFeed {
             }
         }
         for (lane, tip) in next.cut.lanes() {
-            let until = last.cut.tip(lane).unwrap_or(tip).seq;
+            let until = furthest(&self.anchors, lane).unwrap_or(tip).seq;
             if let Some((from, to)) = self.lanes.request(lane, until, context.now_us) {
                 let worker = self.sources[usize::from(lane.shard.0)].worker();
                 context.out.send(worker, ToWorker::Fetch { lane, from, to });
@@ -125,6 +125,16 @@ impl ReplicaFeed {
 /// The lanes that `anchor` takes further than `previous` did, with their new tips.
 fn moved<'a>(previous: &'a Anchor, anchor: &'a Anchor) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
     anchor.cut.lanes().filter(|&(lane, tip)| tip.seq > previous.cut.tip(lane).map_or(0, |tip| tip.seq))
+}
+
+/// How far `anchors` take a lane that the first of them names. A lane ends when its worker restarts, and
+/// the rest of it must still be read ahead, or each anchor would cost a round trip.
+fn furthest(anchors: &VecDeque<Arc<Anchor>>, lane: LaneId) -> Option<Tip> {
+    let tip = |anchor: &Arc<Anchor>| anchor.cut.tip(lane);
+    anchors.back().and_then(tip).or_else(|| {
+        let naming = anchors.partition_point(|anchor| tip(anchor).is_some());
+        tip(&anchors[naming.checked_sub(1)?])
+    })
 }
 
 impl Feed for ReplicaFeed {

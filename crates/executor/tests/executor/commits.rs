@@ -1,6 +1,7 @@
 //! Joining anchors with batches, whatever the workers do.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use tidewater_executor::Retention;
 use tidewater_store::FakeDisk;
@@ -66,6 +67,26 @@ fn a_late_starter_fetches_everything() {
     world.trade_ms(500, 20);
     world.start_replica(1, Retention::default(), FakeDisk::default());
     world.assert_agreed();
+}
+
+#[test]
+fn a_lane_that_has_ended_is_still_read_ahead() {
+    static ANSWERS: AtomicUsize = AtomicUsize::new(0);
+    let mut world = World::with_venue(1, Retention::default());
+    for _ in 0..300 {
+        world.junk(2, 1);
+        world.commit(false);
+    }
+    world.restart_worker(2);
+    world.commit(true);
+    world.tamper = |_, message| {
+        let is_answer = matches!(message, Message::Executor(ToExecutor::Fetched { .. }));
+        ANSWERS.fetch_add(usize::from(is_answer), Relaxed);
+    };
+    world.start_replica(1, Retention::default(), FakeDisk::default());
+    world.assert_agreed();
+    // These workers give three batches an answer.
+    assert!(ANSWERS.load(Relaxed) < 150, "{ANSWERS:?} round trips for 300 anchors");
 }
 
 #[test]
