@@ -43,6 +43,9 @@ pub struct Worker {
     /// A committed anchor that names this worker's lanes. It writes nothing before it knows one.
     since: Option<u64>,
     lanes: Vec<LaneProgress>,
+    /// Tips that were committed by `since`, and are not stored yet. An earlier incarnation may have been
+    /// one of their four holders, so until they are here no other disk should be given up.
+    owed: Vec<(LaneId, u64)>,
     gateways: BTreeSet<GatewayId>,
     /// The executors that want each batch as it arrives, and the batches that they are owed.
     streams: BTreeSet<NodeId>,
@@ -80,6 +83,7 @@ impl Worker {
             health: Health::new(&layout),
             since: None,
             lanes: Vec::new(),
+            owed: Vec::new(),
             gateways: BTreeSet::new(),
             streams: BTreeSet::new(),
             arrived: Vec::new(),
@@ -187,6 +191,12 @@ impl Worker {
         self.health.record(now_us, &progress);
         self.intake.seen.advance(progress.time);
         self.shelf.prune(&progress)?;
+        if self.since.is_none() {
+            self.owed = progress.lanes.iter().filter_map(|it| Some((it.lane, it.committed?))).collect();
+        }
+        self.owed.retain(|&(lane, seq)| {
+            self.shelf.tip(lane) < seq && progress.lanes.iter().any(|listed| listed.lane == lane)
+        });
         for author in &mut self.intake.authors {
             let listed = progress.lanes.iter().find(|listed| listed.lane == author.lane);
             if let Some(seq) = listed.and_then(|listed| listed.committed) {
@@ -331,6 +341,8 @@ impl Machine for Worker {
         let condition = self.condition(now.mono_us);
         if let Condition::Slow(cause) | Condition::Unavailable(cause) = condition {
             status.waiting_for = Some(format!("{cause}; {missing} committed batches to fetch"));
+        } else if !self.owed.is_empty() {
+            status.waiting_for = Some(format!("{missing} committed batches to fetch"));
         }
         status.add("lanes_healthy", &[], f64::from(u8::from(condition == Condition::Healthy)));
         status.add(
