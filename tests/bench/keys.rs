@@ -121,7 +121,6 @@ fn every_key_and_event_does_what_it_says() {
         assert_eq!(count(&report["groups"][name]["sent"]), messages, "{name}");
         assert!(count(&report["groups"][name]["executed"]) > 0, "{name}");
     }
-    assert!(count(&report["copies_sent"]) >= scheduled.values().sum::<u64>() + 2 * scheduled["agents"]);
     assert_eq!(report["capacity"], 50_000);
     assert_eq!(report["ok"], false, "nobody throttles 100 messages a second, so an `expect` is unmet");
     assert!(std::fs::read_to_string(bench.path("page.html")).unwrap().contains("<svg"));
@@ -138,11 +137,13 @@ fn every_key_and_event_does_what_it_says() {
     );
 
     let (mut gateways, mut disconnections) = (BTreeMap::<_, BTreeSet<u16>>::new(), 0);
+    let mut dues_us = BTreeMap::<_, Vec<_>>::new();
     for stream in &history.events {
         let note = |event| {
             match event {
                 Event::Sent(sent) => {
                     gateways.entry(group_of[&sent.entry.sender]).or_default().insert(sent.gateway.0);
+                    dues_us.entry((sent.entry.sender, sent.entry.key)).or_default().push(sent.due_us);
                 }
                 Event::Disconnected { at_us, .. } if at_us < facts.end_us => disconnections += 1,
                 _ => {}
@@ -154,6 +155,14 @@ fn every_key_and_event_does_what_it_says() {
     assert_eq!(gateways[&Some(0)].len(), 7);
     assert_eq!((&gateways[&Some(1)], &gateways[&Some(2)]), (&[5, 6].into(), &[4].into()));
     assert!(disconnections >= 4);
+
+    // The last keys' retries are due after the measured time, so the history has them and the report does not.
+    let is_measured = |due_us: &&u64| (facts.start_us..facts.end_us).contains(*due_us);
+    dues_us.retain(|_, dues_us| dues_us.iter().min().is_some_and(|first| is_measured(&first)));
+    let of_agents = dues_us.iter().filter(|((sender, _), _)| group_of[sender] == Some(0));
+    assert_eq!(of_agents.clone().count() as u64, scheduled["agents"]);
+    assert!(of_agents.clone().all(|(_, dues_us)| dues_us.len() == 3), "each key is sent three times");
+    assert_eq!(report["copies_sent"], dues_us.values().flatten().filter(is_measured).count());
 
     let (mut revocations, mut revoked_orders, mut unauthorised, mut liquidated) = (0, 0, 0, BTreeSet::new());
     let note = |block: Block| {
