@@ -6,8 +6,8 @@
 
 use tidewater_types::Micros;
 
-/// In bytes of batches a microsecond. A cancel is 39 bytes, so this starts at 2.3 million a second.
-const FIRST_RATE: f64 = 90.0;
+/// In bytes of batches a microsecond. A cancel is 39 bytes, so this starts at 1.7 million a second.
+const FIRST_RATE: f64 = 65.0;
 const LEAST_RATE: f64 = 4.0;
 const MOST_RATE: f64 = 400.0;
 /// The rate changes by a factor of e in no less than this, several times the delay of the feedback.
@@ -24,7 +24,7 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(now_us: Micros, pace_us: Micros) -> Self {
-        Self { rate: FIRST_RATE, credit_bytes: 0.0, refilled_us: now_us, pace_us, target_us: 6_000 + pace_us }
+        Self { rate: FIRST_RATE, credit_bytes: 0.0, refilled_us: now_us, pace_us, target_us: 3_000 + pace_us }
     }
 
     /// `backlog_us` is how long commits wait at the executors, and `holding` says that batches were

@@ -262,7 +262,10 @@ impl Write for SyncedPieces {
             let started = Instant::now();
             self.file.sync_data()?;
             // Many processes may be doing this on one disk. The busier it is, the longer each rests.
-            thread::sleep((2 * started.elapsed()).min(LONGEST_REST));
+            // Only a snapshot is larger than this, and the engine runs slower until that is written.
+            if self.file.stream_position()? <= 2 * SEGMENT_BYTES {
+                thread::sleep((2 * started.elapsed()).min(LONGEST_REST));
+            }
         }
         Ok(written)
     }
