@@ -17,6 +17,8 @@ pub struct Timing {
     pub worker_silence_us: Micros,
     /// How long the seal waits for a lane that trails the others.
     pub patience_us: Micros,
+    /// About half the time that a mark takes to come round. Each block waits on the one two before it,
+    /// so anything shorter makes short and long blocks alternate, and orders wait for the long ones.
     pub shortest_block_us: Micros,
     /// A block is sealed after this long, whatever the marks say.
     pub longest_block_us: Micros,
@@ -36,7 +38,7 @@ impl Timing {
             silence_us: 100_000 + 2 * round_trip_us + 10 * pace_us,
             worker_silence_us: 50_000 + 10 * pace_us,
             patience_us: 90_000 + round_trip_us + 4 * pace_us,
-            shortest_block_us: (3 * pace_us).max(10_000),
+            shortest_block_us: (round_trip_us / 2 + 3 * pace_us + 4_000).max(10_000),
             longest_block_us: (3 * round_trip_us).max(200_000),
             seventh_us: 500_000 + 2 * round_trip_us,
             order_margin_us: 2_000 + pace_us,
