@@ -25,7 +25,7 @@ The spare thread works, but mimalloc keeps a separate chunk for each of several 
 reserve cost about 140 MB for a worker and 190 MB for a primary with its executor. With it everywhere a
 replica passed its budget of 1 GB.
 
-## Choice
+## First choice
 
 Commit c3a7d47 never purges in any node, and keeps the reserve in all but workers. By the figures above
 that is about 810 MB for a replica; I did not measure that mix. The reserve is also off where the pace is
@@ -34,3 +34,17 @@ at its peak, and that `src/memory.rs` knows two details of mimalloc. If those ch
 correctness, since the touch alters no content.
 
 Not tried: a reserve of a few MiB past each size's frontier, which might make it cheap enough for workers.
+
+## What it became
+
+Timing each long turn showed that this was not enough. A huge page cost 9 ms to touch, workers spent 2.7
+cores on page faults in a burst, and executors outran a reserve of one chunk and stood still for up to 87 ms.
+
+| option | longest turn: executor, worker (ms) | replica after 10 s of `signal-burst` |
+|---|---|---|
+| One chunk ahead, none for workers | 44 to 212, 55 to 83 | 1,030 MB |
+| Also 512 MB and 160 MB touched at the start | 53 to 80, 11 to 12 | 1,150 MB |
+| 150 MB ahead for executors, 40 MB ahead for workers | 29 to 33, 9 | 1,560 MB |
+| 90 MB ahead for executors; a fixed reserve for workers, with small pages beyond it (ecd13de) | 14 to 35, 4 to 9 | 1,130 MB |
+
+The last stays. Other work shared the machine in all of these runs. The reserves are on at a pace of 3 ms or less.

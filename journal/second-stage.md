@@ -1,0 +1,52 @@
+# Keeping a burst out of the executors' queue
+
+## Problem
+
+With admission at the edge only, quiet cancels in `signal-burst` were exactly as slow as the makers'.
+Timestamps at each stage of a batch showed where: in the burst a commit waited 20 to 50 ms at the median,
+and over 100 ms at p99, for the executor, which cost about 500 ns a cancel. Nothing was over capacity, so
+admission rightly refused nobody. The executor was a first-in-first-out queue behind a fair gate.
+
+## Options
+
+| option | |
+|---|---|
+| Edge only (commit 96ccba8) | Everyone shares the queue |
+| Answer quiet cancels out of turn in the executor | Not built. A cancel needs the previous seal, and that needs every heavy cancel before it |
+| A replicated round robin with a budget per commit | Written and dropped unmeasured. The budget must come from committed data, so it follows the configured capacity, not the speed that the executors really have |
+| A lane for heavy cancels, which the leader names as fast as the executors run it (03fef51) | The queue stays in the lanes. No replicated state, and the leader may use any feedback it likes |
+
+All runs are the first 10 s of `signal-burst`, with two bursts, on one 32-core virtual machine at a pace of
+2 ms. Burst cancel p99 in ms, each run listed. Other work shared the machine except in the last two rows,
+so compare within a group only.
+
+| engine | pacer: first rate, target wait | quiet | makers |
+|---|---|---|---|
+| 500 ns a cancel | none | 277, 298 | 283, 351 |
+| the same, after the fixes below | 1.5 M/s, 5 ms | 95 | 299 |
+| cheaper cancels | 1.5 M/s, 5 ms | 62, 61 | 188, 156 |
+| cheaper cancels, alternating | in effect none | 61, 118, 75 | 62, 118, 81 |
+| | 2.3 M/s, 8 ms | 82, 63, 115 | 91, 65, 87 |
+| quiet machine, alternating | **1.7 M/s, 5 ms** | 45, 44 | 56, 78 |
+| | 1.4 M/s, 3 ms | 48, 45 | 132, 116 |
+
+The first two rows also differ in page faults (see [page-faults.md](page-faults.md)). I have no run
+without the pacer on the quiet machine.
+
+## Choice
+
+The lane, at 1.7 M/s and 5 ms. A loose pacer is no better than none, and a tighter one only hurts the
+makers: what is left for quiet cancels is the seal, which no pacer can split. When the executors keep up
+the lane costs one more mark a block. When they do not, the makers pay, which is the point.
+
+## What went wrong
+
+- At first the quiet p99 did not move at all. Workers saw their held lane as lagging and called themselves
+  unhealthy, and the leader lost patience with lanes that it was holding itself.
+- The pacer ignored the slowest executor, to be safe from a sick one. That executor then fell behind without
+  limit, and its gateway serves a seventh of the senders.
+- Others' receipts often beat the leader's own by a millisecond, and a rule meant for a dead worker let those
+  batches skip the queue. Takes overtook held cancels: 122 stale fills with a 25 ms head start in one run, and
+  none after the fix.
+- Holding cancels makes blocks longer, since the seal waits for them. Long blocks have long seals, of 10 to
+  20 ms, and those are now the largest part of the quiet tail.
