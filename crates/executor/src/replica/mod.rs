@@ -165,6 +165,8 @@ impl Feed for ReplicaFeed {
                 self.impassable = self.impassable.max(base);
                 (self.newest, self.active) = (self.newest.max(base), false);
             }
+            // Anchors that crossed with `Follow` have filled the gap, but the primary has stopped sending.
+            (NodeId::Primary(_), ToExecutor::NeedSnapshot { .. }) => self.follow(context.out),
             (NodeId::Worker(_, shard), ToExecutor::Batches(batches)) => {
                 // Until this executor has caught up, its own worker probably has not either.
                 let relayed =

@@ -90,6 +90,15 @@ fn a_lane_that_has_ended_is_still_read_ahead() {
 }
 
 #[test]
+fn a_needless_call_for_a_snapshot_does_not_end_the_feed() {
+    let mut world = World::with_venue(2, Retention::default());
+    world.run_ms(50);
+    world.stop_feeding(1, 2);
+    world.trade_ms(50, 1);
+    world.assert_agreed();
+}
+
+#[test]
 fn a_silent_worker_is_left_and_later_returned_to() {
     let mut world = World::with_venue(2, Retention::default());
     world.silent.insert(worker(0));

@@ -171,6 +171,13 @@ impl World {
         *tips = WorkerTips { incarnation: Incarnation(tips.incarnation.0 + 1), ..WorkerTips::default() };
     }
 
+    /// What a primary does when a stale `Follow` asks for anchors before `base`.
+    pub fn stop_feeding(&mut self, replica: u8, base: u64) {
+        self.node(executor(replica)).followed = None;
+        let primary = NodeId::Primary(ReplicaId(replica));
+        self.wire.push_back((primary, executor(replica), ToExecutor::NeedSnapshot { base }.into()));
+    }
+
     /// Commits an anchor, and lets every node do what it can without time passing.
     pub fn commit(&mut self, seal: bool) {
         self.next.id.index += 1;
