@@ -9,7 +9,7 @@ use tidewater_types::{Height, Micros};
 /// the news to reach it, and for what it sent just before to reach the gateway.
 const IN_TRANSIT_US: Micros = 3_000;
 /// How much longer a mark waits for unread input. A flood is never read to its end.
-const UNREAD_US: Micros = 4_000;
+const UNREAD_US: Micros = 20_000;
 
 #[derive(Default)]
 pub struct Marks {
