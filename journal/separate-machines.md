@@ -51,7 +51,7 @@ had to be equally near to all three.
 
 ## What 100,000 seeds found
 
-The simulator had passed 8,000 seeds with only service failures. A sweep of nearly 100,000 on `ee84bd2` had 82 of those,
+The simulator had passed 8,000 seeds with only service failures. A sweep of 100,800 on `ee84bd2` had 82 of those,
 and 16 seeds that made no progress.
 
 - **Nine: a worker was ready too soon.** One that lost its disk beside a running primary said so as soon as its
@@ -64,7 +64,9 @@ and 16 seeds that made no progress.
   that were only on two damaged disks. Those two primaries still held their votes for it, so theirs was the newest
   chain, and nobody else could ever vote for it. The cure is to drop a tail that provably did not commit. That
   changes the safety argument, and I would not do it without the model checker.
-- One I did not diagnose. One batch of 5,600 seeds had not finished after ten minutes, twice the usual time.
+- One I did not diagnose.
 
-Nearly any change reshuffles the seeds, so that these pass afterwards proves little. The second sweep, in
-docs/testing.md, is the evidence.
+Nearly any change reshuffles the seeds, so that these pass afterwards proves little. The evidence is a second sweep,
+of 102,300 seeds on the code of `931ba74`: 82 service failures again, no safety failure, and one seed with no progress.
+In 281083 several clocks were wrong while a replica was down, and afterwards every new key expired. It looks as if the
+venue's clock, which never goes back, had leapt ahead. The endless cold start did not recur, but nothing has fixed it.
