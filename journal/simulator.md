@@ -73,3 +73,31 @@ Four were never caught:
 - Counting a replaced incarnation's ballots, and counting a vote shown under a later promise. Neither forked in
   4,000 seeds, even with an ambush that cuts off each new leader as it starts. They need several elections to
   line up within a round trip. The model check finds both, which is the reason to have both tools.
+
+## Seeds 0 to 99,999
+
+On `6470438` the sweep took 13 minutes on 30 cores, beside the planted bugs. No seed broke a safety promise, and
+91 failed. ([Two other sweeps](separate-machines.md#what-100000-seeds-found) ran on separate machines.)
+
+| seeds | failure | examples |
+|---|---|---|
+| 77 | `late`, 76 of them on `global` | 852, 1202, 2902; 94103 |
+| 7 | `stalled`, one of them on `global` | 34604, 45952, 79102; 15704 |
+| 3 | `wrongly_throttled`, on `global` | 20102, 66254, 68403 |
+| 2 | Several of those, on `global` | 32554, 35152 |
+| 2 | No progress after healing | 73982, 93695 |
+
+All 89 service failures had one mild fault. I replayed the other two and read their final statuses:
+
+- **73982.** Executor 2 stood at anchor 135, the oldest that its primary had, while the primary waited for it to
+  fetch a snapshot. That looks like the stale call for a snapshot that `931ba74` fixes.
+- **93695.** Worker 2 of shard 1 had its disk damaged, and 1.2 s later workers 0, 1 and 3 of that shard were wiped.
+  All seven primaries were ready and no worker lacked a committed batch, yet leaders stepped down term after term
+  with nothing committed. My guess is the endless cold start's cause without a cold start: the newest chain ends in
+  an uncommitted anchor whose batches nobody has any more. I did not confirm it, and nothing fixes it.
+
+Both pass on `3285bd8`, which proves little, since changes to timing reshuffle the seeds.
+
+The planted bugs needed upkeep. `receipt-before-sync` no longer applied. `rejoin-without-batches` was missed once
+workers withheld their own readiness (`738f554`), so it now removes that guard too, and seed 68 catches it. The
+other 13 were caught on `6470438`.
