@@ -26,33 +26,38 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
 }
 
-/// For a heap that stays small: touches this much now and leaves it with the allocator. Anything more
-/// comes in small pages, whose cost is spread thin.
-pub fn reserve(megabytes: usize) {
-    drop(black_box(vec![1_u8; megabytes << 20]));
-    // SAFETY: it sets a flag of this process, and reads no memory. A kernel that lacks it costs only time.
-    unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+/// For a heap that stays small: touches this much once. Anything more comes in small pages, whose cost
+/// is spread thin.
+pub fn reserve(megabytes: usize) -> io::Result<()> {
+    let start = next_address(megabytes << 20);
+    spawn(move || {
+        touch(start, megabytes << 20);
+        // SAFETY: it sets a flag of this process, and reads no memory. A kernel that lacks it costs only time.
+        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
+    })
 }
 
-/// For a heap that grows: keeps this much free memory touched, starting before it returns.
+/// For a heap that grows: keeps this much free memory touched.
 pub fn stay_ahead_of_the_heap(megabytes: usize) -> io::Result<()> {
     let mut touched = BTreeSet::new();
-    let mut top_up = move || {
-        // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
-        for bytes in [64, 64 << 10, megabytes << 20] {
-            let start = next_address(bytes);
-            let chunks = start / CHUNK_BYTES..=(start + bytes - 1) / CHUNK_BYTES;
-            chunks.filter(|&chunk| touched.insert(chunk)).for_each(|chunk| touch(chunk * CHUNK_BYTES));
-        }
-    };
-    top_up();
-    let watch = move || {
+    spawn(move || {
         loop {
+            // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
+            for bytes in [64, 64 << 10, megabytes << 20] {
+                let start = next_address(bytes);
+                let chunks = start / CHUNK_BYTES..=(start + bytes - 1) / CHUNK_BYTES;
+                for chunk in chunks.filter(|&chunk| touched.insert(chunk)) {
+                    touch(chunk * CHUNK_BYTES, CHUNK_BYTES);
+                }
+            }
             thread::sleep(INTERVAL);
-            top_up();
         }
-    };
-    thread::Builder::new().name("memory".to_owned()).spawn(watch).map(drop)
+    })
+}
+
+/// Touching takes half a second, which a restart must not wait for.
+fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    thread::Builder::new().name("memory".to_owned()).spawn(work).map(drop)
 }
 
 /// Where the allocator would put a block of this size now.
@@ -63,9 +68,9 @@ fn next_address(bytes: usize) -> usize {
 
 /// In small steps, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
 /// call costs only time.
-fn touch(chunk: usize) {
+fn touch(from: usize, bytes: usize) {
     const STEP_BYTES: usize = 2 << 20;
-    for start in (chunk..chunk + CHUNK_BYTES).step_by(STEP_BYTES) {
+    for start in (from - from % STEP_BYTES..from + bytes).step_by(STEP_BYTES) {
         // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
         unsafe {
             libc::madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, libc::MADV_POPULATE_WRITE)

@@ -31,7 +31,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // A reserve is of no use where the pace is already as long as the stall that it saves.
     if cluster.pace_us <= 3 * ClusterFile::default_pace_us() {
         match args.name.0 {
-            NodeId::Worker(..) => memory::reserve(104),
+            NodeId::Worker(..) => memory::reserve(104)?,
             _ => memory::stay_ahead_of_the_heap(90)?,
         }
     }
