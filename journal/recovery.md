@@ -52,5 +52,6 @@ although the code has it.
 ## Left
 
 A restart replays up to 20 s of batches, which takes 1.1 to 1.3 s at 80,000 a second. The contract
-allows 1 s, so `fault-kill-all` fails `stalled`. More frequent snapshots would cure it, but an engine runs
-slower while one is being written, and a burst is then more likely to meet one.
+allows 1 s, so `fault-kill-all` fails `stalled`. More frequent snapshots might cure it, but an engine runs
+slower while one is being written, and a burst is then more likely to meet one. Touching memory in the background
+at a start did not cure it either: 1.3 and 1.6 s in one run, on a machine that was also running the audit.
