@@ -1,5 +1,8 @@
 //! Which connections a workload opens, to which gateways, and from which process.
 
+#[cfg(test)]
+mod tests;
+
 use std::fmt;
 use std::str::FromStr;
 
@@ -77,7 +80,27 @@ pub(crate) fn bundles(workload: &Workload, site: &Site, slice: Slice) -> Result<
             bundles.push(Bundle { members: members.to_vec(), connections });
         }
     }
-    Ok(bundles.into_iter().skip(slice.index).step_by(slice.count).collect())
+    Ok(part(bundles, slice, |gateway| site.region(gateway)))
+}
+
+/// Cuts the connections into equal runs, in order of region and gateway. A process follows the blocks of
+/// each gateway that it uses, so slices that each used them all would cost the square of the machine count.
+fn part(bundles: Vec<Bundle>, slice: Slice, region: impl Fn(GatewayId) -> u8) -> Vec<Bundle> {
+    let total: usize = bundles.iter().map(|bundle| bundle.connections.len()).sum();
+    let mut bundles: Vec<(usize, Bundle)> = bundles.into_iter().enumerate().collect();
+    bundles.sort_by_key(|(number, bundle)| {
+        let home = bundle.connections[0].0;
+        // Scrambling gives the slices that share a gateway a like mix of groups.
+        (region(home), home, number.reverse_bits())
+    });
+    let mut dealt = 0;
+    bundles.retain(|(_, bundle)| {
+        let index = dealt * slice.count / total;
+        dealt += bundle.connections.len();
+        index == slice.index
+    });
+    bundles.sort_by_key(|&(number, _)| number);
+    bundles.into_iter().map(|(_, bundle)| bundle).collect()
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
