@@ -22,7 +22,8 @@ use crate::serve::{Notices, Reader, Requests, Streams};
 use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
 use crate::surge::Surge;
 
-const HEARTBEAT_US: Micros = 10_000;
+/// Every gateway hears from three executors, and gives up on one after more than twenty paces.
+const PACES_PER_HEARTBEAT: u64 = 5;
 /// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
 const ENTRIES_PER_POLL: usize = 2_048;
 /// The status shows the state hashes of a few round heights, so that those of different nodes overlap.
@@ -216,7 +217,7 @@ impl Executor {
         if now_us >= self.heartbeat.0 || serving != self.heartbeat.1 {
             let gateways = self.links.iter().copied().filter(|peer| matches!(peer, NodeId::Gateway(_)));
             out.multicast(gateways, ToGateway::Heartbeat { serving, height, time: self.runner.anchor.time });
-            self.heartbeat = (now_us + HEARTBEAT_US, serving);
+            self.heartbeat = (now_us + PACES_PER_HEARTBEAT * self.layout.pace_us, serving);
         }
         let (history, disk) = (&self.history, &*self.disk);
         let requests_us = if serving {

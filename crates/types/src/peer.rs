@@ -270,7 +270,7 @@ pub enum ToGateway {
         notices: Vec<Notice>,
         sealed: Option<BlockHeader>,
     },
-    /// From an executor, every 10 ms. It is serving once it has caught up.
+    /// From an executor, every five paces. It is serving once it has caught up.
     Heartbeat {
         serving: bool,
         height: Height,
