@@ -12,12 +12,15 @@ use super::trader::{Trader, Voice};
 use crate::roster::{Roster, Signer};
 use crate::wiring::Bundle;
 
-/// A bundle whose peak rate is above this never shares a thread with one below it, so that a burst
-/// cannot move a quiet sender's sends or timestamps.
+/// A bundle is heavy if its peak rate, or its whole group's, is above these. It never shares a thread with
+/// a light one, so that a burst cannot move a quiet sender's sends or timestamps.
 const HEAVY_PER_S: f64 = 1_000.0;
+const HEAVY_GROUP_PER_S: f64 = 100_000.0;
 /// What one thread carries with ease. A quiet sender's every message costs system calls of its own.
 const HEAVY_PER_THREAD_PER_S: f64 = 400_000.0;
 const LIGHT_PER_THREAD_PER_S: f64 = 20_000.0;
+/// Each of a heavy thread's rounds writes to nearly all of its connections.
+const HEAVY_CONNECTIONS_PER_THREAD: f64 = 60.0;
 /// The least time between a thread's rounds of writes. Messages due in it share a write.
 const HEAVY_TURN_US: Micros = 300;
 const LIGHT_TURN_US: Micros = 100;
@@ -49,14 +52,21 @@ pub(super) fn crews(
     let peak =
         |bundle: &Bundle| bundle.members.iter().map(|&member| population.peak_rate_per_s(member)).sum();
     let bundles = bundles.into_iter().map(|bundle| (peak(&bundle), bundle));
-    let (heavy, light): (Vec<(f64, Bundle)>, Vec<_>) = bundles.partition(|(peak, _)| *peak > HEAVY_PER_S);
+    let mut groups_per_s = vec![0.0; population.workload.groups.len()];
+    population.members().for_each(|member| groups_per_s[member.group] += population.peak_rate_per_s(member));
+    let (heavy, light): (Vec<(f64, Bundle)>, Vec<_>) = bundles.partition(|(peak, bundle): &(f64, Bundle)| {
+        *peak > HEAVY_PER_S || groups_per_s[bundle.members[0].group] > HEAVY_GROUP_PER_S
+    });
+    let total = |bundles: &[(f64, Bundle)]| bundles.iter().map(|(peak, _)| peak).sum::<f64>();
+    let connections: usize = heavy.iter().map(|(_, bundle)| bundle.connections.len()).sum();
+    let for_heavy =
+        (total(&heavy) / HEAVY_PER_THREAD_PER_S).max(connections as f64 / HEAVY_CONNECTIONS_PER_THREAD);
+    let for_light = total(&light) / LIGHT_PER_THREAD_PER_S;
     let mut all = Vec::new();
-    for (mut bundles, per_thread, most, turn_us) in [
-        (heavy, HEAVY_PER_THREAD_PER_S, cores / 5, HEAVY_TURN_US),
-        (light, LIGHT_PER_THREAD_PER_S, cores / 8, LIGHT_TURN_US),
-    ] {
-        let total: f64 = bundles.iter().map(|(peak, _)| peak).sum();
-        let threads = ((total / per_thread).ceil() as usize).clamp(1, most.max(1)).min(bundles.len());
+    for (mut bundles, wanted, most, turn_us) in
+        [(heavy, for_heavy, cores / 5, HEAVY_TURN_US), (light, for_light, cores / 8, LIGHT_TURN_US)]
+    {
+        let threads = (wanted.ceil() as usize).clamp(1, most.max(1)).min(bundles.len());
         let mut crews: Vec<Crew> = (0..threads).map(|_| Crew { turn_us, ..Crew::default() }).collect();
         bundles.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (peak, bundle) in bundles {

@@ -140,13 +140,14 @@ impl Driver {
             self.publish();
         }
         self.board.write()?;
+        // A thread that is behind reads for as long as it wrote, or its replies would wait in its sockets.
+        let reading_us = clock::now_us().saturating_sub(now_us).max(self.turn_us / 2);
         let wanted_us = wanted_us.min(self.board.ledger.next_timer_us()).min(self.next_tending_us);
         loop {
             let urgent = self.board.has_work() || !self.to_hang_up.is_empty();
             let deadline_us = (now_us + self.turn_us).max(if urgent { 0 } else { wanted_us });
             self.board.wait(deadline_us)?;
-            // A thread that is behind shares its time between reading and writing.
-            self.board.read(deadline_us.max(clock::now_us() + self.turn_us / 2))?;
+            self.board.read(deadline_us.max(clock::now_us() + reading_us))?;
             if clock::now_us() >= deadline_us {
                 return Ok(());
             }
