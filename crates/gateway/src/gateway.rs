@@ -14,7 +14,7 @@ use tidewater_types::{
 use crate::copies::{Context, Copies};
 use crate::feeds::{self, Feeds};
 use crate::jobs::{Claim, Finding};
-use crate::limits::MAX_CONNECTIONS;
+use crate::limits::{MAX_CONNECTIONS, QUIET_PENDING};
 use crate::logins::Logins;
 use crate::marks::Marks;
 use crate::pending::{Pending, Ticket};
@@ -170,7 +170,12 @@ impl Gateway {
         }
     }
 
-    /// Says that all that quiet clients had sent by `at_us` has been handed over, and whether noisy ones
+    /// Whether a connection has many copies on their way through the venue.
+    pub fn is_busy(&mut self, connection: ConnectionId) -> bool {
+        self.sessions.get(connection).is_some_and(|session| session.pending >= QUIET_PENDING)
+    }
+
+    /// Says that all that quiet clients had sent by `at_us` has been handed over, and whether busy ones
     /// have input `left`. Marks wait for it. A driver whose clients never wait for it needs neither this
     /// nor [`Self::set_output_written`]; any other calls both in every turn.
     pub fn set_input_read(&mut self, at_us: Micros, left: bool) {

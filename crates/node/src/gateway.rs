@@ -44,12 +44,13 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
         deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
         let now = driver.wait(&mut gateway, deadline_us)?;
         sockets.admit(now, driver.net.registry(), &mut gateway);
-        sockets.notice(driver.net.ready());
-        let unread = sockets.read(now, &mut gateway) | bridged.read(now, &mut gateway);
+        sockets.notice(now, driver.net.ready());
+        let (unread, unbridged) = (sockets.read(now, &mut gateway), bridged.read(now, &mut gateway));
         if !sockets.has_quiet_input() {
             caught_up_us = read_at_us;
         }
-        gateway.set_input_read(caught_up_us.max(read_at_us.saturating_sub(MAX_MARK_DELAY_US)), unread);
+        let busy = unbridged || sockets.has_busy_input(&mut gateway);
+        gateway.set_input_read(caught_up_us.max(read_at_us.saturating_sub(MAX_MARK_DELAY_US)), busy);
         pool.finished().for_each(|done| gateway.handle_done(now, done));
 
         deadline_us = driver.settle(&mut gateway)?;
@@ -62,7 +63,7 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
             }
         }
         bridged.review(now, &mut gateway);
-        if sockets.write(now, &mut gateway) || unread {
+        if sockets.write(now, &mut gateway) || unread || unbridged {
             deadline_us = 0;
         }
     }

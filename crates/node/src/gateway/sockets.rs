@@ -1,5 +1,5 @@
-//! Clients' sockets. Reading and writing each have a budget for one turn of the loop and two queues,
-//! so that neither a noisy connection nor a crowd of feeds keeps a quiet sender waiting.
+//! Clients' sockets. Reading and writing each have a budget for one turn of the loop and three queues,
+//! so that no noisy connection, crowd of feeds or flood over many sockets keeps a quiet sender waiting.
 
 use std::collections::VecDeque;
 
@@ -8,17 +8,22 @@ use foldhash::{HashMap, HashSet};
 use mio::{Interest, Registry, Token};
 use tidewater_gateway::{ConnectionId, Gateway};
 use tidewater_net::{Readiness, TlsStream};
-use tidewater_types::Micros;
-use tidewater_types::client::{Reply, Update, append_frame};
+use tidewater_types::client::{Reply, Update, Verdict, append_frame};
 use tidewater_types::machine::Now;
+use tidewater_types::{Micros, Refusal};
 
 /// One read: about 350 cancels.
 pub const READ_BYTES: usize = 16 * 1024;
 /// A system call costs about as much as handling this many bytes.
 const CALL_BYTES: usize = 1024;
-/// The budgets of one turn, for the first queue and the second.
-const READ_BUDGET_BYTES: [usize; 2] = [96 * 1024, 32 * 1024];
-const WRITE_BUDGET_BYTES: [usize; 2] = [128 * 1024, 16 * 1024];
+const FIRST: usize = 0;
+const SECOND: usize = 1;
+/// The queue of connections that have had a copy throttled in the last [`THROTTLED_US`].
+const THROTTLED: usize = 2;
+const THROTTLED_US: Micros = 200_000;
+/// The budgets of one turn, by queue.
+const READ_BUDGET_BYTES: [usize; 3] = [96 * 1024, 32 * 1024, 64 * 1024];
+const WRITE_BUDGET_BYTES: [usize; 3] = [128 * 1024, 16 * 1024, 64 * 1024];
 const ARRIVALS_PER_TURN: usize = 16;
 
 /// With this much unsent, a connection's feeds pause.
@@ -33,13 +38,14 @@ const STUCK_US: Micros = 15_000_000;
 const LINGER_US: Micros = 3_000_000;
 const REVIEW_EVERY_US: Micros = 100_000;
 
-/// Two queues of connections. The first is served first, and the second is never starved.
-type Turns = [VecDeque<ConnectionId>; 2];
+/// Queues of connections. They are served in order, and none is ever starved.
+type Turns = [VecDeque<ConnectionId>; 3];
 
 struct Client {
     stream: TlsStream,
     awaits_read: bool,
-    awaits_write: [bool; 2],
+    awaits_write: [bool; 3],
+    throttled_until_us: Micros,
     congested: bool,
     /// The longest reply since the backlog was last empty.
     largest_bytes: usize,
@@ -50,7 +56,13 @@ struct Client {
 }
 
 impl Client {
-    fn queue_write(&mut self, id: ConnectionId, queue: usize, writers: &mut Turns) {
+    /// `usual`, unless the connection is being throttled.
+    fn queue(&self, now_us: Micros, usual: usize) -> usize {
+        if now_us < self.throttled_until_us { THROTTLED } else { usual }
+    }
+
+    fn queue_write(&mut self, now_us: Micros, id: ConnectionId, usual: usize, writers: &mut Turns) {
+        let queue = self.queue(now_us, usual);
         if !std::mem::replace(&mut self.awaits_write[queue], true) {
             writers[queue].push_back(id);
         }
@@ -95,7 +107,8 @@ impl Sockets {
             let client = Client {
                 stream,
                 awaits_read: true,
-                awaits_write: [false; 2],
+                awaits_write: [false; 3],
+                throttled_until_us: 0,
                 congested: false,
                 largest_bytes: 0,
                 wrote_us: now.mono_us,
@@ -103,22 +116,22 @@ impl Sockets {
             };
             self.clients.insert(id, client);
             // Requests may have come in with the end of the handshake.
-            self.readers[0].push_back(id);
+            self.readers[FIRST].push_back(id);
             gateway.open(now, id);
         }
     }
 
-    pub fn notice(&mut self, ready: &[Readiness]) {
+    pub fn notice(&mut self, now: Now, ready: &[Readiness]) {
         for &readiness in ready {
             let id = ConnectionId(readiness.token.0 as u64);
             let Some(client) = self.clients.get_mut(&id) else { continue };
             let was_blocked = !client.stream.can_flush();
             client.stream.notice(readiness);
             if client.stream.is_readable() && !std::mem::replace(&mut client.awaits_read, true) {
-                self.readers[0].push_back(id);
+                self.readers[client.queue(now.mono_us, FIRST)].push_back(id);
             }
             if was_blocked && client.stream.can_flush() {
-                client.queue_write(id, 1, &mut self.writers);
+                client.queue_write(now.mono_us, id, SECOND, &mut self.writers);
             }
         }
     }
@@ -137,7 +150,12 @@ impl Sockets {
 
     /// Whether a socket that has become readable has not had its first read yet.
     pub fn has_quiet_input(&self) -> bool {
-        !self.readers[0].is_empty()
+        !self.readers[FIRST].is_empty()
+    }
+
+    /// Whether a connection whose many copies are all being admitted has input left.
+    pub fn has_busy_input(&self, gateway: &mut Gateway) -> bool {
+        self.readers[SECOND].iter().any(|&id| gateway.is_busy(id))
     }
 
     fn read_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) -> usize {
@@ -153,7 +171,7 @@ impl Sockets {
         if result.is_err() {
             self.close(id, gateway);
         } else if client.awaits_read {
-            self.readers[1].push_back(id);
+            self.readers[client.queue(now.mono_us, SECOND)].push_back(id);
         }
         used
     }
@@ -172,11 +190,14 @@ impl Sockets {
             client.close_at_us = Some(now.mono_us + LINGER_US);
             self.watched.insert(id);
         }
+        if let Reply::Copy { verdict: Verdict::Refused(Refusal::Throttled { .. }), .. } = reply {
+            client.throttled_until_us = now.mono_us + THROTTLED_US;
+        }
         let can_wait =
             matches!(reply, Reply::Feed { update, .. } if !matches!(update, Update::Header { .. }));
         // One that is filling up goes first too, so that the gateway learns of it in this turn.
-        let queue = usize::from(can_wait && client.stream.backlog_bytes() < CONGESTED_BYTES);
-        client.queue_write(id, queue, &mut self.writers);
+        let queue = if can_wait && client.stream.backlog_bytes() < CONGESTED_BYTES { SECOND } else { FIRST };
+        client.queue_write(now.mono_us, id, queue, &mut self.writers);
     }
 
     /// Says whether there is work for another turn.
@@ -213,7 +234,7 @@ impl Sockets {
         }
         let backlog_bytes = client.stream.backlog_bytes();
         if client.stream.can_flush() {
-            client.queue_write(id, 1, &mut self.writers);
+            client.queue_write(now.mono_us, id, SECOND, &mut self.writers);
         } else if backlog_bytes > 0 {
             self.watched.insert(id);
         } else {
