@@ -7,6 +7,7 @@ mod tally;
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_types::peer::Throttle;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, Micros, SenderId};
 
@@ -18,9 +19,9 @@ use crate::control::Limits;
 use crate::curve::Curve;
 use crate::gossip::Used;
 use crate::report::Busiest;
+use crate::seconds;
 use crate::table::Table;
 use crate::window::{Pair, Weight, Windows};
-use crate::{Throttle, seconds};
 
 /// Half the short window, which sees a burst begin.
 const FAST_HALF_US: Micros = 20_000;
@@ -87,7 +88,7 @@ pub struct Ledger {
     delay_s: f64,
     weights: Vec<(HolderId, u32)>,
     classes: [ClassLedger; 4],
-    /// Admitted here while their class was not limited, and not yet entered under their holders.
+    /// Admitted here while their class was not limited, or shed by a gateway, and not yet entered under their holders.
     unsettled: Tally,
     unreported: Tally,
     dice: Xoshiro256PlusPlus,
@@ -193,8 +194,14 @@ impl Ledger {
         if cfg!(feature = "first-come") || self.classes[class as usize].refill.enforced {
             return self.judge_limited(now_us, used);
         }
-        self.unsettled.add(used);
+        self.count_judged(used);
         Ok(())
+    }
+
+    /// Counts copies offered here that charge no deficit.
+    #[inline]
+    pub fn count_judged(&mut self, used: Used) {
+        self.unsettled.add(used);
     }
 
     #[inline]
@@ -207,7 +214,7 @@ impl Ledger {
         } else {
             // Copies that went elsewhere were counted late, which makes them look bunched.
             let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
-            account.judge(now_us, lead_s <= FLOOR_LEAD_S + late_s, &mut self.dice)
+            account.judge(now_us, lead_s - FLOOR_LEAD_S - late_s, &mut self.dice)
         };
         let (admitted, relieved) = (verdict.is_ok().into(), (verdict == Ok(Grant::Relief)).into());
         self.unreported.add(Used { admitted, relieved, ..used });

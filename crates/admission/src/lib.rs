@@ -4,7 +4,8 @@
 //! Each worker runs one [`Admission`]. The seven workers of a shard tell each other what their senders
 //! used, so each knows its holders' venue-wide usage one network delay later. The shards of a replica
 //! pool their demand, and from the sum each works out the same *level*: the weighted max-min rate of a
-//! class. A holder's deficit is refilled at that level.
+//! class. A holder's deficit is refilled at that level. Each gateway runs a [`Shedder`], which spares
+//! the workers most of a flood.
 //!
 //! Nothing here is replicated state, so floating point is safe: a disagreement costs only fairness.
 
@@ -13,17 +14,20 @@ mod curve;
 mod gossip;
 mod ledger;
 mod report;
+mod shedder;
 mod strain;
 mod table;
 mod window;
 
 use bytes::Bytes;
+use tidewater_types::peer::{Shed, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, SenderId, Shard, codec};
 
 use control::{Controller, Limits};
 use gossip::{Demand, Flow, Source, Usage, Used};
 use ledger::Ledger;
+pub use shedder::{Offer, Shedder};
 
 /// The least time between two control steps. It grows with the shards, which all hear from each other.
 const STEP_US: Micros = 5_000;
@@ -31,14 +35,6 @@ const STEP_US: Micros = 5_000;
 const USAGE_US: Micros = 2_000;
 /// A worker that has not run for this long was paused, and must not judge by what it knew before.
 const PAUSE_US: Micros = 100_000;
-
-/// Why a copy was refused.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Throttle {
-    /// The holder's current share of the class.
-    pub rate_per_s: u32,
-    pub retry_after_ms: u32,
-}
 
 /// One worker's admission.
 pub struct Admission {
@@ -108,6 +104,14 @@ impl Admission {
         self.shard_flow.count(class, 1, admitted);
         self.judged.count(class, 1, admitted);
         verdict
+    }
+
+    /// Counts copies that a gateway's [`Shedder`] refused.
+    pub fn count_shed(&mut self, now_us: Micros, Shed { holder, sender, class, copies }: Shed) {
+        self.wake(now_us);
+        self.ledger.count_judged(Used { holder, sender, class, offered: copies, admitted: 0, relieved: 0 });
+        self.shard_flow.count(class, copies, 0);
+        self.judged.count(class, copies, 0);
     }
 
     /// What to tell the same shard on the other replicas, if anything. Call it once a pace.

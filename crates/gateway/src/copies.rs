@@ -7,7 +7,8 @@
 //!    │       ▲                   │ ╲ throttled
 //!    │       └─ unseen ─ Parked ◀┘  ╲─────────▶ refusal
 //!    │          too long     duplicate
-//!    └─ past its deadline ─▶ Overdue
+//!    ├─ past its deadline ─▶ Overdue
+//!    └─ its sender is flooding ─▶ refusal
 //! ```
 //!
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
@@ -15,20 +16,22 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use tidewater_admission::{Offer, Shedder};
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::machine::{Now, Outbox};
-use tidewater_types::peer::{Decline, Notice, ToExecutor};
-use tidewater_types::{Entry, Fate, Height, HolderId, Micros, NodeId, Refusal};
+use tidewater_types::peer::{Decline, Notice, Throttle, ToExecutor};
+use tidewater_types::{Class, Entry, Fate, Height, HolderId, Micros, NodeId, Refusal};
 
 use crate::dispatch::Dispatch;
-use crate::limits::{MAX_COPIES_PER_KEY, MAX_OVERDUE_PER_HOLDER, MAX_PENDING, QUIET_PENDING};
+use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
 use crate::peers::Failure;
 use crate::pending::{Copy, Pending, Stage, Ticket};
+use crate::retries::{Retries, Retry};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
 use crate::tally::Tally;
 use crate::venue::Venue;
-use crate::{ConnectionId, Map, shape};
+use crate::{ConnectionId, shape};
 
 /// Copies checked on in one turn.
 const COPIES_PER_TURN: usize = 4096;
@@ -47,8 +50,8 @@ pub struct Copies {
     lookups_at_us: Micros,
     lookups_at_next_block: Vec<Ticket>,
     same_key: Vec<Ticket>,
-    /// How many of each holder's waiting copies came after their deadline.
-    overdue: Map<HolderId, u32>,
+    retries: Retries,
+    shedder: Shedder,
     pub tally: Tally,
 }
 
@@ -58,6 +61,14 @@ pub struct Context<'a> {
     pub venue: &'a Venue,
     pub routes: &'a Routes,
     pub sessions: &'a mut Sessions,
+}
+
+fn offer(holder: HolderId, entry: &Entry, class: Class) -> Offer {
+    Offer { holder, sender: entry.sender, class, created: entry.key.created() }
+}
+
+fn refusal(class: Class, Throttle { rate_per_s, retry_after_ms, .. }: Throttle) -> Refusal {
+    Refusal::Throttled { class, rate_per_s, retry_after_ms }
 }
 
 impl Copies {
@@ -70,7 +81,8 @@ impl Copies {
             lookups_at_us: 0,
             lookups_at_next_block: Vec::new(),
             same_key: Vec::new(),
-            overdue: Map::default(),
+            retries: Retries::default(),
+            shedder: Shedder::default(),
             tally: Tally::default(),
         }
     }
@@ -102,7 +114,7 @@ impl Copies {
             entry,
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
-            overdue,
+            retry: overdue.then_some(Retry::Overdue),
             in_doubt: false,
             duplicate: overdue,
             insist: false,
@@ -127,16 +139,17 @@ impl Copies {
         let holder = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
+        if let Some(class) = entry.action.class() {
+            let verdict = self.shedder.judge(cx.now.mono_us, offer(holder, entry, class));
+            verdict.inspect_err(|_| self.tally.shed += 1).map_err(|throttle| refusal(class, throttle))?;
+        }
         let room = if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 };
         // Not `Invalid`, which tells a client that the message itself can never run.
         if self.pending.len() >= room
             || self.pending.of_key(entry.sender, entry.key).count() >= MAX_COPIES_PER_KEY
-            || overdue && self.overdue.get(&holder) == Some(&MAX_OVERDUE_PER_HOLDER)
+            || overdue && !self.retries.enter(holder, Retry::Overdue)
         {
             return Err(Refusal::Unavailable);
-        }
-        if overdue {
-            *self.overdue.entry(holder).or_default() += 1;
         }
         session.pending += 1;
         Ok(holder)
@@ -148,12 +161,18 @@ impl Copies {
         };
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),
-            Decline::Throttled { class, rate_per_s, retry_after_ms } if !copy.in_doubt => {
-                let refusal = Refusal::Throttled { class, rate_per_s, retry_after_ms };
-                self.finish(ticket, Verdict::Refused(refusal), cx);
+            Decline::Throttled(class, throttle) if !copy.in_doubt => {
+                self.shedder.throttled(copy.since_us, offer(copy.holder, &copy.entry, class), throttle);
+                self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
             }
             // A throttled copy that an earlier worker may have batched waits like any other duplicate.
-            Decline::Throttled { .. } | Decline::Duplicate => {
+            Decline::Throttled(..) | Decline::Duplicate => {
+                if copy.retry.is_none() && !copy.in_doubt {
+                    if !self.retries.enter(copy.holder, Retry::Batched) {
+                        return self.finish(ticket, Verdict::Refused(Refusal::Unavailable), cx);
+                    }
+                    copy.retry = Some(Retry::Batched);
+                }
                 (copy.stage, copy.since_us, copy.duplicate) = (Stage::Parked, cx.now.mono_us, true);
                 self.look_up(ticket);
             }
@@ -228,8 +247,8 @@ impl Copies {
     fn finish(&mut self, ticket: Ticket, verdict: Verdict, cx: &mut Context) {
         let copy = self.pending.remove(ticket).expect("the caller found it");
         assert!(!(copy.in_doubt && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
-        if copy.overdue {
-            self.overdue.entry(copy.holder).and_modify(|count| *count -= 1);
+        if let Some(retry) = copy.retry {
+            self.retries.leave(copy.holder, retry);
         }
         self.tally.count(&verdict);
         if let Verdict::Outcome { duplicate: false, .. } = verdict {
@@ -269,6 +288,9 @@ impl Copies {
     /// Sends what is waiting, followed by `mark`. Returns when it must be called again, if soon.
     pub fn poll(&mut self, mark: Height, cx: &mut Context, out: &mut Outbox) -> Option<Micros> {
         let mut more = self.check_on_copies(cx);
+        let queues = &mut self.queues;
+        self.shedder
+            .report(cx.now.mono_us, |shed| queues[usize::from(cx.routes.shard(shed.holder).0)].report(shed));
         for (queue, workers) in self.queues.iter_mut().zip(&cx.routes.workers) {
             // With no executor the mark would stand still, and hold up every seal.
             let workers = cx.routes.executor().map(|_| workers);

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::mem;
 
 use tidewater_types::machine::Outbox;
-use tidewater_types::peer::{Submission, ToWorker};
+use tidewater_types::peer::{Shed, Submission, ToWorker};
 use tidewater_types::{Height, Micros, NodeId};
 
 use crate::peers::Peers;
@@ -15,6 +15,7 @@ const COPIES_PER_TURN: usize = 4096;
 #[derive(Default)]
 pub struct Dispatch {
     held: VecDeque<Ticket>,
+    shed: Vec<Shed>,
     /// The workers that wait for this gateway's marks, and the last that each was sent.
     marked: Vec<(NodeId, Option<Height>)>,
 }
@@ -22,6 +23,10 @@ pub struct Dispatch {
 impl Dispatch {
     pub fn push(&mut self, ticket: Ticket) {
         self.held.push_back(ticket);
+    }
+
+    pub fn report(&mut self, shed: Shed) {
+        self.shed.push(shed);
     }
 
     /// Without `workers`, it sends no copies and withdraws its marks. Says whether work is left.
@@ -46,10 +51,14 @@ impl Dispatch {
             }
         }
 
+        let shed = mem::take(&mut self.shed);
         let Some(current) = workers.and_then(Peers::current) else {
             while self.held.pop_front_if(|ticket| pending.get(*ticket).is_none()).is_some() {}
             return false;
         };
+        if !shed.is_empty() {
+            out.send(current, ToWorker::Shed(shed));
+        }
         let mut submissions = self.take(now_us, current, pending);
         let more = !self.held.is_empty();
         for (worker, last) in &mut self.marked {

@@ -21,6 +21,7 @@ mod marks;
 mod peers;
 mod pending;
 mod queries;
+mod retries;
 mod routes;
 mod sessions;
 mod shape;

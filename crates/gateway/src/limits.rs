@@ -22,6 +22,8 @@ pub const QUIET_PENDING: u32 = 32;
 pub const MAX_COPIES_PER_KEY: usize = 64;
 /// Copies of one holder that came after their deadline, and wait for a look-up. They meet no admission.
 pub const MAX_OVERDUE_PER_HOLDER: u32 = 1024;
+/// Those, and retries of keys that a batch holds, at one gateway. A holder may have as many as are left.
+pub const MAX_RETRIES: u32 = 1 << 17;
 /// Markets in one grant.
 pub const MAX_GRANT_MARKETS: usize = 1024;
 

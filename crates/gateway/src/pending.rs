@@ -8,6 +8,7 @@ use tidewater_types::{Entry, Height, HolderId, Key, Micros, NodeId, SenderId, Un
 
 use crate::ConnectionId;
 use crate::limits::MAX_PENDING;
+use crate::retries::Retry;
 
 const SLOT_BITS: u32 = MAX_PENDING.ilog2();
 /// Room for a burst, taken at the start so that nothing is moved or rehashed in the middle of one.
@@ -50,8 +51,8 @@ pub struct Copy {
     pub stage: Stage,
     /// When it entered its stage.
     pub since_us: Micros,
-    /// It came after its key's deadline.
-    pub overdue: bool,
+    /// It has a place among the copies that use no share.
+    pub retry: Option<Retry>,
     /// It was sent to a worker that never said what became of it. It must never be refused.
     pub in_doubt: bool,
     /// Its fate rides on another copy, which may have gone through another gateway.

@@ -22,6 +22,7 @@ const WITHIN_MS: [u64; 14] = [1, 2, 5, 10, 15, 20, 25, 30, 40, 50, 75, 100, 250,
 #[derive(Default)]
 pub struct Tally {
     pub received: u64,
+    pub shed: u64,
     pub resent: u64,
     pub looked_up: u64,
     /// In the order of [`VERDICTS`].
@@ -57,6 +58,7 @@ impl Tally {
 
     pub fn report(&self, status: &mut Status) {
         status.add("gateway_copies_total", &[], self.received as f64);
+        status.add("gateway_shed_total", &[], self.shed as f64);
         status.add("gateway_resent_total", &[], self.resent as f64);
         status.add("gateway_lookups_total", &[], self.looked_up as f64);
         for (verdict, count) in VERDICTS.into_iter().zip(self.verdicts) {

@@ -94,6 +94,8 @@ pub enum ToWorker {
     /// From a gateway. `mark` says: all that reached me before I published this block has now been
     /// sent. `None` says that the gateway has moved to another worker.
     Submit { copies: Vec<Submission>, mark: Option<Height> },
+    /// From a gateway: the copies that it refused itself, under [`Throttle::ban_us`].
+    Shed(Vec<Shed>),
     /// From a gateway.
     AskShare { id: u64, holder: HolderId },
     /// From the batch's author, as it is made.
@@ -123,6 +125,14 @@ pub struct Submission {
     /// Skip the duplicate filter: the copy that the worker saw before has not been committed in time.
     pub insist: bool,
     pub entry: Entry,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shed {
+    pub holder: HolderId,
+    pub sender: SenderId,
+    pub class: Class,
+    pub copies: u32,
 }
 
 /// What a primary tells a worker about its shard.
@@ -291,15 +301,21 @@ pub enum ToGateway {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Decline {
-    Throttled {
-        class: Class,
-        rate_per_s: u32,
-        retry_after_ms: u32,
-    },
+    Throttled(Class, Throttle),
     /// A batch already holds this key with this content. Look it up.
     Duplicate,
     /// This worker cannot get batches committed. Try another.
     Unavailable,
+}
+
+/// The terms of a refusal by admission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Throttle {
+    /// The holder's current share of the class.
+    pub rate_per_s: u32,
+    pub retry_after_ms: u32,
+    /// For this long, the gateway may refuse the sender's new keys in the class without asking.
+    pub ban_us: u16,
 }
 
 /// The fate of one key.

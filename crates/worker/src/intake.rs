@@ -56,13 +56,9 @@ impl Intake {
         }
         let class = entry.action.class();
         if let Some(class) = class {
-            self.admission.admit(now_us, copy.holder, entry.sender, class).map_err(|throttle| {
-                Decline::Throttled {
-                    class,
-                    rate_per_s: throttle.rate_per_s,
-                    retry_after_ms: throttle.retry_after_ms,
-                }
-            })?;
+            self.admission
+                .admit(now_us, copy.holder, entry.sender, class)
+                .map_err(|throttle| Decline::Throttled(class, throttle))?;
         }
         self.seen.insert(entry.key, print);
         let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder);

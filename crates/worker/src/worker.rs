@@ -123,6 +123,9 @@ impl Worker {
                 self.submit(now_us, gateway, &copies, out);
                 self.intake.marks.set(gateway, mark);
             }
+            (NodeId::Gateway(_), ToWorker::Shed(shed)) => {
+                shed.into_iter().for_each(|shed| self.intake.admission.count_shed(now_us, shed))
+            }
             (NodeId::Gateway(_), ToWorker::AskShare { id, holder }) => {
                 out.send(from, ToGateway::Share { id, rates_per_s: self.intake.admission.share(holder) });
             }

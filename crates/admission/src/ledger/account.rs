@@ -2,10 +2,10 @@
 
 use rand::Rng;
 use tidewater_types::Micros;
+use tidewater_types::peer::Throttle;
 
 use super::deficit::{Refill, Share};
 use super::{Holder, Sender};
-use crate::Throttle;
 use crate::gossip::Used;
 use crate::window::{Pair, Windows};
 
@@ -13,6 +13,10 @@ use crate::window::{Pair, Windows};
 const LOCAL_LEEWAY: f64 = 1.25;
 /// How many times its share of a spread holder's copies are even considered.
 const DRAWN_SHARES: f64 = 2.5;
+/// With a share this large, all of them are.
+const UNDRAWN_PER_S: f64 = 500.0;
+/// The longest that a gateway refuses a sender by itself. A deficit saves up far more than this.
+const LONGEST_BAN_S: f64 = 0.02;
 /// The part of a holder's share that its owner's key can always have, and the part that its starved
 /// minted keys can have between them. Together they are no more than the share, so neither adds to it.
 const RESERVED_PART: f64 = 0.5;
@@ -37,16 +41,18 @@ pub struct Account<'a> {
 }
 
 impl Account<'_> {
+    /// The holder will be over its floor for `over_floor_s` yet, if that is above 0.
     #[inline]
     pub fn judge(
         &mut self,
         now_us: Micros,
-        within_floor: bool,
+        over_floor_s: f64,
         dice: &mut impl Rng,
     ) -> Result<Grant, Throttle> {
         let holder = &*self.holder;
         let share = self.refill.share(now_us, holder.weight);
-        let hot = f64::from(holder.fast.old) > share.allows(self.fast.age_s(now_us));
+        let fitting = share.allows(self.fast.age_s(now_us)) / f64::from(holder.fast.old);
+        let hot = fitting < 1.0;
         let held = if hot { share.since_onset() } else { share };
 
         // Seven replicas that each spent the whole deficit before hearing of the others would admit
@@ -63,18 +69,26 @@ impl Account<'_> {
         // at the same instant. Considering only a random few of the copies puts them out of step.
         let mut is_drawn = || {
             let drawn = DRAWN_SHARES * share.rate_per_s * self.slow.age_s(now_us) + 1.0;
-            !holder.is_spread() || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
+            !holder.is_spread()
+                || share.rate_per_s >= UNDRAWN_PER_S
+                || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
         };
 
-        let grant = if within_floor || (credit >= 1.0 && is_drawn()) {
+        let grant = if over_floor_s <= 0.0 || (credit >= 1.0 && is_drawn()) {
             Some(Grant::Plain)
         } else {
             self.rescue(share)
         };
         let Some(grant) = grant else {
-            let wait_ms = 1e3 * (1.0 - credit) / share.rate_per_s;
-            let retry_after_ms = (wait_ms as u32).min(999) + 1;
-            return Err(Throttle { rate_per_s: (share.rate_per_s as u32).max(1), retry_after_ms });
+            // A ban ends before any copy could pass the floor test, and is short for a slight excess.
+            let ban_s =
+                if hot && credit < 1.0 { over_floor_s.min(LONGEST_BAN_S * (1.0 - fitting)) } else { 0.0 };
+            let wait_s = ban_s.max((1.0 - credit) / share.rate_per_s);
+            return Err(Throttle {
+                rate_per_s: (share.rate_per_s as u32).max(1),
+                retry_after_ms: ((1e3 * wait_s) as u32).min(999) + 1,
+                ban_us: (1e6 * ban_s) as u16,
+            });
         };
         if let Some(local) = local {
             local.charge(&mut self.holder.local, 1.0);

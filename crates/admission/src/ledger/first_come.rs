@@ -1,9 +1,9 @@
 //! The baseline for benchmarks: drops the excess evenly over all copies, as one full queue would.
 
 use tidewater_types::Micros;
+use tidewater_types::peer::Throttle;
 
 use super::account::Grant;
-use crate::Throttle;
 
 /// The worker stops after this long, so that no venue can be left running this build.
 const LIFETIME_US: Micros = 600_000_000;
@@ -25,7 +25,7 @@ impl FirstCome {
         );
         self.credit += self.fitting;
         if self.credit < 1.0 {
-            return Err(Throttle { rate_per_s: 1, retry_after_ms: 1 });
+            return Err(Throttle { rate_per_s: 1, retry_after_ms: 1, ban_us: 0 });
         }
         self.credit -= 1.0;
         Ok(Grant::Plain)

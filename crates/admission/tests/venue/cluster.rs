@@ -8,7 +8,7 @@ use rand::{Rng, SeedableRng};
 use rand_distr::Poisson;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_admission::Admission;
+use tidewater_admission::{Admission, Offer, Shedder};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
@@ -40,6 +40,8 @@ struct Stream {
 pub struct Cluster {
     layout: Layout,
     pub workers: BTreeMap<Worker, Admission>,
+    /// Of the gateway in front of each worker.
+    shedders: BTreeMap<Worker, Shedder>,
     streams: Vec<Stream>,
     /// By the millisecond at which they arrive.
     notes: BTreeMap<u64, Vec<(Worker, Note)>>,
@@ -88,6 +90,7 @@ impl Cluster {
         let mut cluster = Self {
             layout,
             workers,
+            shedders: BTreeMap::new(),
             streams: loads.iter().map(stream).collect(),
             notes: BTreeMap::new(),
             pause: None,
@@ -158,14 +161,25 @@ impl Cluster {
                 if self.paused_until_ms(to).is_some() {
                     to.0 = self.layout.nearest(replica)[1];
                 }
-                let now_us = self.clock_us(to);
-                let worker = self.workers.get_mut(&to).unwrap();
-                let admitted = worker.admit(now_us, HolderId(holder), SenderId(sender), class).is_ok();
+                let offer =
+                    Offer { holder: HolderId(holder), sender: SenderId(sender), class, created: sent_ms };
+                let admitted = self.admit(to, offer);
                 let copy = Copy { sent_ms: sent_ms as u32, sender, admitted, served: load.served };
                 self.record.add(holder, class, copy);
             }
         }
         self.streams = streams;
+    }
+
+    fn admit(&mut self, to: Worker, offer: Offer) -> bool {
+        let now_us = self.clock_us(to);
+        let (shedder, worker) = (self.shedders.entry(to).or_default(), self.workers.get_mut(&to).unwrap());
+        if shedder.judge(now_us, offer).is_err() {
+            self.record.shed += 1;
+            return false;
+        }
+        let verdict = worker.admit(now_us, offer.holder, offer.sender, offer.class);
+        verdict.inspect_err(|&throttle| shedder.throttled(now_us, offer, throttle)).is_ok()
     }
 
     fn poll(&mut self) {
@@ -175,6 +189,7 @@ impl Cluster {
             }
             let now_us = self.clock_us(from);
             let worker = self.workers.get_mut(&from).unwrap();
+            self.shedders.entry(from).or_default().report(now_us, |shed| worker.count_shed(now_us, shed));
             if let Some(bytes) = worker.tick(now_us) {
                 let sibling = (replica, Shard(1 - shard.0));
                 self.notes.entry(self.now_ms + 1).or_default().push((sibling, Note::Demand(shard, bytes)));

@@ -19,6 +19,8 @@ pub struct Copy {
 #[derive(Default)]
 pub struct Record {
     pub policy: Policy,
+    /// Throttled copies that never reached a worker.
+    pub shed: usize,
     /// Earlier copies are not held to the policy.
     pub judged_from_ms: u32,
     /// By class and holder, in order of time.

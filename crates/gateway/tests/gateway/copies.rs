@@ -1,10 +1,11 @@
 //! What becomes of a copy while no node fails.
 
 use tidewater_gateway::ConnectionId;
-use tidewater_gateway::limits::{MAX_COPIES_PER_KEY, MAX_OVERDUE_PER_HOLDER};
+use tidewater_gateway::limits::{MAX_COPIES_PER_KEY, MAX_OVERDUE_PER_HOLDER, MAX_RETRIES};
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Reply, Request, Verdict};
-use tidewater_types::peer::Decline;
+use tidewater_types::machine::{Machine, Outbox};
+use tidewater_types::peer::{Decline, Shed, ToGateway};
 use tidewater_types::*;
 
 use crate::rig::*;
@@ -45,6 +46,71 @@ fn a_throttle_refuses_only_the_copy_that_it_names() {
     rig.notify(&entry, ran(&entry));
     let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 };
     assert_eq!(rig.verdicts(), [(1, Verdict::Refused(refusal)), (2, outcome(false))]);
+}
+
+#[test]
+fn a_banned_sender_is_refused_at_the_gateway_and_its_worker_is_told() {
+    let mut rig = Rig::new();
+    rig.submit_cancel(1);
+    let sent = rig.submission();
+    rig.run_ms(2);
+    rig.decline(&sent, throttled(10_000));
+    rig.verdicts();
+    rig.submit_cancel(2);
+    let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 8 };
+    assert_eq!(rig.verdicts(), [(2, Verdict::Refused(refusal))]);
+    assert_eq!(rig.submissions, []);
+    let shed = Shed { holder: HolderId(ALICE.0), sender: ALICE, class: Class::Cancel, copies: 1 };
+    assert_eq!(rig.shed, [(worker(0), shed)]);
+    rig.run_ms(8);
+    rig.submit_cancel(3);
+    rig.submission();
+}
+
+#[test]
+fn a_ban_spares_other_classes_other_senders_and_retries() {
+    let mut rig = Rig::new();
+    rig.connect(ConnectionId(2), &[BOB]);
+    let earlier = rig.cancel();
+    rig.run_ms(1);
+    rig.submit_cancel(1);
+    let sent = rig.submission();
+    rig.decline(&sent, throttled(10_000));
+    rig.verdicts();
+    let action = Action::CancelAll { account: None, market: None, agent: None };
+    let (exit, bobs) = (Entry { action, ..rig.cancel() }, Entry { sender: BOB, ..rig.cancel() });
+    for (connection, entry) in [(CLIENT, earlier), (CLIENT, exit), (ConnectionId(2), bobs)] {
+        rig.send(connection, Request::Submit { id: 2, entry });
+        rig.submission();
+    }
+    assert_eq!(rig.verdicts(), []);
+}
+
+#[test]
+fn retries_of_keys_that_ran_cannot_fill_the_gateway() {
+    let mut rig = Rig::new();
+    rig.connect(ConnectionId(2), &[BOB]);
+    let retry = |rig: &mut Rig, connection, sender, count| {
+        for id in 0..count {
+            let entry = Entry { sender, ..rig.cancel() };
+            rig.fates.insert((sender, entry.key), ran(&entry));
+            rig.gateway.handle_request(rig.now, connection, Request::Submit { id, entry });
+        }
+        rig.settle();
+        let worker = rig.submissions[0].0;
+        let declines = rig.submissions.drain(..).map(|(_, copy)| (copy.ticket, Decline::Duplicate));
+        let declined = ToGateway::Declined(declines.collect()).into();
+        rig.gateway.handle_message(rig.now, worker, declined, &mut Outbox::default());
+        rig.settle();
+        rig.verdicts().iter().filter(|(_, it)| *it == Verdict::Refused(Refusal::Unavailable)).count() as u32
+    };
+    for _ in 0..2 {
+        assert_eq!(retry(&mut rig, CLIENT, ALICE, MAX_RETRIES), MAX_RETRIES / 2);
+        assert_eq!(retry(&mut rig, ConnectionId(2), BOB, 10_000), 0);
+        rig.run_ms(300);
+        assert!(rig.verdicts().iter().all(|(_, verdict)| *verdict == outcome(true)));
+        assert_eq!(rig.metric("gateway_pending_copies"), 0.0);
+    }
 }
 
 #[test]

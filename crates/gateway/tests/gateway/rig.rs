@@ -9,7 +9,9 @@ use tidewater_gateway::{ConnectionId, Gateway};
 use tidewater_types::block::{Block, BlockHeader, Record};
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, login_message};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
-use tidewater_types::peer::{Decline, Message, Notice, Submission, ToExecutor, ToGateway, ToWorker};
+use tidewater_types::peer::{
+    Decline, Message, Notice, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
+};
 use tidewater_types::query::{AccountView, Answer, BookView, GrantView, Query, QueryError};
 use tidewater_types::venue::{Identity, Layout};
 use tidewater_types::*;
@@ -18,9 +20,13 @@ pub const ALICE: SenderId = SenderId(2);
 pub const BOB: SenderId = SenderId(3);
 pub const CLIENT: ConnectionId = ConnectionId(1);
 pub const DONE: Outcome = Outcome { height: Height(7), effect: Effect::Done };
-pub const THROTTLED: Decline = Decline::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 };
+pub const THROTTLED: Decline = throttled(0);
 const REGISTERED: u32 = 8;
 const EPOCH_MS: UnixMillis = 1_800_000_000_000;
+
+pub const fn throttled(ban_us: u16) -> Decline {
+    Decline::Throttled(Class::Cancel, Throttle { rate_per_s: 9, retry_after_ms: 5, ban_us })
+}
 
 /// Alice's shard on this replica.
 pub fn worker(replica: u8) -> NodeId {
@@ -80,6 +86,7 @@ pub struct Rig {
     /// What only a follower remembers.
     pub archived: BTreeMap<(SenderId, Key), Fate>,
     pub submissions: Vec<(NodeId, Submission)>,
+    pub shed: Vec<(NodeId, Shed)>,
     pub marks: BTreeMap<NodeId, Option<Height>>,
     pub queried: Vec<(NodeId, Query)>,
     pub replies: Vec<(ConnectionId, Reply)>,
@@ -121,6 +128,7 @@ impl Rig {
             fates: BTreeMap::new(),
             archived: BTreeMap::new(),
             submissions: Vec::new(),
+            shed: Vec::new(),
             marks: BTreeMap::new(),
             queried: Vec::new(),
             replies: Vec::new(),
@@ -309,6 +317,7 @@ impl Rig {
                 self.submissions.extend(copies.into_iter().map(|copy| (node, copy)));
                 self.marks.insert(node, mark);
             }
+            Message::Worker(ToWorker::Shed(shed)) => self.shed.extend(shed.into_iter().map(|it| (node, it))),
             Message::Worker(ToWorker::AskShare { id, holder }) => {
                 self.queried.push((node, Query::Share));
                 self.hear(node, ToGateway::Share { id, rates_per_s: [holder.0; 4] });
