@@ -38,8 +38,8 @@ groups:
 
       - alert: SlowCancels
         expr: >
-          sum(rate(tidewater_gateway_latency_total{class="cancel", within_ms="100"}[1m]))
-          / sum(rate(tidewater_gateway_latency_total{class="cancel", within_ms="+Inf"}[1m])) < 0.99
+          histogram_quantile(0.99,
+            sum by (le) (rate(tidewater_gateway_latency_seconds_bucket{class="cancel"}[1m]))) > 0.1
         for: 2m
         labels: { severity: page }
         annotations:

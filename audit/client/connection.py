@@ -47,8 +47,9 @@ class Connection:
             self._recorder.write("received", connection=self._number, frame=frame.hex())
             reply = decode("Reply", frame)
             if reply.kind == "Hello":
+                certificate = self._writer.get_extra_info("ssl_object").getpeercert(True)
                 for signer in signers:
-                    signature = signer.answer(reply.challenge)
+                    signature = signer.answer(reply.challenge, certificate)
                     self.send("Login", version=1, public_key=signer.public_key, signature=signature)
             elif reply.kind == "LoggedIn":
                 logins_left -= 1

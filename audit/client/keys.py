@@ -1,5 +1,6 @@
 """Signing keys and idempotency keys."""
 
+import hashlib
 import itertools
 import time
 
@@ -16,8 +17,12 @@ class Signer:
         self._secret = Ed25519PrivateKey.from_private_bytes(seed)
         self.public_key = self._secret.public_key().public_bytes_raw()
 
-    def answer(self, challenge: bytes) -> bytes:
-        return self._secret.sign(b"tidewater login v1" + challenge)
+    def answer(self, challenge: bytes, certificate: bytes) -> bytes:
+        certificate_hash = hashlib.sha256(certificate).digest()
+        return self._secret.sign(b"tidewater login v1" + challenge + certificate_hash)
+
+    def consent(self, minter: int) -> bytes:
+        return self._secret.sign(b"tidewater mint v1" + minter.to_bytes(4, "little"))
 
 
 def new_key(age_ms: int = 0) -> bytes:

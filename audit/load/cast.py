@@ -67,6 +67,7 @@ async def mint(pool: Pool, cast: Cast, random: Random) -> None:
         (cast.heavy[0][0], cast.heavy[0])
     ] * 5:
         signer = Signer(random.randbytes(32))
-        minted = await pool.perform(holder, variant("MintAgent", public_key=signer.public_key))
+        action = variant("MintAgent", public_key=signer.public_key, proof=signer.consent(holder))
+        minted = await pool.perform(holder, action)
         cast.signers.append(signer)
         senders.append(minted.effect.sender)

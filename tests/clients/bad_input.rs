@@ -15,7 +15,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
 
-use crate::support::{ALICE, BOB, Http, Venue, WebSocket, dial, login_request, order};
+use crate::support::{ALICE, BOB, Http, Venue, WebSocket, certificate_hash, dial, login_request, order};
 use crate::{assert_says, bid};
 
 const HOUR_MS: u64 = 3_600_000;
@@ -89,7 +89,7 @@ async fn in_an_http_login() {
     let mut http = Http::login(&venue, "alice").await;
     let challenge = http.post("/v1/challenge", "").await.1["challenge"].take();
     let login = |key, challenge: &Value| {
-        let mut login = login_request(&key, challenge);
+        let mut login = login_request(&venue, &key, challenge);
         login["challenge"] = challenge.clone();
         login
     };
@@ -124,7 +124,7 @@ async fn over_websocket() {
     };
     let (mut stranger, _) = WebSocket::connect(&venue).await;
     assert_says(stranger.call(submit(&json!(2), &key_in(0), bid("49000"))).await, "not_logged_in");
-    let mut replayed = login_request(&venue.key("alice"), &"00".repeat(32).into());
+    let mut replayed = login_request(&venue, &venue.key("alice"), &"00".repeat(32).into());
     replayed["type"] = "login".into();
     assert_eq!(stranger.call(replayed).await["type"], "login_failed");
 
@@ -229,7 +229,7 @@ async fn over_the_binary_protocol() {
 
     let ((mut binary, challenge), key) = (Binary::connect(&venue).await, venue.key("alice"));
     for (version, challenge) in [(PROTOCOL_VERSION, [0; 32]), (PROTOCOL_VERSION + 1, challenge)] {
-        let signature = key.sign(&login_message(&challenge)).to_bytes();
+        let signature = key.sign(&login_message(&challenge, certificate_hash(&venue))).to_bytes();
         let reply = binary.call(Request::Login { version, public_key: keys::public(&key), signature }).await;
         assert!(matches!(reply, Reply::LoginFailed { .. }), "{reply:?}");
     }

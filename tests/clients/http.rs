@@ -17,7 +17,10 @@ async fn a_trade_and_every_query() {
     let (mut alice, key) = (Http::login(&venue, "alice").await, fresh_key());
     let (status, first) = alice.post("/v1/actions", submission(key, &bid("49990"))).await;
     assert_eq!(status, 200, "{first}");
-    assert_eq!(first["outcome"]["effect"], json!({ "type": "placed", "filled_lots": 0, "resting_lots": 2 }));
+    assert_eq!(
+        first["outcome"]["effect"],
+        json!({ "type": "placed", "market": "BTC-PERP", "filled": "0", "resting": "0.002" })
+    );
 
     // A retry gets the first outcome, however its numbers are spelt. Other content is a conflict.
     let (status, retry) = alice.post("/v1/actions", submission(key, &bid("49990.000"))).await;

@@ -39,7 +39,7 @@ async fn a_resumed_stream_repeats_what_a_live_one_said() {
 
     let mut alice = WebSocket::login(&venue, "alice").await;
     let submit = json!({ "type": "submit", "id": 1, "sender": alice.sender, "key": fresh_key().to_string(), "action": bid("49990") });
-    assert_eq!(alice.call(submit).await["verdict"]["outcome"]["effect"]["resting_lots"], 2);
+    assert_eq!(alice.call(submit).await["verdict"]["outcome"]["effect"]["resting"], "0.002");
     let take = order(BOB, Side::Sell, 49_990, TimeInForce::ImmediateOrCancel);
     let last = venue.login("bob", 0).await.execute(take).await.unwrap().height.0;
 

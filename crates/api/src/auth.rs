@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signature, VerifyingKey};
-use tidewater_types::client::login_message;
+use tidewater_types::client::{CertificateHash, login_message};
 use tidewater_types::{PublicKey, codec};
 
 use crate::limits::{CHALLENGE_LIFETIME, TOKEN_LIFETIME};
@@ -16,6 +16,7 @@ const SEAL_BYTES: usize = 16;
 pub struct Notary {
     secret: [u8; 32],
     started: Instant,
+    certificate: CertificateHash,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -26,8 +27,8 @@ enum Claim {
 }
 
 impl Notary {
-    pub fn new() -> Self {
-        Self { secret: rand::random(), started: Instant::now() }
+    pub fn new(certificate: CertificateHash) -> Self {
+        Self { secret: rand::random(), started: Instant::now(), certificate }
     }
 
     pub fn challenge(&self) -> [u8; 32] {
@@ -46,8 +47,13 @@ impl Notary {
             return Err("the challenge has expired, or is from another gateway");
         };
         VerifyingKey::from_bytes(&public_key.0)
-            .and_then(|key| key.verify_strict(&login_message(challenge), &Signature::from_bytes(signature)))
-            .map_err(|_| "the signature does not match the public key and the challenge")?;
+            .and_then(|key| {
+                key.verify_strict(
+                    &login_message(challenge, self.certificate),
+                    &Signature::from_bytes(signature),
+                )
+            })
+            .map_err(|_| "the signature does not match the challenge and this gateway's certificate")?;
         Ok(hex::encode(self.seal(&Claim::Token(public_key), TOKEN_LIFETIME)))
     }
 
@@ -88,9 +94,9 @@ mod tests {
 
     #[test]
     fn tokens_and_challenges_expire() {
-        let (mut notary, key) = (Notary::new(), SigningKey::from_bytes(&[7; 32]));
+        let (mut notary, key) = (Notary::new(Default::default()), SigningKey::from_bytes(&[7; 32]));
         let (public_key, challenge) = (PublicKey(key.verifying_key().to_bytes()), notary.challenge());
-        let signature = key.sign(&login_message(&challenge)).to_bytes();
+        let signature = key.sign(&login_message(&challenge, notary.certificate)).to_bytes();
         let token = notary.token(public_key, &challenge, &signature).unwrap();
 
         notary.started -= CHALLENGE_LIFETIME;

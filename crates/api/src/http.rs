@@ -77,7 +77,8 @@ async fn challenge(State(api): State<Arc<Api>>) -> Result<Json<Challenge>, Failu
 struct Login {
     public_key: Hex,
     challenge: Hex,
-    /// Ed25519, over the bytes `tidewater login v1` and then the challenge's 32 bytes.
+    /// Ed25519, over the bytes `tidewater login v1`, the challenge's 32 bytes, and the SHA-256 hash of the
+    /// gateway's TLS certificate in DER.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     signature: Hex<64>,
 }
@@ -134,10 +135,15 @@ async fn submit(
     Body(Submission { key, action }): Body<Submission>,
 ) -> Response {
     let request = Request::Submit { id: 0, sender: session.identity.sender.0, key, action };
-    let request = api.directory.translate(Some(session.public_key), |catalog| request.resolve(catalog)).await;
+    let asker = Some(session.public_key);
+    let request = api.directory.translate(asker, |catalog| request.resolve(catalog)).await;
     let (verdict, arrived) = match request {
         Ok(request) => match session.call(request).await {
-            Some(Reply::Copy { verdict, arrived, .. }) => ((&verdict).into(), Some(arrived.0)),
+            Some(Reply::Copy { verdict, arrived, .. }) => {
+                let describe = |catalog: &_| Verdict::describe(&verdict, catalog);
+                // An outcome whose market cannot be looked up now is for the next copy to get.
+                (api.directory.translate(asker, describe).await.unwrap_or(Verdict::InDoubt), Some(arrived.0))
+            }
             _ => (Verdict::InDoubt, None),
         },
         Err(error) => (Verdict::Refused { error }, None),

@@ -20,6 +20,7 @@ use std::io;
 use std::sync::Arc;
 
 use tidewater_bridge::Bridge;
+use tidewater_types::client::CertificateHash;
 use tokio::runtime::Runtime;
 
 /// What all requests share.
@@ -41,10 +42,11 @@ impl Drop for Server {
     }
 }
 
-/// Serves the API on `listener`.
+/// Serves the API on `listener`. `certificate` is the one that `tls` shows.
 pub fn serve(
     listener: std::net::TcpListener,
     tls: Arc<rustls::ServerConfig>,
+    certificate: CertificateHash,
     bridge: Bridge,
 ) -> io::Result<Server> {
     let threads = std::thread::available_parallelism()?.get().min(limits::THREADS);
@@ -58,8 +60,11 @@ pub fn serve(
         let _context = runtime.enter();
         tokio::net::TcpListener::from_std(listener)?
     };
-    let api =
-        Api { directory: directory::Directory::new(bridge.clone()), bridge, notary: auth::Notary::new() };
+    let api = Api {
+        directory: directory::Directory::new(bridge.clone()),
+        bridge,
+        notary: auth::Notary::new(certificate),
+    };
     runtime.spawn(listener::accept(listener, tls, http::router(Arc::new(api))));
     Ok(Server(Some(runtime)))
 }

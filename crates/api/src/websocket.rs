@@ -211,6 +211,10 @@ impl Link {
             (Err(error), &Reply::Answer { id, .. }) => {
                 json::Reply::Answer { id, answer: Answer::Error { error } }
             }
+            // An outcome whose market cannot be looked up now is for the next copy to get.
+            (Err(_), &Reply::Copy { id, arrived, .. }) => {
+                json::Reply::Copy { id, arrived: arrived.0, verdict: Verdict::InDoubt }
+            }
             // Skipping an update would leave a gap. The client resumes from its cursor.
             (Err(error), _) => return Err(format!("unavailable: {}", error.message)),
         };

@@ -118,7 +118,7 @@ impl Rig {
             (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Notify::new()));
         let (address, wake) = (listener.local_addr().unwrap(), woken.clone());
         let (bridge, port) = tidewater_bridge::new(move || wake.notify_one());
-        let _server = tidewater_api::serve(listener, Arc::new(server), bridge).unwrap();
+        let _server = tidewater_api::serve(listener, Arc::new(server), Default::default(), bridge).unwrap();
         let stream =
             client.connect("gateway".try_into().unwrap(), TcpStream::connect(address).await.unwrap());
         let (socket, _) =

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use futures_util::{StreamExt, stream};
-use tidewater_types::client::{PROTOCOL_VERSION, Reply};
+use tidewater_types::client::{PROTOCOL_VERSION, Reply, login_message};
 use tidewater_types::{Class, Height, Key, SenderId, UnixMillis};
 use tokio::sync::{RwLock, Semaphore, watch};
 use tokio::task::AbortHandle;
@@ -161,14 +161,14 @@ impl Shared {
     async fn use_gateway(&self, gateway: &Endpoint) -> io::Result<Infallible> {
         let silence = self.options.silence;
         let greeting = async {
-            let (mut reader, writer) = wire::dial(gateway, self.options.tls.clone()).await?;
-            io::Result::Ok((reader.next().await?, reader, writer))
+            let (mut reader, writer, certificate) = wire::dial(gateway, self.options.tls.clone()).await?;
+            io::Result::Ok((reader.next().await?, reader, writer, certificate))
         };
-        let (hello, reader, writer) = timeout(silence, greeting).await??;
+        let (hello, reader, writer, certificate) = timeout(silence, greeting).await??;
         let connection = match hello {
             Reply::Hello { version: PROTOCOL_VERSION, challenge, time, height, .. } => {
                 lock(&self.clock).observe(height, time);
-                Connection::new(challenge)
+                Connection::new(login_message(&challenge, certificate))
             }
             Reply::Hello { version, .. } => {
                 return Err(io::Error::other(format!("it speaks version {version}, not {PROTOCOL_VERSION}")));

@@ -8,7 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ed25519_dalek::{Signer, SigningKey};
-use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame, login_message};
+use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Height, PublicKey, UnixMillis};
 use tokio::io::AsyncWriteExt;
@@ -20,7 +20,8 @@ use crate::wire::{Reader, Writer};
 const FEED_DEPTH: usize = 1024;
 
 pub struct Connection {
-    challenge: [u8; 32],
+    /// What senders sign to log in here.
+    login_message: Vec<u8>,
     state: Mutex<State>,
     unsent: Notify,
     /// Signalled when the gateway says that it cannot serve.
@@ -88,9 +89,9 @@ impl State {
 }
 
 impl Connection {
-    pub fn new(challenge: [u8; 32]) -> Arc<Self> {
+    pub fn new(login_message: Vec<u8>) -> Arc<Self> {
         Arc::new(Self {
-            challenge,
+            login_message,
             state: Mutex::default(),
             unsent: Notify::new(),
             unavailable: Notify::new(),
@@ -133,7 +134,7 @@ impl Connection {
 
     pub async fn login(&self, key: &SigningKey) -> Option<Result<Identity, String>> {
         let public_key = PublicKey(key.verifying_key().to_bytes());
-        let signature = key.sign(&login_message(&self.challenge)).to_bytes();
+        let signature = key.sign(&self.login_message).to_bytes();
         let (caller, reply) = oneshot::channel();
         self.queue(|state| {
             state.logins.entry(public_key).or_default().push(caller);

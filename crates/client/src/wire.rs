@@ -4,7 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use rustls::pki_types::ServerName;
-use tidewater_types::client::{Reply, split_frame};
+use tidewater_types::client::{CertificateHash, Reply, split_frame};
 use tokio::io::{AsyncReadExt, ReadHalf, WriteHalf};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
@@ -18,12 +18,18 @@ const READ_BYTES: usize = 64 << 10;
 
 pub type Writer = WriteHalf<TlsStream<TcpStream>>;
 
-pub async fn dial(gateway: &Endpoint, tls: Arc<rustls::ClientConfig>) -> io::Result<(Reader, Writer)> {
+pub async fn dial(
+    gateway: &Endpoint,
+    tls: Arc<rustls::ClientConfig>,
+) -> io::Result<(Reader, Writer, CertificateHash)> {
     let name = ServerName::try_from(gateway.server_name.clone()).map_err(io::Error::other)?;
     let socket = TcpStream::connect(&gateway.address).await?;
     socket.set_nodelay(true)?;
-    let (stream, writer) = tokio::io::split(TlsConnector::from(tls).connect(name, socket).await?);
-    Ok((Reader { stream, buffer: Vec::new(), start: 0 }, writer))
+    let stream = TlsConnector::from(tls).connect(name, socket).await?;
+    let shown = stream.get_ref().1.peer_certificates().and_then(<[_]>::first);
+    let certificate = CertificateHash::of(shown.ok_or_else(|| io::Error::other("it showed no certificate"))?);
+    let (stream, writer) = tokio::io::split(stream);
+    Ok((Reader { stream, buffer: Vec::new(), start: 0 }, writer, certificate))
 }
 
 pub struct Reader {

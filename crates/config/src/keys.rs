@@ -3,9 +3,11 @@
 use std::fs;
 use std::path::Path;
 
+use ed25519_dalek::Signer;
 pub use ed25519_dalek::SigningKey;
 use hex::FromHex;
-use tidewater_types::PublicKey;
+use tidewater_types::client::mint_message;
+use tidewater_types::{Action, PublicKey, SenderId};
 
 use crate::{Error, durable};
 
@@ -15,6 +17,12 @@ pub fn generate() -> SigningKey {
 
 pub fn public(key: &SigningKey) -> PublicKey {
     PublicKey(key.verifying_key().to_bytes())
+}
+
+/// The action by which `minter` registers `agent`.
+pub fn mint(agent: &SigningKey, minter: SenderId) -> Action {
+    let proof = Box::new(agent.sign(&mint_message(minter)).to_bytes());
+    Action::MintAgent { public_key: public(agent), proof }
 }
 
 pub fn parse_public(text: &str) -> Result<PublicKey, String> {

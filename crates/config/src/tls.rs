@@ -18,6 +18,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
+use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, NodeId};
 
 use crate::{ClusterFile, Error, Folder, durable};
@@ -104,6 +105,11 @@ pub fn client_config(ca: &Path) -> Result<Arc<ClientConfig>, Error> {
 /// For a gateway's client ports. Clients prove who they are by a signed challenge instead.
 pub fn gateway_config(folder: &Folder, gateway: GatewayId) -> Result<Arc<ServerConfig>, Error> {
     server_config(folder, NodeId::Gateway(gateway), WebPkiClientVerifier::no_client_auth())
+}
+
+/// What logins at `gateway` sign besides their challenge.
+pub fn gateway_certificate_hash(folder: &Folder, gateway: GatewayId) -> Result<CertificateHash, Error> {
+    Ok(CertificateHash::of(&certificates(&folder.certificate(NodeId::Gateway(gateway)))?[0]))
 }
 
 /// For the links that `node` dials.

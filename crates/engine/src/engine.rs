@@ -135,7 +135,7 @@ impl Engine {
                 entry,
                 claim,
                 Some(order.account),
-                Effect::Cancelled { size: order.remaining },
+                Effect::Cancelled { market: Some(order.market), size: order.remaining },
             ));
         }
         let Some(phase) = Phase::of(&entry.action) else { return tell(self.run(entry, claim)) };
@@ -189,9 +189,11 @@ impl Engine {
                 (Some(order.account), self.place(sender, key, order, claim))
             }
             // `commit` has found that the order is not resting.
-            Action::Cancel { order } => {
-                (None, self.cancel_early(sender, key, order).map(|()| Effect::Cancelled { size: Size(0) }))
-            }
+            Action::Cancel { order } => (
+                None,
+                self.cancel_early(sender, key, order)
+                    .map(|()| Effect::Cancelled { market: None, size: Size(0) }),
+            ),
             Action::CancelAll { account, market, agent } => (
                 account.filter(|&account| self.may_read(sender, account)),
                 self.cancel_all(sender, key, account, market, agent),
@@ -201,7 +203,7 @@ impl Engine {
                 (Some(account), done(self.grant(sender, key, account, agent, markets, expires)))
             }
             Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
-            Action::MintAgent { public_key } => (None, self.mint(sender, public_key)),
+            Action::MintAgent { public_key, .. } => (None, self.mint(sender, public_key)),
             Action::Withdraw { account, amount } => {
                 (Some(account), done(self.withdraw(sender, account, amount)))
             }

@@ -4,24 +4,34 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::{AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size, codec};
 
+use crate::keys::BUCKET_MS;
+use crate::limits::MAX_MARKETS;
 use crate::store::{Sum, pair};
 
-/// The bits of a key below its first five bytes, which its bucket implies.
-const TAIL: u128 = (1 << 88) - 1;
+/// The bits of a key that its bucket does not imply: the end of its time, and the ten bytes after.
+const TAIL_BITS: u32 = BUCKET_MS.ilog2() + 80;
+const TAIL: u128 = (1 << TAIL_BITS) - 1;
+const NAME_BITS: u32 = TAIL_BITS + u32::BITS;
+/// The kind of a `Placed` in market 0. Its sizes fill the detail, so each market has a kind of its own.
+const PLACED: u16 = 7;
+const _: () = assert!(Stage::Ran as usize + PLACED as usize + MAX_MARKETS <= 1 << (u128::BITS - NAME_BITS));
 
-/// From the top: a free byte, the sender, and the key's tail.
+/// From the top: free bits, the sender, and the key's tail.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub struct Name(u128);
 
 impl Name {
     #[inline(always)]
     pub fn new(sender: SenderId, key: Key) -> Self {
-        Self(u128::from(sender.0) << 88 | key.as_u128() & TAIL)
+        Self(u128::from(sender.0) << TAIL_BITS | key.as_u128() & TAIL)
     }
 
     /// `neighbour` is any key of the same bucket.
     pub fn expand(self, neighbour: Key) -> (SenderId, Key) {
-        (SenderId((self.0 >> 88) as u32), Key((neighbour.as_u128() & !TAIL | self.0 & TAIL).to_be_bytes()))
+        (
+            SenderId((self.0 >> TAIL_BITS) as u32),
+            Key((neighbour.as_u128() & !TAIL | self.0 & TAIL).to_be_bytes()),
+        )
     }
 }
 
@@ -36,7 +46,7 @@ pub enum Stage {
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct KeyRow {
-    /// A [`Name`]. Its free byte holds the stage, plus the kind of effect once the key has run.
+    /// A [`Name`]. Its free bits hold the stage, plus the kind of effect once the key has run.
     head: u128,
     /// The fingerprint, and the height at which the key ran less its bucket's first.
     content_and_blocks: u64,
@@ -47,19 +57,23 @@ pub struct KeyRow {
 impl KeyRow {
     #[inline(always)]
     pub fn new(name: Name, stage: Stage, content: Fingerprint) -> Self {
-        Self { head: (stage as u128) << 120 | name.0, content_and_blocks: pair(content.0, 0), detail: 0 }
+        Self {
+            head: (stage as u128) << NAME_BITS | name.0,
+            content_and_blocks: pair(content.0, 0),
+            detail: 0,
+        }
     }
 
     #[inline(always)]
     pub fn ran(self, blocks: u32, effect: Effect) -> Self {
         let (kind, detail) = pack(effect);
-        let head = u128::from(Stage::Ran as u8 + kind) << 120 | self.name().0;
+        let head = u128::from(Stage::Ran as u16 + kind) << NAME_BITS | self.name().0;
         Self { head, content_and_blocks: pair(self.content().0, blocks), detail }
     }
 
     #[inline(always)]
     pub fn name(&self) -> Name {
-        Name(self.head << 8 >> 8)
+        Name(self.head & ((1 << NAME_BITS) - 1))
     }
 
     #[inline(always)]
@@ -69,7 +83,7 @@ impl KeyRow {
 
     #[inline(always)]
     pub fn stage(&self) -> Stage {
-        match self.head >> 120 {
+        match self.head >> NAME_BITS {
             0 => Stage::Awaited,
             1 => Stage::Queued,
             2 => Stage::QueuedAndCancelled,
@@ -98,7 +112,7 @@ impl KeyRow {
             Stage::Queued | Stage::QueuedAndCancelled => Some(Fate::Committed { content }),
             Stage::Ran => {
                 let height = Height(first_height.0 + u64::from(self.content_and_blocks as u32));
-                let effect = unpack((self.head >> 120) as u8 - Stage::Ran as u8, self.detail);
+                let effect = unpack((self.head >> NAME_BITS) as u16 - Stage::Ran as u16, self.detail);
                 Some(Fate::Ran { content, outcome: Outcome { height, effect } })
             }
         }
@@ -106,29 +120,31 @@ impl KeyRow {
 }
 
 #[inline(always)]
-fn pack(effect: Effect) -> (u8, u64) {
+fn pack(effect: Effect) -> (u16, u64) {
     match effect {
-        Effect::Placed { filled, resting } => (0, pair(filled.0, resting.0)),
-        Effect::Cancelled { size } => (1, size.0.into()),
+        Effect::Placed { market, filled, resting } => (PLACED + market.0, pair(filled.0, resting.0)),
+        Effect::Cancelled { market, size } => (1, pair(market.map_or(u32::MAX, |id| id.0.into()), size.0)),
         Effect::Swept { orders } => (2, orders.into()),
         Effect::Registered { sender } => (3, sender.0.into()),
         Effect::Opened { account } => (4, account.0.into()),
         Effect::Listed { market } => (5, market.0.into()),
         Effect::Done => (6, 0),
-        Effect::Rejected(rejection) => (7, codec::with_encoding(&rejection, |tag| tag[0].into())),
+        Effect::Rejected(rejection) => (0, codec::with_encoding(&rejection, |tag| tag[0].into())),
     }
 }
 
-fn unpack(kind: u8, detail: u64) -> Effect {
+fn unpack(kind: u16, detail: u64) -> Effect {
     let (high, low) = ((detail >> 32) as u32, detail as u32);
     match kind {
-        0 => Effect::Placed { filled: Size(high), resting: Size(low) },
-        1 => Effect::Cancelled { size: Size(low) },
+        0 => Effect::Rejected(borsh::from_slice(&[low as u8]).expect("it was packed from a rejection")),
+        1 => Effect::Cancelled { market: high.try_into().ok().map(MarketId), size: Size(low) },
         2 => Effect::Swept { orders: low },
         3 => Effect::Registered { sender: SenderId(low) },
         4 => Effect::Opened { account: AccountId(low) },
         5 => Effect::Listed { market: MarketId(low as u16) },
         6 => Effect::Done,
-        _ => Effect::Rejected(borsh::from_slice(&[low as u8]).expect("it was packed from a rejection")),
+        PLACED.. => {
+            Effect::Placed { market: MarketId(kind - PLACED), filled: Size(high), resting: Size(low) }
+        }
     }
 }

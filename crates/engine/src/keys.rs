@@ -18,7 +18,8 @@ use crate::key_row::{KeyRow, Name, Stage};
 use crate::limits::KEY_GRACE_MS;
 use crate::store::{Frozen, Index, Pages, Slot, Sum, prefetch};
 
-const BUCKET_MS: u64 = 32;
+/// A power of two.
+pub const BUCKET_MS: u64 = 32;
 /// The most keys that a new bucket makes room for at once.
 const MAX_PRESIZE: usize = 1 << 17;
 

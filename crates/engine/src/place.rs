@@ -89,7 +89,7 @@ impl Engine {
                 whereabouts: Default::default(),
             });
         }
-        Ok(Effect::Placed { filled: Size(filled), resting: remaining })
+        Ok(Effect::Placed { market: order.market, filled: Size(filled), resting: remaining })
     }
 
     /// The order's limit price.

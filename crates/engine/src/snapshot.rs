@@ -25,7 +25,7 @@ use crate::senders::{Sender, Senders};
 use crate::store::{FrozenTable, Sum, Table};
 
 const MAGIC: [u8; 4] = *b"TWSN";
-const VERSION: u32 = 1;
+const VERSION: u32 = 2;
 const BUFFER_BYTES: usize = 1 << 16;
 
 /// The state after one block. It shares memory with the engine, which copies a row before changing

@@ -2,25 +2,30 @@
 
 use std::vec::Drain;
 
-use tidewater_types::client::{MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, split_frame};
+use tidewater_types::client::{
+    CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, Verdict, login_message,
+    mint_message, split_frame,
+};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Layout;
 use tidewater_types::{
-    Fate, FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, ReplicaId, SenderId, UnixMillis,
+    Action, Fate, FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, Refusal, ReplicaId,
+    SenderId, UnixMillis,
 };
 
 use crate::copies::{Context, Copies};
 use crate::feeds::{self, Feeds};
-use crate::jobs::{Claim, Finding};
-use crate::limits::{MAX_CONNECTIONS, QUIET_PENDING};
-use crate::logins::Logins;
+use crate::jobs::{Claim, Finding, Purpose};
+use crate::limits::QUIET_PENDING;
+use crate::logins::{self, Logins};
 use crate::marks::Marks;
 use crate::pending::{Pending, Ticket};
 use crate::queries::{Queries, Question, Waiter};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
+use crate::signatures::Signatures;
 use crate::venue::Venue;
 use crate::{ConnectionId, Done, Job};
 
@@ -31,11 +36,13 @@ const PAUSED_US: Micros = 30_000;
 
 pub struct Gateway {
     id: GatewayId,
+    certificate: CertificateHash,
     random: blake3::OutputReader,
     polled_us: Option<Micros>,
     venue: Venue,
     routes: Routes,
     sessions: Sessions,
+    signatures: Signatures,
     logins: Logins,
     copies: Copies,
     marks: Marks,
@@ -52,17 +59,20 @@ impl Gateway {
         home: ReplicaId,
         follower: Option<FollowerId>,
         layout: Layout,
+        certificate: CertificateHash,
         seed: [u8; 32],
     ) -> Self {
         let mut random = blake3::Hasher::new_keyed(&seed).finalize_xof();
         let [hash_seed, ticket_seed, query_seed] = [(); 3].map(|()| u64::from_le_bytes(draw(&mut random)));
         Self {
             id,
+            certificate,
             random,
             polled_us: None,
             venue: Venue::new(&layout),
             routes: Routes::new(home, follower, &layout),
             sessions: Sessions::default(),
+            signatures: Signatures::default(),
             logins: Logins::default(),
             copies: Copies::new(layout.shards, Pending::new(hash_seed, ticket_seed)),
             marks: Marks::default(),
@@ -76,10 +86,6 @@ impl Gateway {
     pub fn open(&mut self, now: Now, connection: ConnectionId) {
         let challenge = draw(&mut self.random);
         self.sessions.open(now.mono_us, connection, challenge);
-        if self.sessions.len() > MAX_CONNECTIONS {
-            return self
-                .dismiss(connection, &format!("busy: this gateway has {MAX_CONNECTIONS} connections"));
-        }
         let (time, height) = (self.time(now), self.venue.published());
         let hello = Reply::Hello { version: PROTOCOL_VERSION, gateway: self.id, challenge, time, height };
         self.sessions.reply(connection, hello);
@@ -116,13 +122,24 @@ impl Gateway {
         let Some(session) = self.sessions.get(connection) else { return };
         session.heard_us = now.mono_us;
         match request {
+            Request::Submit { id, ref entry }
+                if let Action::MintAgent { public_key, proof } = &entry.action =>
+            {
+                let (public_key, signature, message) = (*public_key, **proof, mint_message(entry.sender));
+                let purpose = Purpose::Mint { id, entry: Box::new(entry.clone()) };
+                let claim = Claim { connection, purpose, public_key, message, signature };
+                self.signatures.push(claim, &mut self.sessions);
+            }
             Request::Submit { id, entry } => {
                 let (copies, mut cx) = self.copies(now);
                 copies.submit(connection, id, entry, &mut cx);
             }
             Request::Login { version: PROTOCOL_VERSION, public_key, signature } => {
-                let claim = Claim { connection, challenge: session.challenge, public_key, signature };
-                self.logins.claim(claim, &mut self.sessions);
+                let message = login_message(&session.challenge, self.certificate);
+                if logins::begin(connection, public_key, &mut self.sessions) {
+                    let claim = Claim { connection, purpose: Purpose::Login, public_key, message, signature };
+                    self.signatures.push(claim, &mut self.sessions);
+                }
             }
             Request::Login { version, public_key, .. } => {
                 let reason = format!("this gateway speaks version {PROTOCOL_VERSION}, not {version}");
@@ -157,7 +174,9 @@ impl Gateway {
 
     /// Logs in a sender whose signature the caller has checked itself.
     pub fn vouch(&mut self, now: Now, connection: ConnectionId, public_key: PublicKey) {
-        self.logins.vouch(now.mono_us, connection, public_key, &mut self.sessions);
+        if logins::begin(connection, public_key, &mut self.sessions) {
+            self.logins.proved(now.mono_us, connection, public_key, &mut self.sessions);
+        }
     }
 
     /// Says whether a client has much left to read. While it has, its feeds pause and its queries fail.
@@ -199,8 +218,34 @@ impl Gateway {
 
     pub fn handle_done(&mut self, now: Now, done: Done) {
         match done.0 {
-            Finding::Verified(claims) => self.logins.verified(now.mono_us, claims, &mut self.sessions),
+            Finding::Verified(claims) => {
+                self.signatures.job_done();
+                claims.into_iter().for_each(|(claim, holds)| self.verified(now, claim, holds));
+            }
             Finding::Indexed(height, index) => self.feeds.shelf.indexed(height, index),
+        }
+    }
+
+    fn verified(&mut self, now: Now, Claim { connection, purpose, public_key, .. }: Claim, holds: bool) {
+        let sessions = &mut self.sessions;
+        match purpose {
+            Purpose::Login if holds => self.logins.proved(now.mono_us, connection, public_key, sessions),
+            Purpose::Login => {
+                let reason = "the signature does not match the challenge and this gateway's certificate";
+                logins::finish(connection, public_key, Err(reason), sessions);
+            }
+            Purpose::Mint { id, entry } if holds => {
+                let (copies, mut cx) = self.copies(now);
+                copies.submit(connection, id, *entry, &mut cx);
+            }
+            Purpose::Mint { id, .. } => {
+                let reason = "the proof is not the new key's signature for this minter".to_owned();
+                let verdict = Verdict::Refused(Refusal::Invalid(reason));
+                sessions.reply(connection, Reply::Copy { id, arrived: self.venue.published(), verdict });
+            }
+        }
+        if !holds {
+            self.sessions.count_bad_signature(connection);
         }
     }
 
@@ -339,7 +384,11 @@ impl Machine for Gateway {
                 }
                 self.notices(now, notices);
             }
-            ToGateway::Identified(keys) => self.logins.identified(now.mono_us, keys, &mut self.sessions),
+            ToGateway::Identified { time, keys } => {
+                for key in keys {
+                    self.logins.identified(now, time, key, &self.venue, &mut self.sessions);
+                }
+            }
             ToGateway::Share { id, rates_per_s } => self.answer(now, id, Answer::Share(rates_per_s)),
             ToGateway::Answer { id, .. } if !self.queries.is_with(id, from) => {}
             ToGateway::Answer { id, answer: Answer::Fate(Fate::TooOld) }
@@ -376,11 +425,12 @@ impl Machine for Gateway {
         while let Some(id) = self.queries.overdue(now_us, self.venue.outage_us) {
             self.answer(now, id, Answer::Error(QueryError::Unavailable));
         }
+        self.signatures.poll(&mut self.sessions, &mut self.jobs);
         let reader = self.routes.reader();
         let (feeds, mut cx) = self.feeds(now);
         let more = feeds.poll(reader, &mut cx, out)
             | self.queries.poll(&self.routes, out)
-            | self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, &mut self.jobs, out);
+            | self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, out);
 
         let deadlines_us = [copies_us, self.marks.due_us(), more.then_some(now_us)];
         Ok(deadlines_us.into_iter().flatten().fold(now_us + TICK_US, Micros::min))

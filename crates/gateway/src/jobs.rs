@@ -2,8 +2,7 @@
 
 use ed25519_dalek::{Signature, VerifyingKey, verify_batch};
 use tidewater_types::block::Block;
-use tidewater_types::client::login_message;
-use tidewater_types::{Height, PublicKey};
+use tidewater_types::{Entry, Height, PublicKey};
 
 use crate::ConnectionId;
 use crate::feeds::Index;
@@ -24,12 +23,22 @@ pub(crate) enum Finding {
     Indexed(Height, Index),
 }
 
-/// A login whose signature has not been checked yet.
+/// A signature that has not been checked yet.
 pub(crate) struct Claim {
     pub connection: ConnectionId,
-    pub challenge: [u8; 32],
+    pub purpose: Purpose,
     pub public_key: PublicKey,
+    pub message: Vec<u8>,
     pub signature: [u8; 64],
+}
+
+pub(crate) enum Purpose {
+    Login,
+    /// The copy `id` registers the key.
+    Mint {
+        id: u32,
+        entry: Box<Entry>,
+    },
 }
 
 /// Checks the claims together, which is nearly twice as fast, and one by one only if that fails.
@@ -45,8 +54,7 @@ fn all_hold(claims: &[Claim]) -> bool {
     // Anyone can sign for a weak key.
     let key = |claim: &Claim| VerifyingKey::from_bytes(&claim.public_key.0).ok().filter(|key| !key.is_weak());
     let Some(keys) = claims.iter().map(key).collect::<Option<Vec<_>>>() else { return false };
-    let messages: Vec<_> = claims.iter().map(|claim| login_message(&claim.challenge)).collect();
-    let messages: Vec<_> = messages.iter().map(Vec::as_slice).collect();
+    let messages: Vec<_> = claims.iter().map(|claim| claim.message.as_slice()).collect();
     let signatures: Vec<_> = claims.iter().map(|claim| Signature::from_bytes(&claim.signature)).collect();
     verify_batch(&messages, &signatures, &keys).is_ok()
 }

@@ -25,6 +25,7 @@ mod retries;
 mod routes;
 mod sessions;
 mod shape;
+mod signatures;
 mod tally;
 mod venue;
 

@@ -2,10 +2,11 @@
 
 use tidewater_types::Micros;
 
+/// When all are taken, the oldest that has not logged in gives way to a newcomer.
 pub const MAX_CONNECTIONS: usize = 16_000;
 /// Senders logged in, or logging in, on one connection.
 pub const MAX_SENDERS_PER_CONNECTION: usize = 1 << 16;
-/// Logins under way at one gateway.
+/// Signatures that wait to be checked at one gateway, and likewise logins that wait for a replica.
 pub const MAX_LOGINS: usize = 1 << 18;
 /// Bad signatures that close a connection.
 pub const MAX_BAD_LOGINS: u32 = 16;

@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
 use tidewater_types::query::Query;
+use tidewater_types::venue::Identity;
 use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
 
 use crate::feeds::SubscriptionId;
@@ -164,7 +165,10 @@ impl Queries {
             };
             match asked.sent_to {
                 Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskShare { id, holder: *holder }),
-                Some(node) => out.send(node, ToExecutor::Query { id, asker: *asker, query: query.clone() }),
+                Some(node) => {
+                    let asker = Identity { sender: *asker, holder: *holder };
+                    out.send(node, ToExecutor::Query { id, asker, query: query.clone() });
+                }
                 None => {}
             }
         }

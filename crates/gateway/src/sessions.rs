@@ -3,10 +3,11 @@
 use std::collections::BTreeSet;
 
 use tidewater_types::client::Reply;
+use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, SenderId};
 
 use crate::Map;
-use crate::limits::{IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US};
+use crate::limits::{IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US, MAX_BAD_LOGINS, MAX_CONNECTIONS, MAX_LOGINS};
 
 /// Connections closed for silence in one turn.
 const TIMEOUTS_PER_TURN: usize = 32;
@@ -22,7 +23,7 @@ pub struct Session {
     pub pending: u32,
     /// Logins under way.
     pub logins: usize,
-    pub bad_logins: u32,
+    bad_logins: u32,
     /// The client has much left to read, so it is sent only what it must have.
     pub congested: bool,
     pub heard_us: Micros,
@@ -33,6 +34,8 @@ pub struct Session {
 pub struct Sessions {
     open: Map<ConnectionId, Session>,
     checks: BTreeSet<(Micros, ConnectionId)>,
+    /// The checks of those on which nobody has logged in, and so the oldest first.
+    strangers: BTreeSet<(Micros, ConnectionId)>,
     pub replies: Vec<(ConnectionId, Reply)>,
     /// Connections that have closed, and may still have subscriptions.
     pub closed: Vec<ConnectionId>,
@@ -56,7 +59,37 @@ impl Sessions {
             check_at_us: now_us + LOGIN_TIMEOUT_US,
         };
         self.checks.insert((session.check_at_us, connection));
+        // It can be refused only if no other stranger is left to give way.
+        let leaver = self.strangers.first().map_or(connection, |&(_, stranger)| stranger);
+        self.strangers.insert((session.check_at_us, connection));
         self.open.insert(connection, session);
+        if self.open.len() > MAX_CONNECTIONS {
+            self.dismiss(leaver, format!("busy: this gateway has {MAX_CONNECTIONS} connections"));
+        }
+    }
+
+    pub fn log_in(&mut self, connection: ConnectionId, Identity { sender, holder }: Identity) {
+        if let Some(session) = self.open.get_mut(&connection) {
+            session.senders.insert(sender, holder);
+            self.strangers.remove(&(session.check_at_us, connection));
+        }
+    }
+
+    /// Whether a queue of `total` logins, `own` of them this connection's, may take another of its. If
+    /// not, the connection ends. The second half of the room is kept for those that ask for little.
+    pub fn admit_login(&mut self, connection: ConnectionId, own: usize, total: usize) -> bool {
+        if total >= if own < 16 { MAX_LOGINS } else { MAX_LOGINS / 2 } {
+            self.dismiss(connection, "busy: too many logins are under way at this gateway");
+        }
+        self.open.contains_key(&connection)
+    }
+
+    pub fn count_bad_signature(&mut self, connection: ConnectionId) {
+        let Some(session) = self.get(connection) else { return };
+        session.bad_logins += 1;
+        if session.bad_logins >= MAX_BAD_LOGINS {
+            self.dismiss(connection, format!("invalid: {MAX_BAD_LOGINS} signatures were bad"));
+        }
     }
 
     pub fn get(&mut self, connection: ConnectionId) -> Option<&mut Session> {
@@ -66,6 +99,7 @@ impl Sessions {
     pub fn close(&mut self, connection: ConnectionId) {
         if let Some(session) = self.open.remove(&connection) {
             self.checks.remove(&(session.check_at_us, connection));
+            self.strangers.remove(&(session.check_at_us, connection));
             self.closed.push(connection);
         }
     }

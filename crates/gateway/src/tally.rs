@@ -29,6 +29,7 @@ pub struct Tally {
     verdicts: [u64; VERDICTS.len()],
     /// For cancels and for orders: outcomes by the first of [`WITHIN_MS`] that they met, or none.
     latencies: [[u64; WITHIN_MS.len() + 1]; 2],
+    latency_sums_us: [Micros; 2],
 }
 
 impl Tally {
@@ -52,7 +53,9 @@ impl Tally {
     pub fn time(&mut self, class: Option<Class>, took_us: Micros) {
         if class.is_some() {
             let bucket = WITHIN_MS.partition_point(|&within_ms| within_ms * 1000 < took_us);
-            self.latencies[usize::from(LaneKind::of(class) == LaneKind::Orders)][bucket] += 1;
+            let kind = usize::from(LaneKind::of(class) == LaneKind::Orders);
+            self.latencies[kind][bucket] += 1;
+            self.latency_sums_us[kind] += took_us;
         }
     }
 
@@ -64,14 +67,19 @@ impl Tally {
         for (verdict, count) in VERDICTS.into_iter().zip(self.verdicts) {
             status.add("gateway_verdicts_total", &[("verdict", verdict)], count as f64);
         }
-        for (class, buckets) in ["cancel", "order"].into_iter().zip(self.latencies) {
+        for (kind, class) in ["cancel", "order"].into_iter().enumerate() {
+            status.add(
+                "gateway_latency_seconds_sum",
+                &[("class", class)],
+                self.latency_sums_us[kind] as f64 / 1e6,
+            );
             let mut total = 0;
-            for (bucket, count) in buckets.into_iter().enumerate() {
+            for (bucket, count) in self.latencies[kind].into_iter().enumerate() {
                 total += count;
-                let within_ms = WITHIN_MS.get(bucket).map_or("+Inf".to_owned(), u64::to_string);
+                let bound_s = WITHIN_MS.get(bucket).map_or(f64::INFINITY, |&ms| ms as f64 / 1e3).to_string();
                 status.add(
-                    "gateway_latency_total",
-                    &[("class", class), ("within_ms", &within_ms)],
+                    "gateway_latency_seconds_bucket",
+                    &[("class", class), ("le", &bound_s)],
                     total as f64,
                 );
             }

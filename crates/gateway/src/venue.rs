@@ -73,6 +73,15 @@ impl Venue {
             .then(|| self.time + (self.lag_us + now.mono_us.saturating_sub(self.time_at_us)) / 1000)
     }
 
+    /// A time that no block sealed so far can bear, even at replicas that are ahead of this gateway's.
+    pub fn beyond_the_present(&self, now: Now) -> UnixMillis {
+        let Some(clock) = self.clock(now) else { return now.wall_ms + self.patience_us / 1000 };
+        // Only the local clock can show a lag that has been there from the start. No executor serves
+        // with a lag above the limit, so a clock that far ahead is wrong.
+        let is_plausible = now.wall_ms <= clock + MAX_LAG_US / 1000;
+        (if is_plausible { clock.max(now.wall_ms) } else { clock }) + self.patience_us / 1000
+    }
+
     /// Blocks come also when the venue is idle, so their absence means no quorum within reach.
     pub fn is_live(&self, now: Now) -> bool {
         self.published > Height(0) && now.mono_us < self.published_at_us + self.outage_us

@@ -54,6 +54,10 @@ pub enum Action {
     /// Registers an agent key that draws on the sender's own share.
     MintAgent {
         public_key: Hex,
+        /// That key's signature of the bytes `tidewater mint v1` and the sender's number, in 4 bytes,
+        /// little-endian.
+        #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
+        proof: Hex<64>,
     },
     Withdraw {
         account: u32,
@@ -179,7 +183,9 @@ impl Action {
             &Self::Revoke { account, agent } => {
                 A::Revoke { account: AccountId(account), agent: SenderId(agent) }
             }
-            Self::MintAgent { public_key } => A::MintAgent { public_key: PublicKey(public_key.0) },
+            Self::MintAgent { public_key, proof } => {
+                A::MintAgent { public_key: PublicKey(public_key.0), proof: Box::new(proof.0) }
+            }
             Self::Withdraw { account, amount } => {
                 A::Withdraw { account: AccountId(*account), amount: amount.money()? }
             }
@@ -231,7 +237,9 @@ impl Action {
                 expires_ms: *expires,
             },
             A::Revoke { account, agent } => Self::Revoke { account: account.0, agent: agent.0 },
-            A::MintAgent { public_key } => Self::MintAgent { public_key: Hex(public_key.0) },
+            A::MintAgent { public_key, proof } => {
+                Self::MintAgent { public_key: Hex(public_key.0), proof: Hex(**proof) }
+            }
             A::Withdraw { account, amount } => {
                 Self::Withdraw { account: account.0, amount: (*amount).into() }
             }

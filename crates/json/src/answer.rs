@@ -175,7 +175,7 @@ impl Answer {
     pub fn describe(answer: &query::Answer, catalog: &Catalog) -> Result<Self> {
         use query::Answer as A;
         Ok(match answer {
-            A::Fate(fate) => Self::Fate { fate: (*fate).into() },
+            A::Fate(fate) => Self::Fate { fate: Fate::describe(*fate, catalog)? },
             A::Markets(markets) => Self::Markets { markets: markets.iter().map(Market::from).collect() },
             A::Book(book) => Self::Book { book: Book::describe(book, catalog)? },
             A::Account(account) => Self::Account { account: Account::describe(account, catalog)? },

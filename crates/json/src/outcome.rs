@@ -2,11 +2,11 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::action::Fingerprint;
-use tidewater_types::query::QueryError;
-use tidewater_types::{self as wire, AccountId, Height, MarketId, Refusal, SenderId, Size, client};
+use tidewater_types::units::Catalog;
+use tidewater_types::{self as wire, AccountId, Height, MarketId, SenderId, Size, client};
 use utoipa::ToSchema;
 
-use crate::{Class, Invalid, Rejection};
+use crate::{Decimal, Problem, Rejection, Result};
 
 /// What the gateway says of one copy of a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -35,17 +35,20 @@ pub struct Outcome {
     pub effect: Effect,
 }
 
-/// What the engine did. An outcome names no market, so its sizes are whole numbers of lots.
+/// What the engine did.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case")]
 pub enum Effect {
+    /// An order traded `filled` at once, and left `resting` on the book.
     Placed {
-        filled_lots: u32,
-        resting_lots: u32,
+        market: String,
+        filled: Decimal,
+        resting: Decimal,
     },
-    /// `lots` is 0 if the order had not run yet, and now never will.
+    /// `size` left the book. If the order had not run yet it now never will, and `market` is null.
     Cancelled {
-        lots: u32,
+        market: Option<String>,
+        size: Decimal,
     },
     /// A cancel-all or a revocation took this many orders off the books.
     Swept {
@@ -87,199 +90,118 @@ pub enum Fate {
     TooOld,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Problem {
-    pub code: ProblemCode,
-    /// For people. Its wording may change.
-    pub message: String,
-    /// Present when the code is `throttled`.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub throttle: Option<Throttle>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(rename_all = "snake_case")]
-pub enum ProblemCode {
-    Throttled,
-    Unavailable,
-    KeyInFuture,
-    NotLoggedIn,
-    Invalid,
-    NotFound,
-    Forbidden,
-    TooOld,
-    Busy,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct Throttle {
-    pub class: Class,
-    /// The holder's current share of that class.
-    pub rate_per_s: u32,
-    pub retry_after_ms: u32,
-}
-
-impl Problem {
-    pub fn new(code: ProblemCode, message: impl ToString) -> Self {
-        Self { code, message: message.to_string(), throttle: None }
-    }
-
-    pub(crate) fn into_query_error(self) -> QueryError {
-        match self.code {
-            ProblemCode::NotFound | ProblemCode::Invalid => QueryError::NotFound,
-            ProblemCode::Forbidden | ProblemCode::NotLoggedIn => QueryError::Forbidden,
-            ProblemCode::TooOld => QueryError::TooOld,
-            ProblemCode::Busy | ProblemCode::Throttled => QueryError::Busy,
-            ProblemCode::Unavailable | ProblemCode::KeyInFuture => QueryError::Unavailable,
-        }
-    }
-}
-
-impl From<Invalid> for Problem {
-    fn from(invalid: Invalid) -> Self {
-        Self::new(ProblemCode::Invalid, invalid)
-    }
-}
-
-impl From<QueryError> for Problem {
-    fn from(error: QueryError) -> Self {
-        let code = match error {
-            QueryError::NotFound => ProblemCode::NotFound,
-            QueryError::Forbidden => ProblemCode::Forbidden,
-            QueryError::TooOld => ProblemCode::TooOld,
-            QueryError::Busy => ProblemCode::Busy,
-            QueryError::Unavailable => ProblemCode::Unavailable,
-        };
-        Self::new(code, error)
-    }
-}
-
-impl From<&Refusal> for Problem {
-    fn from(refusal: &Refusal) -> Self {
-        match *refusal {
-            Refusal::Throttled { class, rate_per_s, retry_after_ms } => Self {
-                throttle: Some(Throttle { class: class.into(), rate_per_s, retry_after_ms }),
-                ..Self::new(ProblemCode::Throttled, refusal)
-            },
-            Refusal::Unavailable => Self::new(ProblemCode::Unavailable, refusal),
-            Refusal::KeyInFuture => Self::new(ProblemCode::KeyInFuture, refusal),
-            Refusal::NotLoggedIn => Self::new(ProblemCode::NotLoggedIn, refusal),
-            Refusal::Invalid(ref why) => Self::new(ProblemCode::Invalid, why),
-        }
-    }
-}
-
-impl From<Problem> for Refusal {
-    fn from(problem: Problem) -> Self {
-        match (problem.code, problem.throttle) {
-            (_, Some(Throttle { class, rate_per_s, retry_after_ms })) => {
-                Self::Throttled { class: class.into(), rate_per_s, retry_after_ms }
-            }
-            (ProblemCode::Unavailable, _) => Self::Unavailable,
-            (ProblemCode::KeyInFuture, _) => Self::KeyInFuture,
-            (ProblemCode::NotLoggedIn, _) => Self::NotLoggedIn,
-            _ => Self::Invalid(problem.message),
-        }
-    }
-}
-
-impl From<&client::Verdict> for Verdict {
-    fn from(verdict: &client::Verdict) -> Self {
+impl Verdict {
+    pub fn describe(verdict: &client::Verdict, catalog: &Catalog) -> Result<Self> {
         use client::Verdict as V;
-        match *verdict {
+        Ok(match *verdict {
             V::Ack => Self::Ack,
-            V::Outcome { outcome, duplicate } => Self::Outcome { outcome: outcome.into(), duplicate },
+            V::Outcome { outcome, duplicate } => {
+                Self::Outcome { outcome: Outcome::describe(outcome, catalog)?, duplicate }
+            }
             V::Refused(ref refusal) => Self::Refused { error: refusal.into() },
             V::InDoubt => Self::InDoubt,
             V::Expired => Self::Expired,
             V::KeyReused => Self::KeyReused,
             V::TooOld => Self::TooOld,
-        }
+        })
+    }
+
+    pub(crate) fn resolve(self, catalog: &Catalog) -> Result<client::Verdict> {
+        use client::Verdict as V;
+        Ok(match self {
+            Self::Ack => V::Ack,
+            Self::Outcome { outcome, duplicate } => {
+                V::Outcome { outcome: outcome.resolve(catalog)?, duplicate }
+            }
+            Self::Refused { error } => V::Refused(error.into()),
+            Self::InDoubt => V::InDoubt,
+            Self::Expired => V::Expired,
+            Self::KeyReused => V::KeyReused,
+            Self::TooOld => V::TooOld,
+        })
     }
 }
 
-impl From<Verdict> for client::Verdict {
-    fn from(verdict: Verdict) -> Self {
-        match verdict {
-            Verdict::Ack => Self::Ack,
-            Verdict::Outcome { outcome, duplicate } => Self::Outcome { outcome: outcome.into(), duplicate },
-            Verdict::Refused { error } => Self::Refused(error.into()),
-            Verdict::InDoubt => Self::InDoubt,
-            Verdict::Expired => Self::Expired,
-            Verdict::KeyReused => Self::KeyReused,
-            Verdict::TooOld => Self::TooOld,
-        }
+impl Outcome {
+    pub fn describe(outcome: wire::Outcome, catalog: &Catalog) -> Result<Self> {
+        Ok(Self { height: outcome.height.0, effect: Effect::describe(outcome.effect, catalog)? })
+    }
+
+    fn resolve(self, catalog: &Catalog) -> Result<wire::Outcome> {
+        Ok(wire::Outcome { height: Height(self.height), effect: self.effect.resolve(catalog)? })
     }
 }
 
-impl From<wire::Outcome> for Outcome {
-    fn from(outcome: wire::Outcome) -> Self {
-        Self { height: outcome.height.0, effect: outcome.effect.into() }
-    }
-}
-
-impl From<Outcome> for wire::Outcome {
-    fn from(outcome: Outcome) -> Self {
-        Self { height: Height(outcome.height), effect: outcome.effect.into() }
-    }
-}
-
-impl From<wire::Effect> for Effect {
-    fn from(effect: wire::Effect) -> Self {
+impl Effect {
+    pub(crate) fn describe(effect: wire::Effect, catalog: &Catalog) -> Result<Self> {
         use wire::Effect as E;
-        match effect {
-            E::Placed { filled, resting } => Self::Placed { filled_lots: filled.0, resting_lots: resting.0 },
-            E::Cancelled { size } => Self::Cancelled { lots: size.0 },
+        let decimal = |market, size: Size| catalog.spec(market).map(|spec| Decimal(spec.format_lots(size.0)));
+        Ok(match effect {
+            E::Placed { market, filled, resting } => Self::Placed {
+                market: catalog.symbol(market)?,
+                filled: decimal(market, filled)?,
+                resting: decimal(market, resting)?,
+            },
+            E::Cancelled { market: Some(market), size } => {
+                Self::Cancelled { market: Some(catalog.symbol(market)?), size: decimal(market, size)? }
+            }
+            E::Cancelled { market: None, .. } => Self::Cancelled { market: None, size: Decimal("0".into()) },
             E::Swept { orders } => Self::Swept { orders },
             E::Registered { sender } => Self::Registered { sender: sender.0 },
             E::Opened { account } => Self::Opened { account: account.0 },
             E::Listed { market } => Self::Listed { market_id: market.0 },
             E::Done => Self::Done,
             E::Rejected(reason) => Self::Rejected { reason: reason.into(), message: reason.to_string() },
-        }
+        })
     }
-}
 
-impl From<Effect> for wire::Effect {
-    fn from(effect: Effect) -> Self {
-        match effect {
-            Effect::Placed { filled_lots, resting_lots } => {
-                Self::Placed { filled: Size(filled_lots), resting: Size(resting_lots) }
+    fn resolve(self, catalog: &Catalog) -> Result<wire::Effect> {
+        use wire::Effect as E;
+        let lots = |market, size: Decimal| catalog.spec(market)?.parse_size(&size.0);
+        Ok(match self {
+            Self::Placed { market, filled, resting } => {
+                let market = catalog.id(&market)?;
+                E::Placed { market, filled: lots(market, filled)?, resting: lots(market, resting)? }
             }
-            Effect::Cancelled { lots } => Self::Cancelled { size: Size(lots) },
-            Effect::Swept { orders } => Self::Swept { orders },
-            Effect::Registered { sender } => Self::Registered { sender: SenderId(sender) },
-            Effect::Opened { account } => Self::Opened { account: AccountId(account) },
-            Effect::Listed { market_id } => Self::Listed { market: MarketId(market_id) },
-            Effect::Done => Self::Done,
-            Effect::Rejected { reason, .. } => Self::Rejected(reason.into()),
-        }
+            Self::Cancelled { market: Some(market), size } => {
+                let market = catalog.id(&market)?;
+                E::Cancelled { market: Some(market), size: lots(market, size)? }
+            }
+            Self::Cancelled { market: None, .. } => E::Cancelled { market: None, size: Size(0) },
+            Self::Swept { orders } => E::Swept { orders },
+            Self::Registered { sender } => E::Registered { sender: SenderId(sender) },
+            Self::Opened { account } => E::Opened { account: AccountId(account) },
+            Self::Listed { market_id } => E::Listed { market: MarketId(market_id) },
+            Self::Done => E::Done,
+            Self::Rejected { reason, .. } => E::Rejected(reason.into()),
+        })
     }
 }
 
-impl From<wire::Fate> for Fate {
-    fn from(fate: wire::Fate) -> Self {
+impl Fate {
+    pub(crate) fn describe(fate: wire::Fate, catalog: &Catalog) -> Result<Self> {
         use wire::Fate as F;
-        match fate {
-            F::Ran { content, outcome } => Self::Ran { fingerprint: content.0, outcome: outcome.into() },
+        Ok(match fate {
+            F::Ran { content, outcome } => {
+                Self::Ran { fingerprint: content.0, outcome: Outcome::describe(outcome, catalog)? }
+            }
             F::Committed { content } => Self::Committed { fingerprint: content.0 },
             F::Unseen => Self::Unseen,
             F::NeverRan => Self::NeverRan,
             F::TooOld => Self::TooOld,
-        }
+        })
     }
-}
 
-impl From<Fate> for wire::Fate {
-    fn from(fate: Fate) -> Self {
-        match fate {
-            Fate::Ran { fingerprint, outcome } => {
-                Self::Ran { content: Fingerprint(fingerprint), outcome: outcome.into() }
+    pub(crate) fn resolve(self, catalog: &Catalog) -> Result<wire::Fate> {
+        use wire::Fate as F;
+        Ok(match self {
+            Self::Ran { fingerprint, outcome } => {
+                F::Ran { content: Fingerprint(fingerprint), outcome: outcome.resolve(catalog)? }
             }
-            Fate::Committed { fingerprint } => Self::Committed { content: Fingerprint(fingerprint) },
-            Fate::Unseen => Self::Unseen,
-            Fate::NeverRan => Self::NeverRan,
-            Fate::TooOld => Self::TooOld,
-        }
+            Self::Committed { fingerprint } => F::Committed { content: Fingerprint(fingerprint) },
+            Self::Unseen => F::Unseen,
+            Self::NeverRan => F::NeverRan,
+            Self::TooOld => F::TooOld,
+        })
     }
 }

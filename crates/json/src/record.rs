@@ -202,7 +202,13 @@ impl Record {
                     described => Some(described?),
                 };
                 let (sender, account) = (entry.sender.0, account.map(|account| account.0));
-                Self::Ran { sender, key: Key(entry.key), action, account, effect: effect.into() }
+                Self::Ran {
+                    sender,
+                    key: Key(entry.key),
+                    action,
+                    account,
+                    effect: Effect::describe(effect, catalog)?,
+                }
             }
             R::Duplicate { sender, key } => Self::Duplicate { sender: sender.0, key: Key(key) },
             R::Expired { sender, key } => Self::Expired { sender: sender.0, key: Key(key) },

@@ -135,7 +135,7 @@ impl Reply {
                 Self::LoginFailed { public_key: Hex(public_key.0), reason: reason.clone() }
             }
             R::Copy { id, arrived, ref verdict } => {
-                Self::Copy { id, arrived: arrived.0, verdict: verdict.into() }
+                Self::Copy { id, arrived: arrived.0, verdict: Verdict::describe(verdict, catalog)? }
             }
             R::Answer { id, ref answer } => Self::Answer { id, answer: Answer::describe(answer, catalog)? },
             R::Feed { id, height, ref update } => {
@@ -169,11 +169,11 @@ impl Reply {
                 R::LoginFailed { public_key: PublicKey(public_key.0), reason }
             }
             Self::Copy { id, arrived, verdict } => {
-                R::Copy { id, arrived: Height(arrived), verdict: verdict.into() }
+                R::Copy { id, arrived: Height(arrived), verdict: verdict.resolve(catalog)? }
             }
             Self::Answer { id, answer } => {
                 let answer = match answer {
-                    Answer::Fate { fate } => query::Answer::Fate(fate.into()),
+                    Answer::Fate { fate } => query::Answer::Fate(fate.resolve(catalog)?),
                     Answer::Book { book } => query::Answer::Book(book.resolve(catalog)?),
                     Answer::Header { header } => query::Answer::Header(header.into()),
                     Answer::Error { error } => query::Answer::Error(error.into_query_error()),

@@ -14,7 +14,8 @@ const DEFAULT_DEPTH: u16 = 20;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Request {
-    /// `signature` is Ed25519 over the bytes `tidewater login v1` and then the hello's challenge.
+    /// `signature` is Ed25519 over the bytes `tidewater login v1`, the hello's challenge, and the SHA-256
+    /// hash of the gateway's TLS certificate in DER.
     Login {
         public_key: Hex,
         #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]

@@ -126,6 +126,8 @@ proptest! {
 
     #[test]
     fn replies_survive_the_round_trip(reply in decoded::<client::Reply>((0..=8).collect())) {
+        // The engine gives no size without a market.
+        prop_assume!(!format!("{reply:?}").contains("market: None") || format!("{reply:?}").contains("market: None, size: Size(0)"));
         let topic = Some(client::Topic::Book(MarketId(1)));
         let Ok(described) = Reply::describe(&reply, topic, &catalog()) else { return Ok(()) };
         let read: Reply = serde_json::from_str(&serde_json::to_string(&described).unwrap()).unwrap();

@@ -10,7 +10,7 @@ use crate::Sample;
 use crate::sample::label;
 
 const LISTED_HOLDERS: usize = 12;
-const LATENCY: &str = "gateway_latency_total";
+const LATENCY: &str = "gateway_latency_seconds_bucket";
 
 #[derive(Clone, Debug, Serialize)]
 pub struct ClassLoad {
@@ -64,10 +64,10 @@ pub(crate) fn busiest(now: &Sample) -> Vec<HolderLoad> {
 pub(crate) fn latency(before: &Sample, now: &Sample, class: &str) -> Latency {
     let filter = [("class", class)];
     let bounds: BTreeSet<&str> =
-        now.metrics(LATENCY, &filter).filter_map(|(_, it)| label(it, "within_ms")).collect();
+        now.metrics(LATENCY, &filter).filter_map(|(_, it)| label(it, "le")).collect();
     let bucket = |bound: &str| {
-        let count = now.rate_per_s(before, LATENCY, &[("class", class), ("within_ms", bound)]);
-        Some((bound.parse::<f64>().ok()?.min(f64::MAX), count))
+        let count = now.rate_per_s(before, LATENCY, &[("class", class), ("le", bound)]);
+        Some(((bound.parse::<f64>().ok()? * 1e3).min(f64::MAX), count))
     };
     let buckets: Vec<(f64, f64)> = bounds.into_iter().filter_map(bucket).collect();
     let total = buckets.iter().map(|&(_, count)| count).fold(0.0, f64::max);

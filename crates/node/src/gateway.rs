@@ -27,7 +27,9 @@ const MAX_MARK_DELAY_US: Micros = 20_000;
 pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> anyhow::Result<()> {
     let config = &cluster.gateways[usize::from(id.0)];
     let tls = tls::gateway_config(&cluster.folder, id)?;
-    let mut gateway = Gateway::new(id, config.home, config.follower, cluster.layout(), rand::random());
+    let certificate = tls::gateway_certificate_hash(&cluster.folder, id)?;
+    let mut gateway =
+        Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
 
     let wake = driver.net.waker();
     let arrivals = doorman::spawn(listen(config.clients.resolve()?)?, tls.clone(), wake.clone())?;
@@ -35,7 +37,8 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
     let pool = Pool::spawn(&wake)?;
     let (bridge, port) = tidewater_bridge::new(move || wake());
     let mut bridged = Bridged::new(port);
-    let _api = tidewater_api::serve(TcpListener::from(listen(config.http.resolve()?)?), tls, bridge)?;
+    let _api =
+        tidewater_api::serve(TcpListener::from(listen(config.http.resolve()?)?), tls, certificate, bridge)?;
 
     let (mut deadline_us, mut caught_up_us) = (0, 0);
     loop {

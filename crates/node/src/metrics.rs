@@ -40,9 +40,39 @@ pub(crate) fn encode(reports: &[Report]) -> String {
     page
 }
 
+impl Families {
+    fn encode_histogram(
+        &self,
+        name: &str,
+        sums: &[(Labels, f64)],
+        encoder: &mut DescriptorEncoder,
+    ) -> fmt::Result {
+        let help = name.replace('_', " ");
+        let mut family = encoder.encode_descriptor(name, &help, None, MetricType::Histogram)?;
+        for (labels, sum) in sums {
+            let (mut buckets, mut count) = (Vec::new(), 0);
+            for (its_labels, within) in self.0.get(&format!("{name}_bucket")).into_iter().flatten() {
+                let Some([(_, bound)]) = its_labels.strip_prefix(&labels[..]) else { continue };
+                // The library wants each bucket's own count, and `f64::MAX` for the last bound.
+                let bound = bound.parse::<f64>().map_err(|_| fmt::Error)?.min(f64::MAX);
+                buckets.push((bound, *within as u64 - count));
+                count = *within as u64;
+            }
+            family.encode_family(labels)?.encode_histogram::<Labels>(*sum, count, &buckets, None)?;
+        }
+        Ok(())
+    }
+}
+
 impl Collector for Families {
     fn encode(&self, mut encoder: DescriptorEncoder) -> fmt::Result {
         for (name, samples) in &self.0 {
+            if let Some(name) = name.strip_suffix("_sum") {
+                self.encode_histogram(name, samples, &mut encoder)?;
+            }
+            if name.ends_with("_sum") || name.ends_with("_bucket") {
+                continue;
+            }
             let counter = name.strip_suffix("_total");
             let kind = if counter.is_some() { MetricType::Counter } else { MetricType::Gauge };
             let name = counter.unwrap_or(name);

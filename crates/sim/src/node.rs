@@ -146,7 +146,9 @@ impl Node {
             }
             NodeId::Gateway(id) => {
                 let follower = (id.0 < scenario.followers).then_some(FollowerId(id.0));
-                Program::Gateway(Gateway::new(id, self.site, follower, layout, random.random()).into())
+                Program::Gateway(
+                    Gateway::new(id, self.site, follower, layout, Default::default(), random.random()).into(),
+                )
             }
         });
         Ok(())

@@ -94,6 +94,8 @@ pub enum Action {
     /// Registers an agent key that draws on the sender's own share.
     MintAgent {
         public_key: PublicKey,
+        /// That key's signature of [`mint_message`](crate::client::mint_message), which gateways check.
+        proof: Box<[u8; 64]>,
     },
     Withdraw {
         account: AccountId,

@@ -4,6 +4,7 @@
 //! connection, each by signing [`login_message`].
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use sha2::{Digest, Sha256};
 
 use crate::block::{Block, BlockHeader, Record};
 use crate::query::{Answer, BookView, Query, QueryError};
@@ -17,9 +18,25 @@ pub const PROTOCOL_VERSION: u16 = 1;
 /// The longest frame that a client may send.
 pub const MAX_REQUEST_BYTES: usize = 16 * 1024;
 
-/// What a sender signs with Ed25519 to log in.
-pub fn login_message(challenge: &[u8; 32]) -> Vec<u8> {
-    [b"tidewater login v1".as_slice(), challenge].concat()
+/// The SHA-256 hash of the certificate that a gateway shows in the TLS handshake.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct CertificateHash(pub [u8; 32]);
+
+impl CertificateHash {
+    pub fn of(der: &[u8]) -> Self {
+        Self(Sha256::digest(der).into())
+    }
+}
+
+/// What a sender signs with Ed25519 to log in. A server that passes on another's challenge cannot show
+/// that one's certificate, so the signature is of no use to it.
+pub fn login_message(challenge: &[u8; 32], certificate: CertificateHash) -> Vec<u8> {
+    [b"tidewater login v1".as_slice(), challenge, &certificate.0].concat()
+}
+
+/// What a new agent key signs to let `minter`, and nobody else, register it.
+pub fn mint_message(minter: SenderId) -> Vec<u8> {
+    [b"tidewater mint v1".as_slice(), &minter.0.to_le_bytes()].concat()
 }
 
 /// Appends one frame to `buffer`.

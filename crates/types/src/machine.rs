@@ -93,7 +93,8 @@ pub struct Status {
     pub hashes: Vec<(Height, String)>,
 }
 
-/// A counter if its name ends in `_total`, otherwise a gauge.
+/// A counter if its name ends in `_total`. A histogram is `NAME_sum` and, in rising order, each
+/// `NAME_bucket`, whose last label is its bound `le`. Anything else is a gauge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Metric {
     pub name: String,

@@ -18,11 +18,14 @@ pub struct Outcome {
 pub enum Effect {
     /// An order traded `filled` at once and left `resting` on the book. Either may be 0.
     Placed {
+        market: MarketId,
         filled: Size,
         resting: Size,
     },
-    /// A cancel succeeded. `size` left the book; it is 0 if the order had not run yet, and now never will.
+    /// A cancel succeeded. `size` left the book of `market`. If the order had not run yet, it now never
+    /// will: then there is no market, and the size is 0.
     Cancelled {
+        market: Option<MarketId>,
         size: Size,
     },
     /// A cancel-all or a revocation succeeded and took this many orders off the books.

@@ -197,7 +197,7 @@ pub enum ToExecutor {
     LookUp(Vec<(SenderId, Key)>),
     Query {
         id: u64,
-        asker: SenderId,
+        asker: Identity,
         query: Query,
     },
     /// Send every whole block from this height on, or stop.
@@ -286,7 +286,11 @@ pub enum ToGateway {
         height: Height,
         time: UnixMillis,
     },
-    Identified(Vec<(PublicKey, Option<Identity>)>),
+    /// Whose keys these were, as of a block that was sealed at `time`.
+    Identified {
+        time: UnixMillis,
+        keys: Vec<(PublicKey, Option<Identity>)>,
+    },
     Fates(Vec<Notice>),
     Answer {
         id: u64,

@@ -4,6 +4,7 @@ use std::process::ExitCode;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
+use tidewater_config::keys;
 use tidewater_json::{self as json, Action, Decimal, SelfTrade, Side, TimeInForce};
 use tidewater_types::Key;
 
@@ -82,8 +83,8 @@ pub enum Command {
     },
     /// Register an agent key that draws on your own share
     MintAgent {
-        /// 64 hex digits, or the name of a key file
-        public_key: String,
+        /// The name of its key file, or a path that ends in .key
+        agent: String,
         #[command(flatten)]
         sending: Sending,
     },
@@ -201,8 +202,9 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
         Command::Revoke { agent, on, .. } => {
             Action::Revoke { account: on.account, agent: session.sender_number(&agent).await? }
         }
-        Command::MintAgent { public_key, .. } => {
-            Action::MintAgent { public_key: session.venue.dir.public_key(&public_key)? }
+        Command::MintAgent { agent, .. } => {
+            let mint = keys::mint(&keys::read(&session.venue.dir.key_file(&agent))?, session.sender.id());
+            Action::describe(&mint, &Default::default())?
         }
         Command::Withdraw { amount, on, .. } => {
             Action::Withdraw { account: on.account, amount: Decimal(amount) }

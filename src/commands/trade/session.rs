@@ -10,7 +10,7 @@ use tidewater_client::{Client, Failure, Options, Sender};
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_json as json;
 use tidewater_types::units::Catalog;
-use tidewater_types::{Action, Effect, Key, PublicKey};
+use tidewater_types::{Effect, Key, Outcome, PublicKey};
 
 use crate::commands::table::print;
 
@@ -119,18 +119,7 @@ impl Session {
 
     /// Sends a message and prints its fate. The exit code is 0 if it did what was asked.
     pub async fn send(&self, action: json::Action, key: Option<Key>) -> anyhow::Result<ExitCode> {
-        let (action, spec) = self
-            .translate(|catalog| {
-                let action = action.resolve(catalog)?;
-                let spec = match &action {
-                    Action::Place(order) | Action::Replace { order, .. } => {
-                        Some(catalog.spec(order.market)?.clone())
-                    }
-                    _ => None,
-                };
-                Ok((action, spec))
-            })
-            .await?;
+        let action = self.translate(|catalog| action.resolve(catalog)).await?;
         let pending = match key {
             Some(key) => self.sender.resubmit(key, action).await,
             None => self.sender.submit(action).await,
@@ -141,34 +130,38 @@ impl Session {
             print(format_args!("key {}", key.0))?;
         }
         let fate = pending.await;
-        match (&fate, self.venue.json) {
-            (Ok(outcome), true) => print(json!({ "key": key, "outcome": json::Outcome::from(*outcome) })),
-            (Err(failure), true) => print(json!({ "key": key, "failure": failure.to_string() })),
-            (Ok(outcome), false) => {
-                let size = |lots| {
-                    spec.as_ref().map_or_else(|| format!("{lots} lots"), |spec| spec.format_lots(lots))
-                };
-                print(format_args!("block {}: {}", outcome.height, explain(&outcome.effect.into(), size)))
-            }
-            (Err(failure), false) => print(failure),
-        }?;
+        match &fate {
+            Ok(outcome) => self.print_outcome(key, *outcome).await?,
+            Err(failure) if self.venue.json => print(json!({ "key": key, "failure": failure.to_string() }))?,
+            Err(failure) => print(failure)?,
+        }
         Ok(match fate {
             Ok(outcome) if !matches!(outcome.effect, Effect::Rejected(_)) => ExitCode::SUCCESS,
             Err(Failure::Unknown) => ExitCode::from(UNKNOWN_FATE),
             _ => ExitCode::FAILURE,
         })
     }
+
+    async fn print_outcome(&self, key: json::Key, outcome: Outcome) -> anyhow::Result<()> {
+        match self.translate(|catalog| json::Outcome::describe(outcome, catalog)).await {
+            Ok(outcome) if self.venue.json => print(json!({ "key": key, "outcome": outcome }))?,
+            Ok(outcome) => print(format_args!("block {}: {}", outcome.height, explain(&outcome.effect)))?,
+            // Not an error, whose exit code would say that nothing was sent.
+            Err(error) => {
+                eprintln!("{} ran in block {}, and its sizes cannot be shown: {error}", key.0, outcome.height)
+            }
+        }
+        Ok(())
+    }
 }
 
-/// An effect in words. `size` puts a number of lots in words.
-pub fn explain(effect: &json::Effect, size: impl Fn(u32) -> String) -> String {
+/// An effect in words.
+pub fn explain(effect: &json::Effect) -> String {
     use json::Effect as E;
     match *effect {
-        E::Placed { filled_lots, resting_lots } => {
-            format!("filled {}, resting {}", size(filled_lots), size(resting_lots))
-        }
-        E::Cancelled { lots: 0 } => "cancelled: that order had not run, and now never will".into(),
-        E::Cancelled { lots } => format!("cancelled {}", size(lots)),
+        E::Placed { ref filled, ref resting, .. } => format!("filled {}, resting {}", filled.0, resting.0),
+        E::Cancelled { market: None, .. } => "cancelled: that order had not run, and now never will".into(),
+        E::Cancelled { market: Some(ref market), ref size } => format!("cancelled {} {market}", size.0),
         E::Swept { orders } => format!("done; orders cancelled: {orders}"),
         E::Registered { sender } => format!("registered as sender {sender}"),
         E::Opened { account } => format!("opened account {account}"),

@@ -13,11 +13,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
     match answer {
         Answer::Fate { fate } => print(match fate {
             Fate::Ran { outcome, .. } => {
-                format!(
-                    "block {}: {}",
-                    outcome.height,
-                    explain(&outcome.effect, |lots| format!("{lots} lots"))
-                )
+                format!("block {}: {}", outcome.height, explain(&outcome.effect))
             }
             Fate::Committed { .. } => "committed: it runs when its block is sealed".into(),
             Fate::Unseen => "not seen so far: it may still run".into(),

@@ -4,4 +4,4 @@ mod venue;
 mod web;
 
 pub use venue::{ALICE, BOB, MARK, Venue, order};
-pub use web::{Http, WebSocket, dial, login_request};
+pub use web::{Http, WebSocket, certificate_hash, dial, login_request};

@@ -9,6 +9,8 @@ use hyper::{Request, Response};
 use hyper_util::rt::TokioIo;
 use serde_json::{Value, json};
 use tidewater_config::{Address, tls};
+use tidewater_types::GatewayId;
+use tidewater_types::client::CertificateHash;
 use tokio::net::TcpStream;
 use tokio_rustls::TlsConnector;
 use tokio_rustls::client::TlsStream;
@@ -27,10 +29,14 @@ async fn dial_api(venue: &Venue) -> TlsStream<TcpStream> {
     dial(venue, &venue.cluster.file().gateways[0].http).await
 }
 
+pub fn certificate_hash(venue: &Venue) -> CertificateHash {
+    tls::gateway_certificate_hash(&venue.cluster.file().folder, GatewayId(0)).unwrap()
+}
+
 /// The fields that a login has on both HTTP and WebSocket.
-pub fn login_request(key: &SigningKey, challenge: &Value) -> Value {
-    let message =
-        [b"tidewater login v1".to_vec(), hex::decode(challenge.as_str().unwrap()).unwrap()].concat();
+pub fn login_request(venue: &Venue, key: &SigningKey, challenge: &Value) -> Value {
+    let challenge = hex::decode(challenge.as_str().unwrap()).unwrap();
+    let message = [b"tidewater login v1", &challenge[..], &certificate_hash(venue).0].concat();
     json!({ "public_key": hex::encode(key.verifying_key()), "signature": hex::encode(key.sign(&message).to_bytes()) })
 }
 
@@ -49,7 +55,7 @@ impl Http {
     pub async fn login(venue: &Venue, name: &str) -> Self {
         let mut http = Self::connect(venue).await;
         let challenge = http.post("/v1/challenge", "").await.1["challenge"].take();
-        let mut login = login_request(&venue.key(name), &challenge);
+        let mut login = login_request(venue, &venue.key(name), &challenge);
         login["challenge"] = challenge;
         http.token = http.post("/v1/login", login).await.1["token"].as_str().unwrap().into();
         http
@@ -94,7 +100,7 @@ impl WebSocket {
 
     pub async fn login(venue: &Venue, name: &str) -> Self {
         let (mut socket, hello) = Self::connect(venue).await;
-        let mut login = login_request(&venue.key(name), &hello["challenge"]);
+        let mut login = login_request(venue, &venue.key(name), &hello["challenge"]);
         login["type"] = "login".into();
         socket.sender = socket.call(login).await["sender"].take();
         socket

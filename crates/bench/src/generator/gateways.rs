@@ -16,7 +16,7 @@ use mio::Token;
 use tidewater_config::{keys, tls};
 use tidewater_net::{Readiness, TlsStream};
 use tidewater_types::block::BlockHeader;
-use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, login_message};
+use tidewater_types::client::{CertificateHash, PROTOCOL_VERSION, Reply, Request, login_message};
 use tidewater_types::units::Catalog;
 use tidewater_types::{GatewayId, Height};
 use tidewater_workload::Api;
@@ -164,8 +164,10 @@ impl Gateways {
                     Reply::Hello { version, challenge, height, .. } => {
                         ensure!(version == PROTOCOL_VERSION, "it speaks version {version}");
                         self.saw(id, height);
+                        let shown = link.stream.peer_certificate().context("it showed no certificate")?;
+                        let message = login_message(&challenge, CertificateHash::of(shown));
                         for signer in &route.signers {
-                            link.send(&self.login(signer, &challenge));
+                            link.send(&self.login(signer, &message));
                         }
                     }
                     Reply::LoggedIn { .. } => awaited -= 1,
@@ -177,9 +179,9 @@ impl Gateways {
         Ok(link)
     }
 
-    fn login(&self, signer: &Signer, challenge: &[u8; 32]) -> Request {
+    fn login(&self, signer: &Signer, message: &[u8]) -> Request {
         let key = self.roster.secret.key(signer.number);
-        let signature = key.sign(&login_message(challenge)).to_bytes();
+        let signature = key.sign(message).to_bytes();
         Request::Login { version: PROTOCOL_VERSION, public_key: keys::public(&key), signature }
     }
 }

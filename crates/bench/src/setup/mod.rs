@@ -167,9 +167,9 @@ impl Setup<'_> {
         let keys = self.new_keys(minters.iter().map(wanted).sum()).await?;
         let mut unused = keys.iter();
         let tasks = minters.iter().map(|member| {
-            let keys = unused.by_ref().take(wanted(member));
-            let mints = keys.map(|&(_, public_key)| Action::MintAgent { public_key });
-            (senders[population.number(*member) as usize][0], mints.collect())
+            let minter = senders[population.number(*member) as usize][0];
+            let mint = |&(number, _): &_| keys::mint(&self.secret.key(number), minter.identity.sender);
+            (minter, unused.by_ref().take(wanted(member)).map(mint).collect())
         });
         let agents = extract(self.act(tasks.collect()).await?, registered)?;
         let mut minted = keys.iter().zip(agents);

@@ -83,7 +83,7 @@ impl Orders<'_> {
     fn ran(&mut self, entry: &Entry, effect: Effect, position: Position) -> io::Result<()> {
         let (sender, height) = (entry.sender, self.height);
         match (&entry.action, effect) {
-            (&Action::Cancel { order }, Effect::Cancelled { size }) => {
+            (&Action::Cancel { order }, Effect::Cancelled { size, .. }) => {
                 let order = OrderRef { sender, key: order };
                 match self.remove(order) {
                     None => self.by_key.file(order, Evidence::CancelledUnseen { position })?,
@@ -113,7 +113,7 @@ impl Orders<'_> {
                 let newest = self.sweeps.entry(sender).or_default().entry((account, market)).or_default();
                 *newest = (entry.key, height).max(*newest);
             }
-            (action, Effect::Placed { filled, resting: Size(size) }) => {
+            (action, Effect::Placed { filled, resting: Size(size), .. }) => {
                 let Some(order) = order_of(action) else { return Ok(()) };
                 let resting = Resting { account: order.account, market: order.market, size };
                 self.check_authority(name(entry), order.account);

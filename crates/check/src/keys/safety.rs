@@ -66,8 +66,7 @@ impl Case<'_> {
 
     fn cancel_missed(&self, ran: Execution) -> Option<&'static str> {
         let cancelled = self.cancelled?;
-        let live =
-            matches!(ran.outcome.effect, Effect::Placed { filled, resting } if filled.0 > 0 || resting.0 > 0);
+        let live = matches!(ran.outcome.effect, Effect::Placed { filled, resting, .. } if filled.0 > 0 || resting.0 > 0);
         (live && ran.position > cancelled).then_some("rested or filled after its cancel succeeded")
     }
 }

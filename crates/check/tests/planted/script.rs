@@ -24,7 +24,7 @@ pub const AGENT: SenderId = SenderId(4);
 /// The only sender of the group that is marked as served.
 pub const QUIET: SenderId = SenderId(5);
 pub const ACCOUNTS: [AccountId; 2] = [AccountId(0), AccountId(1)];
-pub const RESTS: Effect = Effect::Placed { filled: Size(0), resting: Size(1) };
+pub const RESTS: Effect = Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(1) };
 pub const THROTTLED: Verdict =
     Verdict::Refused(Refusal::Throttled { class: Class::Cancel, rate_per_s: 1, retry_after_ms: 1 });
 const DEPOSIT: i128 = 1_000_000;
@@ -217,7 +217,12 @@ impl Script {
             taker: taking,
         };
         self.record(next(at_us), Record::Fill(fill));
-        self.run_in(next(at_us), at_us, &taker, Effect::Placed { filled: Size(1), resting: Size(0) });
+        self.run_in(
+            next(at_us),
+            at_us,
+            &taker,
+            Effect::Placed { market: MarketId(0), filled: Size(1), resting: Size(0) },
+        );
         self.audit.fees.0 += 3;
         self.audit.accounts[1].0.0 -= 3;
         for ((_, positions), lots) in self.audit.accounts.iter_mut().zip([-1, 1]) {

@@ -6,7 +6,7 @@ use tidewater_types::*;
 use crate::script::*;
 
 const T: Micros = 1000 * MS;
-const DONE: Effect = Effect::Cancelled { size: Size(0) };
+const DONE: Effect = Effect::Cancelled { market: None, size: Size(0) };
 const UNAVAILABLE: Verdict = Verdict::Refused(Refusal::Unavailable);
 
 fn burst(script: &mut Script, at_us: Micros, sender: SenderId, copies: u64) {

@@ -269,7 +269,10 @@ impl Traffic {
                 (owner, Action::Grant { account, agent, markets, expires: self.maybe(Self::time) })
             }
             31 => (owner, Action::Revoke { account, agent }),
-            32 => (trader, Action::MintAgent { public_key: public_key(self.number(20)) }),
+            32 => (
+                trader,
+                Action::MintAgent { public_key: public_key(self.number(20)), proof: Box::new([0; 64]) },
+            ),
             33..35 => {
                 let usual = self.money();
                 (

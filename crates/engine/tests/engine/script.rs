@@ -157,10 +157,10 @@ impl Script {
             Record::Ran { ref entry, effect, .. } => {
                 let label = self.labels.get(&entry.key)?;
                 match effect {
-                    Effect::Placed { filled, resting } => {
+                    Effect::Placed { filled, resting, .. } => {
                         format!("{label}: filled {filled}, resting {resting}")
                     }
-                    Effect::Cancelled { size } => format!("{label}: cancelled {size}"),
+                    Effect::Cancelled { size, .. } => format!("{label}: cancelled {size}"),
                     Effect::Swept { orders } => format!("{label}: swept {orders}"),
                     _ => format!("{label}: done"),
                 }

@@ -73,7 +73,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "d2b4b228dde26e9232f90433cf67bc49bf6586f314640633784fde9da73a0caa"
+        "ad672ed7da28acd8cf3abf43c168fb59a26012506772275a865adbb6a1c8d58b"
     );
 }
 
@@ -119,7 +119,10 @@ fn writes_to_shared_pages_reach_the_engine_and_not_the_snapshot() {
         held.push((bytes(&snapshot), snapshot));
         for (n, &order) in keys.iter().enumerate().skip(round).step_by(60) {
             let key = venue.send(sender, Action::Cancel { order });
-            assert_eq!(venue.effect(sender, key), Effect::Cancelled { size: Size(1) });
+            assert_eq!(
+                venue.effect(sender, key),
+                Effect::Cancelled { market: Some(tidewater_types::MarketId(0)), size: Size(1) }
+            );
             venue.send(sender, place(n));
         }
         venue.seal();

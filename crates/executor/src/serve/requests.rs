@@ -9,6 +9,7 @@ use std::ops::Bound;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
 use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Key, Micros, NodeId, PublicKey, SenderId};
 
 use super::Reader;
@@ -97,8 +98,8 @@ impl Requests {
         self.look_ups.extend(from, keys, MOST_KEYS);
     }
 
-    pub fn query(&mut self, from: NodeId, id: u64, asker: SenderId, query: Query, out: &mut Outbox) {
-        if self.queries.extend(from, [(id, asker, query)], MOST_QUERIES) == 0 {
+    pub fn query(&mut self, from: NodeId, id: u64, asker: Identity, query: Query, out: &mut Outbox) {
+        if self.queries.extend(from, [(id, asker.sender, query)], MOST_QUERIES) == 0 {
             refuse(from, id, QueryError::Busy, out);
         }
     }
@@ -120,8 +121,8 @@ impl Requests {
     /// Answers some, and returns when to call again.
     pub fn poll(&mut self, reader: &Reader, out: &mut Outbox) -> Micros {
         self.logins.serve(|gateway, keys| {
-            let identities = keys.into_iter().map(|key| (key, reader.engine.identify(&key))).collect();
-            out.send(gateway, ToGateway::Identified(identities));
+            let keys = keys.into_iter().map(|key| (key, reader.engine.identify(&key))).collect();
+            out.send(gateway, ToGateway::Identified { time: reader.engine.header().time, keys });
         });
         self.look_ups.serve(|gateway, keys| {
             let (old, recent): (Vec<Notice>, Vec<Notice>) = (keys.into_iter())

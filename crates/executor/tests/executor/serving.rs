@@ -6,7 +6,7 @@ use tidewater_types::peer::{ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 
-use crate::venue::{ALICE, ALICE_KEY, BOB};
+use crate::venue::{ALICE, ALICE_KEY, BOB, holder};
 use crate::world::{World, executor};
 
 const NODE: NodeId = executor(0);
@@ -39,7 +39,9 @@ fn nothing_is_answered_until_the_primary_is_active() {
 
     world.active = true;
     world.wait_ms(2);
-    let [ToGateway::Identified(identities)] = &world.take_inbox()[..] else { panic!("no identity") };
+    let [ToGateway::Identified { keys: identities, .. }] = &world.take_inbox()[..] else {
+        panic!("no identity")
+    };
     assert_eq!(identities[0].1.unwrap().sender, ALICE);
 }
 
@@ -80,8 +82,9 @@ fn private_history_is_for_its_owner() {
 fn a_flood_of_queries_waits_or_is_refused_while_trading_goes_on() {
     let mut world = World::with_venue(1, Retention::default());
     world.inbox.clear();
-    (0..20_000)
-        .for_each(|id| world.send(NODE, ToExecutor::Query { id, asker: ALICE, query: Query::Markets }));
+    (0..20_000).for_each(|id| {
+        world.send(NODE, ToExecutor::Query { id, asker: holder(ALICE), query: Query::Markets })
+    });
     world.junk(1, 1);
     world.commit(true);
     world.assert_agreed();

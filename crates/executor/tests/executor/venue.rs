@@ -104,7 +104,7 @@ impl World {
 
     pub fn query(&mut self, node: NodeId, asker: SenderId, query: Query) -> Answer {
         self.wait_ms(20);
-        match &self.ask(node, ToExecutor::Query { id: 7, asker, query })[..] {
+        match &self.ask(node, ToExecutor::Query { id: 7, asker: holder(asker), query })[..] {
             [ToGateway::Answer { id: 7, answer }] => answer.clone(),
             other => panic!("got {other:?}"),
         }
@@ -118,4 +118,9 @@ impl World {
             other => panic!("got {other:?}"),
         }
     }
+}
+
+/// A sender that is a holder of its own.
+pub fn holder(sender: SenderId) -> tidewater_types::venue::Identity {
+    tidewater_types::venue::Identity { sender, holder: tidewater_types::HolderId(sender.0) }
 }

@@ -12,7 +12,7 @@ use tidewater_types::query::Query;
 use tidewater_types::venue::Identity;
 use tidewater_types::*;
 
-use crate::rig::{ALICE, public, secret};
+use crate::rig::{ALICE, CERTIFICATE, public, secret};
 
 const PAGE: &str = include_str!("../../../../docs/protocol.md");
 
@@ -190,7 +190,7 @@ const CHALLENGE: [u8; 32] = [0xcc; 32];
 
 /// The example's three requests, and then one of every other kind.
 pub fn requests() -> [Request; 7] {
-    let signature = secret(ALICE).sign(&login_message(&CHALLENGE)).to_bytes();
+    let signature = secret(ALICE).sign(&login_message(&CHALLENGE, CERTIFICATE)).to_bytes();
     let entry = |serial, action| Entry { sender: ALICE, key: Key::new(TIME, serial), action };
     let order = Order {
         account: AccountId(5),
@@ -242,9 +242,19 @@ fn the_example_on_the_page_is_the_real_bytes() {
         show("< LoggedIn", &Reply::LoggedIn { public_key: public(ALICE), identity }),
         show("> Place", &place),
         show("< Ack", &copy(1, 100, Verdict::Ack)),
-        show("< Placed", &copy(1, 100, outcome(103, Effect::Placed { filled: Size(0), resting: Size(3) }))),
+        show(
+            "< Placed",
+            &copy(
+                1,
+                100,
+                outcome(103, Effect::Placed { market: MarketId(1), filled: Size(0), resting: Size(3) }),
+            ),
+        ),
         show("> Cancel", &cancel),
-        show("< Cancelled", &copy(2, 103, outcome(105, Effect::Cancelled { size: Size(3) }))),
+        show(
+            "< Cancelled",
+            &copy(2, 103, outcome(105, Effect::Cancelled { market: Some(MarketId(1)), size: Size(3) })),
+        ),
     ];
     assert!(PAGE.contains(&example.concat()), "the example should be:\n{}", example.concat());
 }

@@ -7,7 +7,7 @@ use std::mem;
 use ed25519_dalek::{Signer, SigningKey};
 use tidewater_gateway::{ConnectionId, Gateway};
 use tidewater_types::block::{Block, BlockHeader, Record};
-use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, login_message};
+use tidewater_types::client::{CertificateHash, PROTOCOL_VERSION, Reply, Request, Verdict, login_message};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{
     Decline, Message, Notice, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
@@ -21,6 +21,7 @@ pub const BOB: SenderId = SenderId(3);
 pub const CLIENT: ConnectionId = ConnectionId(1);
 pub const DONE: Outcome = Outcome { height: Height(7), effect: Effect::Done };
 pub const THROTTLED: Decline = throttled(0);
+pub const CERTIFICATE: CertificateHash = CertificateHash([0xdd; 32]);
 const REGISTERED: u32 = 8;
 const EPOCH_MS: UnixMillis = 1_800_000_000_000;
 
@@ -91,7 +92,7 @@ pub struct Rig {
     pub queried: Vec<(NodeId, Query)>,
     pub replies: Vec<(ConnectionId, Reply)>,
     linked: BTreeSet<NodeId>,
-    identities: BTreeMap<PublicKey, Identity>,
+    pub identities: BTreeMap<PublicKey, Identity>,
     out: Outbox,
     serial: u128,
 }
@@ -111,7 +112,7 @@ impl Rig {
         };
         let identity = |n| (public(SenderId(n)), Identity { sender: SenderId(n), holder: HolderId(n) });
         let mut rig = Self {
-            gateway: Gateway::new(GatewayId(0), ReplicaId(0), follower, layout, [7; 32]),
+            gateway: Gateway::new(GatewayId(0), ReplicaId(0), follower, layout, CERTIFICATE, [7; 32]),
             // The local wall clock is useless, as it may be.
             now: Now { mono_us: 0, wall_ms: 5 },
             sealing: true,
@@ -160,7 +161,7 @@ impl Rig {
     }
 
     pub fn log_in(&mut self, connection: ConnectionId, sender: SenderId, challenge: &[u8; 32]) {
-        let signature = secret(sender).sign(&login_message(challenge)).to_bytes();
+        let signature = secret(sender).sign(&login_message(challenge, CERTIFICATE)).to_bytes();
         let login = Request::Login { version: PROTOCOL_VERSION, public_key: public(sender), signature };
         self.send(connection, login);
     }
@@ -325,15 +326,16 @@ impl Rig {
             Message::Executor(ToExecutor::Attach(true)) => _ = self.attached.insert(node),
             Message::Executor(ToExecutor::Attach(false)) => _ = self.attached.remove(&node),
             Message::Executor(ToExecutor::Identify(keys)) => {
-                let found = keys.into_iter().map(|key| (key, self.identities.get(&key).copied())).collect();
-                self.hear(node, ToGateway::Identified(found));
+                let keys = keys.into_iter().map(|key| (key, self.identities.get(&key).copied())).collect();
+                let time = self.blocks.last().map_or(0, |block| block.header.time);
+                self.hear(node, ToGateway::Identified { time, keys });
             }
             Message::Executor(ToExecutor::LookUp(keys)) => {
                 let notice = |(sender, key)| Notice { sender, key, fate: self.fate(node, sender, key) };
                 self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));
             }
             Message::Executor(ToExecutor::Query { id, asker, query }) => {
-                let answer = self.answer(node, asker, &query).unwrap_or_else(Answer::Error);
+                let answer = self.answer(node, asker.sender, &query).unwrap_or_else(Answer::Error);
                 self.queried.push((node, query));
                 self.hear(node, ToGateway::Answer { id, answer });
             }

@@ -1,8 +1,10 @@
 //! Logins, timeouts and bad frames.
 
+use ed25519_dalek::Signer;
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
-use tidewater_types::client::{MAX_REQUEST_BYTES, Reply, Request};
+use tidewater_types::client::*;
+use tidewater_types::venue::Identity;
 use tidewater_types::*;
 
 use crate::rig::*;
@@ -25,7 +27,7 @@ fn a_signature_is_good_on_its_own_connection_only() {
     let mut rig = Rig::new();
     let challenge = rig.open(OTHER);
     rig.log_in(CLIENT, BOB, &challenge);
-    assert_eq!(complaint(&mut rig).1, "the signature does not match the challenge");
+    assert!(complaint(&mut rig).1.starts_with("the signature does not match"));
     rig.log_in(OTHER, BOB, &challenge);
     assert!(matches!(rig.replies[..], [(OTHER, Reply::LoggedIn { identity, .. })] if identity.sender == BOB));
 }
@@ -42,13 +44,79 @@ fn an_unknown_key_fails_once_a_slower_replica_would_have_learnt_it() {
 }
 
 #[test]
+fn a_signature_made_for_another_server_is_no_good_here() {
+    let mut rig = Rig::new();
+    let relayed = login_message(&rig.open(OTHER), CertificateHash::of(b"another venue's gateway"));
+    let signature = secret(BOB).sign(&relayed).to_bytes();
+    rig.send(OTHER, Request::Login { version: 1, public_key: public(BOB), signature });
+    assert!(complaint(&mut rig).1.starts_with("the signature does not match"));
+}
+
+const NEWCOMER: SenderId = SenderId(99);
+
+#[test]
+fn a_gateway_that_is_cut_off_does_not_call_a_key_unregistered() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    rig.sealing = false;
+    rig.log_in(OTHER, NEWCOMER, &challenge);
+    rig.run_ms(1_500);
+    assert!(
+        matches!(&rig.take_replies()[..], [Reply::Goodbye { reason }] if reason.starts_with("unavailable"))
+    );
+}
+
+#[test]
+fn a_login_waits_for_an_executor_that_is_behind_its_registration() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    for _ in 0..100 {
+        rig.backlog_ms += 20;
+        rig.run_ms(40);
+    }
+    rig.log_in(OTHER, NEWCOMER, &challenge);
+    rig.run_ms(1_900);
+    assert_eq!(rig.replies, []);
+    rig.identities.insert(public(NEWCOMER), Identity { sender: NEWCOMER, holder: HolderId(99) });
+    rig.run_ms(250);
+    assert!(matches!(rig.replies[..], [(OTHER, Reply::LoggedIn { .. })]));
+}
+
+#[test]
+fn the_local_clock_shows_a_lag_that_was_always_there_unless_it_is_far_out() {
+    for (ahead_ms, waits) in [(3_000, true), (3_600_000, false)] {
+        let mut rig = Rig::new();
+        let challenge = rig.open(OTHER);
+        rig.now.wall_ms = rig.venue_ms() + ahead_ms;
+        rig.log_in(OTHER, NEWCOMER, &challenge);
+        rig.run_ms(2_900);
+        assert_eq!(rig.replies.is_empty(), waits);
+        rig.run_ms(600);
+        assert_eq!(complaint(&mut rig).1, "this public key is not registered");
+    }
+}
+
+#[test]
+fn a_key_is_minted_only_with_its_own_consent_to_that_minter() {
+    let mut rig = Rig::new();
+    for (signer, minter, passes) in [(ALICE, ALICE, false), (NEWCOMER, BOB, false), (NEWCOMER, ALICE, true)] {
+        let proof = Box::new(secret(signer).sign(&mint_message(minter)).to_bytes());
+        let entry =
+            Entry { action: Action::MintAgent { public_key: public(NEWCOMER), proof }, ..rig.cancel() };
+        rig.submit(1, &entry);
+        assert_eq!(rig.submissions.len(), usize::from(passes));
+        assert_eq!(matches!(rig.verdicts()[..], [(1, Verdict::Refused(Refusal::Invalid(_)))]), !passes);
+    }
+}
+
+#[test]
 fn nobody_logs_in_with_a_weak_key() {
     let mut rig = Rig::new();
     // The neutral point as the key and as R, with s = 0, passes the plain check for any message.
     let (mut key, mut signature) = ([0; 32], [0; 64]);
     (key[0], signature[0]) = (1, 1);
     rig.send(CLIENT, Request::Login { version: 1, public_key: PublicKey(key), signature });
-    assert_eq!(complaint(&mut rig).1, "the signature does not match the challenge");
+    assert!(complaint(&mut rig).1.starts_with("the signature does not match"));
 }
 
 #[test]
@@ -68,7 +136,7 @@ fn a_pile_of_bad_logins_delays_no_other_and_ends_its_connection() {
     }
     rig.log_in(OTHER, BOB, &challenge);
     assert!(matches!(rig.replies.pop(), Some((OTHER, Reply::LoggedIn { .. }))));
-    assert_eq!(complaint(&mut rig), (CLIENT, "invalid: 16 logins had a bad signature".to_owned()));
+    assert_eq!(complaint(&mut rig), (CLIENT, "invalid: 16 signatures were bad".to_owned()));
     assert_eq!(rig.replies.len(), MAX_BAD_LOGINS as usize);
 }
 
@@ -123,12 +191,17 @@ fn nothing_follows_a_goodbye() {
 }
 
 #[test]
-fn a_full_gateway_says_so() {
+fn strangers_give_way_and_only_a_gateway_full_of_senders_refuses() {
     let mut rig = Rig::new();
-    for n in 1..=MAX_CONNECTIONS as u64 {
-        rig.gateway.open(rig.now, ConnectionId(1 + n));
-    }
+    let busy = "busy: this gateway has 16000 connections".to_owned();
+    let (last, newcomer, refused) = (MAX_CONNECTIONS as u64, ConnectionId(20_000), ConnectionId(20_001));
+    (2..=last).for_each(|n| rig.gateway.open(rig.now, ConnectionId(n)));
+    rig.connect(newcomer, &[BOB]);
+    assert_eq!(complaint(&mut rig), (OTHER, busy.clone()));
+
+    (3..=last).for_each(|n| rig.gateway.vouch(rig.now, ConnectionId(n), public(BOB)));
     rig.settle();
-    assert_eq!(complaint(&mut rig).1, "busy: this gateway has 16000 connections");
-    assert!(matches!(rig.replies.pop(), Some((_, Reply::Hello { .. }))));
+    rig.gateway.open(rig.now, refused);
+    rig.settle();
+    assert_eq!(complaint(&mut rig), (refused, busy));
 }

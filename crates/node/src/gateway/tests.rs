@@ -19,7 +19,7 @@ const ANYTHING: Readiness = Readiness { token: Token(0), readable: true, writabl
 
 fn gateway() -> Gateway {
     let layout = Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
-    Gateway::new(GatewayId(0), ReplicaId(0), None, layout, [0; 32])
+    Gateway::new(GatewayId(0), ReplicaId(0), None, layout, Default::default(), [0; 32])
 }
 
 struct Server {

@@ -33,6 +33,7 @@ class Connection:
         """Set when the gateway says that it cannot serve."""
         self._socket = socket
         self._challenge = challenge
+        self._certificate = socket.transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
         self._last_id = 0
         # Bounded by the client's windows, since each message has a caller that waits for its reply.
         self._unsent: deque[bytes] = deque()
@@ -51,7 +52,7 @@ class Connection:
         request = {
             "type": "login",
             "public_key": key.public_key,
-            "signature": key.sign_login(self._challenge),
+            "signature": key.sign_login(self._challenge, self._certificate),
         }
         return await asyncio.shield(self._call(key.public_key, request, math.inf))
 

@@ -1,9 +1,12 @@
+import hashlib
 import os
 import secrets
 from pathlib import Path
 from typing import Self
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+
+from .actions import MintAgent
 
 
 class SigningKey:
@@ -29,6 +32,12 @@ class SigningKey:
         with open(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600), "w") as file:
             file.write(self._secret.private_bytes_raw().hex() + "\n")
 
-    def sign_login(self, challenge: str) -> str:
-        """The signature that answers a gateway's challenge. Both are hexadecimal."""
-        return self._secret.sign(b"tidewater login v1" + bytes.fromhex(challenge)).hex()
+    def sign_login(self, challenge: str, certificate: bytes) -> str:
+        """Answers the challenge of the gateway that showed this DER certificate. Text is hexadecimal."""
+        message = b"tidewater login v1" + bytes.fromhex(challenge) + hashlib.sha256(certificate).digest()
+        return self._secret.sign(message).hex()
+
+    def mint(self, minter: int) -> MintAgent:
+        """The action by which the sender `minter`, and no other, can register this key as its agent."""
+        proof = self._secret.sign(b"tidewater mint v1" + minter.to_bytes(4, "little"))
+        return MintAgent(self.public_key, proof.hex())

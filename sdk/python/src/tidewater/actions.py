@@ -91,9 +91,10 @@ class Revoke(Tagged):
 
 
 class MintAgent(Tagged):
-    """Registers an agent key that draws on the sender's own share."""
+    """Registers an agent key that draws on the sender's own share. `SigningKey.mint` makes one."""
 
     public_key: str
+    proof: str
 
 
 class _Payment(Tagged, kw_only=True):

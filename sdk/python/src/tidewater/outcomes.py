@@ -1,5 +1,6 @@
-"""What becomes of a message. An outcome names no market, so its sizes are whole numbers of lots."""
+"""What becomes of a message."""
 
+from decimal import Decimal
 from typing import TypeAlias
 
 from msgspec import Struct
@@ -9,13 +10,15 @@ from .actions import TrafficClass
 
 
 class Placed(Tagged):
-    filled_lots: int
-    resting_lots: int
+    market: str
+    filled: Decimal
+    resting: Decimal
 
 
 class Cancelled(Tagged):
-    lots: int
-    """0 if the order had not run yet, and now never will."""
+    market: str | None
+    """`None` if the order had not run yet, and now never will."""
+    size: Decimal
 
 
 class Swept(Tagged):

@@ -51,12 +51,12 @@ async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login:
     assert isinstance((await anext(book))[1], streams.BookSnapshot)
 
     first = await maker.submit(tw.Place(tw.Order(mine, market, "buy", D(1), D("99"), "post_only")))
-    assert (await first).effect == outcomes.Placed(0, 100)
+    assert (await first).effect == outcomes.Placed("BTC-PERP", D(0), D("0.1"))
     quote = await maker.submit(tw.Replace(first.key, tw.Order(mine, market, "buy", D(1), D("99.5"))))
     await quote
     hit = tw.Order(theirs, market, "sell", D("0.25"), time_in_force="market", max_slippage_bps=100)
     traded = await taker.execute(tw.Place(hit))
-    assert traded.effect == outcomes.Placed(25, 0)
+    assert traded.effect == outcomes.Placed("BTC-PERP", D("0.025"), D(0))
 
     async def at_the_trade(subscription: tw.Subscription[Any]) -> Any:
         with subscription:
@@ -77,7 +77,7 @@ async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login:
         (await maker.book(market)).bids[0].size == (await maker.open_orders(mine))[0].remaining == D("0.75")
     )
     assert await maker.fate(quote.key) == outcomes.Ran(await quote)
-    assert await effect(maker, tw.Cancel(quote.key)) == outcomes.Cancelled(75)
+    assert await effect(maker, tw.Cancel(quote.key)) == outcomes.Cancelled("BTC-PERP", D("0.075"))
     with pytest.raises(tw.QueryFailed, match="may not read"):
         await taker.account(mine)
     with pytest.raises(tw.QueryFailed, match="may not read"):
@@ -99,7 +99,7 @@ async def test_an_agent_rests_more_than_a_page_of_orders_and_is_revoked(
 ) -> None:
     operator, key = await login("operator"), tw.SigningKey.generate()
     (owner, account), market = await new_trader(client, operator), await new_market(operator)
-    await owner.execute(actions.MintAgent(key.public_key))
+    await owner.execute(key.mint(owner.id))
     agent = await client.login(key)
     assert agent.holder == owner.id
     await owner.execute(tw.Grant(account, agent.id, (market,)))
@@ -144,7 +144,7 @@ async def test_the_readme_runs(folder: Path) -> None:
     code = (Path(__file__).parents[2] / "README.md").read_text().split("```")[1].removeprefix("python")
     code = code.replace("tidewater-data", str(folder))
     process = await asyncio.create_subprocess_exec(sys.executable, "-c", code, stdout=asyncio.subprocess.PIPE)
-    assert b"Cancelled(lots=100)" in (await process.communicate())[0]
+    assert b"size=Decimal('0.1')" in (await process.communicate())[0]
 
 
 def test_every_route_answers_as_the_openapi_description_says(folder: Path) -> None:
@@ -178,7 +178,8 @@ def test_every_route_answers_as_the_openapi_description_says(folder: Path) -> No
 
     key, hello = tw.SigningKey.read(folder / "secrets/operator.key"), call("/v1/challenge")
     call("/v1/markets", 401)
-    signed = {"challenge": hello["challenge"], "signature": key.sign_login(hello["challenge"])}
+    certificate = connection.sock.getpeercert(binary_form=True)
+    signed = {"challenge": hello["challenge"], "signature": key.sign_login(hello["challenge"], certificate)}
     headers["Authorization"] = (
         "Bearer " + call("/v1/login", body={"public_key": key.public_key, **signed})["token"]
     )

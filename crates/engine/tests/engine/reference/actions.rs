@@ -118,7 +118,7 @@ impl Exchange {
                     (open.order.account, open.name.sender) == (account, agent)
                 }));
             }
-            Action::MintAgent { public_key } => {
+            Action::MintAgent { public_key, .. } => {
                 ensure(self.senders[sender.0 as usize].1.0 == sender.0, NotAuthorised)?;
                 return self.register(public_key, sender.0);
             }

@@ -196,7 +196,8 @@ impl Reference {
         let result = self.exchange.check_sender(entry.sender).and_then(|()| match entry.action {
             Action::Cancel { order } => self.cancel(name, order).map(|open| {
                 account = open.as_ref().map(|open| open.order.account);
-                Effect::Cancelled { size: open.map_or(Size(0), |open| open.order.size) }
+                let market = open.as_ref().map(|open| open.order.market);
+                Effect::Cancelled { market, size: open.map_or(Size(0), |open| open.order.size) }
             }),
             Action::Place(order) | Action::Replace { order, .. } => {
                 account = Some(order.account);

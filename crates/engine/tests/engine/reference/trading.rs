@@ -106,7 +106,7 @@ impl Exchange {
         if order.size.0 > 0 {
             self.open.push(Open { name, order });
         }
-        Ok(Effect::Placed { filled: Size(filled as u32), resting: order.size })
+        Ok(Effect::Placed { market: order.market, filled: Size(filled as u32), resting: order.size })
     }
 
     /// The size filled, and whether self-trade prevention ended the taker.
