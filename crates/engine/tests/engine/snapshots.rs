@@ -55,7 +55,7 @@ fn another_version_is_named() {
     let mut stored = bytes(&Engine::new(&genesis()).snapshot());
     stored[4] = 9;
     let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
-    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 1");
+    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 2");
 }
 
 /// A change to this hash is a change to the protocol, and needs a new snapshot version.

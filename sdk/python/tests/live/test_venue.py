@@ -179,6 +179,7 @@ def test_every_route_answers_as_the_openapi_description_says(folder: Path) -> No
     key, hello = tw.SigningKey.read(folder / "secrets/operator.key"), call("/v1/challenge")
     call("/v1/markets", 401)
     certificate = connection.sock.getpeercert(binary_form=True)
+    assert certificate
     signed = {"challenge": hello["challenge"], "signature": key.sign_login(hello["challenge"], certificate)}
     headers["Authorization"] = (
         "Bearer " + call("/v1/login", body={"public_key": key.public_key, **signed})["token"]
