@@ -69,6 +69,5 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
         if sockets.write(now, &mut gateway) || unread || unbridged {
             deadline_us = 0;
         }
-        deadline_us = deadline_us.min(sockets.deadline_us());
     }
 }

@@ -21,10 +21,6 @@ const SECOND: usize = 1;
 /// The queue of connections that have had a copy throttled in the last [`THROTTLED_US`].
 const THROTTLED: usize = 2;
 const THROTTLED_US: Micros = 200_000;
-/// They are served in rounds this far apart, since system calls are most of what a refusal costs.
-const ROUND_US: Micros = 1_500;
-/// Where they wait for the next round. It has no budget.
-const RESTING: usize = 3;
 /// The budgets of one turn, by queue.
 const READ_BUDGET_BYTES: [usize; 3] = [96 * 1024, 32 * 1024, 64 * 1024];
 const WRITE_BUDGET_BYTES: [usize; 3] = [128 * 1024, 16 * 1024, 64 * 1024];
@@ -43,11 +39,7 @@ const LINGER_US: Micros = 3_000_000;
 const REVIEW_EVERY_US: Micros = 100_000;
 
 /// Queues of connections. They are served in order, and none is ever starved.
-type Turns = [VecDeque<ConnectionId>; 4];
-
-fn begin_round([.., throttled, resting]: &mut Turns) {
-    throttled.append(resting);
-}
+type Turns = [VecDeque<ConnectionId>; 3];
 
 struct Client {
     stream: TlsStream,
@@ -65,14 +57,14 @@ struct Client {
 
 impl Client {
     /// `usual`, unless the connection is being throttled.
-    fn queue(&self, now_us: Micros, usual: usize, throttled: usize) -> usize {
-        if now_us < self.throttled_until_us { throttled } else { usual }
+    fn queue(&self, now_us: Micros, usual: usize) -> usize {
+        if now_us < self.throttled_until_us { THROTTLED } else { usual }
     }
 
     fn queue_write(&mut self, now_us: Micros, id: ConnectionId, usual: usize, writers: &mut Turns) {
-        let queue = self.queue(now_us, usual, THROTTLED);
+        let queue = self.queue(now_us, usual);
         if !std::mem::replace(&mut self.awaits_write[queue], true) {
-            writers[self.queue(now_us, usual, RESTING)].push_back(id);
+            writers[queue].push_back(id);
         }
     }
 }
@@ -88,7 +80,6 @@ pub struct Sockets {
     /// Those with a full socket, or that are closing.
     watched: HashSet<ConnectionId>,
     review_at_us: Micros,
-    round_at_us: Micros,
 }
 
 impl Sockets {
@@ -101,7 +92,6 @@ impl Sockets {
             writers: Turns::default(),
             watched: HashSet::default(),
             review_at_us: 0,
-            round_at_us: 0,
         }
     }
 
@@ -138,7 +128,7 @@ impl Sockets {
             let was_blocked = !client.stream.can_flush();
             client.stream.notice(readiness);
             if client.stream.is_readable() && !std::mem::replace(&mut client.awaits_read, true) {
-                self.readers[client.queue(now.mono_us, FIRST, RESTING)].push_back(id);
+                self.readers[client.queue(now.mono_us, FIRST)].push_back(id);
             }
             if was_blocked && client.stream.can_flush() {
                 client.queue_write(now.mono_us, id, SECOND, &mut self.writers);
@@ -148,9 +138,6 @@ impl Sockets {
 
     /// Says whether input is left.
     pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
-        if now.mono_us >= self.round_at_us {
-            begin_round(&mut self.readers);
-        }
         for (queue, mut budget_bytes) in READ_BUDGET_BYTES.into_iter().enumerate() {
             while budget_bytes > 0
                 && let Some(id) = self.readers[queue].pop_front()
@@ -158,13 +145,7 @@ impl Sockets {
                 budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + self.read_one(now, id, gateway));
             }
         }
-        self.readers[..RESTING].iter().any(|queue| !queue.is_empty())
-    }
-
-    /// When throttled connections must next be served.
-    pub fn deadline_us(&self) -> Micros {
-        let idle = self.readers[RESTING].is_empty() && self.writers[RESTING].is_empty();
-        if idle { Micros::MAX } else { self.round_at_us }
+        self.readers.iter().any(|queue| !queue.is_empty())
     }
 
     /// Whether a socket that has become readable has not had its first read yet.
@@ -190,7 +171,7 @@ impl Sockets {
         if result.is_err() {
             self.close(id, gateway);
         } else if client.awaits_read {
-            self.readers[client.queue(now.mono_us, SECOND, THROTTLED)].push_back(id);
+            self.readers[client.queue(now.mono_us, SECOND)].push_back(id);
         }
         used
     }
@@ -222,10 +203,6 @@ impl Sockets {
     /// Says whether there is work for another turn.
     pub fn write(&mut self, now: Now, gateway: &mut Gateway) -> bool {
         let mut more = !self.arrivals.is_empty();
-        if now.mono_us >= self.round_at_us {
-            self.round_at_us = now.mono_us + ROUND_US;
-            begin_round(&mut self.writers);
-        }
         for (queue, mut budget_bytes) in WRITE_BUDGET_BYTES.into_iter().enumerate() {
             while budget_bytes > 0
                 && let Some(id) = self.writers[queue].pop_front()
@@ -242,7 +219,7 @@ impl Sockets {
         if now.mono_us >= self.review_at_us {
             self.review(now.mono_us, gateway);
         }
-        more || self.writers[..RESTING].iter().any(|queue| !queue.is_empty())
+        more || self.writers.iter().any(|queue| !queue.is_empty())
     }
 
     /// Returns the backlog that is left.
