@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_store::{Condition, Log, Position};
+use tidewater_types::batch::LaneId;
 use tidewater_types::dag::{Anchor, AnchorId, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
@@ -19,14 +20,21 @@ use tidewater_types::machine::Halt;
 /// An anchor replaces any at or after its index. One that follows no earlier record starts the chain anew.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Record {
-    V1 { term: Term, committed: u64, anchor: Option<Arc<Anchor>> },
+    V1 { term: Term, committed: u64, anchor: Option<Arc<Anchor>>, on_trust: Vec<LaneId> },
+}
+
+struct Accepted {
+    anchor: Arc<Anchor>,
+    position: Position,
+    /// The lanes whose new batches this replica lacked when it voted, and four others held.
+    on_trust: Vec<LaneId>,
 }
 
 pub struct Chain {
     log: Log,
     term: Term,
     /// Never empty. The first is the base, which is committed.
-    accepted: VecDeque<(Arc<Anchor>, Position)>,
+    accepted: VecDeque<Accepted>,
     /// A run from the current leader's chain. It may start inside `accepted`, where the two differ.
     offered: VecDeque<Arc<Anchor>>,
     /// Up to here the chain is known to match the current leader's.
@@ -40,26 +48,29 @@ pub struct Chain {
 impl Chain {
     /// Returns the chain on `disk`, and whether the disk looks whole.
     pub fn open(disk: Box<dyn Disk>, shards: u8) -> io::Result<(Self, bool)> {
-        let genesis = || VecDeque::from([(Arc::new(Anchor::genesis(shards)), Position::default())]);
+        let genesis = || {
+            let anchor = Arc::new(Anchor::genesis(shards));
+            VecDeque::from([Accepted { anchor, position: Position::default(), on_trust: Vec::new() }])
+        };
         let (mut accepted, mut term, mut committed) = (genesis(), Term::default(), 0);
         let (log, condition) = Log::open(disk, |position, record| {
-            let Record::V1 { term: promised, committed: known, anchor } = record;
+            let Record::V1 { term: promised, committed: known, anchor, on_trust } = record;
             (term, committed) = (promised, known);
             if let Some(anchor) = anchor {
-                splice(&mut accepted, anchor, position);
+                splice(&mut accepted, Accepted { anchor, position, on_trust });
             }
         })?;
-        if accepted[0].0.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
+        if accepted[0].anchor.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
             return Err(io::Error::other(format!(
                 "this data was not written with {shards} workers a replica"
             )));
         }
         // Only damage leaves a chain that lacks the newest anchor known to be committed.
-        let rooted = accepted.iter().any(|(anchor, _)| anchor.id.index == committed);
+        let rooted = accepted.iter().any(|it| it.anchor.id.index == committed);
         if !rooted {
             (accepted, committed) = (genesis(), 0);
         }
-        let synced = (term, accepted[accepted.len() - 1].0.id);
+        let synced = (term, accepted[accepted.len() - 1].anchor.id);
         let (offered, unsynced) = Default::default();
         let chain = Self {
             log,
@@ -86,15 +97,15 @@ impl Chain {
     }
 
     pub fn base(&self) -> &Arc<Anchor> {
-        &self.accepted[0].0
+        &self.accepted[0].anchor
     }
 
     pub fn committed(&self) -> &Arc<Anchor> {
-        &self.accepted[(self.committed - self.base().id.index) as usize].0
+        &self.accepted[(self.committed - self.base().id.index) as usize].anchor
     }
 
     pub fn accepted(&self) -> &Arc<Anchor> {
-        &self.accepted[self.accepted.len() - 1].0
+        &self.accepted[self.accepted.len() - 1].anchor
     }
 
     pub fn tip(&self) -> &Arc<Anchor> {
@@ -108,9 +119,7 @@ impl Chain {
     pub fn get(&self, index: u64) -> Option<&Arc<Anchor>> {
         match self.offered.front() {
             Some(first) if index >= first.id.index => self.offered.get((index - first.id.index) as usize),
-            _ => {
-                self.accepted.get(index.checked_sub(self.base().id.index)? as usize).map(|(anchor, _)| anchor)
-            }
+            _ => self.accepted.get(index.checked_sub(self.base().id.index)? as usize).map(|it| &it.anchor),
         }
     }
 
@@ -119,8 +128,15 @@ impl Chain {
         (index..).map_while(|index| self.get(index))
     }
 
+    /// Each anchor voted for and not known to be committed, after the one before it, with the lanes
+    /// that the vote took on trust.
+    pub fn uncommitted_votes(&self) -> impl Iterator<Item = (&Anchor, &Anchor, &[LaneId])> {
+        let votes = self.accepted.iter().skip((self.committed - self.base().id.index) as usize);
+        votes.clone().zip(votes.skip(1)).map(|(before, it)| (&*before.anchor, &*it.anchor, &it.on_trust[..]))
+    }
+
     pub fn is_unborn(&self) -> bool {
-        self.base().id.index == 0 && self.accepted.iter().all(|(anchor, _)| anchor.start != Start::Warm)
+        self.base().id.index == 0 && self.accepted.iter().all(|it| it.anchor.start != Start::Warm)
     }
 
     /// Promises to vote in no term below `term`.
@@ -129,7 +145,7 @@ impl Chain {
         self.term = term;
         self.offered.clear();
         self.matched = self.committed;
-        self.write(None);
+        self.write(None, Vec::new());
     }
 
     /// Adds an anchor of the current leader's chain. Returns false if the one before it is missing.
@@ -157,16 +173,18 @@ impl Chain {
         assert!(base.id.index > self.committed, "committed anchors are never given up");
         self.offered.clear();
         (self.committed, self.matched) = (base.id.index, base.id.index);
-        self.write(Some(base));
+        self.write(Some(base), Vec::new());
     }
 
-    /// Votes for the offered anchors, in order, while `may_vote(before, anchor)` allows it.
-    pub fn accept_while(&mut self, mut may_vote: impl FnMut(&Anchor, &Anchor) -> bool) {
+    /// Votes for the offered anchors, in order, while `vote(before, anchor)` allows it. That returns
+    /// the lanes that it takes on trust.
+    pub fn accept_while(&mut self, mut vote: impl FnMut(&Anchor, &Anchor) -> Option<Vec<LaneId>>) {
         while let Some(next) = self.offered.front()
-            && may_vote(self.get(next.id.index - 1).expect("an offered anchor has its parent"), next)
+            && let Some(on_trust) =
+                vote(self.get(next.id.index - 1).expect("an offered anchor has its parent"), next)
         {
             let anchor = self.offered.pop_front();
-            self.write(anchor);
+            self.write(anchor, on_trust);
         }
     }
 
@@ -174,19 +192,32 @@ impl Chain {
     /// so it is accepted without its batches.
     pub fn commit(&mut self, index: u64) {
         assert!(index <= self.matched, "only anchors of the leader's chain commit");
-        self.accept_while(|_, anchor| anchor.id.index <= index);
+        while let Some(anchor) = self.offered.pop_front_if(|anchor| anchor.id.index <= index) {
+            // The record says so itself, lest a restart take it for a vote that vouched for batches.
+            self.committed = anchor.id.index;
+            self.write(Some(anchor), Vec::new());
+        }
         self.committed = self.committed.max(index);
+    }
+
+    /// Takes back the votes for the anchors from `index` on. The incarnation that cast them must end.
+    pub fn retract(&mut self, index: u64) {
+        assert!(index > self.committed, "committed anchors are never given up");
+        self.offered.clear();
+        self.matched = self.committed;
+        let kept = &self.accepted[(index - 1 - self.base().id.index) as usize];
+        self.write(Some(kept.anchor.clone()), kept.on_trust.clone());
     }
 
     /// Forgets the anchors before `index`.
     pub fn prune(&mut self, index: u64) {
         // A restart must find a base that the log itself says is committed.
         if index.min(self.committed) > self.synced_committed && self.unsynced.is_empty() {
-            self.write(None);
+            self.write(None, Vec::new());
         }
         let excess = index.min(self.synced_committed).saturating_sub(self.base().id.index);
         self.accepted.drain(..excess as usize);
-        self.log.trim(self.accepted[0].1);
+        self.log.trim(self.accepted[0].position);
     }
 
     pub fn sync(&mut self) {
@@ -207,21 +238,21 @@ impl Chain {
         self.log.disk_bytes()
     }
 
-    fn write(&mut self, anchor: Option<Arc<Anchor>>) {
-        let record = Record::V1 { term: self.term, committed: self.committed, anchor: anchor.clone() };
+    fn write(&mut self, anchor: Option<Arc<Anchor>>, on_trust: Vec<LaneId>) {
+        let record = Record::V1 { term: self.term, committed: self.committed, anchor, on_trust };
         let position = self.log.append(&record);
-        if let Some(anchor) = anchor {
-            splice(&mut self.accepted, anchor, position);
+        if let Record::V1 { anchor: Some(anchor), on_trust, .. } = record {
+            splice(&mut self.accepted, Accepted { anchor, position, on_trust });
         }
         self.unsynced.push_back((position, self.term, self.accepted().id, self.committed));
     }
 }
 
-fn splice(chain: &mut VecDeque<(Arc<Anchor>, Position)>, anchor: Arc<Anchor>, position: Position) {
-    while chain.pop_back_if(|(last, _)| last.id.index >= anchor.id.index).is_some() {}
-    let parent = AnchorId { term: anchor.parent, index: anchor.id.index - 1 };
-    if chain.back().is_some_and(|(last, _)| last.id != parent) {
+fn splice(chain: &mut VecDeque<Accepted>, next: Accepted) {
+    let Anchor { id, parent, .. } = *next.anchor;
+    while chain.pop_back_if(|last| last.anchor.id.index >= id.index).is_some() {}
+    if chain.back().is_some_and(|last| last.anchor.id != AnchorId { term: parent, index: id.index - 1 }) {
         chain.clear();
     }
-    chain.push_back((anchor, position));
+    chain.push_back(next);
 }

@@ -1,7 +1,7 @@
 //! When to stand for leader, and when to hand over. [`crate::quorum::elects`] decides who has won.
 
 use tidewater_types::dag::{Standing, Start, Term};
-use tidewater_types::{Micros, REPLICAS, ReplicaId};
+use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId};
 
 use crate::peers::ballot;
 use crate::quorum::{Candidate, elects};
@@ -26,6 +26,8 @@ pub struct Election {
     /// The operator's word holds until the next leader commits.
     forced: bool,
     settle_for_six: bool,
+    /// Who has promised this replica's term, in what standing, and since when that has been so.
+    promised: ([Option<(Incarnation, Standing)>; REPLICAS], Micros),
     /// This replica has led the current term, and may not do so twice.
     won: bool,
     resigned: bool,
@@ -38,7 +40,7 @@ impl Election {
 
     pub fn note_term(&mut self, now_us: Micros) {
         (self.progress_us, self.outclassed_since_us, self.viable_since_us) = (now_us, None, None);
-        (self.won, self.resigned) = (false, false);
+        (self.won, self.resigned, self.promised) = Default::default();
     }
 
     pub fn note_win(&mut self, now_us: Micros) {
@@ -134,11 +136,13 @@ impl Election {
         let rank = (self.cost_us(now_us, view), view.me);
         let rivals = willing
             .filter(|(replica, vertex)| (vertex.cost, *replica) < rank && wins(vertex.standing, vertex.vote));
-        wins(view.standing, view.ballot().vote).then(|| rivals.count() as u64)
+        // One that has failed may have the longest chain, and be able to win before its rivals are.
+        let least = u64::from(now_us < self.disgraced_until_us);
+        wins(view.standing, view.ballot().vote).then(|| least.max(rivals.count() as u64))
     }
 
     /// Whether the promises so far have elected this replica in its own term.
-    pub fn count(&self, view: &View) -> Option<Start> {
+    pub fn count(&mut self, now_us: Micros, view: &View) -> Option<Start> {
         let term = view.chain.term();
         let standing = term.leader == view.me && term.incarnation == view.incarnation;
         if !standing || view.ballot().term != term || view.ballot().vote != view.chain.tip().id || self.won {
@@ -146,7 +150,19 @@ impl Election {
         }
         let promises =
             view.peers.ballots(view.ballot()).map(|ballot| ballot.filter(|ballot| ballot.term == term));
-        elects(&promises, &view.chain.accepted().members, self.candidate(view))
+        let standings = promises.map(|ballot| ballot.map(|ballot| (ballot.incarnation, ballot.standing)));
+        if standings != self.promised.0 {
+            self.promised = (standings, now_us);
+        }
+        // A standing only ever rises. So if each has said the same again, all were true when the last came.
+        let mut others = ReplicaId::all().filter(|&it| it != view.me && promises[it.index()].is_some());
+        let settle_for_six = self.settle_for_six
+            && others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
+        elects(
+            &promises,
+            &view.chain.accepted().members,
+            Candidate { settle_for_six, ..self.candidate(view) },
+        )
     }
 
     /// For a leader: the replica that should take over, if one has been better placed for a while.

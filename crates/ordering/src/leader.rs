@@ -11,6 +11,7 @@ use tidewater_types::marks::Marks;
 use tidewater_types::peer::Receipt;
 use tidewater_types::{Height, Incarnation, Micros, QUORUM, Shard};
 
+use crate::clock::Clock;
 use crate::cutter::Cutter;
 use crate::view::View;
 
@@ -58,7 +59,7 @@ impl Leader {
     }
 
     /// The next anchor, if it is time for one and there is anything to say.
-    pub fn propose(&mut self, now: Now, view: &View) -> Option<Arc<Anchor>> {
+    pub fn propose(&mut self, now: Now, view: &View, clock: &mut Clock) -> Option<Arc<Anchor>> {
         let (now_us, timing, before) = (now.mono_us, view.timing, view.chain.tip());
         // Running far ahead of the votes would only give the next leader more to settle.
         let in_flight = before.id.index - view.chain.committed().id.index;
@@ -85,7 +86,7 @@ impl Leader {
         }
         anchor.id = AnchorId { term: self.term, index: before.id.index + 1 };
         anchor.parent = before.id.term;
-        anchor.time = before.time.max(view.peers.clock(now, &view.layout));
+        anchor.time = before.time.max(clock.read(now_us, view.peers.clocks(now, &view.layout), before.time));
         anchor.start = self.start;
         self.proposed_us = Some(now_us);
         Some(Arc::new(anchor))

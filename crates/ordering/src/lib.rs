@@ -10,6 +10,7 @@
 
 mod catch_up;
 mod chain;
+mod clock;
 mod cutter;
 mod divergence;
 mod election;
@@ -21,6 +22,7 @@ mod peers;
 mod primary;
 pub mod quorum;
 mod report;
+mod stranded;
 mod timing;
 mod view;
 

@@ -35,6 +35,12 @@ impl Peers {
         Self { me, incarnation, timing, peers: Default::default() }
     }
 
+    /// This replica has taken a new incarnation, which nobody has heard yet.
+    pub fn reincarnate(&mut self, incarnation: Incarnation) {
+        self.incarnation = incarnation;
+        self.peers.iter_mut().for_each(|peer| peer.heard_us = None);
+    }
+
     pub fn set_link(&mut self, replica: ReplicaId, up: bool) {
         let peer = &mut self.peers[replica.index()];
         (peer.linked, peer.heard_us) = (up, None);
@@ -59,6 +65,11 @@ impl Peers {
     /// The newest vertex of another replica, however old.
     pub fn vertex(&self, replica: ReplicaId) -> Option<&Vertex> {
         self.peers[replica.index()].vertex.as_deref()
+    }
+
+    /// Whether the newest vertex of `replica` was written after `since_us`.
+    pub fn has_spoken_since(&self, replica: ReplicaId, since_us: Micros) -> bool {
+        self.peers[replica.index()].heard_us.is_some_and(|heard_us| heard_us > since_us)
     }
 
     pub fn is_linked(&self, replica: ReplicaId) -> bool {
@@ -123,16 +134,13 @@ impl Peers {
         reachable.sum::<Micros>() + unreachable as u64 * (self.timing.silence_us + self.timing.round_trip_us)
     }
 
-    /// The median of the replicas' clocks, so that three wrong ones cannot move it far. A silent
-    /// replica's clock is run forward from its last vertex.
-    pub fn clock(&self, now: Now, layout: &Layout) -> UnixMillis {
-        let others = ReplicaId::all().zip(&self.peers).filter_map(|(replica, peer)| {
-            let age_us = now.mono_us - peer.received_us + layout.round_trip_us(self.me, replica) / 2;
-            Some(peer.vertex.as_ref()?.clock + age_us / 1_000)
+    /// This replica's clock and those of the live ones, each run forward from its last vertex.
+    pub fn clocks(&self, now: Now, layout: &Layout) -> Vec<UnixMillis> {
+        let others = self.live(now.mono_us).map(|(replica, vertex)| {
+            let held_us = now.mono_us - self.peers[replica.index()].received_us;
+            vertex.clock + (held_us + layout.round_trip_us(self.me, replica) / 2) / 1_000
         });
-        let mut clocks: Vec<UnixMillis> = others.chain([now.wall_ms]).collect();
-        clocks.sort_unstable();
-        clocks[(clocks.len() - 1) / 2]
+        others.chain([now.wall_ms]).collect()
     }
 }
 

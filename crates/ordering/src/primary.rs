@@ -14,6 +14,7 @@ use tidewater_types::{Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
 
 use crate::catch_up::{self, CatchUp};
 use crate::chain::Chain;
+use crate::clock::Clock;
 use crate::divergence::Divergence;
 use crate::election::Election;
 use crate::feed::Feed;
@@ -21,6 +22,7 @@ use crate::holdings::Holdings;
 use crate::leader::Leader;
 use crate::peers::Peers;
 use crate::quorum::{Ballot, quorum_reaches};
+use crate::stranded;
 use crate::timing::Timing;
 use crate::view::View;
 
@@ -45,6 +47,7 @@ pub struct Primary {
     pub(crate) election: Election,
     pub(crate) feed: Feed,
     catch_up: CatchUp,
+    clock: Clock,
     divergence: Divergence,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
@@ -86,6 +89,7 @@ impl Primary {
             election: Election::default(),
             feed: Feed::default(),
             catch_up: CatchUp::default(),
+            clock: Clock::default(),
             divergence: Divergence::new(me),
             joined: None,
             told: None,
@@ -173,7 +177,10 @@ impl Primary {
 
     fn vote_and_commit(&mut self, now_us: Micros) {
         let View { chain, peers, holdings, .. } = &mut self.view;
-        chain.accept_while(|before, anchor| holdings.allow_vote(peers, before, anchor));
+        chain.accept_while(|before, anchor| {
+            let on_trust = || stranded::lacking(holdings, before, anchor).map(|(lane, _)| lane).collect();
+            holdings.allow_vote(peers, before, anchor).then(on_trust)
+        });
         let committed = self.view.newest_committed();
         self.view.chain.commit(committed);
         self.view.holdings.follow(&self.view.chain);
@@ -211,6 +218,20 @@ impl Primary {
         Ok(())
     }
 
+    /// Carries on as if restarted on a damaged disk that ends before the anchor at `index`.
+    fn retract(&mut self, index: u64) {
+        tracing::warn!(
+            index,
+            "a worker has lost batches that no other holds; taking back the votes for them"
+        );
+        let view = &mut self.view;
+        view.chain.retract(index);
+        // The first was drawn at random, so no other run has had the next one either.
+        view.incarnation = Incarnation(view.incarnation.0.wrapping_add(1).max(1));
+        view.peers.reincarnate(view.incarnation);
+        (view.standing, self.joined) = (Standing::Blank, None);
+    }
+
     /// Stands, leads or steps down. Returns a new anchor, if this replica has written one.
     fn lead(&mut self, now: Now) -> Result<Option<Arc<Anchor>>, Halt> {
         let now_us = now.mono_us;
@@ -218,9 +239,12 @@ impl Primary {
             tracing::warn!(term = self.view.chain.term().number, "stepping down: no anchor is committing");
             self.election.disgrace(now_us, &self.view);
             self.role = Role::Following;
+            if let Some(index) = stranded::first(now_us, &self.view) {
+                self.retract(index);
+            }
         }
         if matches!(self.role, Role::Following) {
-            if let Some(start) = self.election.count(&self.view) {
+            if let Some(start) = self.election.count(now_us, &self.view) {
                 tracing::info!(term = self.view.chain.term().number, ?start, "leading");
                 self.election.note_win(now_us);
                 self.role = Role::Leading(Box::new(Leader::new(now_us, start, &self.view)));
@@ -234,7 +258,7 @@ impl Primary {
             self.role = Role::HandingOver(successor);
             return Ok(None);
         }
-        let Some(anchor) = leader.propose(now, &self.view) else { return Ok(None) };
+        let Some(anchor) = leader.propose(now, &self.view, &mut self.clock) else { return Ok(None) };
         assert!(self.view.chain.offer(anchor.clone())?, "a leader extends its own chain");
         self.vote_and_commit(now_us);
         Ok(Some(anchor))
@@ -389,6 +413,9 @@ impl Machine for Primary {
         if now_us >= self.progress_due_us {
             self.progress_due_us = now_us + self.view.timing.heartbeat_us;
             self.prune(now_us);
+            // A follower keeps its clock too, against the day that it leads.
+            let view = &self.view;
+            self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
             self.inform_workers(now_us, out);
         }
         self.view.chain.sync();

@@ -36,7 +36,8 @@ pub struct Candidate {
     pub vote: AnchorId,
     /// Its chain has never had four replicas caught up, so the venue has never traded.
     pub unborn: bool,
-    /// It has waited long enough for a seventh replica.
+    /// It has waited long enough for a seventh replica, and the standings that the promises show all
+    /// held at one moment.
     pub settle_for_six: bool,
     pub forced: bool,
 }
@@ -55,9 +56,12 @@ pub fn elects(promises: &[Option<Ballot>], members: &[Incarnation], candidate: C
     let any = supporters.clone().count();
     let absent = promises.len() - any;
     // Four disks held each committed anchor. One of them must be here, and not known to be bad.
-    let covered = absent + count(supporters, Standing::Blank) < majority;
-    if (absent == 0 && (covered || candidate.unborn)) || (absent == 1 && covered && candidate.settle_for_six)
-    {
+    let covered = absent + count(supporters.clone(), Standing::Blank) < majority;
+    // While four run, three disks may be old without knowing it, and a seventh that is only cut off may
+    // hold the one good copy. So six will do only if the seventh could not make four that are running.
+    let stopped = absent + count(supporters, Standing::Active) < majority;
+    let six_will_do = absent == 1 && covered && stopped && candidate.settle_for_six;
+    if six_will_do || (absent == 0 && (covered || candidate.unborn)) {
         return Some(Start::Cold);
     }
     // The operator can vouch for replicas that are gone, but the best chain in reach must still win.

@@ -2,7 +2,7 @@
 
 use tidewater_types::dag::Standing;
 use tidewater_types::machine::Status;
-use tidewater_types::{Micros, REPLICAS};
+use tidewater_types::{Micros, QUORUM, REPLICAS};
 
 use crate::primary::{Primary, Role};
 
@@ -19,6 +19,7 @@ impl Primary {
         });
         for (name, value) in [
             ("leading", u64::from(matches!(self.role, Role::Leading(_)))),
+            ("caught_up", u64::from(view.standing == Standing::Active)),
             ("term", chain.term().number),
             ("committed_index", chain.committed().id.index),
             ("committed_height", chain.committed().height.0),
@@ -46,10 +47,17 @@ impl Primary {
         if self.election.is_leaderless(now_us, view) {
             let standings = others.map(|(_, vertex)| vertex.standing).chain([view.standing]);
             let count = |standing| standings.clone().filter(|&other| other == standing).count();
+            if standings.clone().count() == REPLICAS - 1 && count(Standing::Active) == QUORUM - 1 {
+                return Some(
+                    "the seventh replica, which may still be running, with commits that these six lack. If it \
+                     is known to be down, restart a primary that is caught up, and six will do"
+                        .into(),
+                );
+            }
             return Some(format!(
                 "a leader: {} of {REPLICAS} replicas are in reach, {} of them caught up and {} with an empty or \
-                 damaged disk. It takes four that are caught up, or six with at most two such disks, or seven \
-                 with at most three, or seven for a new venue",
+                 damaged disk. It takes four that are caught up, or six with at most two such disks and two \
+                 caught up, or seven with at most three, or seven for a new venue",
                 standings.clone().count(),
                 count(Standing::Active),
                 count(Standing::Blank),

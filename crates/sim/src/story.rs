@@ -50,10 +50,10 @@ impl Story<'_> {
     fn wait_for(
         &mut self,
         what: &str,
-        mut done: impl FnMut(&mut World, &Nemesis) -> bool,
+        mut done: impl FnMut(&mut World, &mut Nemesis) -> bool,
     ) -> Result<(), Failure> {
         let limit_us = PATIENCE_BEATS * self.world.scenario.beat_us();
-        self.world.run_until(what, limit_us, |world| done(world, &self.nemesis))
+        self.world.run_until(what, limit_us, |world| done(world, &mut self.nemesis))
     }
 
     /// Sends each action until it has succeeded.
@@ -85,6 +85,7 @@ impl Story<'_> {
 
     fn wait_until_ready(&mut self) -> Result<(), Failure> {
         self.wait_for("every node to be ready", |world, nemesis| {
+            nemesis.vouch_for_the_destroyed(world);
             let now_us = world.now_us();
             world.nodes.iter_mut().all(|node| nemesis.has_destroyed(node.id) || node.is_ready(now_us))
         })?;
@@ -152,6 +153,7 @@ impl Story<'_> {
         let world = &mut self.world;
         world.note("every clock leaps past the keys' deadlines");
         let leap_ms = KEY_LIFETIME_MS + world.random.random_range(0..5000);
+        world.witness.clock_may_lead = true;
         world.nodes.iter_mut().for_each(|node| node.clock_error_ms += leap_ms as i64);
         world.run_for(world.scenario.beat_us() / 2)?;
         let (now_us, intents) = (world.now_us(), world.clients.intents.len());

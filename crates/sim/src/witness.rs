@@ -11,11 +11,15 @@ use tidewater_types::dag::{Anchor, Start, Term};
 use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToPrimary, ToWorker};
 use tidewater_types::{GatewayId, Height, Micros, NodeId, ReplicaId};
 
+use crate::MS;
+use crate::node::EPOCH_MS;
 use crate::outcome::Coverage;
 use crate::world::Failure;
 
 /// Executors take the witness for a gateway, and stream their blocks to it with no delay.
 pub const ID: NodeId = NodeId::Gateway(GatewayId(u16::MAX));
+/// Clocks are read in whole milliseconds.
+const ROUNDING_MS: u64 = 2;
 
 pub struct Witness {
     /// By index, with the primary that first committed each.
@@ -27,6 +31,8 @@ pub struct Witness {
     pub proposing: Term,
     /// The newest whole block recorded.
     pub newest: BlockHeader,
+    /// Most replicas' clocks have been ahead, so the venue's may be.
+    pub clock_may_lead: bool,
     events: Recorder,
     blocks: BlockRecorder,
     failure: Option<Failure>,
@@ -40,6 +46,7 @@ impl Witness {
             heights: BTreeMap::new(),
             proposing: Term::default(),
             newest: BlockHeader::default(),
+            clock_may_lead: false,
             events: Recorder::in_memory(),
             blocks: BlockRecorder::in_memory(),
             failure: None,
@@ -78,6 +85,12 @@ impl Witness {
         self.events.record(&Event::Header { at_us, gateway: None, source, header });
         if *self.headers.entry(header.height).or_insert(header) != header {
             return Err(format!("diverged: {source} sealed another block {}", header.height));
+        }
+        let lead_ms = header.time.saturating_sub(EPOCH_MS + at_us / MS);
+        if lead_ms > ROUNDING_MS && !self.clock_may_lead {
+            return Err(format!(
+                "the venue's clock is {lead_ms} ms ahead, though most replicas' clocks are not"
+            ));
         }
         Ok(())
     }

@@ -180,6 +180,20 @@ fn everything_restarts_and_one_disk_is_bad() {
 }
 
 #[test]
+fn a_cold_start_lacks_a_replica_that_may_be_running() {
+    let search = Search::<3> {
+        candidates: &[&[1, 2]],
+        restarts: &[(1, KEPT), (2, &[Disk::Old, Disk::Retracted])],
+        anchors: 2,
+        deaf: &[],
+        flaw: None,
+    };
+    search.holds();
+    search.forks_with(Flaw::PresumesDeath);
+    search.forks_with(Flaw::BelievesOldStandings);
+}
+
+#[test]
 fn a_promise_outlives_the_incarnation_that_made_it() {
     let search = Search::<5> {
         candidates: &[&[4]],

@@ -21,6 +21,10 @@ pub enum Flaw {
     ElectsAnyChain,
     /// Any majority may make a cold start.
     ColdMajority,
+    /// A cold start takes a replica that is out of reach for one that is not running.
+    PresumesDeath,
+    /// A cold start believes that a replica is not caught up, however long ago it said so.
+    BelievesOldStandings,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -29,6 +33,8 @@ pub enum Disk {
     Empty,
     /// As it was in the first state.
     Old,
+    /// A worker has lost batches, and the primary has taken back its newest vote.
+    Retracted,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -162,21 +168,38 @@ impl<const N: usize> Venue<N> {
         let Some(place) = self.own_term(at).filter(|&place| self.terms[place].1.is_none()) else { return };
         let replica = &self.replicas[at];
         let bad = self.replicas.iter().filter(|replica| replica.bad).count();
+        let running = self.replicas.iter().filter(|replica| replica.standing == Standing::Active).count();
         let candidate = Candidate {
             vote: match flaw {
                 Some(Flaw::ElectsAnyChain) => AnchorId { term: replica.term, index: 0 },
                 _ => tip(&replica.chain),
             },
             unborn: replica.chain.is_empty(),
-            // The fault model allows one bad disk fewer when a cold start lacks a replica.
-            settle_for_six: bad < N / 2,
+            // The fault model allows one bad disk fewer when no majority is running.
+            settle_for_six: bad < N / 2 || running > N / 2,
             forced: flaw == Some(Flaw::ColdMajority),
         };
         let members = replica.chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
         let won = self.any_count(replica.term, None, |promises| {
             let promised = promises.map(|ballot| ballot.map_or(Incarnation(0), |ballot| ballot.incarnation));
             let members = if flaw == Some(Flaw::CountsReplaced) { promised } else { members };
-            elects(promises, &members, candidate) == Some(start)
+            let current = promises.iter().zip(&self.replicas).all(|(ballot, replica)| {
+                ballot
+                    .is_none_or(|it| (it.incarnation, it.standing) == (replica.incarnation, replica.standing))
+            });
+            let settle_for_six =
+                candidate.settle_for_six && (current || flaw == Some(Flaw::BelievesOldStandings));
+            let promises = promises.map(|ballot| match ballot {
+                Some(it)
+                    if flaw == Some(Flaw::PresumesDeath)
+                        && start == Start::Cold
+                        && it.standing == Standing::Active =>
+                {
+                    Some(Ballot { standing: Standing::Recovering, ..it })
+                }
+                ballot => ballot,
+            });
+            elects(&promises, &members, Candidate { settle_for_six, ..candidate }) == Some(start)
         });
         if won {
             self.terms[place].1 = Some((replica.chain.clone(), start));
@@ -260,11 +283,16 @@ impl<const N: usize> Venue<N> {
             Disk::Kept => {}
             Disk::Empty => (replica.term, replica.chain) = Default::default(),
             Disk::Old => (replica.term, replica.chain) = (Replica::<N>::first().term, Replica::first().chain),
+            Disk::Retracted => replica.chain.truncate(replica.chain.len().saturating_sub(1)),
         }
         replica.bad |= disk != Disk::Kept;
         if flaw != Some(Flaw::TrustsDisk) {
             replica.incarnation.0 += 1;
-            replica.standing = if disk == Disk::Empty { Standing::Blank } else { Standing::Recovering };
+            replica.standing = if matches!(disk, Disk::Empty | Disk::Retracted) {
+                Standing::Blank
+            } else {
+                Standing::Recovering
+            };
         }
         replica.speak();
     }

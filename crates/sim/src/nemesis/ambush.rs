@@ -3,8 +3,9 @@
 use rand::Rng;
 use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
 
-use super::storm::replicas;
+use super::storm::{replicas, set_clocks};
 use super::{Disk, Nemesis, Target};
+use crate::MS;
 use crate::scenario::pick;
 use crate::world::{Failure, World};
 
@@ -23,11 +24,14 @@ impl Nemesis {
         self.back_up(world);
         let lead_us = beats(world, 0.0, 0.5);
         world.run_for(lead_us)?;
-        match world.random.random_range(0..10) {
+        match world.random.random_range(0..13) {
             0..4 => self.forget_the_overlap(world, &cast)?,
             4 | 5 => self.lose_all_but_the_pivot(world, &cast)?,
             6 => self.lose_a_minority_that_ran_ahead(world, &order)?,
             7 => self.cut_power_to_slow_disks(world, &order)?,
+            8 => self.strand_an_anchor(world, &order)?,
+            9 => self.hide_the_only_good_disk(world, &cast)?,
+            10 => self.mislead_the_clock(world, &order)?,
             _ => self.hunt_leaders(world)?,
         }
         self.wait_until_clear(world)
@@ -99,6 +103,58 @@ impl Nemesis {
         self.slow_disks(world, &slow, delay_us, span_us);
         world.run_for(span_us)?;
         self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
+        Ok(())
+    }
+
+    /// The leader and one more vote for batches that only they hold. Their workers then lose those
+    /// batches as the venue stops, so the newest chain ends in anchors that nobody else can vote for.
+    fn strand_an_anchor(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
+        let leader = world.witness.leader();
+        let others: Vec<_> = order.iter().copied().filter(|&replica| replica != leader).collect();
+        let holders = Target::workers(world, &[leader, others[0]], Shard(0));
+        let (rest, darkness_us) = (holders.elsewhere(world), beats(world, 0.3, 0.9));
+        self.cut(world, &holders, &rest, false, darkness_us);
+        world.run_for(darkness_us - 1)?;
+        self.reset(world, &holders, &rest);
+        let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old, Disk::Damaged]);
+        self.kill(world, &holders, disk, true, 0);
+        let stopped = if world.random.random() { order } else { &others[1..] };
+        self.kill(world, &Target::replicas(world, stopped), Disk::Kept, true, 0);
+        Ok(())
+    }
+
+    /// Four replicas commit while three are in the dark. Three of the four go back to old disks, and
+    /// the pivot runs on out of reach. The six that are left must not start without it.
+    fn hide_the_only_good_disk(&mut self, world: &mut World, cast: &Cast) -> Result<(), Failure> {
+        let (darkness_us, siege_us) = (beats(world, 0.25, 3.0), 600 * MS + beats(world, 2.0, 4.0));
+        self.darken(world, cast.dark, darkness_us)?;
+        let pivot = Target::sites(world, cast.pivot);
+        self.cut(world, &pivot, &pivot.elsewhere(world), true, siege_us);
+        self.kill(world, &Target::replicas(world, cast.knowing), Disk::Old, true, 0);
+        Ok(())
+    }
+
+    /// Three clocks go wrong together, and two good ones go away. The other replicas restart in turn,
+    /// so that whoever leads has heard only those five. The venue's clock must stay right.
+    fn mislead_the_clock(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
+        let error_ms = pick(&mut world.random, &[-3_600_000, 15_000, 3_600_000]);
+        order[..3].iter().for_each(|&site| set_clocks(world, site, error_ms));
+        let (absent, limit_us) = (Target::replicas(world, &order[5..]), 40 * world.scenario.beat_us());
+        self.kill(world, &absent, Disk::Kept, false, 0);
+        // Stopping them again cancels their start.
+        absent.nodes.iter().for_each(|&index| world.stop(index, false));
+        for &replica in &order[..5] {
+            self.kill(world, &Target::primaries(world, &[replica]), Disk::Kept, false, 0);
+            world.run_until("a restarted replica to catch up", limit_us, |world| {
+                self.take_stock(world).contains(&replica)
+            })?;
+        }
+        let (from_us, from_ms) = (world.now_us(), world.witness.newest.time);
+        world.run_for(4 * world.scenario.beat_us())?;
+        if (world.witness.newest.time - from_ms) * MS < (world.now_us() - from_us) / 4 {
+            return Err("the venue's clock stands still, with only three clocks wrong".into());
+        }
+        absent.nodes.iter().for_each(|&index| world.start_at(world.now_us(), index));
         Ok(())
     }
 

@@ -9,6 +9,7 @@ use std::collections::BTreeSet;
 
 use rand::Rng;
 use tidewater_store::FakeDisk;
+use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use crate::MS;
@@ -107,6 +108,25 @@ impl Nemesis {
 
     pub fn has_destroyed(&self, node: NodeId) -> bool {
         node.replica().is_some_and(|replica| self.destroyed.contains(&replica))
+    }
+
+    /// Three that are caught up and three that have restarted cannot tell a destroyed replica from one
+    /// that is cut off. The operator can, and does what their status says.
+    pub fn vouch_for_the_destroyed(&mut self, world: &mut World) {
+        if self.destroyed.is_empty() {
+            return;
+        }
+        let now_us = world.now_us();
+        let asks = |status: Status| {
+            status.waiting_for.is_some_and(|what| what.starts_with("the seventh replica"))
+                && status.metrics.iter().any(|metric| metric.name == "caught_up" && metric.value == 1.0)
+        };
+        let mut primaries = world.nodes.iter_mut().take(REPLICAS);
+        if let Some(index) = primaries.position(|node| node.status(now_us).is_some_and(asks)) {
+            world.coverage.count("starts vouched for");
+            let primary = Target::processes(world, &[world.nodes[index].id]);
+            self.kill(world, &primary, Disk::Kept, false, 0);
+        }
     }
 
     /// Notes a fault that lasts `span_us`, and returns when it ends.

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use rand::seq::{IndexedRandom, SliceRandom};
-use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
+use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use super::{Disk, Nemesis, Target};
 use crate::scenario::pick;
@@ -131,9 +131,16 @@ impl Nemesis {
 fn set_clocks_wrong(world: &mut World) {
     let (site, most_ms) = (replicas(world, 1)[0], pick(&mut world.random, &[300, 15_000, 3_600_000]));
     let error_ms = world.random.random_range(-most_ms..most_ms);
+    set_clocks(world, site, error_ms);
+}
+
+pub(super) fn set_clocks(world: &mut World, site: ReplicaId, error_ms: i64) {
     world.coverage.count("wrong clocks");
     world.note(format_args!("the clocks at site {site} are off by {error_ms} ms"));
     world.nodes.iter_mut().filter(|node| node.site == site).for_each(|node| node.clock_error_ms = error_ms);
+    let ahead =
+        ReplicaId::all().filter(|&it| world.nodes[world.index(NodeId::Primary(it))].clock_error_ms > 0);
+    world.witness.clock_may_lead |= ahead.count() >= QUORUM;
 }
 
 /// Some replicas, more often than not with the leader among them.
