@@ -26,6 +26,8 @@ struct Channel {
     /// Messages that are not due yet, each with its due time and size.
     held: VecDeque<(Micros, usize, Message)>,
     held_bytes: usize,
+    /// When the queued messages must leave. 0 is at once.
+    flush_us: Micros,
 }
 
 pub(crate) struct Link {
@@ -41,7 +43,8 @@ pub(crate) struct Link {
 
 impl Link {
     pub(crate) fn new(peer: NodeId, dialled: bool, path: Path, streams: [TlsStream; 2]) -> Self {
-        let channels = streams.map(|stream| Channel { stream, held: VecDeque::new(), held_bytes: 0 });
+        let channels =
+            streams.map(|stream| Channel { stream, held: VecDeque::new(), held_bytes: 0, flush_us: 0 });
         Self { peer, dialled, path, deaf_since_us: 0, end: None, channels }
     }
 
@@ -56,15 +59,23 @@ impl Link {
         self.channels[channel].stream.notice(readiness);
     }
 
-    /// Queues an encoded message.
-    pub(crate) fn send(&mut self, channel: usize, message: &[u8], now_us: Micros) -> io::Result<()> {
-        let stream = &mut self.channels[channel].stream;
+    /// Queues an encoded message, which may wait up to `wait_us` for another to share its packet.
+    pub(crate) fn send(
+        &mut self,
+        channel: usize,
+        message: &[u8],
+        now_us: Micros,
+        wait_us: Micros,
+    ) -> io::Result<()> {
+        let Channel { stream, flush_us, .. } = &mut self.channels[channel];
         let length = size_of::<Micros>() + message.len();
         if length > MAX_FRAME_BYTES || stream.backlog_bytes() > MAX_BACKLOG_BYTES {
             return Err(io::Error::other("more is waiting to be sent than a link may hold"));
         }
         let delay_us = self.path.delay_us + self.path.lag_us;
         let due_us = if delay_us == 0 { 0 } else { now_us + delay_us };
+        let others_us = if stream.backlog_bytes() > 0 { *flush_us } else { Micros::MAX };
+        *flush_us = others_us.min(if wait_us == 0 { 0 } else { now_us + wait_us });
         let outbound = stream.outbound();
         outbound.extend_from_slice(&(length as u32).to_le_bytes());
         outbound.extend_from_slice(&due_us.to_le_bytes());
@@ -73,7 +84,10 @@ impl Link {
     }
 
     pub(crate) fn flush(&mut self, channel: usize, now_us: Micros) {
-        if let Err(error) = self.channels[channel].stream.flush_chunk() {
+        let Channel { stream, flush_us, .. } = &mut self.channels[channel];
+        if *flush_us <= now_us
+            && let Err(error) = stream.flush_chunk()
+        {
             self.break_off(error, now_us);
         }
     }
@@ -111,14 +125,18 @@ impl Link {
 
     /// When the link next has work that no socket event will announce.
     pub(crate) fn deadline_us(&self) -> Micros {
-        let channel_us = |channel: &Channel| match channel.held.front() {
-            _ if channel.stream.can_flush() => 0,
+        let write_us =
+            |channel: &Channel| if channel.stream.can_flush() { channel.flush_us } else { Micros::MAX };
+        let read_us = |channel: &Channel| match channel.held.front() {
             _ if self.path.deaf => Micros::MAX,
             _ if channel.stream.is_readable() && channel.has_room() => 0,
             Some(&(due_us, ..)) => due_us,
             None => Micros::MAX,
         };
-        self.channels.iter().map(channel_us).fold(self.end_us(), Micros::min)
+        self.channels
+            .iter()
+            .map(|channel| write_us(channel).min(read_us(channel)))
+            .fold(self.end_us(), Micros::min)
     }
 }
 

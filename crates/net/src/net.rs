@@ -45,7 +45,7 @@ pub struct Net {
     encoded: Vec<u8>,
     sent_bytes: u64,
     woke_us: Micros,
-    turn_us: Micros,
+    pace_us: Micros,
 }
 
 impl Net {
@@ -65,7 +65,7 @@ impl Net {
             encoded: Vec::new(),
             sent_bytes: 0,
             woke_us: mono_us(),
-            turn_us: cluster.pace_us / TURNS_PER_PACE,
+            pace_us: cluster.pace_us,
         })
     }
 
@@ -130,7 +130,8 @@ impl Net {
         let own_us = self.deadline_us();
         // Resting outside the poller also spares each sender the cost of waking this thread.
         if own_us > 0 {
-            let rest_us = deadline_us.min(self.woke_us + self.turn_us).saturating_sub(mono_us());
+            let rest_us =
+                deadline_us.min(self.woke_us + self.pace_us / TURNS_PER_PACE).saturating_sub(mono_us());
             thread::sleep(Duration::from_micros(rest_us));
         }
         self.poller.wait(deadline_us.min(own_us), &mut self.ready)?;
@@ -176,11 +177,12 @@ impl Net {
 
     fn send(&mut self, peers: &[NodeId], message: &Message, now_us: Micros) {
         let channel = if message.is_bulk() { BULK } else { URGENT };
+        let wait_us = if message.can_wait() { self.pace_us } else { 0 };
         self.encoded.clear();
         codec::append(&mut self.encoded, message);
         for &peer in peers {
             let Some(&slot) = self.slots.get(&peer) else { continue };
-            match self.links[slot].send(channel, &self.encoded, now_us) {
+            match self.links[slot].send(channel, &self.encoded, now_us, wait_us) {
                 Ok(()) => self.sent_bytes += self.encoded.len() as u64,
                 Err(error) => self.close(peer, &error, now_us),
             }

@@ -11,10 +11,10 @@ use support::{
 };
 use tidewater_config::ClusterFile;
 use tidewater_net::{Event, Faults, mono_us};
-use tidewater_types::Height;
 use tidewater_types::machine::Command::{Dial, HangUp, Multicast, Send};
-use tidewater_types::peer::{Message, ToGateway, ToPrimary};
+use tidewater_types::peer::{Message, ToGateway, ToPrimary, ToWorker};
 use tidewater_types::query::QueryError;
+use tidewater_types::{Height, Shard};
 
 fn urgent(number: u8, length: usize) -> Message {
     ToPrimary::Demand(vec![number; length].into()).into()
@@ -48,6 +48,17 @@ fn each_connection_keeps_its_order_for_every_size_and_every_peer() {
             assert!(got.into_iter().eq(expected.iter().map(|message| Event::Message(A, message.clone()))));
         }
     }
+}
+
+#[test]
+fn a_message_that_can_wait_keeps_its_place_and_also_leaves_alone() {
+    let venue = Venue::new(false);
+    let (mut a, mut b) = linked(&venue);
+    let patient = |shard| Message::from(ToWorker::Demand(Shard(shard), vec![shard].into()));
+    assert!(patient(0).can_wait());
+    let sent = [patient(0), urgent(1, 1), patient(2)];
+    sent.iter().for_each(|message| a.command(Send(B, message.clone())));
+    assert_eq!(next_events(3, &mut [&mut b, &mut a]), sent.map(|message| Event::Message(A, message)));
 }
 
 #[test]

@@ -42,6 +42,12 @@ impl Message {
             _ => false,
         }
     }
+
+    /// Whether it may wait a pace to share a packet. A primary relays every worker's demand to every
+    /// other, so packets of their own would grow with the square of the shards.
+    pub fn can_wait(&self) -> bool {
+        matches!(self, Self::Worker(ToWorker::Demand(..)))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
