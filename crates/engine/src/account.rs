@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
 use crate::market::Market;
-use crate::store::{Keyed, Row};
+use crate::store::{Keyed, Row, Sum, pair};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Account {
@@ -27,7 +27,13 @@ impl Keyed for Account {
     }
 }
 
-impl Row for Account {}
+impl Row for Account {
+    #[inline]
+    fn sum(&self) -> Sum {
+        let Self { id, owner, cash, distressed } = *self;
+        Sum::of_words([pair(id.0, owner.0), cash as u64, (cash >> 64) as u64, distressed.into()])
+    }
+}
 
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 #[repr(align(64))]
@@ -59,6 +65,22 @@ impl Keyed for Position {
 impl Row for Position {
     fn is_blank(&self) -> bool {
         self.lots == 0
+    }
+
+    #[inline]
+    fn sum(&self) -> Sum {
+        let Self { account, market, lots, cost, trigger, watched, open_lots: _ } = *self;
+        if self.is_blank() {
+            return Sum::default();
+        }
+        Sum::of_words([
+            pair(account.0, u32::from(market.0) << 1 | u32::from(watched)),
+            lots as u64,
+            cost as u64,
+            (cost >> 64) as u64,
+            trigger as u64,
+            (trigger >> 64) as u64,
+        ])
     }
 }
 

@@ -1,6 +1,7 @@
 //! The records of the open block, hashed as they gather so that a seal has little left to do.
 
 use std::io::{self, Write};
+use std::mem;
 
 use borsh::BorshSerialize;
 use tidewater_types::Digest;
@@ -9,10 +10,11 @@ use crate::store::prefetch_beyond;
 
 /// BLAKE3 is fastest on whole powers of two, and this much is still in cache.
 const HASH_STEP_BYTES: usize = 1 << 16;
+const GROWTH_BYTES: usize = 1 << 12;
 
 #[derive(Default)]
 pub struct Body {
-    /// Used again for every block, so that a burst does not grow and copy it anew for each.
+    /// Longer than `len`. It becomes the block's body, so that a seal copies nothing.
     buffer: Vec<u8>,
     len: usize,
     hasher: blake3::Hasher,
@@ -40,15 +42,18 @@ impl Body {
 
     /// Takes the bytes and their hash, and starts again.
     pub fn finish(&mut self) -> (Vec<u8>, Digest) {
-        let bytes = &self.buffer[..std::mem::take(&mut self.len)];
+        let len = mem::take(&mut self.len);
+        let mut bytes = mem::replace(&mut self.buffer, Vec::with_capacity(len + len / 2));
+        bytes.truncate(len);
+        bytes.shrink_to_fit();
         let digest = self.hasher.update(&bytes[self.hasher.count() as usize..]).finalize();
         self.hasher.reset();
-        (bytes.to_vec(), Digest(digest.into()))
+        (bytes, Digest(digest.into()))
     }
 
     #[cold]
     fn grow(&mut self, least: usize) {
-        self.buffer.resize(least + HASH_STEP_BYTES, 0);
+        self.buffer.resize(least + GROWTH_BYTES, 0);
     }
 }
 

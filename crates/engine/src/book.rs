@@ -79,6 +79,15 @@ impl Books {
         ladder.by_rank.iter().map(move |(&key, &slot)| (Price(rank(side, key)), &self.slab[slot]))
     }
 
+    /// The orders on `side` that one with this limit could meet, in turn.
+    #[inline]
+    pub fn orders(&self, market: MarketId, side: Side, limit: Price) -> impl Iterator<Item = Slot> {
+        let levels = self.ladders[usize::from(market.0)][side as usize].by_rank.iter();
+        levels
+            .take_while(move |&(&key, _)| key <= rank(side, limit.0))
+            .flat_map(|(_, &slot)| self.queues.orders(self.slab[slot].orders))
+    }
+
     #[inline]
     pub fn best(&self, market: MarketId, side: Side) -> Option<Price> {
         self.ladders[usize::from(market.0)][side as usize].best

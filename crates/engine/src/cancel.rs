@@ -78,7 +78,7 @@ impl Engine {
         most: usize,
         cause: Removal,
     ) -> usize {
-        let (mut removed, mut slots) = (0, Vec::new());
+        let (mut found, mut removed, mut slots) = (0, 0, Vec::new());
         for window in stakes.chunks(WINDOW) {
             self.prefetch_stakes(window);
             let listed = window.iter().flat_map(|&stake| {
@@ -86,16 +86,16 @@ impl Engine {
                     .take_while(|&slot| below.is_none_or(|below| self.orders[slot].key < below))
             });
             for slot in listed {
-                if removed == most {
+                if found == most {
                     break;
                 }
-                removed += usize::from(!self.orders[slot].is_spent());
+                found += usize::from(!self.orders[slot].is_spent());
                 slots.push(slot);
             }
         }
-        self.pipeline(&slots, |engine, &slot| {
+        self.pipeline(&slots, |engine, _, &slot| {
             if !engine.orders[slot].is_spent() {
-                engine.remove(engine.orders[slot].id(), cause);
+                removed += usize::from(engine.remove(engine.orders[slot].id(), cause));
             }
             // So that no later sweep meets it. A full pile has reclaimed it already.
             if engine.orders.get(slot).is_some() {

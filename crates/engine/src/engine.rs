@@ -3,6 +3,7 @@
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::peer::Notice;
@@ -25,6 +26,9 @@ use crate::senders::Senders;
 use crate::spent::Piles;
 use crate::stakes::Stakes;
 use crate::store::{Sum, Table};
+
+/// The most entries that go through the pipeline together.
+const CHUNK: usize = 1024;
 
 /// The state that is not in any table.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -108,21 +112,35 @@ impl Engine {
         self.now = self.now.max(time);
     }
 
-    /// Takes in one committed batch, and gives each entry a notice. Cancels, exits and operator actions
-    /// that move no money run at once. The rest get a second notice at the seal.
+    /// Takes in committed entries, and gives each a notice. Cancels, exits and operator actions that move
+    /// no money run at once. The rest get a second notice at the seal. How entries are split over calls
+    /// changes nothing.
     pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
-        self.pipeline(entries, |engine, Routed { gateway, entry }| {
-            engine.commit(*gateway, entry, |fate| {
-                notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
+        for entries in entries.chunks(CHUNK) {
+            // Hashing reads back what it has just written. Among the messages' own writes, which miss
+            // the cache, that would wait for all of them.
+            let mut contents = [Fingerprint::default(); CHUNK];
+            for (content, Routed { entry, .. }) in contents.iter_mut().zip(entries) {
+                *content = entry.action.fingerprint();
+            }
+            self.pipeline(entries, |engine, at, Routed { gateway, entry }| {
+                engine.commit(*gateway, entry, contents[at], |fate| {
+                    notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
+                });
             });
-        });
+        }
         self.block.body.catch_up();
     }
 
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
-    fn commit(&mut self, gateway: GatewayId, entry: &Entry, mut tell: impl FnMut(Fate)) {
-        let content = entry.action.fingerprint();
+    fn commit(
+        &mut self,
+        gateway: GatewayId,
+        entry: &Entry,
+        content: Fingerprint,
+        mut tell: impl FnMut(Fate),
+    ) {
         let Some(ticket) = self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
         else {
             return tell(self.skip(gateway, entry.sender, entry.key));
@@ -142,7 +160,9 @@ impl Engine {
         if let Action::Replace { old, .. } = entry.action {
             claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
         }
-        self.block.queue(phase, entry, claim);
+        if phase != Phase::Makes || !self.hold(entry, claim) {
+            self.block.queue(phase, entry, claim);
+        }
         tell(Fate::Committed { content });
     }
 
@@ -173,7 +193,13 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn conclude(&mut self, entry: &Entry, claim: Claim, account: Option<AccountId>, effect: Effect) -> Fate {
+    pub(crate) fn conclude(
+        &mut self,
+        entry: &Entry,
+        claim: Claim,
+        account: Option<AccountId>,
+        effect: Effect,
+    ) -> Fate {
         let outcome = Outcome { height: self.open_height(), effect };
         self.keys.settle(claim.ticket, outcome);
         self.block.ran(entry, account, effect);
@@ -222,6 +248,7 @@ impl Engine {
         self.run_phase(Phase::Prices, notify);
         self.fund();
         self.run_phase(Phase::Deposits, notify);
+        self.confirm_held(notify);
         self.run_phase(Phase::Makes, notify);
         self.liquidate();
         self.run_phase(Phase::Takes, notify);
@@ -252,7 +279,7 @@ impl Engine {
 
     fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut queue = mem::take(&mut self.block.queues[phase as usize]);
-        self.pipeline(&queue, |engine, (entry, claim)| {
+        self.pipeline(&queue, |engine, _, (entry, claim)| {
             let fate = engine.run(entry, *claim);
             notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
             engine.block.body.catch_up();

@@ -158,8 +158,9 @@ impl Keys {
 
     #[cold]
     fn open(&mut self, number: u64, height: Height) -> &mut Bucket {
-        let before = number.checked_sub(1).and_then(|before| self.buckets.get(&before));
-        let bucket = Bucket::new(height, before.map_or(0, |bucket| bucket.rows.len()));
+        // The one just before is still filling, with the messages that take longest to be ordered.
+        let before = (number.saturating_sub(2)..number).filter_map(|before| self.buckets.get(&before));
+        let bucket = Bucket::new(height, before.map(|bucket| bucket.rows.len()).max().unwrap_or(0));
         self.numbers.insert(number);
         self.buckets.entry(number).or_insert(bucket)
     }

@@ -188,7 +188,7 @@ impl Ledger {
 
     fn store(&mut self, market: &Market, slot: Slot, after: Position) {
         let before = self.positions.update(slot, |position| std::mem::replace(position, after));
-        self.watch.update(market, &before, &after);
+        self.watch.update(market, slot, &before, &after);
         self.holdings[after.account.0].slack_at_triggers +=
             after.slack_at_trigger() - before.slack_at_trigger();
     }
@@ -212,6 +212,12 @@ impl Ledger {
         self.prefetch_tally(account);
         self.accounts.prefetch_row(account.0);
         prefetch(&self.holdings[account.0]);
+    }
+
+    /// Starts loading what a fill changes in a position.
+    pub fn prefetch_trade(&self, position: Slot) {
+        self.positions.prefetch_row(position);
+        self.watch.prefetch(position);
     }
 
     #[inline(always)]

@@ -15,6 +15,7 @@ mod cancel;
 mod engine;
 mod fences;
 mod grants;
+mod held;
 mod key_row;
 mod keys;
 mod ledger;

@@ -90,11 +90,8 @@ impl Engine {
         makers.clear();
         self.ledger.prefetch_account(taker.account);
         let market = &self.markets[taker.market];
-        let queue = (self.books.levels(taker.market, taker.side.opposite()))
-            .take_while(|&(price, _)| reaches(taker.side, taker.limit, price))
-            .flat_map(|(_, level)| self.books.queues.orders(level.orders));
         let mut reach = Reach::default();
-        for slot in queue {
+        for slot in self.books.orders(taker.market, taker.side.opposite(), taker.limit) {
             if reach.orders_met == most {
                 reach.stopped = true;
                 break;

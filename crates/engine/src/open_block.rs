@@ -5,11 +5,12 @@ use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce};
 
 use crate::body::Body;
+use crate::held::Held;
 use crate::keys::Ticket;
 use crate::store::prefetch_beyond;
 
 /// The parts of a seal in which messages run, in order.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
     Prices,
     Deposits,
@@ -59,13 +60,15 @@ pub struct OpenBlock {
     pub duplicates: u32,
     /// By phase.
     pub queues: [Vec<(Entry, Claim)>; 5],
+    /// By priority. `None` once released.
+    pub held: Vec<Option<Held>>,
     /// Later copies of queued keys, whose gateways also want the outcome.
     pub echoes: Vec<(GatewayId, OrderRef)>,
 }
 
 impl OpenBlock {
     pub fn is_empty(&self) -> bool {
-        self.body.is_empty() && self.queues.iter().all(Vec::is_empty)
+        self.body.is_empty() && self.held.is_empty() && self.queues.iter().all(Vec::is_empty)
     }
 
     #[inline]

@@ -94,7 +94,7 @@ impl Engine {
 
     /// The order's limit price.
     #[inline]
-    fn check_price(&self, order: &Order) -> Result<Price, Rejection> {
+    pub(crate) fn check_price(&self, order: &Order) -> Result<Price, Rejection> {
         let market = &self.markets[order.market];
         market.check_trading(self.now)?;
         match order.price {

@@ -5,7 +5,7 @@
 //! state changes between stages, so a slot is only ever a guess. Nothing here changes any result.
 
 use tidewater_types::batch::Routed;
-use tidewater_types::{Action, Entry};
+use tidewater_types::{Action, Entry, Key, Order, SenderId, TimeInForce};
 
 use crate::Engine;
 use crate::book::level_id;
@@ -17,26 +17,30 @@ const STAGES: usize = 4;
 /// Messages from one stage to the next.
 const GAP: usize = 8;
 
+/// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
+const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
+
 /// What one stage leaves for the next: hashes at first, and then slots.
-type Notes = [u32; 3];
+type Notes = [u32; 4];
 
 pub trait Prefetch {
     fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes);
 }
 
 impl Engine {
-    /// Calls `run` for each item in turn.
+    /// Calls `run` with each item and its place, in turn.
     #[inline(always)]
-    pub(crate) fn pipeline<T: Prefetch>(&mut self, items: &[T], mut run: impl FnMut(&mut Self, &T)) {
-        let mut notes = [[NONE; 3]; STAGES * GAP];
+    pub(crate) fn pipeline<T: Prefetch>(&mut self, items: &[T], mut run: impl FnMut(&mut Self, usize, &T)) {
+        let mut notes = [[NONE; 4]; STAGES * GAP];
         let gap = GAP.min(items.len());
         for step in 0..items.len() + STAGES * gap {
             self.stage::<0, T>(items, step, &mut notes);
             self.stage::<1, T>(items, step.wrapping_sub(gap), &mut notes);
             self.stage::<2, T>(items, step.wrapping_sub(2 * gap), &mut notes);
             self.stage::<3, T>(items, step.wrapping_sub(3 * gap), &mut notes);
-            if let Some(item) = items.get(step.wrapping_sub(STAGES * gap)) {
-                run(self, item);
+            let at = step.wrapping_sub(STAGES * gap);
+            if let Some(item) = items.get(at) {
+                run(self, at, item);
             }
         }
     }
@@ -78,29 +82,107 @@ impl Engine {
             self.ledger.positions.prefetch_row(stake.position);
         }
     }
+
+    #[inline(always)]
+    fn prefetch_cancel(&self, sender: SenderId, old: Key, stage: usize, [order, ..]: &mut Notes) {
+        match stage {
+            0 => *order = look_up(&self.orders, order_id(sender, old)),
+            1 => *order = guess(&self.orders, *order),
+            // An order that is not resting is looked for among the keys.
+            2 if *order == NONE => self.keys.prefetch(sender, old),
+            3 if *order == NONE => self.keys.prefetch_row(sender, old),
+            3 => {
+                if let Some(order) = self.orders.get(*order).filter(|order| !order.is_spent()) {
+                    self.prefetch_removal(order);
+                }
+            }
+            _ => {}
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_order(
+        &self,
+        entry: &Entry,
+        order: &Order,
+        stage: usize,
+        [_, stake, level, spent]: &mut Notes,
+    ) {
+        self.ledger.prefetch_standing(&self.markets, order.account, stage);
+        match stage {
+            0 => {
+                *stake = look_up(&self.stakes.slab, (order.account, entry.sender, order.market));
+                *level = look_up(&self.books.slab, level_id(order.market, order.side, order.price));
+                self.piles.prefetch(order.account);
+            }
+            1 => {
+                (*stake, *level) = (guess(&self.stakes.slab, *stake), guess(&self.books.slab, *level));
+                *spent = self.piles.top(order.account).unwrap_or(NONE);
+                self.orders.prefetch_row(*spent);
+            }
+            2 => {
+                self.prefetch_position(*stake);
+                if let Some(last) = self.stakes.slab.get(*stake).and_then(|stake| stake.orders.last()) {
+                    self.orders.prefetch_row(last);
+                }
+                if *spent == NONE {
+                    self.orders.prefetch_free(2 * GAP);
+                }
+                *spent = self.prefetch_detachment(*spent);
+            }
+            _ => {
+                self.prefetch_position(*spent);
+                look_up(&self.orders, order_id(entry.sender, entry.key));
+                if let Some(level) = self.books.slab.get(*level) {
+                    self.books.queues.prefetch_end(level.orders);
+                }
+            }
+        }
+    }
+
+    /// Loads what fills would change, for the taker and for the front of the book.
+    fn prefetch_take(&self, order: &Order, stage: usize, [_, stake, ..]: &Notes) {
+        if stage == 0 || self.markets.get(order.market).is_err() {
+            return;
+        }
+        match (stage, self.stakes.slab.get(*stake)) {
+            (2, Some(stake)) => self.ledger.prefetch_account(stake.account),
+            (3, Some(stake)) => self.ledger.prefetch_trade(stake.position),
+            _ => {}
+        }
+        for slot in self.books.orders(order.market, order.side.opposite(), order.price).take(MAKERS[stage]) {
+            if stage == 1 {
+                self.orders.prefetch_row(slot);
+                continue;
+            }
+            let maker = &self.orders[slot];
+            if stage == 2 {
+                self.stakes.slab.prefetch_row(maker.stake);
+                self.ledger.prefetch_account(maker.account);
+            } else {
+                self.ledger.prefetch_trade(self.stakes.slab[maker.stake].position);
+                look_up(&self.orders, maker.id());
+                self.piles.prefetch(maker.account);
+            }
+        }
+    }
 }
 
 /// A message at its commit.
 impl Prefetch for Routed {
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, [order, ..]: &mut Notes) {
+    fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes) {
         let Entry { sender, key, ref action } = self.entry;
         if stage == 0 {
             engine.keys.prefetch(sender, key);
         }
-        let (Action::Cancel { order: old } | Action::Replace { old, .. }) = *action else { return };
-        match stage {
-            0 => *order = look_up(&engine.orders, order_id(sender, old)),
-            1 => *order = guess(&engine.orders, *order),
-            // An order that is not resting is looked for among the keys.
-            2 if *order == NONE => engine.keys.prefetch(sender, old),
-            3 if *order == NONE => engine.keys.prefetch_row(sender, old),
-            3 => {
-                if let Some(order) = engine.orders.get(*order).filter(|order| !order.is_spent()) {
-                    engine.prefetch_removal(order);
-                }
-            }
-            _ => {}
+        if let Action::Cancel { order: old } | Action::Replace { old, .. } = *action {
+            engine.prefetch_cancel(sender, old, stage, notes);
+        }
+        if let Action::Place(order) | Action::Replace { order, .. } = action
+            && order.time_in_force == TimeInForce::PostOnly
+        {
+            engine.prefetch_order(&self.entry, order, stage, notes);
         }
     }
 }
@@ -108,39 +190,15 @@ impl Prefetch for Routed {
 /// A message at the seal.
 impl Prefetch for (Entry, Claim) {
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, [stake, level, spent]: &mut Notes) {
-        let (Entry { sender, key, action }, claim) = self;
-        let (Action::Place(order) | Action::Replace { order, .. }) = action else { return };
-        engine.ledger.prefetch_standing(&engine.markets, order.account, stage);
-        match stage {
-            0 => {
-                *stake = look_up(&engine.stakes.slab, (order.account, *sender, order.market));
-                *level = look_up(&engine.books.slab, level_id(order.market, order.side, order.price));
-                engine.piles.prefetch(order.account);
-                engine.keys.prefetch_ticket(claim.ticket);
-            }
-            1 => {
-                (*stake, *level) = (guess(&engine.stakes.slab, *stake), guess(&engine.books.slab, *level));
-                *spent = engine.piles.top(order.account).unwrap_or(NONE);
-                engine.orders.prefetch_row(*spent);
-            }
-            2 => {
-                engine.prefetch_position(*stake);
-                if let Some(last) = engine.stakes.slab.get(*stake).and_then(|stake| stake.orders.last()) {
-                    engine.orders.prefetch_row(last);
-                }
-                if *spent == NONE {
-                    engine.orders.prefetch_free(2 * GAP);
-                }
-                *spent = engine.prefetch_detachment(*spent);
-            }
-            _ => {
-                engine.prefetch_position(*spent);
-                look_up(&engine.orders, order_id(*sender, *key));
-                if let Some(level) = engine.books.slab.get(*level) {
-                    engine.books.queues.prefetch_end(level.orders);
-                }
-            }
+    fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes) {
+        let (entry, claim) = self;
+        let (Action::Place(order) | Action::Replace { order, .. }) = &entry.action else { return };
+        if stage == 0 {
+            engine.keys.prefetch_ticket(claim.ticket);
+        }
+        engine.prefetch_order(entry, order, stage, notes);
+        if order.time_in_force != TimeInForce::PostOnly {
+            engine.prefetch_take(order, stage, notes);
         }
     }
 }

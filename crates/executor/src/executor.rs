@@ -131,7 +131,8 @@ impl Executor {
             let mut notify = |gateway, notice| self.notices.push(gateway, notice);
             match self.runner.step(|| self.feed.next_job(), &mut notify) {
                 Progress::Idle => break false,
-                Progress::Ran(entries) => work += entries + 1,
+                Progress::Ran { urgent: true, .. } if self.notices.is_waiting() => break true,
+                Progress::Ran { entries, .. } => work += entries + 1,
                 // A seal takes a while, and the cancels before it are final already.
                 Progress::SealDue if self.notices.is_waiting() => break true,
                 Progress::SealDue => {

@@ -1,5 +1,6 @@
 //! Gives the engine its input one small step at a time, so that the caller can stop between any two.
 
+use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
@@ -7,14 +8,18 @@ use tidewater_engine::Engine;
 use tidewater_types::GatewayId;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader};
-use tidewater_types::codec;
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Notice, Replay, Step};
 
+/// Batches run together up to this size, since the engine overlaps the cache misses of those that do.
+const GROUP_BYTES: usize = 24 << 10;
+
 /// The steps that lead up to `anchor`. If it raises the height, a seal follows them.
 pub struct Job {
-    pub steps: std::vec::IntoIter<Step>,
+    pub steps: VecDeque<Step>,
+    /// How many of the first steps are answered before the rest run.
+    pub urgent: usize,
     pub anchor: Arc<Anchor>,
     /// The header that the seal must make, if another node has made it before.
     pub expected: Option<BlockHeader>,
@@ -23,15 +28,15 @@ pub struct Job {
 impl From<Arc<Replay>> for Job {
     fn from(replay: Arc<Replay>) -> Self {
         let Replay { steps, anchor, header } = Arc::unwrap_or_clone(replay);
-        Self { steps: steps.into_iter(), anchor, expected: Some(header) }
+        Self { steps: steps.into(), urgent: 0, anchor, expected: Some(header) }
     }
 }
 
 pub enum Progress {
     /// There is no job.
     Idle,
-    /// A step ran, with this many entries.
-    Ran(usize),
+    /// Some steps ran. If they were the last of the urgent ones, their notices should go out now.
+    Ran { entries: usize, urgent: bool },
     /// Only the seal is left of this job.
     SealDue,
 }
@@ -55,7 +60,7 @@ impl Runner {
         self.engine.header()
     }
 
-    /// Runs one step, taking a new job from `next_job` if there is none.
+    /// Runs a few steps, taking a new job from `next_job` if there is none.
     pub fn step(
         &mut self,
         next_job: impl FnOnce() -> Option<Job>,
@@ -65,27 +70,39 @@ impl Runner {
             self.job = next_job();
         }
         let Some(job) = &mut self.job else { return Progress::Idle };
-        let Some(step) = job.steps.next() else {
+        if job.steps.is_empty() {
             if job.anchor.height != self.anchor.height {
                 return Progress::SealDue;
             }
             self.anchor = job.anchor.clone();
             self.job = None;
-            return Progress::Ran(0);
-        };
-        self.entries.clear();
-        match &step {
-            Step::Advance(time) => self.engine.advance(*time),
-            Step::Apply(body) => {
-                // Every node holds the same bytes, so all stop at the same entry of a malformed body.
-                self.entries.extend(codec::sequence::<Routed>(body).map_while(|entry| {
-                    entry.inspect_err(|error| tracing::error!(%error, "a batch is malformed")).ok()
-                }));
-                self.engine.apply(&self.entries, notify);
-            }
+            return Progress::Ran { entries: 0, urgent: false };
         }
-        self.done.push(step);
-        Progress::Ran(self.entries.len())
+        self.entries.clear();
+        let (mut bytes, mut urgent) = (0, false);
+        // The clock must not move past entries that have yet to run.
+        while !urgent
+            && let Some(step) = job.steps.pop_front_if(|step| match step {
+                Step::Advance(_) => bytes == 0,
+                Step::Apply(_) => bytes < GROUP_BYTES,
+            })
+        {
+            match &step {
+                Step::Advance(time) => self.engine.advance(*time),
+                Step::Apply(body) => {
+                    bytes += body.len();
+                    // Every node holds the same bytes, so all stop at the same entry of a malformed body.
+                    if let Err(error) = Routed::decode_all(body, &mut self.entries) {
+                        tracing::error!(%error, "a batch is malformed");
+                    }
+                }
+            }
+            self.done.push(step);
+            urgent = job.urgent == 1;
+            job.urgent = job.urgent.saturating_sub(1);
+        }
+        self.engine.apply(&self.entries, notify);
+        Progress::Ran { entries: self.entries.len(), urgent }
     }
 
     /// Ends the job that said [`Progress::SealDue`].

@@ -267,6 +267,13 @@ pub enum Step {
     Apply(Bytes),
 }
 
+impl Step {
+    /// The size of its batch, if it has one.
+    pub fn bytes(&self) -> usize {
+        if let Self::Apply(body) = self { body.len() } else { 0 }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToGateway {
     /// From a worker: copies that entered no batch.

@@ -1,8 +1,7 @@
 use tidewater_types::batch::Routed;
 use tidewater_types::*;
 
-#[test]
-fn splitting_a_body_agrees_with_decoding_it() {
+fn encodings() -> [Vec<u8>; 4] {
     let order = Order {
         account: AccountId(1),
         market: MarketId(2),
@@ -14,17 +13,37 @@ fn splitting_a_body_agrees_with_decoding_it() {
         size: Size(4),
     };
     let old = Key::new(5, 6);
-    for action in [
+    [
         Action::Place(order),
         Action::Cancel { order: old },
         Action::Replace { old, order },
         Action::Prices(vec![(MarketId(1), Price(2)); 3]),
-    ] {
+    ]
+    .map(|action| {
         let entry = Entry { sender: SenderId(7), key: Key::new(8, 9), action };
-        let one = codec::encode(&Routed { gateway: GatewayId(10), entry });
+        codec::encode(&Routed { gateway: GatewayId(10), entry })
+    })
+}
+
+#[test]
+fn splitting_a_body_agrees_with_decoding_it() {
+    for one in encodings() {
         let two = one.repeat(2);
         let mut rest = &two[..two.len() - 1];
         assert_eq!(Routed::split_off(&mut rest), Some((Key::new(8, 9), &one[..])));
         assert_eq!(Routed::split_off(&mut rest), None);
+    }
+}
+
+#[test]
+fn the_quick_decoder_agrees_with_the_derived_one_whatever_the_damage() {
+    let sound = encodings().concat();
+    let cut = (0..=sound.len()).map(|length| sound[..length].to_vec());
+    let changed = (0..sound.len()).flat_map(|at| (0..=12).chain([255]).map(move |byte| (at, byte)));
+    for body in cut.chain(changed.map(|(at, byte)| [&sound[..at], &[byte], &sound[at + 1..]].concat())) {
+        let mut entries = Vec::new();
+        let is_whole = Routed::decode_all(&body, &mut entries).is_ok();
+        assert_eq!(entries, Vec::from_iter(codec::sequence::<Routed>(&body).flatten()));
+        assert_eq!(is_whole, codec::sequence::<Routed>(&body).all(|entry| entry.is_ok()));
     }
 }

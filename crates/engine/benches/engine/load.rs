@@ -17,8 +17,8 @@ pub const MARKETS: u16 = 150;
 pub const MARK: u32 = 100_000;
 pub const MAKERS: usize = 40;
 pub const BLOCK_MS: u64 = 15;
-/// Entries in a batch at 1.5 million a second, over 14 workers with a batch every millisecond.
-const BATCH: usize = 100;
+/// Entries that a busy executor applies in one call.
+const BATCH: usize = 600;
 const RICH: i128 = 1 << 60;
 
 pub struct Trader {

@@ -25,6 +25,8 @@ const FULL_BLOCK: usize = 1500 * BLOCK_MS as usize;
 const QUIET: usize = 55_000;
 const SKEW: f64 = 1.1;
 
+/// The scenarios that need gigabytes.
+const LARGE: [&str; 5] = ["sustained", "accounts", "hot", "deep", "snapshot"];
 const SCENARIOS: [(&str, fn()); 11] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
@@ -40,9 +42,10 @@ const SCENARIOS: [(&str, fn()); 11] = [
 ];
 
 fn main() {
-    // The first touch of fresh memory can cost a virtual machine milliseconds, which is not the engine's doing.
-    drop(black_box((0..3000).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>()));
     let chosen: Vec<String> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
+    // The first touch of fresh memory can cost a virtual machine milliseconds, which is not the engine's doing.
+    let is_large = chosen.is_empty() || chosen.iter().any(|word| LARGE.contains(&word.as_str()));
+    drop(black_box((0..if is_large { 3000 } else { 600 }).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>()));
     println!(
         "{:34}{:>11}{:>9}{:>9}{:>15}{:>14}",
         "", "count", "ns each", "in seal", "longest batch", "longest seal"

@@ -1,9 +1,11 @@
 //! Containers that grow without pausing, keep a running hash, and can be frozen for a snapshot.
 
+mod heap;
 mod index;
 mod pages;
 mod table;
 
+pub use heap::{Heap, Places};
 pub use index::Index;
 pub use pages::{Frozen, Pages};
 pub use table::{FrozenTable, Keyed, Row, Slab, Sum, Table};

@@ -73,7 +73,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "ad672ed7da28acd8cf3abf43c168fb59a26012506772275a865adbb6a1c8d58b"
+        "b9ce952562b496429761fa60df17736e0a91d20c404570655a7c38cd36f33577"
     );
 }
 

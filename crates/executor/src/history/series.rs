@@ -41,11 +41,10 @@ impl Item for Arc<Replay> {
     }
 
     fn bytes(&self) -> usize {
-        let bodies = self.steps.iter().map(|step| if let Step::Apply(body) = step { body.len() } else { 0 });
         size_of::<Replay>()
             + size_of_val(&self.anchor.cut.0[..])
             + size_of_val(&self.steps[..])
-            + bodies.sum::<usize>()
+            + self.steps.iter().map(Step::bytes).sum::<usize>()
     }
 }
 

@@ -6,7 +6,7 @@ mod source;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_types::batch::{LaneId, Tip};
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Outbox, Status};
 use tidewater_types::peer::{Step, ToExecutor, ToPrimary, ToWorker};
@@ -24,6 +24,8 @@ const NEAR_ANCHORS: u64 = 50;
 const FAR_ANCHORS: u64 = 1_500;
 /// How often a blocked executor looks at its requests.
 const RETRY_US: Micros = 2_000;
+/// Batches of this size take about a tenth of a millisecond to run.
+const WAIT_BYTES: usize = 8 << 10;
 
 pub struct ReplicaFeed {
     replica: ReplicaId,
@@ -224,14 +226,20 @@ impl Feed for ReplicaFeed {
         let first = (anchor.id.index % workers as u64) as usize;
         lanes
             .sort_unstable_by_key(|(lane, _)| (lane.kind, (lane.worker_index() + workers - first) % workers));
-        let mut steps = vec![Step::Advance(anchor.time)];
+        let (mut steps, mut quiet) = (VecDeque::from([Step::Advance(anchor.time)]), 0);
         for (lane, tip) in lanes {
             steps.extend(self.lanes.take(lane, tip).filter(|body| !body.is_empty()).map(Step::Apply));
+            if lane.kind == LaneKind::Cancels {
+                quiet = steps.len();
+            }
         }
+        // An extra turn of the loop is worth its cost only if it spares quiet cancels a wait.
+        let urgent =
+            if steps.range(quiet..).map(Step::bytes).sum::<usize>() > WAIT_BYTES { quiet } else { 0 };
         self.taken = anchor.clone();
         self.blocked_us = None;
         self.sources.iter_mut().for_each(Source::made_progress);
-        Some(Job { steps: steps.into_iter(), anchor, expected: None })
+        Some(Job { steps, urgent, anchor, expected: None })
     }
 
     fn poll(&mut self, runner: &Runner, snapshot: u64, context: &mut Context) -> Micros {

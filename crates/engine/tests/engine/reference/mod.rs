@@ -58,6 +58,10 @@ struct Exchange {
     latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
     dead_men: BTreeMap<SenderId, (Key, Option<u64>)>,
     cancel_alls: Vec<CancelAll>,
+    /// Post-only orders that are in `open` and have no outcome yet, and what it would be.
+    held: Vec<(Routed, Effect)>,
+    /// What will run at the seal.
+    queue: Vec<Routed>,
     deposits: i128,
     fees: i128,
     insurance: i128,
@@ -72,7 +76,6 @@ pub struct Reference {
     fates: BTreeMap<OrderRef, Fate>,
     cancelled_early: BTreeSet<OrderRef>,
     failed_replaces: BTreeMap<OrderRef, Rejection>,
-    queue: Vec<Routed>,
     echoes: Vec<(GatewayId, OrderRef)>,
 }
 
@@ -84,6 +87,11 @@ fn ensure(condition: bool, rejection: Rejection) -> Result<(), Rejection> {
 
 fn name(entry: &Entry) -> OrderRef {
     OrderRef { sender: entry.sender, key: entry.key }
+}
+
+fn order_of(entry: &Entry) -> Order {
+    let (Action::Place(order) | Action::Replace { order, .. }) = entry.action else { unreachable!() };
+    order
 }
 
 /// The step of the seal in which an action runs, or 0 if it runs at once.
@@ -137,7 +145,6 @@ impl Reference {
                 Fate::Unseen if step(&entry.action) == 0 => self.run(entry),
                 Fate::Unseen => {
                     self.fates.insert(name, Fate::Committed { content: entry.action.fingerprint() });
-                    self.queue.push(routed.clone());
                     if let Action::Replace { old, .. } = entry.action {
                         match self.cancel(name, old) {
                             Ok(Some(open)) => {
@@ -146,6 +153,10 @@ impl Reference {
                             Ok(None) => {}
                             Err(rejection) => drop(self.failed_replaces.insert(name, rejection)),
                         }
+                    }
+                    match (step(&entry.action) == 3).then(|| self.place(entry)) {
+                        Some(Ok(effect)) => self.exchange.held.push((routed.clone(), effect)),
+                        _ => self.exchange.queue.push(routed.clone()),
                     }
                 }
             }
@@ -157,15 +168,17 @@ impl Reference {
     /// The records lack the levels, which tests compare through the books.
     pub fn seal(&mut self) -> (Notices, Vec<Record>) {
         let mut notices = Vec::new();
-        let queue = std::mem::take(&mut self.queue);
         self.exchange.run_timers();
         for now in 1..=5 {
             match now {
                 2 => self.exchange.fund(self.sealed_at),
+                3 => notices.extend(self.confirm_held()),
                 4 => self.exchange.liquidate(),
                 _ => {}
             }
-            for Routed { gateway, entry } in queue.iter().filter(|routed| step(&routed.entry.action) == now) {
+            let due: Vec<_> =
+                self.exchange.queue.extract_if(.., |routed| step(&routed.entry.action) == now).collect();
+            for Routed { gateway, entry } in &due {
                 self.run(entry);
                 notices.push(self.notice(*gateway, name(entry)));
             }
@@ -181,7 +194,10 @@ impl Reference {
     fn cancel(&mut self, by: OrderRef, key: Key) -> Result<Option<Open>, Rejection> {
         let target = OrderRef { sender: by.sender, key };
         if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
-            return Ok(Some(self.exchange.open.remove(at)));
+            let open = self.exchange.open.remove(at);
+            if !self.exchange.release(target) {
+                return Ok(Some(open));
+            }
         }
         let is_far_ahead = key.created() > self.exchange.now.max(by.key.created()).saturating_add(1000);
         ensure(target != by && !is_far_ahead, Rejection::OutOfRange)?;
@@ -201,17 +217,40 @@ impl Reference {
             }),
             Action::Place(order) | Action::Replace { order, .. } => {
                 account = Some(order.account);
-                self.exchange.check_trader(entry.sender, &order)?;
-                self.failed_replaces.get(&name).map_or(Ok(()), |&rejection| Err(rejection))?;
-                ensure(!self.cancelled_early.contains(&name), Rejection::CancelledFirst)?;
-                self.exchange.place(name, order)
+                self.place(entry)
             }
             _ => self.exchange.act(entry, &mut account),
         });
         if let Err(Rejection::NotAuthorised | Rejection::UnknownAccount) = result {
             account = None;
         }
-        let effect = result.unwrap_or_else(Effect::Rejected);
+        self.conclude(entry, account, result.unwrap_or_else(Effect::Rejected));
+    }
+
+    fn place(&mut self, entry: &Entry) -> Result<Effect, Rejection> {
+        let (name, order) = (name(entry), order_of(entry));
+        self.exchange.check_trader(entry.sender, &order)?;
+        self.failed_replaces.get(&name).map_or(Ok(()), |&rejection| Err(rejection))?;
+        ensure(!self.cancelled_early.contains(&name), Rejection::CancelledFirst)?;
+        self.exchange.place(name, order)
+    }
+
+    fn confirm_held(&mut self) -> Notices {
+        let mut notices = Vec::new();
+        for (routed @ Routed { gateway, entry }, effect) in &std::mem::take(&mut self.exchange.held) {
+            if self.exchange.limit_price(&order_of(entry)).is_ok() {
+                self.conclude(entry, Some(order_of(entry).account), *effect);
+                notices.push(self.notice(*gateway, name(entry)));
+            } else {
+                self.exchange.open.retain(|open| open.name != name(entry));
+                self.exchange.queue.push(routed.clone());
+            }
+        }
+        notices
+    }
+
+    fn conclude(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
+        let name = name(entry);
         let outcome = Outcome { height: Height(self.height + 1), effect };
         self.fates.insert(name, Fate::Ran { content: entry.action.fingerprint(), outcome });
         self.exchange.records.push(Record::Ran { entry: entry.clone(), account, effect });

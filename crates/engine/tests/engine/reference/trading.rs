@@ -62,9 +62,8 @@ impl Exchange {
         self.best_against(take.market, take.side).filter(is_within)
     }
 
-    pub fn place(&mut self, name: OrderRef, mut order: Order) -> Result<Effect, Rejection> {
-        let Order { account, market, side, time_in_force, self_trade, .. } = order;
-        ensure(!self.cancel_alls.iter().any(|all| Open { name, order }.is_under(all)), CancelledFirst)?;
+    pub fn limit_price(&self, order: &Order) -> Result<i128, Rejection> {
+        let Order { market, side, time_in_force, .. } = *order;
         ensure(!self.market(market).halted, Halted)?;
         ensure(!self.is_stale(market), StaleOracle)?;
 
@@ -77,6 +76,15 @@ impl Exchange {
         }
         ensure(limit != 0, OutOfRange)?;
         ensure(sign * (limit - mark) * 10_000 <= mark * i128::from(spec.band_bps), PriceBand)?;
+        Ok(limit)
+    }
+
+    pub fn place(&mut self, name: OrderRef, mut order: Order) -> Result<Effect, Rejection> {
+        let Order { account, market, side, time_in_force, self_trade, .. } = order;
+        ensure(!self.cancel_alls.iter().any(|all| Open { name, order }.is_under(all)), CancelledFirst)?;
+        let limit = self.limit_price(&order)?;
+        let (spec, mark, sign) =
+            (self.market(market).spec.clone(), self.market(market).mark, direction(side));
 
         ensure(order.size.0 != 0 && (order.reduce_only || order.size >= spec.min_size), TooSmall)?;
         let against = -sign * self.size(account, market);
