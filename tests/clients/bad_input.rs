@@ -7,14 +7,12 @@ use serde_json::{Value, json};
 use tidewater_client::{Error, Failure};
 use tidewater_config::keys;
 use tidewater_types::action::Operation;
-use tidewater_types::client::{
-    PROTOCOL_VERSION, Reply, Request, Verdict, append_frame, fresh_key, login_message,
-};
+use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, fresh_key, login_message};
 use tidewater_types::{Action, Effect, Entry, Key, Refusal, Rejection, SenderId, Side, TimeInForce};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
-use tokio_rustls::client::TlsStream;
 
+use crate::binary::Binary;
 use crate::support::{ALICE, BOB, Http, Venue, WebSocket, certificate_hash, dial, login_request, order};
 use crate::{assert_says, bid};
 
@@ -187,35 +185,6 @@ async fn over_websocket() {
     assert_eq!(goodbye["type"], "goodbye");
     assert_says(goodbye, "65536");
     assert_unharmed(&venue).await;
-}
-
-struct Binary(TlsStream<TcpStream>);
-
-impl Binary {
-    /// Also returns the challenge.
-    async fn connect(venue: &Venue) -> (Self, [u8; 32]) {
-        let mut binary = Self(dial(venue, &venue.cluster.file().gateways[0].clients).await);
-        let Reply::Hello { challenge, .. } = binary.receive().await else { panic!("no hello") };
-        (binary, challenge)
-    }
-
-    async fn receive(&mut self) -> Reply {
-        let mut frame = vec![0; self.0.read_u32_le().await.unwrap() as usize];
-        self.0.read_exact(&mut frame).await.unwrap();
-        borsh::from_slice(&frame).unwrap()
-    }
-
-    async fn call_with_bytes(&mut self, bytes: &[u8]) -> Reply {
-        self.0.write_all(bytes).await.unwrap();
-        self.0.flush().await.unwrap();
-        self.receive().await
-    }
-
-    async fn call(&mut self, request: Request) -> Reply {
-        let mut frame = Vec::new();
-        append_frame(&mut frame, &request);
-        self.call_with_bytes(&frame).await
-    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

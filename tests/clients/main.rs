@@ -1,6 +1,8 @@
 //! Every way of trading, against a venue of real processes.
 
+mod admission;
 mod bad_input;
+mod binary;
 mod cli;
 mod failover;
 mod http;
