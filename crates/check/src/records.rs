@@ -22,6 +22,8 @@ pub(crate) struct CopyNumber {
 pub(crate) enum Kind {
     Cancel,
     Order,
+    CancelAll,
+    Revocation,
     Other,
 }
 
@@ -30,6 +32,8 @@ impl Kind {
         match action {
             Action::Cancel { .. } => Self::Cancel,
             Action::Place(_) | Action::Replace { .. } => Self::Order,
+            Action::CancelAll { .. } => Self::CancelAll,
+            Action::Revoke { .. } => Self::Revocation,
             _ => Self::Other,
         }
     }

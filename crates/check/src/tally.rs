@@ -12,6 +12,9 @@ pub(crate) enum Scope {
     Venue,
     Step(u32),
     Group(u16),
+    /// Everybody's, since an owner that only revokes is in no group.
+    Revocations,
+    CancelAlls(u16),
     GroupInRegion(u16, u8),
     GroupInStep(u16, u32),
     GroupAfterFault(u16, u32),

@@ -23,6 +23,9 @@ impl Case<'_> {
         if !self.executions.is_empty() {
             tally.count(Scope::step(self.run, first.due_us), Count::Executed);
         }
+        if first.kind == Kind::Revocation {
+            self.count_key(Scope::Revocations, tally);
+        }
         if let Some(group) = sender.group {
             self.measure_in_group(first, group, tally);
         }
@@ -51,8 +54,7 @@ impl Case<'_> {
         }
     }
 
-    fn measure_in_group(&self, first: &Transmission, group: u16, tally: &mut Tally) {
-        let scope = Scope::Group(group);
+    fn count_key(&self, scope: Scope, tally: &mut Tally) {
         tally.count(scope, Count::Keys);
         if self.copies.iter().any(|copy| copy.end == End::Throttled) {
             tally.count(scope, Count::Throttled);
@@ -64,6 +66,14 @@ impl Case<'_> {
             {
                 tally.wait(scope, Wait::Blocks, ran.outcome.height.0.saturating_sub(arrived.0));
             }
+        }
+    }
+
+    fn measure_in_group(&self, first: &Transmission, group: u16, tally: &mut Tally) {
+        let scope = Scope::Group(group);
+        self.count_key(scope, tally);
+        if first.kind == Kind::CancelAll {
+            self.count_key(Scope::CancelAlls(group), tally);
         }
         let outcome_us = self.outcomes().map(|(at_us, _, _)| at_us).min();
         if let Some(acked_us) = self.copies.iter().filter_map(|copy| copy.acked_us).chain(outcome_us).min() {
@@ -79,7 +89,7 @@ impl Case<'_> {
         let wait = match first.kind {
             Kind::Cancel => Wait::Cancel,
             Kind::Order => Wait::Order,
-            Kind::Other => return,
+            Kind::CancelAll | Kind::Revocation | Kind::Other => return,
         };
         let in_burst = wait == Wait::Cancel
             && facts.bursts.iter().any(|burst| {

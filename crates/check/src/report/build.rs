@@ -6,7 +6,7 @@ use std::ops::Range;
 use hdrhistogram::Histogram;
 use tidewater_types::Micros;
 
-use super::{FaultReport, GroupReport, Latency, MessageBytes, Report, Spread, Step};
+use super::{Exits, FaultReport, GroupReport, Latency, MessageBytes, Report, Spread, Step};
 use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
@@ -70,6 +70,7 @@ impl Report {
             replica_peak_rss_mb: facts.resources.replica_peak_rss_mb,
             replica_cpu_cores: facts.resources.replica_cpu_cores,
             generator_lag_ms: figures.spread([Scope::Venue], Wait::Generator),
+            revocations: figures.exits(Scope::Revocations),
             groups,
             faults: facts
                 .faults
@@ -117,6 +118,15 @@ impl Figures<'_> {
         Latency { cancel_ms, order_ms, burst_cancel_ms }
     }
 
+    fn max_blocks(&self, scope: Scope) -> u64 {
+        self.tally.waits([scope], Wait::Blocks).map_or(0, |waits| waits.max())
+    }
+
+    fn exits(&self, scope: Scope) -> Exits {
+        let [sent, throttled] = [Count::Keys, Count::Throttled].map(|count| self.tally.total(scope, count));
+        Exits { sent, throttled, max_blocks: self.max_blocks(scope) }
+    }
+
     fn group(&self, group: u16) -> GroupReport {
         let scope = Scope::Group(group);
         let total = |count| self.tally.total(scope, count);
@@ -130,7 +140,8 @@ impl Figures<'_> {
             copies_unavailable: total(Count::Unavailable),
             copies_invalid: total(Count::Invalid),
             copies_in_doubt: total(Count::InDoubt),
-            max_blocks: self.tally.waits([scope], Wait::Blocks).map_or(0, |waits| waits.max()),
+            max_blocks: self.max_blocks(scope),
+            cancel_alls: self.exits(Scope::CancelAlls(group)),
             ack_ms: self.spread([scope], Wait::Ack),
             refusal_ms: self.spread([scope], Wait::Refusal),
             latency: self.latency([scope]),

@@ -42,6 +42,7 @@ pub struct Report {
     pub replica_peak_rss_mb: f64,
     pub replica_cpu_cores: f64,
     pub generator_lag_ms: Option<Spread>,
+    pub revocations: Exits,
     pub groups: BTreeMap<String, GroupReport>,
     pub faults: Vec<FaultReport>,
     pub per_second: Vec<Step>,
@@ -76,12 +77,21 @@ pub struct GroupReport {
     pub copies_invalid: u64,
     pub copies_in_doubt: u64,
     pub max_blocks: u64,
+    pub cancel_alls: Exits,
     pub ack_ms: Option<Spread>,
     pub refusal_ms: Option<Spread>,
     #[serde(flatten)]
     pub latency: Latency,
     /// By the region of the gateway that a key was first sent to.
     pub regions: BTreeMap<u8, Latency>,
+}
+
+/// Distinct keys of a kind that must get through a flood.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Exits {
+    pub sent: u64,
+    pub throttled: u64,
+    pub max_blocks: u64,
 }
 
 /// From due time to first outcome.

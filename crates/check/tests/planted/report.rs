@@ -42,6 +42,21 @@ fn the_report_counts_keys_and_times_them_from_their_due_time() {
 }
 
 #[test]
+fn cancel_alls_and_revocations_are_counted_apart() {
+    let mut script = Script::new();
+    let cancel_all = Action::CancelAll { account: None, market: None, agent: None };
+    script.run(T, MAKER, quote(), RESTS);
+    let entry = script.entry(2 * T, MAKER, Action::Revoke { account: ACCOUNTS[0], agent: AGENT });
+    script.run_in(height(2 * T + 20 * MS), 2 * T, &entry, Effect::Swept { orders: 0 });
+    let entry = script.entry(3 * T, MAKER, cancel_all);
+    let throttled = Refusal::Throttled { class: Class::Exit, rate_per_s: 1, retry_after_ms: 1 };
+    script.answer(3 * T, &entry, client::Verdict::Refused(throttled));
+    let report = serde_json::to_value(script.report()).unwrap();
+    assert_eq!(report["revocations"], json!({"sent": 1, "throttled": 0, "max_blocks": 2}));
+    assert_eq!(report["groups"]["busy"]["cancel_alls"], json!({"sent": 1, "throttled": 1, "max_blocks": 0}));
+}
+
+#[test]
 fn a_history_without_an_audit_does_not_pass() {
     let mut script = Script::new();
     script.audit.height = Height(BLOCKS + 1);
