@@ -12,6 +12,7 @@ mod greeter;
 mod link;
 mod net;
 mod poller;
+mod priority;
 mod socket;
 mod stream;
 
@@ -19,5 +20,6 @@ pub use clock::{mono_us, now};
 pub use emulation::Faults;
 pub use net::{Event, Net};
 pub use poller::{Poller, Readiness, Wake};
+pub use priority::give_way;
 pub use socket::listen;
 pub use stream::TlsStream;

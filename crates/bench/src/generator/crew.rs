@@ -113,7 +113,7 @@ impl Crew {
             }
         }
         for (signers, &(home, _)) in logins.into_iter().zip(&bundle.connections) {
-            let route = route(group.api, signers);
+            let route = route(roster, group.api, &signers);
             self.lines.push(Line::new(route, home, Some(index), group.reads));
         }
         self.lines[first_line].feeds = feeds;
@@ -151,12 +151,13 @@ impl Crew {
         owners.sort_unstable_by_key(|owner| owner.number);
         owners.dedup_by_key(|owner| owner.number);
         if !owners.is_empty() {
-            let route = route(Api::Binary, owners);
+            let route = route(roster, Api::Binary, &owners);
             self.lines.push(Line::new(route, bundle.connections[0].0, None, true));
         }
     }
 }
 
-fn route(api: Api, signers: Vec<Signer>) -> Arc<Route> {
-    Arc::new(Route { api, signers, scatter: rand::random::<u16>().into() })
+fn route(roster: &Roster, api: Api, signers: &[Signer]) -> Arc<Route> {
+    let keys = signers.iter().map(|signer| roster.secret.key(signer.number)).collect();
+    Arc::new(Route { api, keys, scatter: rand::random::<u16>().into() })
 }

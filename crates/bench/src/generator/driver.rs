@@ -176,6 +176,7 @@ impl Driver {
                 }
             }
         }
+        // From the end, so that every sender dials its main connection before any dials a spare.
         for line in self.to_hang_up.drain(self.to_hang_up.len().saturating_sub(HANG_UPS_PER_TURN)..) {
             self.board.hang_up(line);
         }

@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex, Once};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use ed25519_dalek::Signer as _;
+use ed25519_dalek::{Signer, SigningKey};
 use mio::Token;
 use tidewater_config::{keys, tls};
 use tidewater_net::{Readiness, TlsStream};
@@ -27,7 +27,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
 use super::link::Link;
-use crate::roster::{Roster, Signer};
+use crate::roster::Roster;
 use crate::{Site, headers};
 
 const DIALS_PER_GATEWAY: usize = 64;
@@ -37,7 +37,8 @@ const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(100);
 /// What one of a workload's connections is made from, however often it is made.
 pub(super) struct Route {
     pub api: Api,
-    pub signers: Vec<Signer>,
+    /// Deriving a key costs as much as signing with it, so it is done once.
+    pub keys: Vec<SigningKey>,
     /// Scatters the connections of a dead gateway over the live ones.
     pub scatter: usize,
 }
@@ -157,7 +158,7 @@ impl Gateways {
             Api::Binary => Link::binary(stream),
             Api::WebSocket => Link::websocket(stream, address, self.catalog.clone())?,
         };
-        let mut awaited = route.signers.len();
+        let mut awaited = route.keys.len();
         while awaited > 0 {
             for reply in timeout(SILENCE, exchange(&socket, &mut link)).await.context("it is silent")?? {
                 match reply {
@@ -166,8 +167,8 @@ impl Gateways {
                         self.saw(id, height);
                         let shown = link.stream.peer_certificate().context("it showed no certificate")?;
                         let message = login_message(&challenge, CertificateHash::of(shown));
-                        for signer in &route.signers {
-                            link.send(&self.login(signer, &message));
+                        for key in &route.keys {
+                            link.send(&login(key, &message));
                         }
                     }
                     Reply::LoggedIn { .. } => awaited -= 1,
@@ -178,12 +179,11 @@ impl Gateways {
         }
         Ok(link)
     }
+}
 
-    fn login(&self, signer: &Signer, message: &[u8]) -> Request {
-        let key = self.roster.secret.key(signer.number);
-        let signature = key.sign(message).to_bytes();
-        Request::Login { version: PROTOCOL_VERSION, public_key: keys::public(&key), signature }
-    }
+fn login(key: &SigningKey, message: &[u8]) -> Request {
+    let signature = key.sign(message).to_bytes();
+    Request::Login { version: PROTOCOL_VERSION, public_key: keys::public(key), signature }
 }
 
 /// Sends what is waiting, and returns the next replies.

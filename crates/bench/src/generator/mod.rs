@@ -92,7 +92,11 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
     );
 
     let mut dialling = tokio::runtime::Builder::new_multi_thread();
-    let dialling = dialling.worker_threads(cores.div_ceil(4)).thread_name("dialling").enable_all().build()?;
+    dialling
+        .worker_threads(cores.div_ceil(4))
+        .thread_name("dialling")
+        .on_thread_start(tidewater_net::give_way);
+    let dialling = dialling.enable_all().build()?;
     let following = headers::runtime()?;
     let catalog = dialling.block_on(open_markets(&site, &roster))?;
     let gateways = Gateways::new(site, roster.clone(), catalog, &dialling, &following)?;

@@ -177,8 +177,12 @@ impl Switchboard {
         }
     }
 
-    pub fn group_lines(&self, group: usize) -> impl Iterator<Item = u32> {
-        self.lines.iter().zip(0..).filter(move |(line, _)| line.group == Some(group)).map(|(_, index)| index)
+    /// A group's lines, starting with those that only carry retries.
+    pub fn group_lines(&self, group: usize) -> Vec<u32> {
+        let mut lines: Vec<u32> =
+            (0..self.lines.len() as u32).filter(|&it| self.line(it).group == Some(group)).collect();
+        lines.sort_by_key(|&line| self.line(line).partner.is_none_or(|partner| partner > line));
+        lines
     }
 
     /// Drops the line's connection, if it has one, and starts on the next.

@@ -10,7 +10,7 @@ use crossbeam_channel::{Receiver, Sender};
 use mio::net::TcpListener;
 use mio::{Interest, Token};
 use rustls::ServerConfig;
-use tidewater_net::{Poller, Readiness, TlsStream, Wake, mono_us};
+use tidewater_net::{Poller, Readiness, TlsStream, Wake, give_way, mono_us};
 use tidewater_types::Micros;
 
 const HANDSHAKE_TIMEOUT_US: Micros = 10_000_000;
@@ -49,6 +49,7 @@ struct Doorman {
 
 impl Doorman {
     fn run(mut self) {
+        give_way();
         let mut ready = Vec::new();
         loop {
             let now_us = mono_us();

@@ -4,7 +4,7 @@ use std::{io, thread};
 
 use crossbeam_channel::{Receiver, Sender};
 use tidewater_gateway::{Done, Job};
-use tidewater_net::Wake;
+use tidewater_net::{Wake, give_way};
 
 const MAX_THREADS: usize = 3;
 
@@ -21,6 +21,7 @@ impl Pool {
         for _ in 0..(thread::available_parallelism()?.get() - 1).clamp(1, MAX_THREADS) {
             let (waiting, finished, wake) = (waiting.clone(), finished.clone(), wake.clone());
             thread::Builder::new().name("gateway-jobs".to_owned()).spawn(move || {
+                give_way();
                 while waiting.recv().is_ok_and(|job| finished.send(job.run()).is_ok()) {
                     wake();
                 }

@@ -7,11 +7,12 @@ use mio::net::TcpStream;
 use rustls::pki_types::PrivateKeyDer;
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use tidewater_bridge::MAX_UNREAD_REPLIES;
+use tidewater_gateway::ConnectionId;
 use tidewater_net::{Poller, Readiness, TlsStream};
-use tidewater_types::ReplicaId;
-use tidewater_types::client::{Reply, Request, append_frame, split_frame};
+use tidewater_types::client::{Reply, Request, Verdict, append_frame, split_frame};
 use tidewater_types::machine::Now;
 use tidewater_types::venue::Layout;
+use tidewater_types::{Class, Height, Refusal, ReplicaId};
 
 use super::*;
 
@@ -140,6 +141,26 @@ fn a_quiet_connection_is_answered_ahead_of_a_noisy_ones_backlog() {
         before += replies.len();
     }
     assert!(before < 30_000, "it waited for {before} of the other's requests");
+}
+
+#[test]
+fn a_quiet_connection_is_answered_ahead_of_many_throttled_ones() {
+    let mut server = Server::new();
+    let mut crowd: Vec<Client> = (0..200).map(|_| server.connect()).collect();
+    let mut quiet = server.connect();
+    let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 1, retry_after_ms: 1 };
+    let throttle = Reply::Copy { id: 0, arrived: Height(0), verdict: Verdict::Refused(refusal) };
+    for (client, id) in crowd.iter_mut().zip(1..) {
+        server.sockets.send(server.now, ConnectionId(id), &throttle);
+        client.ping(1);
+    }
+    quiet.pings = 7;
+    quiet.ping(1);
+    let mut replies = server.turn();
+    assert!(matches!(replies[0], Reply::Pong { id: 7, .. }));
+    while replies.len() <= crowd.len() {
+        replies.extend(server.turn());
+    }
 }
 
 #[test]
