@@ -7,12 +7,28 @@ use std::process::Stdio;
 
 use serde_json::Value;
 use tempfile::TempDir;
+use tidewater_bench::clock;
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::{NodeId, ReplicaId, Shard};
 
 use crate::support::{
     Running, all_agree, await_status, command, eventually, fail, get, one_venue_at_a_time, succeed,
 };
+
+const LOAD: &str = r#"
+name = "rolling-restart"
+seed = 1
+seconds = 10
+venue = { markets = 3, accounts = 20, topology = "metro" }
+
+[[group]]
+name = "traders"
+senders = 20
+role = "owner"
+rate = 500
+mix = { quote = 45, cancel = 45, take = 10 }
+region = 0
+"#;
 
 struct Deployment {
     nodes: BTreeMap<NodeId, Running>,
@@ -102,6 +118,41 @@ fn a_replica_is_replaced_at_another_address_and_then_carries_the_quorum() {
     venue.stop(in_replicas(&[0, 2, 3]));
     venue.set_capacity(222_000);
     assert_eq!(venue.capacity(), 222_000);
+}
+
+#[test]
+fn a_rolling_restart_under_load_breaks_no_safety_promise() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
+    let dir = venue.dir.path().to_owned();
+    fs::write(dir.join("load.toml"), LOAD).unwrap();
+    succeed(&dir, "bench load.toml --step setup --cluster .");
+    let start_us = (clock::now_us() / 1_000_000 + 6) * 1_000_000;
+    let steps = ["conduct", "generate"].map(|step| {
+        let start = start_us / 1_000_000;
+        let words = format!("bench load.toml --step {step} --cluster . --history history --start {start}");
+        Running(command(&dir, &words).stdout(Stdio::null()).spawn().unwrap())
+    });
+    eventually("the start of the load", || clock::now_us() >= start_us);
+
+    let mut restart = |which: &dyn Fn(NodeId) -> bool| {
+        venue.stop(which);
+        venue.start(which, "");
+        await_status(&dir, all_agree);
+    };
+    (0..7).for_each(|replica| restart(&in_replicas(&[replica])));
+    restart(&|node| matches!(node, NodeId::Follower(_)));
+    restart(&|node| matches!(node, NodeId::Gateway(_)));
+
+    for mut step in steps {
+        assert!(step.0.wait().unwrap().success());
+    }
+    command(&dir, "bench load.toml --step check --history history --report report.json").output().unwrap();
+    let report: Value = serde_json::from_slice(&fs::read(dir.join("report.json")).unwrap()).unwrap();
+    assert!(report["executed"].as_u64().unwrap() > 0);
+    for (promise, count) in report["violations"].as_object().unwrap() {
+        let is_about_time = ["wrongly_throttled", "late", "unfair", "stalled"].contains(&promise.as_str());
+        assert!(is_about_time || count == 0, "{promise}: {:#}", report["examples"]);
+    }
 }
 
 #[test]
