@@ -33,7 +33,7 @@ impl Venue {
             time: 0,
             time_at_us: 0,
             lag_us: 0,
-            outage_us: 1_000_000 + round_trips_us,
+            outage_us: 1_000_000 + 3 * layout.longest_round_trip_us(),
             patience_us: 40_000 + round_trips_us + 10 * layout.pace_us,
         }
     }

@@ -23,6 +23,8 @@ pub struct Election {
     viable_since_us: Option<Micros>,
     disgraced_until_us: Micros,
     outclassed_since_us: Option<Micros>,
+    /// A committed anchor whose batches this replica's workers may still lack, and since when.
+    awaited: (u64, Micros),
     /// The operator's word holds until the next leader commits.
     forced: bool,
     settle_for_six: bool,
@@ -49,6 +51,12 @@ impl Election {
 
     pub fn note_commit(&mut self, now_us: Micros) {
         (self.progress_us, self.leaderless_since_us, self.forced) = (now_us, None, false);
+    }
+
+    pub fn note_holdings(&mut self, now_us: Micros, view: &View) {
+        if view.chain.get(self.awaited.0).is_none_or(|anchor| view.holdings.missing(anchor) == 0) {
+            self.awaited = (view.chain.committed().id.index, now_us);
+        }
     }
 
     /// This replica's workers have fallen so far behind that it skipped batches.
@@ -84,9 +92,7 @@ impl Election {
         let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
         let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
         // A worker that hears no peers still reports, but cannot tell a leader when to seal.
-        let long_ago =
-            view.chain.committed().id.index.saturating_sub(view.timing.silence_us / view.timing.pace_us);
-        let deaf = view.chain.get(long_ago).is_some_and(|anchor| view.holdings.missing(anchor) > 0);
+        let deaf = now_us > self.awaited.1 + view.timing.worker_silence_us + view.timing.round_trip_us;
         let handicaps = stuck as u64 + u64::from(deaf) + u64::from(now_us < self.disgraced_until_us);
         u32::try_from(view.peers.cost_us(now_us, &view.layout) + handicaps * HANDICAP_US).unwrap_or(u32::MAX)
     }

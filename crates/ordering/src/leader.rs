@@ -11,8 +11,10 @@ use tidewater_types::marks::Marks;
 use tidewater_types::peer::Receipt;
 use tidewater_types::{Height, Incarnation, Micros, QUORUM, Shard};
 
+use crate::caution::{Caution, Regard};
 use crate::clock::Clock;
 use crate::cutter::Cutter;
+use crate::timing::Timing;
 use crate::view::View;
 
 /// Block `h` holds all that arrived before its gateway published `h - 2`, so a message that arrived
@@ -25,19 +27,28 @@ pub struct Leader {
     cutter: Cutter,
     /// By the place of a lane in a cut, so that a restarted worker inherits its record.
     marks: Marks<(usize, LaneKind)>,
+    caution: Caution,
     proposed_us: Option<Micros>,
     sealed_us: Micros,
 }
 
 impl Leader {
-    pub fn new(now_us: Micros, start: Start, view: &View) -> Self {
+    /// The open block began at `sealed_us`.
+    pub fn new(now_us: Micros, sealed_us: Micros, start: Start, view: &View) -> Self {
+        // After a handover the block runs on. After an outage it is overdue, but must still wait for marks.
+        let Timing { longest_block_us, shortest_block_us, cautious_block_us, round_trip_us, .. } =
+            view.timing;
+        let outage = now_us - sealed_us > longest_block_us + 2 * round_trip_us + shortest_block_us;
+        let sealed_us =
+            if outage { now_us.saturating_sub(shortest_block_us.max(cautious_block_us)) } else { sealed_us };
         let mut leader = Self {
             term: view.chain.term(),
             start,
             cutter: Cutter::new(now_us, view),
             marks: Marks::new(view.timing.patience_us),
+            caution: Caution::default(),
             proposed_us: None,
-            sealed_us: now_us,
+            sealed_us,
         };
         for (lane, _) in view.chain.tip().cut.lanes() {
             leader.note_receipts(now_us, view.holdings.receipt(lane).copied().as_slice());
@@ -150,8 +161,14 @@ impl Leader {
         let covered = waited.all(|(id, tip)| {
             mark_of(self.cutter.named(id), tip).is_none_or(|mark| mark.0 + MARK_DISTANCE > anchor.height.0)
         });
+        let regards = anchor.cut.lanes().map(|(id, tip)| match mark_of(self.cutter.nameable(id), tip) {
+            None => Regard::Unmarked,
+            Some(_) if self.marks.waits_for(&(id.worker_index(), id.kind)) => Regard::WaitedFor,
+            Some(mark) => Regard::Late(mark),
+        });
+        let shortest_us = self.caution.shortest_block_us(now_us, regards, &view.timing);
         let open_us = now_us - self.sealed_us;
-        open_us >= if covered { view.timing.shortest_block_us } else { view.timing.longest_block_us }
+        open_us >= if covered { shortest_us } else { view.timing.longest_block_us }
     }
 }
 

@@ -9,6 +9,7 @@
 //! committed an anchor that names its new incarnation. `docs/ordering.md` has the whole argument.
 
 mod catch_up;
+mod caution;
 mod chain;
 mod clock;
 mod cutter;

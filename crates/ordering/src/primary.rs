@@ -10,7 +10,7 @@ use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
-use tidewater_types::{Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
+use tidewater_types::{Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
 
 use crate::catch_up::{self, CatchUp};
 use crate::chain::Chain;
@@ -53,6 +53,8 @@ pub struct Primary {
     pub(crate) joined: Option<Arc<Anchor>>,
     /// The newest commit that has been acted on, and when.
     pub(crate) committed: (u64, Micros),
+    /// The newest block that an anchor here seals, and when that anchor came.
+    sealed: (Height, Micros),
     told: Option<News>,
     spoke_us: Micros,
     fresh_receipts: bool,
@@ -92,6 +94,7 @@ impl Primary {
             clock: Clock::default(),
             divergence: Divergence::new(me),
             joined: None,
+            sealed: Default::default(),
             told: None,
             spoke_us: 0,
             fresh_receipts: false,
@@ -184,6 +187,9 @@ impl Primary {
         let committed = self.view.newest_committed();
         self.view.chain.commit(committed);
         self.view.holdings.follow(&self.view.chain);
+        if self.view.chain.tip().height != self.sealed.0 {
+            self.sealed = (self.view.chain.tip().height, now_us);
+        }
         if committed > self.committed.0 {
             self.committed = (committed, now_us);
             self.election.note_commit(now_us);
@@ -191,7 +197,8 @@ impl Primary {
     }
 
     /// A replica counts again once the others have committed its new incarnation, and its disks hold
-    /// all that was committed up to there: whatever an earlier incarnation vouched for is in that.
+    /// all that was committed up to there: whatever an earlier incarnation vouched for is in that. Its
+    /// executor need not have run it yet, so a cold start waits for the first to finish, not the fourth.
     fn rejoin(&mut self) -> Result<(), Halt> {
         let view = &mut self.view;
         let committed = view.chain.committed();
@@ -209,7 +216,6 @@ impl Primary {
         if view.standing != Standing::Active
             && view.chain.synced().1 >= target.id
             && view.holdings.missing(target) == 0
-            && self.feed.executed() >= target.id.index
             && self.feed.snapshot() >= view.chain.base().id.index
         {
             view.standing = Standing::Active;
@@ -247,8 +253,9 @@ impl Primary {
             if let Some(start) = self.election.count(now_us, &self.view) {
                 tracing::info!(term = self.view.chain.term().number, ?start, "leading");
                 self.election.note_win(now_us);
-                self.role = Role::Leading(Box::new(Leader::new(now_us, start, &self.view)));
+                self.role = Role::Leading(Box::new(Leader::new(now_us, self.sealed.1, start, &self.view)));
             } else if let Some(term) = self.election.stand(now_us, &self.view) {
+                tracing::info!(term = term.number, "standing");
                 self.promise(now_us, term);
             }
         }
@@ -398,7 +405,9 @@ impl Machine for Primary {
         while let Some(message) = self.feed.next(now_us, &self.view.chain, trading) {
             out.send(NodeId::Executor(self.view.me), message);
         }
-        self.view.backlog_us = self.feed.backlog_us(now_us);
+        // A replay after a restart is no sign of load, and no gateway waits for it.
+        let replayed = self.joined.as_ref().is_some_and(|joined| self.feed.executed() >= joined.id.index);
+        self.view.backlog_us = if replayed { self.feed.backlog_us(now_us) } else { 0 };
         let anchor = self.lead(now)?;
         let mut wake_us = self.speak(now, anchor, out);
         match &self.role {
@@ -413,6 +422,7 @@ impl Machine for Primary {
         if now_us >= self.progress_due_us {
             self.progress_due_us = now_us + self.view.timing.heartbeat_us;
             self.prune(now_us);
+            self.election.note_holdings(now_us, &self.view);
             // A follower keeps its clock too, against the day that it leads.
             let view = &self.view;
             self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);

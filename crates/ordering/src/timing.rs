@@ -20,6 +20,9 @@ pub struct Timing {
     /// About half the time that a mark takes to come round. Each block waits on the one two before it,
     /// so anything shorter makes short and long blocks alternate, and orders wait for the long ones.
     pub shortest_block_us: Micros,
+    /// The same while gateways may be moving. It is the longer only where round trips are so long that
+    /// a move outlasts the second which a fault excuses.
+    pub cautious_block_us: Micros,
     /// A block is sealed after this long, whatever the marks say.
     pub longest_block_us: Micros,
     /// How long a cold start by six replicas waits for the seventh.
@@ -39,6 +42,7 @@ impl Timing {
             worker_silence_us: 50_000 + 10 * pace_us,
             patience_us: 90_000 + round_trip_us + 4 * pace_us,
             shortest_block_us: (round_trip_us / 2 + 3 * pace_us + 4_000).max(10_000),
+            cautious_block_us: (3 * round_trip_us).saturating_sub(200_000),
             longest_block_us: (3 * round_trip_us).max(200_000),
             seventh_us: 500_000 + 2 * round_trip_us,
             order_margin_us: 2_000 + pace_us,

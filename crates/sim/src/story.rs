@@ -8,7 +8,7 @@ use tidewater_check::{History, Report};
 use tidewater_types::action::Operation;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::venue::Policy;
-use tidewater_types::{Action, Effect, GatewayId, Micros, ReplicaId, SenderId};
+use tidewater_types::{Action, Effect, GatewayId, Height, Micros, ReplicaId, SenderId};
 
 use crate::clients::Traders;
 use crate::nemesis::Nemesis;
@@ -156,6 +156,10 @@ impl Story<'_> {
         world.witness.clock_may_lead = true;
         world.nodes.iter_mut().for_each(|node| node.clock_error_ms += leap_ms as i64);
         world.run_for(world.scenario.beat_us() / 2)?;
+        // An expiry counts against the venue unless the client had seen a block from after the leap.
+        let leapt = Height(world.witness.newest.height.0 + 1);
+        self.wait_for("a block after the leap", |world, _| world.clients.have_seen(leapt))?;
+        let world = &mut self.world;
         let (now_us, intents) = (world.now_us(), world.clients.intents.len());
         for _ in 0..intents.min(150) {
             let ticket = world.random.random_range(0..intents);

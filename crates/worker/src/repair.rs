@@ -43,6 +43,10 @@ impl Repair {
         self.linked[replica.index()] = up;
     }
 
+    pub fn is_linked_to_all(&self) -> bool {
+        self.nearest.iter().all(|(other, _)| self.linked[other.index()])
+    }
+
     pub fn note_answer(&mut self, now_us: Micros, lane: LaneId, empty: bool) {
         self.asked.remove(&lane);
         if let Some(need) = self.needs.get_mut(&lane).filter(|_| empty) {

@@ -22,6 +22,8 @@ const HEARTBEAT_US: Micros = 10_000;
 const POLL_US: Micros = 5_000;
 /// Fetches are served this far apart, so that a replica catching up cannot crowd out trading.
 const FETCH_GAP_US: Micros = 400;
+/// The longest that a peer pauses between two dials.
+const LINKING_US: Micros = 200_000;
 const MAX_FETCHES: usize = 1_024;
 
 struct Fetch {
@@ -60,6 +62,9 @@ pub struct Worker {
     /// When gateways are next told of this worker's health, and what they were last told.
     health_told: (Micros, bool),
     dialled: bool,
+    /// How long its first links may take, and when that ends.
+    linking_us: Micros,
+    linked_by_us: Micros,
     halt: Option<Halt>,
 }
 
@@ -95,6 +100,8 @@ impl Worker {
             health_every_us: 10 * layout.pace_us,
             health_told: (0, false),
             dialled: false,
+            linking_us: LINKING_US + 4 * layout.longest_round_trip_us(),
+            linked_by_us: Micros::MAX,
             halt: None,
         })
     }
@@ -200,7 +207,9 @@ impl Worker {
         self.owed.retain(|&(lane, seq)| {
             self.shelf.tip(lane) < seq && progress.lanes.iter().any(|listed| listed.lane == lane)
         });
-        for author in &mut self.intake.authors {
+        // A peer that must fetch a lane's first batches holds its executor up for a round trip or two.
+        let ready = self.since.is_some() || self.repair.is_linked_to_all() || now_us >= self.linked_by_us;
+        for author in self.intake.authors.iter_mut().filter(|_| ready) {
             let listed = progress.lanes.iter().find(|listed| listed.lane == author.lane);
             if let Some(seq) = listed.and_then(|listed| listed.committed) {
                 self.since.get_or_insert(progress.committed);
@@ -298,6 +307,7 @@ impl Machine for Worker {
             return Err(halt);
         }
         if !std::mem::replace(&mut self.dialled, true) {
+            self.linked_by_us = now_us + self.linking_us;
             out.dial(primary);
             self.peers().take(self.replica.index()).for_each(|peer| out.dial(peer));
         }

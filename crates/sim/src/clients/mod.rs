@@ -116,6 +116,10 @@ impl Clients {
         self.desks.iter().all(|desk| desk.senders.len() == self.registered as usize && idle(desk))
     }
 
+    pub fn have_seen(&self, height: Height) -> bool {
+        self.desks.iter().all(|desk| desk.seen >= height)
+    }
+
     pub fn connect(&mut self, gateway: GatewayId) {
         self.serial += 1;
         self.desk(gateway).connection = Some(ConnectionId(self.serial.into()));

@@ -1,0 +1,44 @@
+//! When the seal cannot rely on marks alone.
+//!
+//! A gateway that is between workers, or whose lane is no longer waited for, holds copies that no mark
+//! speaks for. Between continents it takes longer to move than three short blocks last. So blocks are
+//! long for a while after any sign of that.
+
+use tidewater_types::{Height, Micros};
+
+use crate::timing::Timing;
+
+/// What the seal does about one lane.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Regard {
+    /// No gateway uses it, or its worker is down.
+    Unmarked,
+    WaitedFor,
+    /// Given up on. While its mark moves, a gateway is still using it.
+    Late(Height),
+}
+
+#[derive(Default)]
+pub struct Caution {
+    lanes: Vec<Regard>,
+    until_us: Micros,
+}
+
+impl Caution {
+    /// The least time between two seals, given how each lane stands now.
+    pub fn shortest_block_us(
+        &mut self,
+        now_us: Micros,
+        lanes: impl Iterator<Item = Regard>,
+        timing: &Timing,
+    ) -> Micros {
+        if timing.cautious_block_us <= timing.shortest_block_us {
+            return timing.shortest_block_us;
+        }
+        let lanes: Vec<Regard> = lanes.collect();
+        if lanes != self.lanes {
+            (self.lanes, self.until_us) = (lanes, now_us + 2 * timing.cautious_block_us);
+        }
+        if now_us < self.until_us { timing.cautious_block_us } else { timing.shortest_block_us }
+    }
+}
