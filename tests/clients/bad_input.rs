@@ -1,7 +1,8 @@
 //! Bad input gets an error that names its cause, and a bystander on the same gateway trades on.
 
 use ed25519_dalek::Signer;
-use futures_util::SinkExt;
+use futures_util::{SinkExt, StreamExt};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rand::{Rng, RngCore, SeedableRng};
 use serde_json::{Value, json};
 use tidewater_client::{Error, Failure};
@@ -180,7 +181,8 @@ async fn over_websocket() {
         assert_says(alice.receive().await, "invalid");
     }
 
-    alice.stream.send(" ".repeat(65 << 10).into()).await.ok();
+    // Far more than the sockets hold, so the gateway has said goodbye long before this is sent.
+    alice.stream.send(" ".repeat(32 << 20).into()).await.unwrap();
     let goodbye = alice.receive().await;
     assert_eq!(goodbye["type"], "goodbye");
     assert_says(goodbye, "65536");
@@ -192,8 +194,11 @@ async fn over_the_binary_protocol() {
     let venue = Venue::start().await;
     let frames: [&[u8]; 4] = [&[255; 4], &[0; 4], &[1, 0, 0, 0, 99], &[6, 0, 0, 0, 5, 0, 0, 0, 0, 0]];
     for frame in frames {
-        let reply = Binary::connect(&venue).await.0.call_with_bytes(frame).await;
+        let (mut binary, _) = Binary::connect(&venue).await;
+        let reply = binary.call_with_bytes(frame).await;
         assert!(matches!(reply, Reply::Goodbye { .. }), "{frame:?}: {reply:?}");
+        // Without `close_notify` this is an error.
+        assert_eq!(binary.0.read(&mut [0]).await.unwrap(), 0);
     }
 
     let ((mut binary, challenge), key) = (Binary::connect(&venue).await, venue.key("alice"));
@@ -246,4 +251,26 @@ async fn from_connections_that_never_finish_a_handshake_or_a_request() {
     for socket in &mut plain[4..] {
         socket.read_to_end(&mut last_words).await.ok();
     }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn from_strangers_that_hold_every_place_of_the_api() {
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    let venue = Venue::start().await;
+    let (mut early, mut http) = (WebSocket::login(&venue, "alice").await, Http::login(&venue, "bob").await);
+    assert_eq!(http.get("/v1/markets").await.0, 200);
+    let (mut oldest, _) = WebSocket::connect(&venue).await;
+    let mut strangers = Vec::new();
+    for _ in 0..8_192 {
+        strangers.push(TcpStream::connect(venue.cluster.file().gateways[0].http.to_string()).await.unwrap());
+    }
+    let ping = json!({ "type": "ping", "id": 9 });
+    assert_eq!(WebSocket::login(&venue, "bob").await.call(&ping).await["type"], "pong");
+    assert!(
+        !matches!(oldest.stream.next().await, Some(Ok(_))),
+        "it ended with a timeout, not for a newcomer"
+    );
+    assert_eq!(early.call(&ping).await["type"], "pong");
+    assert_eq!(http.get("/v1/markets").await.0, 200);
 }

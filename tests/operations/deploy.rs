@@ -235,6 +235,9 @@ fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
     for name in names {
         assert!(exported.contains(&format!("\n{name}{{")), "{name}");
     }
+    for line in ["seconds histogram\n", "seconds_count{", "seconds_bucket{le=\"+Inf\","] {
+        assert!(exported.contains(&format!("tidewater_gateway_latency_{line}")), "{line}");
+    }
 }
 
 #[test]

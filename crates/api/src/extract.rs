@@ -12,6 +12,7 @@ use tidewater_json::ProblemCode;
 use tokio::time::timeout;
 
 use crate::failure::Failure;
+use crate::places::Place;
 use crate::session::{Session, Spare};
 use crate::{Api, limits};
 
@@ -77,7 +78,10 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let spare: Spare = parts.extensions.remove().unwrap_or_default();
         let session = match spare.take(public_key) {
             Some(session) => session,
-            None => Session::open(&api.bridge, public_key).await?,
+            None => {
+                parts.extensions.get::<Arc<Place>>().expect("the listener adds it").keep();
+                Session::open(&api.bridge, public_key).await?
+            }
         };
         Ok(Self { api: api.clone(), session, spare })
     }

@@ -10,9 +10,11 @@ mod failure;
 mod feeds;
 mod http;
 pub mod limits;
+mod linger;
 mod listener;
 mod openapi;
 mod outbox;
+mod places;
 mod session;
 mod websocket;
 

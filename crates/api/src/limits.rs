@@ -8,7 +8,8 @@ pub const MESSAGE_BYTES: usize = 64 << 10;
 pub const BATCH: usize = 1024;
 /// The longest request line and headers.
 pub const HEAD_BYTES: usize = 16 << 10;
-/// Connections at once, HTTP and WebSocket together. More wait in the kernel's queue.
+/// Connections at once, HTTP and WebSocket together. When all are taken, the oldest that has not logged
+/// in gives way to a newcomer. If there is none, newcomers wait in the kernel's queue.
 pub const CONNECTIONS: usize = 8192;
 /// Subscriptions on one WebSocket. The gateway has its own limit for each holder.
 pub const SUBSCRIPTIONS: usize = 4096;
@@ -26,6 +27,8 @@ pub const ANSWER_TIME: Duration = Duration::from_secs(15);
 pub const STALL_TIME: Duration = Duration::from_secs(10);
 /// How long a closing connection has to read its last words.
 pub const PARTING_TIME: Duration = Duration::from_secs(30);
+/// How long input is then thrown away, while waiting for the client to close its end.
+pub const LINGER_TIME: Duration = Duration::from_secs(3);
 
 pub const CHALLENGE_LIFETIME: Duration = Duration::from_secs(30);
 pub const TOKEN_LIFETIME: Duration = Duration::from_secs(900);

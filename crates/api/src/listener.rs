@@ -10,31 +10,26 @@ use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use crate::limits;
+use crate::linger::Lingering;
+use crate::places::{Place, Places};
 use crate::session::Spare;
 
 /// After an error such as having no file descriptor left.
 const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
 
-/// One of [`limits::CONNECTIONS`]. A WebSocket keeps it when its HTTP connection ends.
-#[derive(Clone)]
-pub struct Place {
-    _permit: Arc<OwnedSemaphorePermit>,
-}
-
 pub async fn accept(listener: TcpListener, tls: Arc<rustls::ServerConfig>, router: Router) {
-    let (places, acceptor) = (Arc::new(Semaphore::new(limits::CONNECTIONS)), TlsAcceptor::from(tls));
-    while let Ok(permit) = places.clone().acquire_owned().await {
+    let (mut places, acceptor) = (Places::new(limits::CONNECTIONS), TlsAcceptor::from(tls));
+    loop {
         match listener.accept().await {
             Ok((socket, _)) => {
-                let place = Place { _permit: Arc::new(permit) };
-                let serving = serve(socket, acceptor.clone(), router.clone(), place);
-                tokio::spawn(async {
-                    if let Err(error) = serving.await {
+                let place = places.take().await;
+                let serving = serve(socket, acceptor.clone(), router.clone(), place.clone());
+                tokio::spawn(async move {
+                    if let Some(Err(error)) = place.while_held(serving).await {
                         tracing::debug!(%error, "an API connection failed");
                     }
                 });
@@ -51,7 +46,7 @@ async fn serve(
     socket: TcpStream,
     acceptor: TlsAcceptor,
     router: Router,
-    place: Place,
+    place: Arc<Place>,
 ) -> Result<(), axum::BoxError> {
     socket.set_nodelay(true)?;
     let stream = timeout(limits::READ_TIME, acceptor.accept(socket)).await??;
@@ -65,7 +60,7 @@ async fn serve(
         .timer(TokioTimer::new())
         .header_read_timeout(limits::IDLE_TIME)
         .max_buf_size(limits::HEAD_BYTES)
-        .serve_connection(TokioIo::new(stream), service)
+        .serve_connection(TokioIo::new(Lingering::new(stream, place.clone())), service)
         .with_upgrades();
     let mut connection = pin!(connection);
     if let Ok(ended) = timeout(limits::HTTP_LIFETIME, &mut connection).await {

@@ -23,8 +23,8 @@ use utoipa::IntoParams;
 use crate::extract::Params;
 use crate::failure::Failure;
 use crate::feeds::{Feed, Feeds};
-use crate::listener::Place;
 use crate::outbox::Outbox;
+use crate::places::Place;
 use crate::{Api, limits};
 
 /// The library's default of 128 KiB each way would cost 2,500 connections 640 MB.
@@ -49,7 +49,7 @@ pub struct Framing {
 ))]
 pub async fn upgrade(
     State(api): State<Arc<Api>>,
-    Extension(place): Extension<Place>,
+    Extension(place): Extension<Arc<Place>>,
     Params((), framing): Params<(), Framing>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Failure> {
@@ -62,10 +62,21 @@ pub async fn upgrade(
     Ok(upgrade.on_upgrade(async move |socket| {
         let (requests, replies) = api.bridge.connect();
         let (feeds, outbox) = (Feeds::default(), Outbox::new(framing.batch));
-        let mut link = Link { api, socket, outbox, requests, feeds, asker: None, height: Height(0) };
-        let Err(reason) = link.translate(replies).await;
-        timeout(limits::PARTING_TIME, link.part(reason)).await.ok();
-        drop(place);
+        let mut link = Link {
+            api,
+            socket,
+            outbox,
+            requests,
+            feeds,
+            place: place.clone(),
+            asker: None,
+            height: Height(0),
+        };
+        let serving = async {
+            let Err(reason) = link.translate(replies).await;
+            timeout(limits::PARTING_TIME, link.part(reason)).await
+        };
+        place.while_held(serving).await;
     }))
 }
 
@@ -75,6 +86,7 @@ struct Link {
     outbox: Outbox,
     requests: Requests,
     feeds: Feeds,
+    place: Arc<Place>,
     /// Some sender that has logged in here.
     asker: Option<PublicKey>,
     /// The newest published block that the gateway has mentioned.
@@ -187,7 +199,10 @@ impl Link {
         let (mut topic, mut advance) = (None, None);
         match &mut reply {
             Reply::Goodbye { reason } => return Err(std::mem::take(reason)),
-            Reply::LoggedIn { public_key, .. } => self.asker = Some(*public_key),
+            Reply::LoggedIn { public_key, .. } => {
+                self.place.keep();
+                self.asker = Some(*public_key);
+            }
             Reply::Hello { height, .. }
             | Reply::Pong { height, .. }
             | Reply::Copy { arrived: height, .. } => {
@@ -247,7 +262,7 @@ impl Link {
         outbox.push(&json::Reply::Goodbye { reason });
         let said = outbox.write(&mut socket).await;
         socket.close().await.and(said)?;
-        // Closing with input unread resets the connection, which can destroy those last words.
+        // This waits for the client's own close, so that one which is still sending has time to read.
         while socket.recv().await.transpose()?.is_some() {}
         Ok(())
     }

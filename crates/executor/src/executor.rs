@@ -18,7 +18,7 @@ use crate::follower::FollowerFeed;
 use crate::history::History;
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
-use crate::serve::{Notices, Reader, Requests, Streams};
+use crate::serve::{Notices, Question, Reader, Requests, Streams};
 use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
 use crate::surge::Surge;
 
@@ -257,7 +257,9 @@ impl Machine for Executor {
             ToExecutor::StoreSnapshot { base } => self.snapshots.cover(base),
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
-            ToExecutor::Query { id, asker, query } => self.requests.query(from, id, asker, query, out),
+            ToExecutor::Query { id, asker, query } => {
+                self.requests.queries.push(now.mono_us, Question { gateway: from, id, asker, query }, out);
+            }
             ToExecutor::StreamBlocks(height) => self.block_streams.set(from, height),
             ToExecutor::StreamReplays(height) => self.replay_streams.set(from, height),
             ToExecutor::BlocksTaken(height) => {
@@ -328,7 +330,7 @@ impl Machine for Executor {
             ("serving", self.feed.is_caught_up().into()),
             ("executed_total", self.executed),
             ("duplicates_total", self.duplicates),
-            ("queries_total", self.requests.answered),
+            ("queries_total", self.requests.queries.answered),
             ("snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
             ("snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),
         ] {

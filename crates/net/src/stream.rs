@@ -157,6 +157,12 @@ impl TlsStream {
         self.outbound.pending().len()
     }
 
+    /// Ends the output, as TLS requires, at the next flush. Any backlog must have gone by now. It may be
+    /// called again.
+    pub fn end_output(&mut self) {
+        self.tls.send_close_notify();
+    }
+
     /// Writes all that the socket will take.
     pub fn flush(&mut self) -> io::Result<()> {
         while self.can_flush() {

@@ -6,15 +6,17 @@ use tidewater_types::Micros;
 /// Work may take one part in this many of the time.
 const SHARE: Micros = 5;
 /// The most work to start in one go.
-const BURST_US: Micros = 400;
+pub const BURST_US: Micros = 400;
 const DISK_READ_US: Micros = 40;
 /// How many bytes can be read, decoded or encoded in a microsecond.
 const BYTES_PER_US: usize = 400;
 
-#[derive(Default)]
+#[derive(Clone, Copy, Default)]
 pub struct Allowance {
     /// When all work so far will have been paid for.
     paid_us: Micros,
+    /// The cost of all work so far.
+    pub spent_us: Micros,
 }
 
 impl Allowance {
@@ -24,7 +26,16 @@ impl Allowance {
     }
 
     pub fn spend(&mut self, now_us: Micros, disk_reads: u64, bytes: usize) {
-        let cost_us = 1 + disk_reads * DISK_READ_US + (bytes / BYTES_PER_US) as Micros;
+        self.charge(now_us, 1 + disk_reads * DISK_READ_US + (bytes / BYTES_PER_US) as Micros);
+    }
+
+    pub fn charge(&mut self, now_us: Micros, cost_us: Micros) {
+        self.spent_us += cost_us;
         self.paid_us = self.paid_us.max(now_us) + cost_us * SHARE;
+    }
+
+    /// Forgets what would still be owed at `at_us`.
+    pub fn forgive_after(&mut self, at_us: Micros) {
+        self.paid_us = self.paid_us.min(at_us);
     }
 }

@@ -3,10 +3,12 @@
 mod allowance;
 mod answer;
 mod notices;
+mod queries;
 mod requests;
 mod streams;
 
 pub use self::answer::Reader;
 pub use self::notices::Notices;
+pub use self::queries::Question;
 pub use self::requests::Requests;
 pub use self::streams::Streams;

@@ -123,3 +123,22 @@ fn a_stream_waits_for_its_reader_and_has_no_gap() {
     let ended = ToGateway::BlocksEnded { next: Height(1), reason: QueryError::TooOld };
     assert_eq!(world.ask(NODE, ToExecutor::StreamBlocks(Some(Height(1)))), [ended]);
 }
+
+#[test]
+fn one_holders_pile_of_costly_queries_delays_no_other_holder() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.junk(1, 20_000);
+    world.commit(true);
+    let Answer::Header(header) = world.query(NODE, BOB, Query::Header { height: None }) else { panic!() };
+    let (asker, query) = (holder(SenderId::OPERATOR), Query::Block { height: header.height });
+    (0..200).for_each(|id| world.send(NODE, ToExecutor::Query { id, asker, query: query.clone() }));
+    for _ in 0..100 {
+        world.send(NODE, ToExecutor::Query { id: 777, asker: holder(BOB), query: Query::Markets });
+        world.wait_ms(2);
+        assert!(
+            world.take_inbox().iter().any(|message| matches!(message, ToGateway::Answer { id: 777, .. }))
+        );
+    }
+    let costly = world.metric(NODE, "queries_total") - 101.0;
+    assert!((2.0..10.0).contains(&costly), "{costly} whole blocks were served in 200 ms");
+}

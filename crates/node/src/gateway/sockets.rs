@@ -169,6 +169,11 @@ impl Sockets {
         client.stream.consume(used);
         client.awaits_read = client.stream.is_readable();
         if result.is_err() {
+            if client.stream.backlog_bytes() == 0 {
+                client.stream.end_output();
+                // The client may have gone already.
+                client.stream.flush_chunk().ok();
+            }
             self.close(id, gateway);
         } else if client.awaits_read {
             self.readers[client.queue(now.mono_us, SECOND)].push_back(id);
@@ -233,6 +238,9 @@ impl Sockets {
             return 0;
         }
         let backlog_bytes = client.stream.backlog_bytes();
+        if backlog_bytes == 0 && client.close_at_us.is_some() {
+            client.stream.end_output();
+        }
         if client.stream.can_flush() {
             client.queue_write(now.mono_us, id, SECOND, &mut self.writers);
         } else if backlog_bytes > 0 {

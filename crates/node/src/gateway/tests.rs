@@ -99,13 +99,13 @@ impl Client {
 
     fn read(&mut self) -> std::io::Result<Vec<Reply>> {
         self.stream.notice(ANYTHING);
-        self.stream.receive()?;
+        let open = self.stream.receive();
         let (mut rest, mut replies) = (self.stream.received(), Vec::new());
         while let Some(frame) = split_frame(&mut rest, usize::MAX).unwrap() {
             replies.push(borsh::from_slice(frame)?);
         }
         self.stream.consume(self.stream.received().len() - rest.len());
-        Ok(replies)
+        if replies.is_empty() { open.map(|()| replies) } else { Ok(replies) }
     }
 
     /// Reads up to the goodbye, which must follow pongs with none missing, and returns its reason.
