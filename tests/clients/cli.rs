@@ -28,14 +28,14 @@ async fn a_trader_and_an_agent() {
     let key = key_of(&placed);
     assert_eq!(ok(&format!("place buy 0.1 BTC-PERP 49000 --tif post-only --key {key}")), placed);
     assert_says(run(venue.path(), &format!("place buy 0.2 BTC-PERP 49000 --key {key}"), 1), "already used");
-    assert_says(ok(&format!("fate {key}")), "resting 100 lots");
+    assert_says(ok(&format!("fate {key}")), "resting 0.1");
     assert_says(ok("orders"), key);
 
     let replaced = ok(&format!("replace {key} buy 0.3 BTC-PERP 49900"));
     assert_says(ok("place sell 0.1 BTC-PERP --max-slippage-bps 50 --as bob --account 1"), "filled 0.1");
     assert_says(ok("book BTC-PERP"), "bid   49900  0.2");
     assert_says(ok("account"), "BTC-PERP  0.1   4990");
-    assert_says(ok(&format!("cancel {}", key_of(&replaced))), "cancelled 200 lots");
+    assert_says(ok(&format!("cancel {}", key_of(&replaced))), "cancelled 0.2 BTC-PERP");
     assert_says(run(venue.path(), &format!("cancel {key}"), 1), "rejected: the order has already");
     assert_says(ok("fills"), "buy   49900  0.1   maker");
 

@@ -4,6 +4,7 @@
 //! checks, limits and admission as one that came by the binary protocol.
 
 mod auth;
+mod bulletins;
 mod directory;
 mod extract;
 mod failure;
@@ -29,6 +30,7 @@ use tokio::runtime::Runtime;
 struct Api {
     bridge: Bridge,
     directory: directory::Directory,
+    bulletins: bulletins::Bulletins,
     notary: auth::Notary,
 }
 
@@ -64,6 +66,7 @@ pub fn serve(
     };
     let api = Api {
         directory: directory::Directory::new(bridge.clone()),
+        bulletins: bulletins::Bulletins::default(),
         bridge,
         notary: auth::Notary::new(certificate),
     };

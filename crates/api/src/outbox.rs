@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use axum::extract::ws::{Message, WebSocket};
 use futures_util::SinkExt;
 use tidewater_json::Reply;
+use tidewater_types::Height;
 
 /// It is written out as soon as it holds this much, so it never holds more than that and one reply.
 const FULL_BYTES: usize = 32 << 10;
@@ -22,7 +23,15 @@ impl Outbox {
     }
 
     pub fn push(&mut self, reply: &Reply) {
-        let text = serde_json::to_string(reply).expect("a reply is plain data");
+        self.push_text(serde_json::to_string(reply).expect("a reply is plain data"));
+    }
+
+    /// Pushes a [`Reply::Feed`] whose `update` is in JSON already.
+    pub fn push_feed(&mut self, id: u32, height: Height, update: &str) {
+        self.push_text(format!(r#"{{"type":"feed","id":{id},"height":{},"update":{update}}}"#, height.0));
+    }
+
+    fn push_text(&mut self, text: String) {
         self.bytes += text.len();
         self.texts.push_back(text);
     }

@@ -15,7 +15,7 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidewater_bridge::{Replies, Requests};
 use tidewater_json::{self as json, Answer, Problem, ProblemCode, Verdict};
-use tidewater_types::client::{Reply, Request};
+use tidewater_types::client::{Reply, Request, Update};
 use tidewater_types::{Height, PublicKey};
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -96,6 +96,10 @@ struct Link {
 /// The error is why the connection must end.
 type Flow<T = ()> = Result<T, String>;
 
+fn untranslatable(error: Problem) -> String {
+    format!("unavailable: {}", error.message)
+}
+
 /// As much of a message as it takes to refuse it in its own terms.
 #[derive(Deserialize)]
 struct Envelope {
@@ -115,6 +119,9 @@ impl Link {
                     }
                     for reply in batch.drain(..) {
                         self.pass_reply(reply).await?;
+                        if self.outbox.is_full() {
+                            self.write().await?;
+                        }
                     }
                     self.write().await?;
                 }
@@ -196,7 +203,6 @@ impl Link {
     }
 
     async fn pass_reply(&mut self, mut reply: Reply) -> Flow {
-        let (mut topic, mut advance) = (None, None);
         match &mut reply {
             Reply::Goodbye { reason } => return Err(std::mem::take(reason)),
             Reply::LoggedIn { public_key, .. } => {
@@ -208,11 +214,7 @@ impl Link {
             | Reply::Copy { arrived: height, .. } => {
                 self.height = self.height.max(*height);
             }
-            Reply::Feed { id, height, .. } => {
-                let Some(feed) = self.feeds.get_mut(*id) else { return Ok(()) };
-                (topic, advance) = (Some(feed.topic), Some((*id, Height(height.0 + 1))));
-                *id = feed.id;
-            }
+            Reply::Feed { id, height, update } => return self.pass_update(*id, *height, update).await,
             Reply::FeedEnded { id, .. } => {
                 let Some(feed) = self.feeds.get_mut(*id) else { return Ok(()) };
                 *id = feed.id;
@@ -220,7 +222,7 @@ impl Link {
             }
             Reply::LoginFailed { .. } | Reply::Answer { .. } => {}
         }
-        let describe = |catalog: &_| json::Reply::describe(&reply, topic, catalog);
+        let describe = |catalog: &_| json::Reply::describe(&reply, None, catalog);
         let described = match (self.api.directory.translate(self.asker, describe).await, &reply) {
             (Ok(described), _) => described,
             (Err(error), &Reply::Answer { id, .. }) => {
@@ -230,16 +232,20 @@ impl Link {
             (Err(_), &Reply::Copy { id, arrived, .. }) => {
                 json::Reply::Copy { id, arrived: arrived.0, verdict: Verdict::InDoubt }
             }
-            // Skipping an update would leave a gap. The client resumes from its cursor.
-            (Err(error), _) => return Err(format!("unavailable: {}", error.message)),
+            (Err(error), _) => return Err(untranslatable(error)),
         };
         self.outbox.push(&described);
-        if let Some((number, cursor)) = advance
-            && let Some(feed) = self.feeds.get_mut(number)
-        {
-            feed.cursor = Some(cursor);
-        }
-        if self.outbox.is_full() { self.write().await } else { Ok(()) }
+        Ok(())
+    }
+
+    async fn pass_update(&mut self, number: u32, height: Height, update: &Update) -> Flow {
+        let Some(feed) = self.feeds.get_mut(number) else { return Ok(()) };
+        let describe = |catalog: &_| self.api.bulletins.text(feed.topic, height, update, catalog);
+        // Skipping an update would leave a gap. The client resumes from its cursor.
+        let text = self.api.directory.translate(self.asker, describe).await.map_err(untranslatable)?;
+        self.outbox.push_feed(feed.id, height, &text);
+        feed.cursor = Some(Height(height.0 + 1));
+        Ok(())
     }
 
     async fn write(&mut self) -> Flow {

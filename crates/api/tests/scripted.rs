@@ -93,7 +93,7 @@ fn trades(id: u32, height: u64, count: usize) -> Reply {
     Reply::Feed {
         id,
         height: Height(height),
-        update: Update::Trades(vec![(Side::Buy, Price(7), Size(1)); count]),
+        update: Update::Trades(vec![(Side::Buy, Price(7), Size(1)); count].into()),
     }
 }
 

@@ -235,11 +235,11 @@ impl Update {
             Self::BookSnapshot { book } => U::BookSnapshot(book.resolve(catalog)?),
             Self::Levels { market, levels } => {
                 let spec = catalog.spec(catalog.id(&market)?)?;
-                U::Levels(each(levels, |level| level.resolve(spec, |lots| lots))?)
+                U::Levels(each(levels, |level| level.resolve(spec, |lots| lots))?.into())
             }
             Self::Trades { market, trades } => {
                 let spec = catalog.spec(catalog.id(&market)?)?;
-                U::Trades(each(trades, |trade| trade.resolve(spec, wire::Size))?)
+                U::Trades(each(trades, |trade| trade.resolve(spec, wire::Size))?.into())
             }
             Self::Block { .. } | Self::Account { .. } => return Err(ONE_WAY),
         })

@@ -3,6 +3,8 @@
 //! The gateway speaks first, with [`Reply::Hello`]. Any number of senders may then log in on the one
 //! connection, each by signing [`login_message`].
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
@@ -198,9 +200,9 @@ pub enum Update {
     },
     BookSnapshot(BookView),
     /// The new size at each changed price.
-    Levels(Vec<(Side, Price, u64)>),
+    Levels(Arc<[(Side, Price, u64)]>),
     /// The taker's side, the price and the size.
-    Trades(Vec<(Side, Price, Size)>),
+    Trades(Arc<[(Side, Price, Size)]>),
     Account(Vec<Record>),
 }
 

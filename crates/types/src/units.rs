@@ -9,7 +9,6 @@ use crate::venue::MarketSpec;
 use crate::{MarketId, Money, Price, Size};
 
 const DECIMALS: usize = 6;
-const ONE: u128 = 10u128.pow(DECIMALS as u32);
 /// Errors repeat this much of what the user wrote.
 const QUOTED_CHARS: usize = 48;
 
@@ -51,9 +50,19 @@ pub fn parse_micros<T: TryFrom<i128>>(text: &str) -> Result<T, UnitError> {
 /// The shortest decimal text for this many millionths.
 pub fn format_micros(micros: impl Into<i128>) -> String {
     let micros = micros.into();
-    let sign = if micros < 0 { "-" } else { "" };
-    let mut text = format!("{sign}{}.{:06}", micros.unsigned_abs() / ONE, micros.unsigned_abs() % ONE);
-    text.truncate(text.trim_end_matches('0').trim_end_matches('.').len());
+    // The text is cut from the digits, since dividing an `i128` and `format!` each cost more than all this.
+    let mut buffer = itoa::Buffer::new();
+    let digits = buffer.format(micros.unsigned_abs());
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(DECIMALS));
+    let mut text = String::with_capacity(digits.len().max(DECIMALS) + "-0.".len());
+    text.push_str(if micros < 0 { "-" } else { "" });
+    text.push_str(if whole.is_empty() { "0" } else { whole });
+    let significant = fraction.trim_end_matches('0');
+    if !significant.is_empty() {
+        text.push('.');
+        text.extend(std::iter::repeat_n('0', DECIMALS - fraction.len()));
+        text.push_str(significant);
+    }
     text
 }
 

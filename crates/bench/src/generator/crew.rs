@@ -21,6 +21,7 @@ const HEAVY_PER_THREAD_PER_S: f64 = 400_000.0;
 const LIGHT_PER_THREAD_PER_S: f64 = 20_000.0;
 /// Each of a heavy thread's rounds writes to nearly all of its connections.
 const HEAVY_CONNECTIONS_PER_THREAD: f64 = 60.0;
+const WATCHERS_PER_THREAD: f64 = 300.0;
 /// The least time between a thread's rounds of writes. Messages due in it share a write.
 const HEAVY_TURN_US: Micros = 300;
 const LIGHT_TURN_US: Micros = 100;
@@ -57,15 +58,21 @@ pub(super) fn crews(
     let (heavy, light): (Vec<(f64, Bundle)>, Vec<_>) = bundles.partition(|(peak, bundle): &(f64, Bundle)| {
         *peak > HEAVY_PER_S || groups_per_s[bundle.members[0].group] > HEAVY_GROUP_PER_S
     });
+    // Reading feeds is the larger part of a watcher's work, and comes all at once with each block.
+    let (watching, light): (Vec<_>, Vec<_>) =
+        light.into_iter().partition(|(_, bundle)| population.group(bundle.members[0]).feed);
+    let for_watching = watching.len() as f64 / WATCHERS_PER_THREAD;
     let total = |bundles: &[(f64, Bundle)]| bundles.iter().map(|(peak, _)| peak).sum::<f64>();
     let connections: usize = heavy.iter().map(|(_, bundle)| bundle.connections.len()).sum();
     let for_heavy =
         (total(&heavy) / HEAVY_PER_THREAD_PER_S).max(connections as f64 / HEAVY_CONNECTIONS_PER_THREAD);
     let for_light = total(&light) / LIGHT_PER_THREAD_PER_S;
     let mut all = Vec::new();
-    for (mut bundles, wanted, most, turn_us) in
-        [(heavy, for_heavy, cores / 5, HEAVY_TURN_US), (light, for_light, cores / 8, LIGHT_TURN_US)]
-    {
+    for (mut bundles, wanted, most, turn_us) in [
+        (heavy, for_heavy, cores / 5, HEAVY_TURN_US),
+        (light, for_light, cores / 8, LIGHT_TURN_US),
+        (watching, for_watching, cores / 8, LIGHT_TURN_US),
+    ] {
         let threads = (wanted.ceil() as usize).clamp(1, most.max(1)).min(bundles.len());
         let mut crews: Vec<Crew> = (0..threads).map(|_| Crew { turn_us, ..Crew::default() }).collect();
         bundles.sort_by(|a, b| b.0.total_cmp(&a.0));

@@ -307,6 +307,7 @@ impl Switchboard {
                 }
                 Reply::Feed { id, height, .. } if let Some(feed) = line.feeds.get_mut(id as usize) => {
                     feed.next = Some(Height(height.0 + 1));
+                    newest = newest.max(height);
                     self.progress.feed_updates += 1;
                 }
                 Reply::FeedEnded { id, next, reason } if let Some(feed) = line.feeds.get_mut(id as usize) => {

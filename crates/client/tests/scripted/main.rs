@@ -35,7 +35,7 @@ async fn subscribed(peer: &mut Peer) -> (u32, Option<Height>) {
 }
 
 fn feed(id: u32, height: u64) -> Reply {
-    Reply::Feed { id, height: Height(height), update: Update::Trades(Vec::new()) }
+    Reply::Feed { id, height: Height(height), update: Update::Trades([].into()) }
 }
 
 #[tokio::test]

@@ -1,78 +1,105 @@
-//! Finds a topic's records in a block, and turns them into what its subscribers may see.
+//! What a block holds for each topic. It is made off the trading thread, once for all subscribers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use borsh::BorshDeserialize;
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
+use tidewater_types::{AccountId, MarketId, Price, Side, Size};
 
-/// Each topic with the offset of each of its records in a block's body, in order. It is one flat
-/// allocation, so the trading thread spends nothing on topics that nobody follows, nor on dropping it.
-pub struct Index(Vec<(Topic, u32)>);
+/// A public topic's items in each market that has any, in order of market.
+struct ByMarket<T>(Vec<(MarketId, Arc<[T]>)>);
+
+impl<T> ByMarket<T> {
+    fn new(items: BTreeMap<MarketId, Vec<T>>) -> Self {
+        Self(items.into_iter().map(|(market, items)| (market, items.into())).collect())
+    }
+
+    fn get(&self, market: MarketId) -> Arc<[T]> {
+        let place = self.0.binary_search_by_key(&market, |entry| entry.0);
+        place.map(|place| self.0[place].1.clone()).unwrap_or_default()
+    }
+
+    fn markets(&self) -> impl Iterator<Item = MarketId> {
+        self.0.iter().map(|entry| entry.0)
+    }
+
+    fn size_bytes(&self) -> usize {
+        self.0.iter().map(|entry| size_of_val(entry) + size_of_val(&entry.1[..])).sum()
+    }
+}
+
+pub struct Index {
+    levels: ByMarket<(Side, Price, u64)>,
+    trades: ByMarket<(Side, Price, Size)>,
+    /// Each account with the offset of each of its records in the body, in order. Few accounts have a
+    /// subscriber, so their records are decoded only on demand.
+    accounts: Vec<(AccountId, u32)>,
+}
 
 impl Index {
     pub fn of(body: &[u8]) -> Self {
-        let mut entries = Vec::new();
-        let mut rest = body;
+        let (mut levels, mut trades) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
+        let (mut accounts, mut rest) = (Vec::new(), body);
         loop {
             let offset = (body.len() - rest.len()) as u32;
-            let Ok(record) = Record::deserialize(&mut rest) else { break };
-            entries.extend(topics(&record).into_iter().flatten().map(|topic| (topic, offset)));
+            match Record::deserialize(&mut rest) {
+                Ok(Record::Level { market, side, price, size }) => {
+                    levels.entry(market).or_default().push((side, price, size));
+                }
+                Ok(Record::Fill(fill)) => {
+                    trades.entry(fill.market).or_default().push((fill.taker_side, fill.price, fill.size));
+                    accounts.extend([(fill.maker.account, offset), (fill.taker.account, offset)]);
+                }
+                Ok(
+                    Record::Ran { account: Some(account), .. }
+                    | Record::Removed { account, .. }
+                    | Record::Insurance { account, .. },
+                ) => accounts.push((account, offset)),
+                Ok(_) => {}
+                Err(_) => break,
+            }
         }
-        entries.sort_unstable();
-        entries.dedup();
-        Self(entries)
+        accounts.sort_unstable_by_key(|&(account, offset)| u64::from(account.0) << 32 | u64::from(offset));
+        accounts.dedup();
+        Self { levels: ByMarket::new(levels), trades: ByMarket::new(trades), accounts }
     }
 
     pub fn size_bytes(&self) -> usize {
-        size_of_val(&self.0[..])
+        self.levels.size_bytes() + self.trades.size_bytes() + size_of_val(&self.accounts[..])
     }
 
-    /// Every topic that has a record.
-    pub fn topics(&self) -> impl Iterator<Item = Topic> {
-        self.0.chunk_by(|a, b| a.0 == b.0).map(|run| run[0].0)
+    /// Every public topic that has a record.
+    pub fn public_topics(&self) -> impl Iterator<Item = Topic> {
+        self.levels.markets().map(Topic::Book).chain(self.trades.markets().map(Topic::Trades))
     }
 
-    pub fn records(&self, body: &[u8], topic: Topic) -> Vec<Record> {
-        let entries = self.0[self.0.partition_point(|entry| entry.0 < topic)..].iter();
+    /// Every account that has a record.
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> {
+        self.accounts.chunk_by(|a, b| a.0 == b.0).map(|run| run[0].0)
+    }
+
+    /// The update of a book, and how many records it holds. Likewise for the next two.
+    pub fn levels(&self, market: MarketId) -> (usize, Update) {
+        let levels = self.levels.get(market);
+        (levels.len(), Update::Levels(levels))
+    }
+
+    pub fn trades(&self, market: MarketId) -> (usize, Update) {
+        let trades = self.trades.get(market);
+        (trades.len(), Update::Trades(trades))
+    }
+
+    pub fn account(&self, body: &[u8], account: AccountId) -> (usize, Update) {
+        let entries = self.accounts[self.accounts.partition_point(|entry| entry.0 < account)..].iter();
         let decode =
-            |offset: u32| Record::deserialize(&mut &body[offset as usize..]).expect("it was indexed");
-        entries.take_while(|entry| entry.0 == topic).map(|entry| decode(entry.1)).collect()
+            |offset: u32| match Record::deserialize(&mut &body[offset as usize..]).expect("it was indexed") {
+                Record::Fill(fill) => Record::Fill(fill.shown_to(account)),
+                record => record,
+            };
+        let records: Vec<_> =
+            entries.take_while(|entry| entry.0 == account).map(|entry| decode(entry.1)).collect();
+        (records.len(), Update::Account(records))
     }
-}
-
-fn topics(record: &Record) -> [Option<Topic>; 3] {
-    let one = |topic| [Some(topic), None, None];
-    match record {
-        Record::Level { market, .. } => one(Topic::Book(*market)),
-        Record::Fill(fill) => [
-            Topic::Trades(fill.market),
-            Topic::Account(fill.maker.account),
-            Topic::Account(fill.taker.account),
-        ]
-        .map(Some),
-        Record::Ran { account: Some(account), .. }
-        | Record::Removed { account, .. }
-        | Record::Insurance { account, .. } => one(Topic::Account(*account)),
-        _ => [None; 3],
-    }
-}
-
-/// The update that a book's, a market's trades' or an account's `records` make.
-pub fn update(topic: Topic, mut records: Vec<Record>) -> Update {
-    if let Topic::Account(account) = topic {
-        for record in &mut records {
-            if let Record::Fill(fill) = record {
-                *fill = fill.shown_to(account);
-            }
-        }
-        return Update::Account(records);
-    }
-    let (mut levels, mut trades) = (Vec::new(), Vec::new());
-    for record in records {
-        match record {
-            Record::Level { side, price, size, .. } => levels.push((side, price, size)),
-            Record::Fill(fill) => trades.push((fill.taker_side, fill.price, fill.size)),
-            _ => {}
-        }
-    }
-    if matches!(topic, Topic::Book(_)) { Update::Levels(levels) } else { Update::Trades(trades) }
 }

@@ -53,6 +53,7 @@ pub struct Feeds {
     per_holder: Map<HolderId, u32>,
     /// Subscriptions by their [`Need`].
     needing: [usize; 3],
+    following_accounts: usize,
     issued: u64,
     /// Each comes with a block before which it is known to have nothing to read.
     ready: VecDeque<(SubscriptionId, Height)>,
@@ -92,6 +93,7 @@ impl Feeds {
         self.by_connection.insert((interest.connection, interest.id), id);
         let subscription = Subscription::new(interest, cx.venue.published());
         self.needing[subscription.need() as usize] += 1;
+        self.following_accounts += usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
         if !check(id, &subscription, cx) {
             self.ready.push_back((id, Height(0)));
         }
@@ -103,6 +105,7 @@ impl Feeds {
         let Some(id) = self.by_connection.remove(&(connection, id)) else { return };
         let subscription = self.subscriptions.remove(&id).expect("both maps hold the same subscriptions");
         self.needing[subscription.need() as usize] -= 1;
+        self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
         *self.per_holder.entry(subscription.interest.holder).or_default() -= 1;
     }
 
@@ -203,7 +206,10 @@ impl Feeds {
             else {
                 return self.shelf.want(height, Need::Index, cx);
             };
-            let woken = index.topics().filter_map(|topic| self.asleep.remove(&topic)).flatten();
+            // A burst's block names tens of thousands of accounts, so they are passed over if none is followed.
+            let accounts = (self.following_accounts > 0).then(|| index.accounts().map(Topic::Account));
+            let topics = index.public_topics().chain(accounts.into_iter().flatten());
+            let woken = topics.filter_map(|topic| self.asleep.remove(&topic)).flatten();
             self.ready.extend(woken.map(|id| (id, height)));
             self.swept = height;
         }

@@ -5,7 +5,6 @@ use tidewater_types::client::{Topic, Update};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Action, Height, HolderId, SenderId, UnixMillis};
 
-use super::index;
 use super::shelf::{Need, Shelved};
 use crate::ConnectionId;
 use crate::limits::CURSOR_EVERY_BLOCKS;
@@ -115,21 +114,19 @@ impl Subscription {
     pub fn read(&mut self, block: &Shelved) -> (Step, usize) {
         let Shelved { source, header, .. } = *block;
         let (topic, height) = (self.interest.topic, header.height);
-        let (update, records) = match (topic, &block.body, &block.index) {
-            (Topic::Headers, ..) => (Update::Header { source, header }, 1),
+        let (records, update) = match (topic, &block.body, &block.index) {
+            (Topic::Headers, ..) => (1, Update::Header { source, header }),
             (Topic::Blocks, Some(body), _) => {
-                (Update::Block { source, block: Block { header, body: body.clone() } }, 1 + body.len() / 256)
+                (1 + body.len() / 256, Update::Block { source, block: Block { header, body: body.clone() } })
             }
-            (_, Some(body), Some(index)) => {
-                let records = index.records(body, topic);
-                let count = records.len();
-                if self.may_have_lost_grant(block, &records) {
-                    return (Step::Recheck, count);
-                }
-                (index::update(topic, records), count)
-            }
+            (Topic::Book(market), _, Some(index)) => index.levels(market),
+            (Topic::Trades(market), _, Some(index)) => index.trades(market),
+            (Topic::Account(account), Some(body), Some(index)) => index.account(body, account),
             _ => unreachable!("the shelf gave less than was needed"),
         };
+        if matches!(&update, Update::Account(records) if self.may_have_lost_grant(block, records)) {
+            return (Step::Recheck, records);
+        }
         self.next = Height(height.0 + 1);
         let cursor_is_fresh = self.told.is_some_and(|told| height.0 < told.0 + CURSOR_EVERY_BLOCKS);
         if height < self.first || records == 0 && cursor_is_fresh {

@@ -105,7 +105,7 @@ fn a_book_starts_with_a_snapshot_and_then_has_only_its_own_levels() {
     assert!(
         matches!(replies[0], Reply::Feed { height, update: Update::BookSnapshot(_), .. } if height == start)
     );
-    let update = Update::Levels(vec![(Side::Buy, Price(9), 0)]);
+    let update = Update::Levels([(Side::Buy, Price(9), 0)].into());
     assert_eq!(replies[1..], [Reply::Feed { id: 1, height: rig.height(), update }]);
 
     subscribe(&mut rig, Topic::Book(MarketId(77)), None);

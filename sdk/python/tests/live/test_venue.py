@@ -51,12 +51,12 @@ async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login:
     assert isinstance((await anext(book))[1], streams.BookSnapshot)
 
     first = await maker.submit(tw.Place(tw.Order(mine, market, "buy", D(1), D("99"), "post_only")))
-    assert (await first).effect == outcomes.Placed("BTC-PERP", D(0), D("0.1"))
+    assert (await first).effect == outcomes.Placed(market, D(0), D(1))
     quote = await maker.submit(tw.Replace(first.key, tw.Order(mine, market, "buy", D(1), D("99.5"))))
     await quote
     hit = tw.Order(theirs, market, "sell", D("0.25"), time_in_force="market", max_slippage_bps=100)
     traded = await taker.execute(tw.Place(hit))
-    assert traded.effect == outcomes.Placed("BTC-PERP", D("0.025"), D(0))
+    assert traded.effect == outcomes.Placed(market, D("0.25"), D(0))
 
     async def at_the_trade(subscription: tw.Subscription[Any]) -> Any:
         with subscription:
@@ -77,7 +77,7 @@ async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login:
         (await maker.book(market)).bids[0].size == (await maker.open_orders(mine))[0].remaining == D("0.75")
     )
     assert await maker.fate(quote.key) == outcomes.Ran(await quote)
-    assert await effect(maker, tw.Cancel(quote.key)) == outcomes.Cancelled("BTC-PERP", D("0.075"))
+    assert await effect(maker, tw.Cancel(quote.key)) == outcomes.Cancelled(market, D("0.75"))
     with pytest.raises(tw.QueryFailed, match="may not read"):
         await taker.account(mine)
     with pytest.raises(tw.QueryFailed, match="may not read"):
