@@ -11,7 +11,7 @@ use tokio_rustls::client::TlsStream;
 
 use crate::support::{Venue, certificate_hash, dial};
 
-pub struct Binary(TlsStream<TcpStream>);
+pub struct Binary(pub TlsStream<TcpStream>);
 
 impl Binary {
     /// Also returns the challenge.
