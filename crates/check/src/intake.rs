@@ -6,7 +6,7 @@ use foldhash::{HashMap, HashSet};
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::query::Audit;
-use tidewater_types::{Action, Class, Height, Micros};
+use tidewater_types::{Action, Class, Fate, Height, Micros};
 
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
@@ -37,6 +37,8 @@ struct Intake<'a> {
     stream: u16,
     open: HashMap<CopyId, Open>,
     closed: HashSet<ConnectionId>,
+    /// Keys that a look-up found to have run.
+    found: HashSet<OrderRef>,
     by_key: SpillWriter<'a, KeyRecord>,
     by_second: SpillWriter<'a, Offer>,
     summary: Summary,
@@ -56,6 +58,7 @@ pub(crate) fn read(
             .map_err(|_| invalid("a history may have 65,536 streams of events at most"))?,
         open: HashMap::default(),
         closed: HashSet::default(),
+        found: HashSet::default(),
         by_key: by_key.writer(),
         by_second: by_second.writer(),
         summary: Summary::default(),
@@ -73,6 +76,9 @@ impl Intake<'_> {
             }
             Event::Disconnected { connection, .. } => drop(self.closed.insert(connection)),
             Event::LookedUp { sender, key, at_us, fate } => {
+                if let Fate::Ran { .. } = fate {
+                    self.found.insert(OrderRef { sender, key });
+                }
                 self.by_key.file(OrderRef { sender, key }, Evidence::LookedUp { at_us, fate })?
             }
             Event::Header { at_us, source, header, .. } => {
@@ -125,10 +131,11 @@ impl Intake<'_> {
         };
         (copy.end, copy.ended_us) = (end, at_us);
         let open = self.open.remove(&id).expect("it was just found");
-        self.file(open)
+        let admitted = open.copy.is_admitted();
+        self.file(open, admitted)
     }
 
-    fn file(&mut self, Open { name, class, copy, .. }: Open) -> io::Result<()> {
+    fn file(&mut self, Open { name, class, copy, .. }: Open, admitted: bool) -> io::Result<()> {
         if let (Some(sender), Some(class)) = (self.run.sender(name.sender), class)
             && let Some(offset_us) = self.run.offset_us(copy.sent_us)
             && !copy.end.is_duplicate()
@@ -138,10 +145,10 @@ impl Intake<'_> {
                 copy: copy.number,
                 holder: sender.holder,
                 class,
-                admitted: copy.is_admitted(),
+                admitted,
                 throttled: copy.end == End::Throttled,
                 served: self.run.is_served(sender),
-                unjudged: (copy.end == End::Unheard && !copy.is_admitted())
+                unjudged: (copy.end == End::Unheard && !admitted)
                     || self.run.faults.excuse(copy.sent_us, copy.gateway),
             };
             self.by_second.push((offset_us / SECOND_US) as usize, &offer)?;
@@ -150,12 +157,16 @@ impl Intake<'_> {
     }
 
     fn finish(mut self) -> io::Result<Summary> {
-        for mut open in std::mem::take(&mut self.open).into_values() {
+        let mut unanswered: Vec<Open> = std::mem::take(&mut self.open).into_values().collect();
+        unanswered.sort_unstable_by_key(|open| (!open.copy.is_admitted(), open.copy.number));
+        for mut open in unanswered {
+            // A key that ran was admitted once, though the reply was lost with its connection.
+            let admitted = self.found.remove(&open.name) || open.copy.is_admitted();
             let group = self.run.sender(open.name.sender).and_then(|sender| self.run.group(sender));
             if group.is_none_or(|group| group.reads) && !self.closed.contains(&open.connection) {
                 open.copy.end = End::Silent;
             }
-            self.file(open)?;
+            self.file(open, admitted)?;
         }
         self.by_key.finish()?;
         self.by_second.finish()?;

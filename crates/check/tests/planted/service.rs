@@ -1,5 +1,5 @@
 use tidewater_check::Promise::{Late, Stalled, Unfair, WronglyThrottled};
-use tidewater_check::history::{Event, Expect, Fault};
+use tidewater_check::history::{ConnectionId, Event, Expect, Fault};
 use tidewater_types::client::Verdict;
 use tidewater_types::*;
 
@@ -216,6 +216,25 @@ fn overload_must_be_split_by_weight() {
         script.facts.weights.push((HolderId(MAKER.0), 2));
         if fair { script.holds() } else { script.breaks(Unfair) }
     }
+}
+
+#[test]
+fn a_copy_whose_reply_was_lost_used_share_if_a_look_up_found_that_it_ran() {
+    let with_unheard = |admitted: [u64; 2]| {
+        let mut script = overload(admitted);
+        for at_us in (T..6 * T).step_by(5 * MS as usize) {
+            let entry = script.entry(at_us, MAKER, junk_cancel());
+            let outcome = Outcome { height: next(at_us), effect: DONE };
+            let fate = Fate::Ran { content: entry.action.fingerprint(), outcome };
+            script.send(at_us, &entry);
+            script.execute(outcome.height, &entry, DONE);
+            script.events.push(Event::LookedUp { sender: MAKER, key: entry.key, at_us: at_us + T, fate });
+        }
+        script.events.push(Event::Disconnected { connection: ConnectionId(0), at_us: 7 * T });
+        script
+    };
+    with_unheard([30, 50]).holds();
+    with_unheard([50, 50]).breaks(Unfair);
 }
 
 #[test]
