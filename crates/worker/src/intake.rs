@@ -2,6 +2,7 @@
 
 use tidewater_admission::Admission;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
+use tidewater_types::machine::Now;
 use tidewater_types::marks::Marks;
 use tidewater_types::peer::{Decline, Submission};
 use tidewater_types::venue::Layout;
@@ -9,6 +10,7 @@ use tidewater_types::{Class, GatewayId, Incarnation, Micros, ReplicaId, Shard, c
 
 use crate::author::Author;
 use crate::heavy::Heavy;
+use crate::hedges::Hedges;
 use crate::seen::Seen;
 
 /// An encoded [`Routed`] starts with its gateway, which is no part of the message.
@@ -20,6 +22,7 @@ pub struct Intake {
     pub marks: Marks<GatewayId>,
     pub seen: Seen,
     pub duplicates: u64,
+    pub hedges: Hedges,
     heavy: Heavy,
     scratch: Vec<u8>,
 }
@@ -39,20 +42,31 @@ impl Intake {
             marks: Marks::new(50_000 + layout.longest_round_trip_us() + 4 * layout.pace_us),
             seen: Seen::new(incarnation.0),
             duplicates: 0,
+            hedges: Hedges::new(layout, replica),
             heavy: Heavy::new(layout.shards),
             scratch: Vec::new(),
         }
     }
 
-    /// Puts one copy into its lane's next batch, or says why not.
-    pub fn take(&mut self, now_us: Micros, gateway: GatewayId, copy: &Submission) -> Result<(), Decline> {
-        let entry = &copy.entry;
+    /// Puts one copy into its lane's next batch, or says why not. One that has not `waited` may be kept
+    /// among the hedges first.
+    pub fn take(
+        &mut self,
+        now: Now,
+        gateway: GatewayId,
+        copy: &Submission,
+        waited: bool,
+    ) -> Result<(), Decline> {
+        let (now_us, entry) = (now.mono_us, &copy.entry);
         self.scratch.clear();
         codec::append(&mut self.scratch, &(gateway, entry));
         let print = self.seen.print(&self.scratch[GATEWAY_BYTES..]);
         if !copy.insist && self.seen.contains(entry.key, print) {
             self.duplicates += 1;
             return Err(Decline::Duplicate);
+        }
+        if !copy.insist && !waited && self.hedges.keep(now, gateway, copy, print) {
+            return Ok(());
         }
         let class = entry.action.class();
         if let Some(class) = class {
@@ -68,11 +82,13 @@ impl Intake {
     }
 
     /// Learns the entries of another replica's batch.
-    pub fn observe(&mut self, batch: &Batch) {
+    pub fn observe(&mut self, now_us: Micros, batch: &Batch) {
         let mut rest = &batch.body[..];
         while !rest.is_empty() {
             let Some((key, routed)) = Routed::split_off(&mut rest) else { return };
-            self.seen.insert(key, self.seen.print(&routed[GATEWAY_BYTES..]));
+            let print = self.seen.print(&routed[GATEWAY_BYTES..]);
+            self.seen.insert(key, print);
+            self.hedges.observe(now_us, print);
         }
     }
 }

@@ -7,6 +7,7 @@
 mod author;
 mod health;
 mod heavy;
+mod hedges;
 mod intake;
 mod repair;
 mod seen;

@@ -1,6 +1,6 @@
 //! The worker's state machine.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
@@ -118,16 +118,11 @@ impl Worker {
         self.health.condition(now_us, self.since.is_some(), &self.intake.authors)
     }
 
-    fn handle(
-        &mut self,
-        now_us: Micros,
-        from: NodeId,
-        message: ToWorker,
-        out: &mut Outbox,
-    ) -> Result<(), Halt> {
+    fn handle(&mut self, now: Now, from: NodeId, message: ToWorker, out: &mut Outbox) -> Result<(), Halt> {
+        let now_us = now.mono_us;
         match (from, message) {
             (NodeId::Gateway(gateway), ToWorker::Submit { copies, mark }) => {
-                self.submit(now_us, gateway, &copies, out);
+                self.submit(now, gateway, &copies, out);
                 self.intake.marks.set(gateway, mark);
             }
             (NodeId::Gateway(_), ToWorker::Shed(shed)) => {
@@ -136,14 +131,14 @@ impl Worker {
             (NodeId::Gateway(_), ToWorker::AskShare { id, holder }) => {
                 out.send(from, ToGateway::Share { id, rates_per_s: self.intake.admission.share(holder) });
             }
-            (NodeId::Worker(..), ToWorker::Batch { batch }) => self.receive(batch, true)?,
+            (NodeId::Worker(..), ToWorker::Batch { batch }) => self.receive(now_us, batch, true)?,
             (NodeId::Worker(..), ToWorker::Fetched { lane, batches }) => {
                 self.repair.note_answer(now_us, lane, batches.is_empty());
                 let committed =
                     self.lanes.iter().find(|listed| listed.lane == lane).and_then(|listed| listed.committed);
                 for batch in batches {
                     let current = Some(batch.tip.seq) > committed;
-                    self.receive(batch, current)?;
+                    self.receive(now_us, batch, current)?;
                 }
                 self.repair.ask(now_us, &self.lanes, &self.shelf, out);
             }
@@ -171,13 +166,13 @@ impl Worker {
         Ok(())
     }
 
-    fn submit(&mut self, now_us: Micros, gateway: GatewayId, copies: &[Submission], out: &mut Outbox) {
-        let unavailable = matches!(self.condition(now_us), Condition::Unavailable(_));
+    fn submit(&mut self, now: Now, gateway: GatewayId, copies: &[Submission], out: &mut Outbox) {
+        let unavailable = matches!(self.condition(now.mono_us), Condition::Unavailable(_));
         let mut decline = |copy| {
             if unavailable {
                 Some(Decline::Unavailable)
             } else {
-                self.intake.take(now_us, gateway, copy).err()
+                self.intake.take(now, gateway, copy, false).err()
             }
         };
         let declined: Vec<_> = copies.iter().filter_map(|copy| Some((copy.ticket, decline(copy)?))).collect();
@@ -186,12 +181,24 @@ impl Worker {
         }
     }
 
+    fn take_hedges(&mut self, now: Now, out: &mut Outbox) {
+        let mut declined = BTreeMap::<GatewayId, Vec<_>>::new();
+        while let Some((gateway, copy)) = self.intake.hedges.next_ready(now.mono_us) {
+            if let Err(decline) = self.intake.take(now, gateway, &copy, true) {
+                declined.entry(gateway).or_default().push((copy.ticket, decline));
+            }
+        }
+        for (gateway, declined) in declined {
+            out.send(NodeId::Gateway(gateway), ToGateway::Declined(declined));
+        }
+    }
+
     /// Stores another replica's batch. Only a `current` one matters to the filter and the executors.
-    fn receive(&mut self, batch: Batch, current: bool) -> Result<(), Halt> {
+    fn receive(&mut self, now_us: Micros, batch: Batch, current: bool) -> Result<(), Halt> {
         if !batch.is_intact() || batch.lane.shard != self.shard {
             tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch that is damaged or of another shard");
         } else if self.shelf.store(&batch)? && current {
-            self.intake.observe(&batch);
+            self.intake.observe(now_us, &batch);
             self.arrived.push(batch);
         }
         Ok(())
@@ -225,7 +232,7 @@ impl Worker {
     /// Cuts the batches that are due, and returns when the next is.
     fn cut_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
         let Some(since) = self.since else { return Ok(Micros::MAX) };
-        let mark = self.intake.marks.lowest(now_us);
+        let mark = self.intake.hedges.hold_back(self.intake.marks.lowest(now_us));
         let mut due_us = Micros::MAX;
         for kind in 0..self.intake.authors.len() {
             if self.intake.authors[kind].due_us(mark) <= now_us {
@@ -278,7 +285,7 @@ impl Worker {
 impl Machine for Worker {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
         if let Message::Worker(message) = message
-            && let Err(halt) = self.handle(now.mono_us, from, message, out)
+            && let Err(halt) = self.handle(now, from, message, out)
         {
             self.halt = Some(halt);
         }
@@ -319,6 +326,7 @@ impl Machine for Worker {
                 ToPrimary::Receipts { incarnation: self.incarnation, opened: self.since.is_some(), lanes },
             );
         }
+        self.take_hedges(now, out);
         let batch_due_us = self.cut_batches(now_us, out)?;
         let sync_due_us = self.shelf.sync(now_us, self.pace_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {

@@ -1,0 +1,62 @@
+use tidewater_types::{Action, Entry, HolderId, Key};
+
+use super::*;
+
+const ALICE: SenderId = SenderId(2);
+const BOB: SenderId = SenderId(3);
+const START_MS: u64 = 1_000_000;
+
+/// With a one-way delay of 100 ms, its horizon is 114 ms.
+fn hedges(round_trip_us: Micros) -> Hedges {
+    let round_trips_us = vec![vec![0, round_trip_us], vec![round_trip_us, 0]];
+    let layout = Layout { shards: 1, regions: [0, 0, 0, 0, 1, 1, 1], round_trips_us, pace_us: 2_000 };
+    Hedges::new(&layout, ReplicaId(0))
+}
+
+/// Offers a key of `age_ms`, whose print is the time. Says whether it waits.
+fn offer(hedges: &mut Hedges, now_ms: u64, sender: SenderId, age_ms: u64) -> bool {
+    let key = Key::new(START_MS + now_ms - age_ms, 0);
+    let entry = Entry { sender, key, action: Action::DeadMan { at: None } };
+    let copy = Submission { ticket: now_ms, holder: HolderId(sender.0), insist: false, entry };
+    hedges.keep(Now { mono_us: now_ms * 1000, wall_ms: START_MS + now_ms }, GatewayId(0), &copy, now_ms)
+}
+
+fn ready(hedges: &mut Hedges, now_ms: u64) -> Vec<u64> {
+    std::iter::from_fn(|| hedges.next_ready(now_ms * 1000)).map(|(_, copy)| copy.ticket).collect()
+}
+
+fn after_one_duplicate(round_trip_us: Micros) -> Hedges {
+    let mut hedges = hedges(round_trip_us);
+    assert!(!offer(&mut hedges, 0, ALICE, 12));
+    hedges.observe(1_000, 0);
+    hedges
+}
+
+#[test]
+fn only_suspects_wait_and_only_in_a_storm_between_distant_replicas() {
+    let mut far = after_one_duplicate(200_000);
+    assert_eq!([9, 10, 113, 114].map(|age_ms| offer(&mut far, 2, BOB, age_ms)), [false, true, true, false]);
+    assert!(!offer(&mut far, 10_001, BOB, 30));
+    assert!(!offer(&mut after_one_duplicate(24_000), 2, BOB, 12));
+}
+
+#[test]
+fn a_suspect_holds_the_mark_until_its_original_comes() {
+    let mut hedges = after_one_duplicate(200_000);
+    hedges.hold_back(Some(Height(5)));
+    assert!(offer(&mut hedges, 2, ALICE, 30));
+    assert_eq!((ready(&mut hedges, 40), hedges.hold_back(Some(Height(6)))), (vec![], Some(Height(5))));
+    hedges.observe(41_000, 2);
+    assert_eq!((ready(&mut hedges, 41), hedges.hold_back(Some(Height(6)))), (vec![2], Some(Height(6))));
+    assert!(offer(&mut hedges, 42, ALICE, 30));
+}
+
+#[test]
+fn a_sender_waits_in_vain_only_once_unless_it_then_sends_a_duplicate() {
+    let mut hedges = after_one_duplicate(200_000);
+    assert!(offer(&mut hedges, 2, BOB, 30));
+    assert_eq!([85, 86].map(|now_ms| ready(&mut hedges, now_ms)), [vec![], vec![2]]);
+    assert!(!offer(&mut hedges, 100, BOB, 30));
+    hedges.observe(150_000, 100);
+    assert!(offer(&mut hedges, 151, BOB, 30));
+}
