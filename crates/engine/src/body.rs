@@ -5,8 +5,7 @@ use std::mem;
 
 use borsh::BorshSerialize;
 use tidewater_types::Digest;
-
-use crate::store::prefetch_beyond;
+use tidewater_types::quick::{Cursor, MOST_BYTES};
 
 /// BLAKE3 is fastest on whole powers of two, and this much is still in cache.
 const HASH_STEP_BYTES: usize = 1 << 16;
@@ -25,10 +24,19 @@ impl Body {
         self.len == 0
     }
 
-    #[inline(always)]
+    #[inline(never)]
     pub fn append(&mut self, record: &impl BorshSerialize) {
         record.serialize(self).expect("writing to memory cannot fail");
-        prefetch_beyond(&self.buffer[..self.len]);
+    }
+
+    /// Appends what `write` writes, if it gives a length.
+    #[inline(always)]
+    pub fn try_append(&mut self, write: impl FnOnce(Cursor) -> Option<usize>) -> bool {
+        if self.len + MOST_BYTES > self.buffer.len() {
+            self.grow(self.len + MOST_BYTES);
+        }
+        let room = self.buffer[self.len..].first_chunk_mut().expect("there is room");
+        write(Cursor::new(room)).map(|length| self.len += length).is_some()
     }
 
     /// Hashes the whole steps that have gathered.

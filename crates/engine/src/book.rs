@@ -161,6 +161,7 @@ impl Books {
     pub fn take_changes(&mut self) -> impl Iterator<Item = Record> {
         self.changed.sort_unstable_by_key(|&(id, _)| id);
         self.changed.dedup_by_key(|&mut (id, _)| id);
+        self.changed.iter().for_each(|&(_, slot)| self.slab.prefetch_row(slot));
         self.changed.drain(..).map(|(id, slot)| {
             let is_unmoved = self.slab.get(slot).is_some_and(|level| level.id == id);
             let size = is_unmoved.then_some(slot).or_else(|| self.slab.find(id)).map_or(0, |slot| {

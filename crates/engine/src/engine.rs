@@ -29,6 +29,8 @@ use crate::store::{Sum, Table};
 
 /// The most entries that go through the pipeline together.
 const CHUNK: usize = 1024;
+/// About a twentieth of a millisecond's work.
+const CHANGES_PER_COMMIT: usize = 256;
 
 /// The state that is not in any table.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -110,6 +112,7 @@ impl Engine {
     /// Moves the venue's clock on. It never goes back.
     pub fn advance(&mut self, time: UnixMillis) {
         self.now = self.now.max(time);
+        self.ledger.watch.catch_up(CHANGES_PER_COMMIT);
     }
 
     /// Takes in committed entries, and gives each a notice. Cancels, exits and operator actions that move
@@ -141,7 +144,8 @@ impl Engine {
         content: Fingerprint,
         mut tell: impl FnMut(Fate),
     ) {
-        let Some(ticket) = self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
+        let Some((ticket, is_cancelled)) =
+            self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
         else {
             return tell(self.skip(gateway, entry.sender, entry.key));
         };
@@ -160,7 +164,7 @@ impl Engine {
         if let Action::Replace { old, .. } = entry.action {
             claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
         }
-        if phase != Phase::Makes || !self.hold(entry, claim) {
+        if phase != Phase::Makes || is_cancelled || !self.hold(entry, claim) {
             self.block.queue(phase, entry, claim);
         }
         tell(Fate::Committed { content });
@@ -212,7 +216,8 @@ impl Engine {
         let done = |result: Result<(), Rejection>| result.map(|()| Effect::Done);
         match *action {
             Action::Place(ref order) | Action::Replace { ref order, .. } => {
-                (Some(order.account), self.place(sender, key, order, claim))
+                let cancelled = self.keys.is_cancelled(claim.ticket).then_some(Rejection::CancelledFirst);
+                (Some(order.account), self.place(sender, key, order, claim.veto.or(cancelled)))
             }
             // `commit` has found that the order is not resting.
             Action::Cancel { order } => (

@@ -49,7 +49,7 @@ impl Engine {
             Action::Replace { old, order } => (Some(old), order),
             _ => return false,
         };
-        let Ok(effect) = self.place(sender, key, &order, claim) else { return false };
+        let Ok(effect) = self.place(sender, key, &order, claim.veto) else { return false };
         self.block.held.push(Some(Held { sender, key, replaces, order, claim, effect }));
         prefetch_beyond(&self.block.held);
         true

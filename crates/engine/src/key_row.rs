@@ -44,7 +44,7 @@ pub enum Stage {
     Ran,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserialize)]
 pub struct KeyRow {
     /// A [`Name`]. Its free bits hold the stage, plus the kind of effect once the key has run.
     head: u128,

@@ -3,25 +3,26 @@
 //! Nearly all traffic falls in the newest bucket or two, which stay in cache, and forgetting a bucket
 //! costs nothing per key.
 
-use std::collections::BTreeSet;
+use std::hash::BuildHasher;
 use std::io::{self, Read, Write};
 use std::mem;
 use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
+use foldhash::quality::RandomState;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis};
 
+use crate::key_index::{KeyIndex, Vacancy};
 use crate::key_row::{KeyRow, Name, Stage};
 use crate::limits::KEY_GRACE_MS;
-use crate::store::{Frozen, Index, Pages, Slot, Sum, prefetch};
+use crate::store::{Frozen, Pages, Slot, Sum};
 
 /// A power of two.
 pub const BUCKET_MS: u64 = 32;
-/// The most keys that a new bucket makes room for at once.
-const MAX_PRESIZE: usize = 1 << 17;
+/// A snapshot pays for each page, and a quiet venue for a whole page in each bucket.
+const PAGE_ROWS: usize = 2048;
 
 #[inline(always)]
 fn bucket_number(key: Key) -> u64 {
@@ -29,34 +30,43 @@ fn bucket_number(key: Key) -> u64 {
 }
 
 struct Bucket {
+    number: u64,
     /// The block that was open when the bucket was made.
     first_height: Height,
-    /// In large pages, since a snapshot pays for each page and old rows seldom change.
-    rows: Pages<KeyRow, 8192>,
-    index: Index,
+    rows: Pages<KeyRow, PAGE_ROWS>,
+    index: KeyIndex,
+    /// Its seed is secret, so clients cannot choose keys that collide.
+    hasher: RandomState,
     sum: Sum,
 }
 
 impl Bucket {
-    fn new(first_height: Height, expected_keys: usize) -> Self {
-        let index = Index::with_capacity(expected_keys.min(MAX_PRESIZE));
-        Self { first_height, rows: Pages::default(), index, sum: Sum::default() }
+    fn new(number: u64, first_height: Height, expected_keys: usize) -> Self {
+        let index = KeyIndex::with_capacity(expected_keys);
+        Self {
+            number,
+            first_height,
+            rows: Pages::default(),
+            index,
+            hasher: RandomState::default(),
+            sum: Sum::default(),
+        }
     }
 
     #[inline(always)]
-    fn find(&self, name: Name) -> Option<Slot> {
-        self.index.find(self.index.hash(name), |slot| self.rows[slot].name() == name)
+    fn find(&self, name: Name) -> Result<Slot, Vacancy> {
+        self.index.find(self.hasher.hash_one(name), |slot| self.rows[slot].name() == name)
     }
 
     fn fate(&self, sender: SenderId, key: Key) -> Option<Fate> {
-        self.rows[self.find(Name::new(sender, key))?].fate(self.first_height)
+        self.rows[self.find(Name::new(sender, key)).ok()?].fate(self.first_height)
     }
 
     #[inline(always)]
-    fn push(&mut self, row: KeyRow) -> Slot {
+    fn push(&mut self, vacancy: Vacancy, row: KeyRow) -> Slot {
         self.sum.add(row.sum());
         let slot = self.rows.push(row);
-        self.index.insert(self.index.hash(row.name()), slot);
+        self.index.insert(vacancy, slot);
         slot
     }
 
@@ -78,16 +88,42 @@ pub struct Ticket {
 
 #[derive(Default)]
 pub struct Keys {
-    buckets: HashMap<u64, Bucket>,
-    numbers: BTreeSet<u64>,
+    /// In order of number.
+    buckets: Vec<Bucket>,
     /// Keys created before this have left memory.
     horizon: UnixMillis,
     retired: Vec<RetiredKeys>,
 }
 
 impl Keys {
+    /// Where the bucket is, or belongs. On a busy venue the numbers have no gaps, so a guess finds it.
+    #[inline(always)]
+    fn place(&self, number: u64) -> Result<usize, usize> {
+        let after_last = self.buckets.last().map_or(0, |last| last.number + 1);
+        let guess = self.buckets.len().wrapping_sub(after_last.wrapping_sub(number) as usize);
+        match self.buckets.get(guess) {
+            Some(bucket) if bucket.number == number => Ok(guess),
+            _ => self.search(number),
+        }
+    }
+
+    #[inline(never)]
+    fn search(&self, number: u64) -> Result<usize, usize> {
+        self.buckets.binary_search_by_key(&number, |bucket| bucket.number)
+    }
+
+    #[inline(always)]
+    fn bucket(&self, key: Key) -> Option<&Bucket> {
+        self.place(bucket_number(key)).ok().map(|place| &self.buckets[place])
+    }
+
+    #[inline(always)]
+    fn place_of(&self, ticket: Ticket) -> usize {
+        self.place(ticket.bucket).expect("buckets retire only between blocks")
+    }
+
     pub fn fate(&self, sender: SenderId, key: Key, now: UnixMillis) -> Fate {
-        let known = self.buckets.get(&bucket_number(key)).and_then(|bucket| bucket.fate(sender, key));
+        let known = self.bucket(key).and_then(|bucket| bucket.fate(sender, key));
         known.unwrap_or(match key {
             _ if key.created() < self.horizon => Fate::TooOld,
             _ if key.deadline() < now => Fate::NeverRan,
@@ -95,7 +131,8 @@ impl Keys {
         })
     }
 
-    /// Claims the key for this copy, unless another copy has it or its deadline has passed.
+    /// Claims the key for this copy, unless another copy has it or its deadline has passed. Also
+    /// says whether a cancel has come first.
     #[inline(always)]
     pub fn claim(
         &mut self,
@@ -104,29 +141,28 @@ impl Keys {
         content: Fingerprint,
         now: UnixMillis,
         height: Height,
-    ) -> Option<Ticket> {
+    ) -> Option<(Ticket, bool)> {
         if key.deadline() < now {
             return None;
         }
         let (number, name) = (bucket_number(key), Name::new(sender, key));
-        let bucket = match self.buckets.get_mut(&number) {
-            Some(bucket) => bucket,
-            None => self.open(number, height),
-        };
-        let slot = match bucket.find(name) {
-            None => bucket.push(KeyRow::new(name, Stage::Queued, content)),
-            Some(slot) if bucket.rows[slot].stage() == Stage::Awaited => {
+        let place = self.place(number).unwrap_or_else(|place| self.open(place, number, height));
+        let bucket = &mut self.buckets[place];
+        let (slot, is_cancelled) = match bucket.find(name) {
+            Err(vacancy) => (bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content)), false),
+            Ok(slot) if bucket.rows[slot].stage() == Stage::Awaited => {
                 bucket.update(slot, |_| KeyRow::new(name, Stage::QueuedAndCancelled, content));
-                slot
+                (slot, true)
             }
-            Some(_) => return None,
+            Ok(_) => return None,
         };
-        Some(Ticket { bucket: number, slot })
+        Some((Ticket { bucket: number, slot }, is_cancelled))
     }
 
     #[inline(always)]
     pub fn settle(&mut self, ticket: Ticket, outcome: Outcome) {
-        let bucket = self.buckets.get_mut(&ticket.bucket).expect("buckets retire only between blocks");
+        let place = self.place_of(ticket);
+        let bucket = &mut self.buckets[place];
         // A bucket lives for seconds, and 2^32 blocks take more than a year.
         let blocks = (outcome.height.0 - bucket.first_height.0) as u32;
         bucket.update(ticket.slot, |row| row.ran(blocks, outcome.effect));
@@ -134,44 +170,49 @@ impl Keys {
 
     #[inline]
     pub fn is_cancelled(&self, ticket: Ticket) -> bool {
-        self.buckets[&ticket.bucket].rows[ticket.slot].stage() == Stage::QueuedAndCancelled
+        self.buckets[self.place_of(ticket)].rows[ticket.slot].stage() == Stage::QueuedAndCancelled
     }
 
     /// Remembers a cancel of a key that may still run. False if it cannot, or was cancelled before.
     pub fn cancel(&mut self, sender: SenderId, key: Key, now: UnixMillis, height: Height) -> bool {
         let (number, name, in_time) = (bucket_number(key), Name::new(sender, key), key.deadline() >= now);
-        let bucket = match self.buckets.get_mut(&number) {
-            Some(bucket) => bucket,
-            None if in_time => self.open(number, height),
-            None => return false,
+        let place = match self.place(number) {
+            Ok(place) => place,
+            Err(place) if in_time => self.open(place, number, height),
+            Err(_) => return false,
         };
+        let bucket = &mut self.buckets[place];
         match bucket.find(name) {
             // A queued key runs even if its deadline passes before the seal.
-            Some(slot) if bucket.rows[slot].stage() == Stage::Queued => {
+            Ok(slot) if bucket.rows[slot].stage() == Stage::Queued => {
                 bucket.update(slot, |row| KeyRow::new(name, Stage::QueuedAndCancelled, row.content()));
             }
-            None if in_time => _ = bucket.push(KeyRow::new(name, Stage::Awaited, Fingerprint::default())),
+            Err(vacancy) if in_time => {
+                bucket.push(vacancy, KeyRow::new(name, Stage::Awaited, Fingerprint::default()));
+            }
             _ => return false,
         }
         true
     }
 
     #[cold]
-    fn open(&mut self, number: u64, height: Height) -> &mut Bucket {
+    fn open(&mut self, place: usize, number: u64, height: Height) -> usize {
         // The one just before is still filling, with the messages that take longest to be ordered.
-        let before = (number.saturating_sub(2)..number).filter_map(|before| self.buckets.get(&before));
-        let bucket = Bucket::new(height, before.map(|bucket| bucket.rows.len()).max().unwrap_or(0));
-        self.numbers.insert(number);
-        self.buckets.entry(number).or_insert(bucket)
+        let before = self.buckets[place.saturating_sub(2)..place].iter();
+        let near = before.filter(|bucket| bucket.number + 2 >= number);
+        let most = near.map(|bucket| bucket.rows.len()).max().unwrap_or(0);
+        self.buckets.insert(place, Bucket::new(number, height, most + most / 8));
+        place
     }
 
     /// Call only between blocks, when no key is queued.
     pub fn retire(&mut self, now: UnixMillis) {
         let first_kept = now.saturating_sub(KEY_LIFETIME_MS + KEY_GRACE_MS) / BUCKET_MS;
-        for number in self.numbers.extract_if(..first_kept, |_| true) {
-            let end = (number + 1) * BUCKET_MS;
+        for bucket in self.buckets.drain(..self.buckets.partition_point(|bucket| bucket.number < first_kept))
+        {
+            let end = (bucket.number + 1) * BUCKET_MS;
             let created = mem::replace(&mut self.horizon, end)..end;
-            self.retired.push(RetiredKeys { created, bucket: self.buckets.remove(&number) });
+            self.retired.push(RetiredKeys { created, bucket: Some(bucket) });
         }
         let end = first_kept * BUCKET_MS;
         if self.horizon < end {
@@ -186,39 +227,40 @@ impl Keys {
 
     pub fn sum(&self) -> Sum {
         let mut sum = Sum::default();
-        for (number, bucket) in &self.buckets {
-            sum.add(Sum::of(&(number, bucket.first_height, bucket.sum)));
+        for bucket in &self.buckets {
+            sum.add(Sum::of(&(bucket.number, bucket.first_height, bucket.sum)));
         }
         sum
     }
 
     pub fn freeze(&mut self) -> Vec<FrozenBucket> {
-        let freeze = |&number| {
-            let bucket = self.buckets.get_mut(&number).expect("it is listed");
-            FrozenBucket { number, first_height: bucket.first_height, rows: bucket.rows.freeze() }
+        let freeze = |&mut Bucket { number, first_height, ref mut rows, .. }| FrozenBucket {
+            number,
+            first_height,
+            rows: rows.freeze(),
         };
-        self.numbers.iter().map(freeze).collect()
+        self.buckets.iter_mut().map(freeze).collect()
     }
 
     #[inline(always)]
     pub fn prefetch(&self, sender: SenderId, key: Key) {
-        if let Some(bucket) = self.buckets.get(&bucket_number(key)) {
-            bucket.index.prefetch(bucket.index.hash(Name::new(sender, key)));
+        if let Some(bucket) = self.bucket(key) {
+            bucket.index.prefetch(bucket.hasher.hash_one(Name::new(sender, key)));
         }
     }
 
     /// For a key whose cell of the index is on its way.
     pub fn prefetch_row(&self, sender: SenderId, key: Key) {
-        if let Some(bucket) = self.buckets.get(&bucket_number(key))
-            && let Some(slot) = bucket.index.find(bucket.index.hash(Name::new(sender, key)), |_| true)
+        if let Some(bucket) = self.bucket(key)
+            && let Ok(slot) = bucket.index.find(bucket.hasher.hash_one(Name::new(sender, key)), |_| true)
         {
-            prefetch(&bucket.rows[slot]);
+            bucket.rows.prefetch(slot);
         }
     }
 
     #[inline(always)]
     pub fn prefetch_ticket(&self, ticket: Ticket) {
-        prefetch(&self.buckets[&ticket.bucket].rows[ticket.slot]);
+        self.buckets[self.place_of(ticket)].rows.prefetch(ticket.slot);
     }
 }
 
@@ -226,12 +268,12 @@ impl Keys {
 pub struct FrozenBucket {
     number: u64,
     first_height: Height,
-    rows: Frozen<KeyRow>,
+    rows: Frozen<KeyRow, PAGE_ROWS>,
 }
 
 impl BorshSerialize for FrozenBucket {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
-        (self.number, self.first_height, self.rows.iter().count() as u32).serialize(writer)?;
+        (self.number, self.first_height, self.rows.len() as u32).serialize(writer)?;
         self.rows.iter().try_for_each(|row| row.serialize(writer))
     }
 }
@@ -241,16 +283,21 @@ impl BorshDeserialize for Keys {
         let mut keys = Self::default();
         for _ in 0..u32::deserialize_reader(reader)? {
             let (number, first_height, rows) = <(u64, Height, u32)>::deserialize_reader(reader)?;
-            let mut bucket = Bucket::new(first_height, rows as usize);
+            let mut bucket = Bucket::new(number, first_height, rows as usize);
             for _ in 0..rows {
                 let row = KeyRow::deserialize_reader(reader)?;
-                if bucket.find(row.name()).is_some() {
+                let Err(vacancy) = bucket.find(row.name()) else {
                     return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a key"));
-                }
-                bucket.push(row);
+                };
+                bucket.push(vacancy, row);
             }
-            keys.numbers.insert(number);
-            keys.buckets.insert(number, bucket);
+            if keys.buckets.last().is_some_and(|last| last.number >= number) {
+                return Err(io::Error::new(
+                    io::ErrorKind::InvalidData,
+                    "the snapshot's keys are out of order",
+                ));
+            }
+            keys.buckets.push(bucket);
         }
         Ok(keys)
     }

@@ -54,6 +54,7 @@ impl Ledger {
         for (_, saved) in positions.iter() {
             let slot = ledger.position(saved.account, saved.market);
             ledger.store(&markets[saved.market], slot, *saved);
+            ledger.watch.catch_up(usize::MAX);
         }
         ledger
     }
@@ -193,14 +194,16 @@ impl Ledger {
             after.slack_at_trigger() - before.slack_at_trigger();
     }
 
-    /// Starts loading step number `stage`, of four, of what [`standing`](Self::standing) will read.
+    /// Whether [`standing`](Self::standing) would have to appraise the account.
     #[inline(always)]
-    pub fn prefetch_standing(&self, markets: &Markets, account: AccountId, stage: usize) {
-        let is_stale = || self.tallies.get(account.0).is_some_and(|tally| tally.epoch != markets.epoch());
+    pub fn is_stale(&self, markets: &Markets, account: AccountId) -> bool {
+        self.tallies.get(account.0).is_some_and(|tally| tally.epoch != markets.epoch())
+    }
+
+    /// Starts loading step number `stage`, from 1 to 3, of what an appraisal will read.
+    pub fn prefetch_appraisal(&self, account: AccountId, stage: usize) {
         let held = || &self.holdings[account.0].positions;
         match stage {
-            0 => self.prefetch_tally(account),
-            _ if !is_stale() => {}
             1 => self.prefetch_account(account),
             2 => held().iter().step_by(8).for_each(|item| prefetch(item)),
             _ => held().iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot)),
@@ -211,20 +214,12 @@ impl Ledger {
     pub fn prefetch_account(&self, account: AccountId) {
         self.prefetch_tally(account);
         self.accounts.prefetch_row(account.0);
-        prefetch(&self.holdings[account.0]);
-    }
-
-    /// Starts loading what a fill changes in a position.
-    pub fn prefetch_trade(&self, position: Slot) {
-        self.positions.prefetch_row(position);
-        self.watch.prefetch(position);
+        self.holdings.prefetch(account.0);
     }
 
     #[inline(always)]
     pub fn prefetch_tally(&self, account: AccountId) {
-        if let Some(tally) = self.tallies.get(account.0) {
-            prefetch(tally);
-        }
+        self.tallies.prefetch(account.0);
     }
 }
 

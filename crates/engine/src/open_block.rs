@@ -80,7 +80,12 @@ impl OpenBlock {
     #[inline(always)]
     pub fn ran(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
         const RAN_TAG: u8 = 0;
-        self.body.append(&(RAN_TAG, entry, account, effect));
+        if !self.body.try_append(
+            #[inline(always)]
+            |cursor| cursor.ran(entry, account, effect),
+        ) {
+            self.body.append(&(RAN_TAG, entry, account, effect));
+        }
         self.executed += 1;
     }
 

@@ -7,7 +7,6 @@ use crate::Engine;
 use crate::account::closable;
 use crate::limits::{MAX_MATCHES, MAX_ORDERS, MAX_ORDERS_PER_ACCOUNT, MAX_POSITION_LOTS};
 use crate::matching::{Taker, reaches};
-use crate::open_block::Claim;
 use crate::order::Resting;
 use crate::store::Slot;
 
@@ -16,20 +15,21 @@ fn may_rest(order: &Order) -> bool {
 }
 
 impl Engine {
+    /// `veto` is how the cancel half of a replace failed, or says that a cancel came first.
     #[inline]
     pub(crate) fn place(
         &mut self,
         sender: SenderId,
         key: Key,
         order: &Order,
-        claim: Claim,
+        veto: Option<Rejection>,
     ) -> Result<Effect, Rejection> {
         let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
         let stake = self.authorise(sender, account, market)?;
-        if let Some(rejection) = claim.veto {
+        if let Some(rejection) = veto {
             return Err(rejection);
         }
-        if self.keys.is_cancelled(claim.ticket) || self.fences.stops(sender, account, market, key) {
+        if self.fences.stops(sender, account, market, key) {
             return Err(Rejection::CancelledFirst);
         }
         let position = self.stakes.slab[stake].position;

@@ -20,8 +20,8 @@ const GAP: usize = 8;
 /// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
 const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
 
-/// What one stage leaves for the next: hashes at first, and then slots.
-type Notes = [u32; 4];
+/// What one stage leaves for the next: mostly hashes at first, and then slots.
+type Notes = [u32; 5];
 
 pub trait Prefetch {
     fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes);
@@ -31,7 +31,7 @@ impl Engine {
     /// Calls `run` with each item and its place, in turn.
     #[inline(always)]
     pub(crate) fn pipeline<T: Prefetch>(&mut self, items: &[T], mut run: impl FnMut(&mut Self, usize, &T)) {
-        let mut notes = [[NONE; 4]; STAGES * GAP];
+        let mut notes = [[NONE; 5]; STAGES * GAP];
         let gap = GAP.min(items.len());
         for step in 0..items.len() + STAGES * gap {
             self.stage::<0, T>(items, step, &mut notes);
@@ -106,14 +106,20 @@ impl Engine {
         entry: &Entry,
         order: &Order,
         stage: usize,
-        [_, stake, level, spent]: &mut Notes,
+        [_, stake, level, spent, stale]: &mut Notes,
     ) {
-        self.ledger.prefetch_standing(&self.markets, order.account, stage);
+        if stage == 1 {
+            *stale = self.ledger.is_stale(&self.markets, order.account).into();
+        }
+        if stage > 0 && *stale != 0 {
+            self.ledger.prefetch_appraisal(order.account, stage);
+        }
         match stage {
             0 => {
                 *stake = look_up(&self.stakes.slab, (order.account, entry.sender, order.market));
                 *level = look_up(&self.books.slab, level_id(order.market, order.side, order.price));
                 self.piles.prefetch(order.account);
+                self.ledger.prefetch_tally(order.account);
             }
             1 => {
                 (*stake, *level) = (guess(&self.stakes.slab, *stake), guess(&self.books.slab, *level));
@@ -132,7 +138,7 @@ impl Engine {
             }
             _ => {
                 self.prefetch_position(*spent);
-                look_up(&self.orders, order_id(entry.sender, entry.key));
+                self.orders.prefetch_insertion(order_id(entry.sender, entry.key));
                 if let Some(level) = self.books.slab.get(*level) {
                     self.books.queues.prefetch_end(level.orders);
                 }
@@ -145,10 +151,10 @@ impl Engine {
         if stage == 0 || self.markets.get(order.market).is_err() {
             return;
         }
-        match (stage, self.stakes.slab.get(*stake)) {
-            (2, Some(stake)) => self.ledger.prefetch_account(stake.account),
-            (3, Some(stake)) => self.ledger.prefetch_trade(stake.position),
-            _ => {}
+        if stage == 2
+            && let Some(stake) = self.stakes.slab.get(*stake)
+        {
+            self.ledger.prefetch_account(stake.account);
         }
         for slot in self.books.orders(order.market, order.side.opposite(), order.price).take(MAKERS[stage]) {
             if stage == 1 {
@@ -160,7 +166,7 @@ impl Engine {
                 self.stakes.slab.prefetch_row(maker.stake);
                 self.ledger.prefetch_account(maker.account);
             } else {
-                self.ledger.prefetch_trade(self.stakes.slab[maker.stake].position);
+                self.prefetch_position(maker.stake);
                 look_up(&self.orders, maker.id());
                 self.piles.prefetch(maker.account);
             }
@@ -176,7 +182,10 @@ impl Prefetch for Routed {
         if stage == 0 {
             engine.keys.prefetch(sender, key);
         }
-        if let Action::Cancel { order: old } | Action::Replace { old, .. } = *action {
+        if let Action::Cancel { order } = *action {
+            return engine.prefetch_cancel(sender, order, stage, notes);
+        }
+        if let Action::Replace { old, .. } = *action {
             engine.prefetch_cancel(sender, old, stage, notes);
         }
         if let Action::Place(order) | Action::Replace { order, .. } = action

@@ -15,7 +15,7 @@ use tidewater_types::AccountId;
 
 use crate::Engine;
 use crate::order::Resting;
-use crate::store::{NONE, Pages, Slot, prefetch, some};
+use crate::store::{NONE, Pages, Slot, some};
 
 /// Bounds the work of reclaiming or skipping all of one account's.
 const MAX_SPENT_PER_ACCOUNT: u32 = 256;
@@ -30,6 +30,12 @@ struct Pile {
     top: Slot,
 }
 
+impl Default for Pile {
+    fn default() -> Self {
+        Self { open_orders: 0, spent: 0, top: NONE }
+    }
+}
+
 /// Each account's count of open orders, and its spent rows.
 #[derive(Default)]
 pub struct Piles {
@@ -40,7 +46,7 @@ pub struct Piles {
 impl Piles {
     pub fn grow(&mut self, accounts: usize) {
         while self.piles.len() < accounts {
-            self.piles.push(Pile { open_orders: 0, spent: 0, top: NONE });
+            self.piles.push(Pile::default());
         }
     }
 
@@ -62,9 +68,7 @@ impl Piles {
 
     #[inline(always)]
     pub fn prefetch(&self, account: AccountId) {
-        if let Some(pile) = self.piles.get(account.0) {
-            prefetch(pile);
-        }
+        self.piles.prefetch(account.0);
     }
 }
 

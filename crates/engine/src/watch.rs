@@ -1,12 +1,16 @@
 //! Open positions in the orders that liquidation needs them in, so that it never scans accounts.
 
 use std::cmp::Reverse;
+use std::collections::VecDeque;
 
 use tidewater_types::{AccountId, MarketId, Side};
 
 use crate::account::Position;
 use crate::market::Market;
 use crate::store::{Heap, Places, Slot};
+
+/// Changes between one step of loading a change's memory and the next.
+const AHEAD: usize = 8;
 
 /// The positions held on one side of one market.
 #[derive(Default)]
@@ -17,8 +21,21 @@ struct Holders {
     lots: u64,
 }
 
+/// What the heaps need to follow a change in one position.
+struct Change {
+    position: Slot,
+    account: AccountId,
+    market: MarketId,
+    before: Option<Side>,
+    after: Option<Side>,
+    trigger: Option<i128>,
+    entry_ticks: i64,
+}
+
 #[derive(Default)]
 pub struct Watch {
+    /// Cancels wait for a seal's fills, so the heaps follow afterwards, and at the latest when they are read.
+    changes: VecDeque<Change>,
     markets: Vec<[Holders; 2]>,
     /// By position.
     trigger_places: Places,
@@ -31,39 +48,60 @@ impl Watch {
     }
 
     /// Follows a change in one position.
-    pub fn update(&mut self, market: &Market, slot: Slot, before: &Position, after: &Position) {
-        let sides = &mut self.markets[usize::from(market.id.0)];
-        let turned = before.side() != after.side();
-        if let Some(side) = before.side() {
-            let holders = &mut sides[side as usize];
-            if turned || !after.watched {
-                holders.by_trigger.remove(&mut self.trigger_places, slot);
-            }
-            if turned {
-                holders.by_entry.remove(&mut self.entry_places, slot);
-            }
-        }
-        if let Some(side) = after.side() {
-            let holders = &mut sides[side as usize];
-            if after.watched && (turned || !before.watched || before.trigger != after.trigger) {
-                holders.by_trigger.set(
-                    &mut self.trigger_places,
-                    slot,
-                    Reverse((after.trigger, after.account)),
-                );
-            }
-            if (before.lots, before.cost) != (after.lots, after.cost) {
-                let ticks = after.cost / (i128::from(after.lots.abs()) * i128::from(market.tick_value));
-                holders.by_entry.set(&mut self.entry_places, slot, (ticks as i64, after.account));
-            }
-        }
-        let longs = &mut sides[Side::Buy as usize].lots;
+    pub fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
+        let longs = &mut self.markets[usize::from(market.id.0)][Side::Buy as usize].lots;
         *longs = *longs - before.lots.max(0) as u64 + after.lots.max(0) as u64;
+        let value = i128::from(after.lots.abs()) * i128::from(market.tick_value);
+        self.changes.push_back(Change {
+            position,
+            account: after.account,
+            market: market.id,
+            before: before.side(),
+            after: after.side(),
+            trigger: after.watched.then_some(after.trigger),
+            entry_ticks: after.cost.checked_div(value).unwrap_or(0) as i64,
+        });
     }
 
-    pub fn prefetch(&self, position: Slot) {
-        self.trigger_places.prefetch(position);
-        self.entry_places.prefetch(position);
+    /// Carries up to `most` changes into the heaps.
+    #[inline]
+    pub fn catch_up(&mut self, most: usize) {
+        for _ in 0..most {
+            let Some(change) = self.changes.pop_front() else { return };
+            self.prefetch();
+            self.follow(change);
+        }
+    }
+
+    fn follow(&mut self, change: Change) {
+        let Change { position, account, before, after, trigger, .. } = change;
+        let sides = &mut self.markets[usize::from(change.market.0)];
+        if let Some(holders) = before.map(|side| &mut sides[side as usize]) {
+            if before != after || trigger.is_none() {
+                holders.by_trigger.remove(&mut self.trigger_places, position);
+            }
+            if before != after {
+                holders.by_entry.remove(&mut self.entry_places, position);
+            }
+        }
+        if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
+            if let Some(trigger) = trigger {
+                holders.by_trigger.set(&mut self.trigger_places, position, Reverse((trigger, account)));
+            }
+            holders.by_entry.set(&mut self.entry_places, position, (change.entry_ticks, account));
+        }
+    }
+
+    fn prefetch(&self) {
+        if let Some(change) = self.changes.get(2 * AHEAD) {
+            self.trigger_places.prefetch(change.position);
+            self.entry_places.prefetch(change.position);
+        }
+        if let Some(&Change { position, market, before: Some(side), .. }) = self.changes.get(AHEAD) {
+            let holders = self.holders(market, side);
+            holders.by_trigger.prefetch(&self.trigger_places, position);
+            holders.by_entry.prefetch(&self.entry_places, position);
+        }
     }
 
     pub fn open_interest(&self, market: MarketId) -> u64 {
@@ -71,13 +109,15 @@ impl Watch {
     }
 
     /// An account whose trigger on `side` the market has passed: the one that it passed first.
-    pub fn triggered(&self, market: &Market, side: Side) -> Option<AccountId> {
+    pub fn triggered(&mut self, market: &Market, side: Side) -> Option<AccountId> {
+        self.catch_up(usize::MAX);
         let Reverse((trigger, account)) = self.holders(market.id, side).by_trigger.least()?;
         (market.health(side) < trigger).then_some(account)
     }
 
     /// The holder on `side` with the best entry price, in whole ticks; the lowest account of equals.
-    pub fn most_profitable(&self, market: MarketId, side: Side) -> Option<AccountId> {
+    pub fn most_profitable(&mut self, market: MarketId, side: Side) -> Option<AccountId> {
+        self.catch_up(usize::MAX);
         self.holders(market, side).by_entry.least().map(|(_, account)| account)
     }
 

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::quick::{Cursor, MOST_BYTES};
 use crate::venue::{Budgets, MarketSpec};
 use crate::{AccountId, HolderId, Key, MarketId, Money, Price, PublicKey, SenderId, Size, UnixMillis};
 
@@ -191,16 +192,8 @@ impl Action {
     /// Tells a retry from a key that was reused for other content.
     #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
-        const CANCEL_TAG: u8 = 1;
-        Fingerprint(match self {
-            // The same bytes, at a length that the compiler knows.
-            Self::Cancel { order } => {
-                let mut bytes = [CANCEL_TAG; 17];
-                bytes[1..].copy_from_slice(&order.0);
-                xxh3_64(&bytes)
-            }
-            _ => crate::codec::with_encoding(self, xxh3_64),
-        } as u32)
+        let quick = Cursor::new(&mut [0; MOST_BYTES]).hash(self);
+        Fingerprint(quick.unwrap_or_else(|| crate::codec::with_encoding(self, xxh3_64)) as u32)
     }
 }
 

@@ -5,11 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::action::SelfTrade;
-use crate::{
-    AccountId, Action, Class, Entry, GatewayId, Height, Incarnation, Key, MarketId, Order, Price, REPLICAS,
-    ReplicaId, SenderId, Shard, Side, Size, TimeInForce, codec,
-};
+use crate::{Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
 
 /// Each worker writes three lanes, so that no cancel waits behind orders, and no quiet holder's behind
 /// a heavy one's.
@@ -62,80 +58,6 @@ pub struct Tip {
 pub struct Routed {
     pub gateway: GatewayId,
     pub entry: Entry,
-}
-
-const KEY_AT: usize = size_of::<GatewayId>() + size_of::<SenderId>();
-const ORDER_BYTES: usize = 18;
-const PLACE_TAG: u8 = 0;
-const CANCEL_TAG: u8 = 1;
-const REPLACE_TAG: u8 = 2;
-
-impl Routed {
-    /// Takes one encoded entry off `bytes` and returns it with its key, without decoding the common
-    /// actions, whose sizes are fixed.
-    #[inline]
-    pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
-        let (key, action) = bytes.get(KEY_AT..)?.split_first_chunk()?;
-        let action_bytes = match *action.first()? {
-            PLACE_TAG => 1 + ORDER_BYTES,
-            CANCEL_TAG => 1 + key.len(),
-            REPLACE_TAG => 1 + key.len() + ORDER_BYTES,
-            _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
-        };
-        Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + action_bytes)?))
-    }
-
-    /// Appends the entries of a batch's body, up to the first that is malformed. The derived decoder
-    /// moves each entry through memory several times, so the common actions have a path of their own.
-    pub fn decode_all(mut body: &[u8], entries: &mut Vec<Self>) -> io::Result<()> {
-        while !body.is_empty() {
-            match Self::decode_common(body, entries) {
-                Some(rest) => body = rest,
-                None => entries.push(Self::deserialize(&mut body)?),
-            }
-        }
-        Ok(())
-    }
-
-    /// Appends the first entry if it is a sound order or cancel, and returns what follows it.
-    #[inline(always)]
-    fn decode_common<'a>(mut bytes: &'a [u8], entries: &mut Vec<Self>) -> Option<&'a [u8]> {
-        let rest = &mut bytes;
-        let gateway = GatewayId(u16::from_le_bytes(take(rest)?));
-        let (sender, key) = (SenderId(u32::from_le_bytes(take(rest)?)), Key(take(rest)?));
-        let mut push = |action| entries.push(Self { gateway, entry: Entry { sender, key, action } });
-        match take(rest)? {
-            [PLACE_TAG] => push(Action::Place(take_order(rest)?)),
-            [CANCEL_TAG] => push(Action::Cancel { order: Key(take(rest)?) }),
-            [REPLACE_TAG] => push(Action::Replace { old: Key(take(rest)?), order: take_order(rest)? }),
-            _ => return None,
-        }
-        Some(bytes)
-    }
-}
-
-#[inline(always)]
-fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
-    bytes.split_off(..N)?.try_into().ok()
-}
-
-#[inline(always)]
-fn take_order(bytes: &mut &[u8]) -> Option<Order> {
-    #[inline(always)]
-    fn variant<T: Copy>(bytes: &mut &[u8], variants: &[T]) -> Option<T> {
-        variants.get(usize::from(*bytes.split_off_first()?)).copied()
-    }
-    use {SelfTrade::*, TimeInForce::*};
-    Some(Order {
-        account: AccountId(u32::from_le_bytes(take(bytes)?)),
-        market: MarketId(u16::from_le_bytes(take(bytes)?)),
-        side: variant(bytes, &[Side::Buy, Side::Sell])?,
-        time_in_force: variant(bytes, &[GoodTillCancelled, PostOnly, ImmediateOrCancel, FillOrKill, Market])?,
-        reduce_only: variant(bytes, &[false, true])?,
-        self_trade: variant(bytes, &[CancelResting, CancelIncoming, CancelBoth])?,
-        price: Price(u32::from_le_bytes(take(bytes)?)),
-        size: Size(u32::from_le_bytes(take(bytes)?)),
-    })
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

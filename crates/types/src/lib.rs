@@ -17,6 +17,7 @@ pub mod marks;
 pub mod outcome;
 pub mod peer;
 pub mod query;
+pub mod quick;
 pub mod retention;
 pub mod units;
 pub mod venue;

@@ -1,5 +1,8 @@
 use tidewater_types::batch::Routed;
+use tidewater_types::block::Record;
+use tidewater_types::quick::{Cursor, MOST_BYTES};
 use tidewater_types::*;
+use xxhash_rust::xxh3::xxh3_64;
 
 fn encodings() -> [Vec<u8>; 4] {
     let order = Order {
@@ -32,6 +35,30 @@ fn splitting_a_body_agrees_with_decoding_it() {
         let mut rest = &two[..two.len() - 1];
         assert_eq!(Routed::split_off(&mut rest), Some((Key::new(8, 9), &one[..])));
         assert_eq!(Routed::split_off(&mut rest), None);
+    }
+}
+
+#[test]
+fn the_quick_encoder_agrees_with_the_derived_one() {
+    let (market, size) = (MarketId(11), Size(12));
+    let effects = [
+        (Effect::Placed { market, filled: size, resting: Size(13) }, true),
+        (Effect::Cancelled { market: Some(market), size }, true),
+        (Effect::Cancelled { market: None, size }, false),
+        (Effect::Done, false),
+    ];
+    for Routed { entry, .. } in codec::sequence(&encodings().concat()).map(Result::unwrap) {
+        assert_eq!(entry.action.fingerprint().0, xxh3_64(&codec::encode(&entry.action)) as u32);
+        for (effect, is_common) in effects {
+            for account in [None, Some(AccountId(14))] {
+                let mut bytes = [0; MOST_BYTES];
+                let written =
+                    Cursor::new(&mut bytes).ran(&entry, account, effect).map(|end| bytes[..end].to_vec());
+                let is_quick = is_common && account.is_some() && entry.action.class().is_some();
+                let record = Record::Ran { entry: entry.clone(), account, effect };
+                assert_eq!(written, is_quick.then(|| codec::encode(&record)));
+            }
+        }
     }
 }
 

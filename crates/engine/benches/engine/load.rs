@@ -19,6 +19,8 @@ pub const MAKERS: usize = 40;
 pub const BLOCK_MS: u64 = 15;
 /// Entries that a busy executor applies in one call.
 const BATCH: usize = 600;
+/// Entries in a commit at 1.5 million a second.
+const COMMIT: usize = 3000;
 const RICH: i128 = 1 << 60;
 
 pub struct Trader {
@@ -218,16 +220,24 @@ impl Load {
     /// Commits what was sent, and seals a block.
     pub fn block(&mut self) -> Block {
         let mut notify = |gateway, notice| _ = black_box((gateway, notice));
-        self.engine.advance(self.now);
-        for batch in self.unsent.chunks(BATCH) {
-            // An executor has just decoded the batch, so it is in cache.
-            let batch = batch.to_vec();
+        for commit in self.unsent.chunks(COMMIT) {
             let start = Instant::now();
-            self.engine.apply(&batch, &mut notify);
-            let took = start.elapsed();
-            self.timing.applying += took;
-            self.timing.longest_batch = self.timing.longest_batch.max(took);
+            self.engine.advance(self.now);
+            self.timing.applying += start.elapsed();
+            // Cancels have lanes of their own, which run first.
+            let (cancels, rest): (Vec<_>, Vec<_>) =
+                commit.iter().partition(|routed| matches!(routed.entry.action, Action::Cancel { .. }));
+            for batch in cancels.chunks(BATCH).chain(rest.chunks(BATCH)) {
+                // An executor has just decoded the batch, so it is in cache.
+                let batch: Vec<Routed> = batch.iter().copied().cloned().collect();
+                let start = Instant::now();
+                self.engine.apply(&batch, &mut notify);
+                let took = start.elapsed();
+                self.timing.applying += took;
+                self.timing.longest_batch = self.timing.longest_batch.max(took);
+            }
         }
+        self.engine.advance(self.now);
         let start = Instant::now();
         let block = self.engine.seal(&mut notify);
         let took = start.elapsed();

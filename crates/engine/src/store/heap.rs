@@ -1,23 +1,23 @@
 //! A binary heap whose members can change rank. A change usually moves a member a step or two, where a
 //! tree would search from its root twice, and the library's heap cannot find a member at all.
 
-use super::{NONE, Pages, Slot, prefetch, some};
+use std::num::NonZeroU32;
 
-/// Where each slot is in its heap. Heaps that never hold the same slot share one of these.
+use super::{Pages, Slot, prefetch};
+
+/// Where each slot is in its heap, from 1. Heaps that never hold the same slot share one of these.
 #[derive(Default)]
-pub struct Places(Pages<u32, 4096>);
+pub struct Places(Pages<Option<NonZeroU32>, 4096>);
 
 impl Places {
     #[inline]
     fn of(&self, slot: Slot) -> Option<usize> {
-        some(*self.0.get(slot)?).map(|place| place as usize)
+        self.0.get(slot)?.map(|place| place.get() as usize - 1)
     }
 
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        if let Some(place) = self.0.get(slot) {
-            prefetch(place);
-        }
+        self.0.prefetch(slot);
     }
 }
 
@@ -41,7 +41,7 @@ impl<Rank: Copy + Ord> Heap<Rank> {
     pub fn set(&mut self, places: &mut Places, slot: Slot, rank: Rank) {
         let at = places.of(slot).unwrap_or_else(|| {
             while places.0.len() <= slot as usize {
-                places.0.push(NONE);
+                places.0.push(None);
             }
             self.cells.push((rank, slot));
             self.cells.len() - 1
@@ -52,10 +52,19 @@ impl<Rank: Copy + Ord> Heap<Rank> {
     /// Takes `slot` out, if it is in. It must not be in another heap of these `places`.
     pub fn remove(&mut self, places: &mut Places, slot: Slot) {
         let Some(at) = places.of(slot) else { return };
-        places.0[slot] = NONE;
+        places.0[slot] = None;
         let last = self.cells.pop().expect("the slot is in this heap");
         if at < self.cells.len() {
             self.sift(places, at, last);
+        }
+    }
+
+    /// Starts loading the slot's cell, its parent and its children.
+    pub fn prefetch(&self, places: &Places, slot: Slot) {
+        if let Some(at) = places.of(slot) {
+            for cell in [at, at / 2, 2 * at + 1, 2 * at + 2].into_iter().filter_map(|at| self.cells.get(at)) {
+                prefetch(cell);
+            }
         }
     }
 
@@ -69,7 +78,7 @@ impl<Rank: Copy + Ord> Heap<Rank> {
             };
             let next = parent.or_else(child);
             self.cells[at] = next.map_or(cell, |next| self.cells[next]);
-            places.0[self.cells[at].1] = at as u32;
+            places.0[self.cells[at].1] = NonZeroU32::new(at as u32 + 1);
             let Some(next) = next else { return };
             at = next;
         }

@@ -120,22 +120,11 @@ impl Segment {
 
 impl Default for Index {
     fn default() -> Self {
-        Self::with_capacity(0)
+        Self { hasher: RandomState::default(), directory: vec![0], depth: 0, segments: vec![Segment::new(0)] }
     }
 }
 
 impl Index {
-    pub fn with_capacity(entries: usize) -> Self {
-        let segments = entries.div_ceil(SPLIT_AT as usize).next_power_of_two() as u32;
-        let depth = segments.ilog2();
-        Self {
-            hasher: RandomState::default(),
-            directory: (0..segments).collect(),
-            depth,
-            segments: (0..segments).map(|_| Segment::new(depth)).collect(),
-        }
-    }
-
     #[inline(always)]
     pub fn hash(&self, id: impl Hash) -> u32 {
         (self.hasher.hash_one(id) as u32).max(EMPTY + 1)
@@ -167,6 +156,13 @@ impl Index {
     #[inline(always)]
     pub fn prefetch(&self, hash: u32) {
         prefetch(&self.segments[self.segment_of(hash)].groups[hash as usize % GROUPS]);
+    }
+
+    /// Also loads the next group, since several insertions in a hundred find the first one full.
+    #[inline(always)]
+    pub fn prefetch_insertion(&self, hash: u32) {
+        let groups = &self.segments[self.segment_of(hash)].groups;
+        path(hash).take(2).for_each(|at| prefetch(&groups[at]));
     }
 
     #[inline(always)]

@@ -6,7 +6,6 @@ mod pages;
 mod table;
 
 pub use heap::{Heap, Places};
-pub use index::Index;
 pub use pages::{Frozen, Pages};
 pub use table::{FrozenTable, Keyed, Row, Slab, Sum, Table};
 

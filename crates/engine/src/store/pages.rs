@@ -4,28 +4,26 @@
 //! milliseconds after a snapshot. Instead the first writes to a shared page each copy one item, into a
 //! patch. Pages differ in how many they take before the whole page is copied, which spreads that out.
 
-use std::mem;
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use super::{Slot, prefetch_beyond};
+use super::{Slot, prefetch, prefetch_beyond};
 
-/// Growing never moves more than one page of `N` items.
+type Page<T, const N: usize> = Box<[T; N]>;
+
+/// Growing moves nothing. The last page is filled up with defaults, which can be read like items.
 pub struct Pages<T, const N: usize = 1024> {
-    pages: Vec<Page<T>>,
+    /// `None` for a page that is in `shared`. Every message reads dozens of items, so this is kept plain.
+    own: Vec<Option<Page<T, N>>>,
+    shared: Vec<Option<Shared<T, N>>>,
     len: usize,
 }
 
 /// A page has at most 255 patches, numbered from 0.
 const UNPATCHED: u8 = u8::MAX;
 
-enum Page<T> {
-    Own(Vec<T>),
-    Shared(Box<Shared<T>>),
-}
-
-struct Shared<T> {
-    base: Arc<Vec<T>>,
+struct Shared<T, const N: usize> {
+    base: Arc<Page<T, N>>,
     /// Items written since the page was shared.
     patches: Vec<T>,
     /// Each item's place in `patches`. Empty until the first write.
@@ -33,20 +31,23 @@ struct Shared<T> {
     writes_left: u8,
 }
 
-impl<T> Shared<T> {
-    #[inline(never)]
-    fn get(&self, at: usize) -> Option<&T> {
+impl<T, const N: usize> Shared<T, N> {
+    fn get(&self, at: usize) -> &T {
         match self.patch_of.get(at) {
-            None | Some(&UNPATCHED) => self.base.get(at),
-            Some(&patch) => Some(&self.patches[usize::from(patch)]),
+            None | Some(&UNPATCHED) => &self.base[at],
+            Some(&patch) => &self.patches[usize::from(patch)],
         }
     }
 }
 
-impl<T: Clone> Shared<T> {
+impl<T: Clone, const N: usize> Shared<T, N> {
+    fn is_worn(&self) -> bool {
+        self.writes_left == 0 || Arc::strong_count(&self.base) == 1
+    }
+
     fn patch(&mut self, at: usize) -> &mut T {
         self.writes_left -= 1;
-        self.patch_of.resize(self.base.len(), UNPATCHED);
+        self.patch_of.resize(N, UNPATCHED);
         if self.patch_of[at] == UNPATCHED {
             self.patch_of[at] = self.patches.len() as u8;
             self.patches.push(self.base[at].clone());
@@ -54,124 +55,106 @@ impl<T: Clone> Shared<T> {
         &mut self.patches[usize::from(self.patch_of[at])]
     }
 
-    fn into_items(self) -> Vec<T> {
-        let mut items = Arc::unwrap_or_clone(self.base);
-        for (item, &patch) in items.iter_mut().zip(&self.patch_of).filter(|&(_, &patch)| patch != UNPATCHED) {
+    /// Copies the page if a snapshot still has it.
+    fn into_page(self) -> Page<T, N> {
+        let mut page = Arc::try_unwrap(self.base).unwrap_or_else(|base| boxed(base.to_vec()));
+        for (item, &patch) in page.iter_mut().zip(&self.patch_of).filter(|&(_, &patch)| patch != UNPATCHED) {
             item.clone_from(&self.patches[usize::from(patch)]);
         }
-        items
+        page
     }
 }
 
-impl<T> Page<T> {
-    #[inline(always)]
-    fn get(&self, at: usize) -> Option<&T> {
-        match self {
-            Self::Own(items) => items.get(at),
-            Self::Shared(shared) => shared.get(at),
-        }
-    }
-}
-
-impl<T: Clone> Page<T> {
-    #[inline(always)]
-    fn get_mut(&mut self, at: usize) -> &mut T {
-        match self {
-            Self::Own(items) => &mut items[at],
-            shared => shared.get_shared_mut(at),
-        }
-    }
-
-    #[inline(never)]
-    fn get_shared_mut(&mut self, at: usize) -> &mut T {
-        if let Self::Shared(shared) = self
-            && (shared.writes_left == 0 || Arc::strong_count(&shared.base) == 1)
-        {
-            self.own();
-        }
-        match self {
-            Self::Own(items) => &mut items[at],
-            Self::Shared(shared) => shared.patch(at),
-        }
-    }
-
-    /// Ends any sharing, by copying the page if it must.
-    #[inline(always)]
-    fn own(&mut self) -> &mut Vec<T> {
-        if let Self::Shared(_) = self {
-            *self = Self::Own(self.take());
-        }
-        match self {
-            Self::Own(items) => items,
-            Self::Shared(_) => unreachable!("the sharing has just ended"),
-        }
-    }
-
-    #[cold]
-    fn take(&mut self) -> Vec<T> {
-        match mem::replace(self, Self::Own(Vec::new())) {
-            Self::Own(items) => items,
-            Self::Shared(shared) => shared.into_items(),
-        }
-    }
-
-    fn share(&mut self, writes_left: u8) -> Arc<Vec<T>> {
-        if let Self::Shared(shared) = self
-            && shared.patches.is_empty()
-        {
-            return Arc::clone(&shared.base);
-        }
-        let items = Arc::new(self.take());
-        let base = Arc::clone(&items);
-        *self =
-            Self::Shared(Box::new(Shared { base, patches: Vec::new(), patch_of: Vec::new(), writes_left }));
-        items
-    }
+/// Unlike `Box::new`, it never puts the page on the stack.
+fn boxed<T, const N: usize>(items: Vec<T>) -> Page<T, N> {
+    items.try_into().unwrap_or_else(|_| unreachable!("a page has N items"))
 }
 
 impl<T, const N: usize> Default for Pages<T, N> {
     fn default() -> Self {
-        Self { pages: Vec::new(), len: 0 }
+        Self { own: Vec::new(), shared: Vec::new(), len: 0 }
     }
 }
 
-impl<T: Clone, const N: usize> Pages<T, N> {
+impl<T, const N: usize> Pages<T, N> {
     pub fn len(&self) -> usize {
         self.len
     }
 
     #[inline(always)]
-    pub fn push(&mut self, item: T) -> Slot {
-        if self.len.is_multiple_of(N) {
-            // The first page grows by doubling, so that small vectors stay small.
-            self.pages.push(Page::Own(Vec::with_capacity(self.len.min(N))));
-        }
-        let items = self.pages[self.len / N].own();
-        items.push(item);
-        prefetch_beyond(items);
-        self.len += 1;
-        (self.len - 1) as Slot
+    pub fn get(&self, slot: Slot) -> Option<&T> {
+        Some(match self.own.get(slot as usize / N)? {
+            Some(page) => &page[slot as usize % N],
+            None => self.get_shared(slot),
+        })
+    }
+
+    #[cold]
+    fn get_shared(&self, slot: Slot) -> &T {
+        self.shared[slot as usize / N].as_ref().expect("the page is shared").get(slot as usize % N)
     }
 
     #[inline(always)]
-    pub fn get(&self, slot: Slot) -> Option<&T> {
-        self.pages.get(slot as usize / N)?.get(slot as usize % N)
+    pub fn prefetch(&self, slot: Slot) {
+        if let Some(item) = self.get(slot) {
+            prefetch(item);
+        }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
         (0..self.len as Slot).map(|slot| &self[slot])
     }
+}
+
+impl<T: Clone + Default, const N: usize> Pages<T, N> {
+    #[inline(always)]
+    pub fn push(&mut self, item: T) -> Slot {
+        if self.len.is_multiple_of(N) {
+            self.add_page();
+        }
+        let slot = self.len as Slot;
+        self.len += 1;
+        let place = &mut self[slot];
+        *place = item;
+        prefetch_beyond(std::slice::from_ref(place));
+        slot
+    }
+
+    #[cold]
+    fn add_page(&mut self) {
+        self.own.push(Some(boxed(vec![T::default(); N])));
+    }
+}
+
+impl<T: Clone, const N: usize> Pages<T, N> {
+    #[cold]
+    fn get_shared_mut(&mut self, slot: Slot) -> &mut T {
+        let (number, at) = (slot as usize / N, slot as usize % N);
+        match self.shared[number].take_if(|shared| shared.is_worn()) {
+            Some(shared) => &mut self.own[number].insert(shared.into_page())[at],
+            None => self.shared[number].as_mut().expect("the page is shared").patch(at),
+        }
+    }
 
     /// The items as they are now, at a cost per page rather than per item.
-    pub fn freeze(&mut self) -> Frozen<T> {
-        // An odd step visits every value of a byte.
-        Frozen(
-            self.pages
-                .iter_mut()
-                .enumerate()
-                .map(|(number, page)| page.share((number * 159) as u8))
-                .collect(),
-        )
+    pub fn freeze(&mut self) -> Frozen<T, N> {
+        self.shared.resize_with(self.own.len(), || None);
+        let share = |(number, (own, shared)): (usize, (&mut Option<_>, &mut Option<Shared<T, N>>))| {
+            let patched = shared.take_if(|shared| !shared.patches.is_empty());
+            if let Some(page) = own.take().or_else(|| patched.map(Shared::into_page)) {
+                // An odd step visits every value of a byte.
+                let writes_left = (number * 159) as u8;
+                *shared = Some(Shared {
+                    base: Arc::new(page),
+                    patches: Vec::new(),
+                    patch_of: Vec::new(),
+                    writes_left,
+                });
+            }
+            Arc::clone(&shared.as_ref().expect("the page is shared").base)
+        };
+        let pages = self.own.iter_mut().zip(&mut self.shared).enumerate().map(share).collect();
+        Frozen { pages, len: self.len }
     }
 }
 
@@ -180,21 +163,31 @@ impl<T, const N: usize> Index<Slot> for Pages<T, N> {
 
     #[inline(always)]
     fn index(&self, slot: Slot) -> &T {
-        self.pages[slot as usize / N].get(slot as usize % N).expect("the slot exists")
+        self.get(slot).expect("the slot exists")
     }
 }
 
 impl<T: Clone, const N: usize> IndexMut<Slot> for Pages<T, N> {
     #[inline(always)]
     fn index_mut(&mut self, slot: Slot) -> &mut T {
-        self.pages[slot as usize / N].get_mut(slot as usize % N)
+        if self.own[slot as usize / N].is_none() {
+            return self.get_shared_mut(slot);
+        }
+        &mut self.own[slot as usize / N].as_mut().expect("it was just checked")[slot as usize % N]
     }
 }
 
-pub struct Frozen<T>(Vec<Arc<Vec<T>>>);
+pub struct Frozen<T, const N: usize = 1024> {
+    pages: Vec<Arc<Page<T, N>>>,
+    len: usize,
+}
 
-impl<T> Frozen<T> {
+impl<T, const N: usize> Frozen<T, N> {
+    pub fn len(&self) -> usize {
+        self.len
+    }
+
     pub fn iter(&self) -> impl Iterator<Item = &T> + Clone {
-        self.0.iter().flat_map(|page| page.iter())
+        self.pages.iter().flat_map(|page| page.iter()).take(self.len)
     }
 }

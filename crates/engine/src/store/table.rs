@@ -8,7 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::{Frozen, Index, Pages, Slot, prefetch};
+use super::index::Index;
+use super::{Frozen, Pages, Slot};
 
 pub trait Keyed: Clone {
     type Id: Copy + Eq + Hash;
@@ -127,6 +128,11 @@ impl<T: Keyed> Slab<T> {
         self.index.prefetch(hash);
     }
 
+    #[inline(always)]
+    pub fn prefetch_insertion(&self, id: T::Id) {
+        self.index.prefetch_insertion(self.hash(id));
+    }
+
     /// Starts loading the slot that will be reused after `others` have been.
     #[inline(always)]
     pub fn prefetch_free(&self, others: usize) {
@@ -143,9 +149,7 @@ impl<T: Keyed> Slab<T> {
 
     #[inline(always)]
     pub fn prefetch_row(&self, slot: Slot) {
-        if let Some(row) = self.rows.get(slot) {
-            prefetch(row);
-        }
+        self.rows.prefetch(slot);
     }
 }
 

@@ -1,0 +1,165 @@
+//! The Borsh encodings of orders and cancels, written out.
+//!
+//! Every replica reads and writes them millions of times a second, and the derived code takes several
+//! times as long. Tests compare the two.
+
+use std::io;
+
+use borsh::BorshDeserialize;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::action::SelfTrade;
+use crate::batch::Routed;
+use crate::{
+    AccountId, Action, Effect, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size,
+    TimeInForce,
+};
+
+const KEY_AT: usize = size_of::<GatewayId>() + size_of::<SenderId>();
+const ORDER_BYTES: usize = 18;
+const RAN_TAG: u8 = 0;
+const PLACED_TAG: u8 = 0;
+const CANCELLED_TAG: u8 = 1;
+const PLACE_TAG: u8 = 0;
+const CANCEL_TAG: u8 = 1;
+const REPLACE_TAG: u8 = 2;
+
+impl Routed {
+    /// Takes one encoded entry off `bytes` and returns it with its key, without decoding the common
+    /// actions, whose sizes are fixed.
+    #[inline]
+    pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
+        let (key, action) = bytes.get(KEY_AT..)?.split_first_chunk()?;
+        let action_bytes = match *action.first()? {
+            PLACE_TAG => 1 + ORDER_BYTES,
+            CANCEL_TAG => 1 + key.len(),
+            REPLACE_TAG => 1 + key.len() + ORDER_BYTES,
+            _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
+        };
+        Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + action_bytes)?))
+    }
+
+    /// Appends the entries of a batch's body, up to the first that is malformed.
+    pub fn decode_all(mut body: &[u8], entries: &mut Vec<Self>) -> io::Result<()> {
+        while !body.is_empty() {
+            match Self::decode_common(body, entries) {
+                Some(rest) => body = rest,
+                None => entries.push(Self::deserialize(&mut body)?),
+            }
+        }
+        Ok(())
+    }
+
+    /// Appends the first entry if it is a sound order or cancel, and returns what follows it.
+    #[inline(always)]
+    fn decode_common<'a>(mut bytes: &'a [u8], entries: &mut Vec<Self>) -> Option<&'a [u8]> {
+        let rest = &mut bytes;
+        let gateway = GatewayId(u16::from_le_bytes(take(rest)?));
+        let (sender, key) = (SenderId(u32::from_le_bytes(take(rest)?)), Key(take(rest)?));
+        let mut push = |action| entries.push(Self { gateway, entry: Entry { sender, key, action } });
+        match take(rest)? {
+            [PLACE_TAG] => push(Action::Place(take_order(rest)?)),
+            [CANCEL_TAG] => push(Action::Cancel { order: Key(take(rest)?) }),
+            [REPLACE_TAG] => push(Action::Replace { old: Key(take(rest)?), order: take_order(rest)? }),
+            _ => return None,
+        }
+        Some(bytes)
+    }
+}
+
+#[inline(always)]
+fn take<const N: usize>(bytes: &mut &[u8]) -> Option<[u8; N]> {
+    bytes.split_off(..N)?.try_into().ok()
+}
+
+#[inline(always)]
+fn take_order(bytes: &mut &[u8]) -> Option<Order> {
+    #[inline(always)]
+    fn variant<T: Copy>(bytes: &mut &[u8], variants: &[T]) -> Option<T> {
+        variants.get(usize::from(*bytes.split_off_first()?)).copied()
+    }
+    use {SelfTrade::*, TimeInForce::*};
+    Some(Order {
+        account: AccountId(u32::from_le_bytes(take(bytes)?)),
+        market: MarketId(u16::from_le_bytes(take(bytes)?)),
+        side: variant(bytes, &[Side::Buy, Side::Sell])?,
+        time_in_force: variant(bytes, &[GoodTillCancelled, PostOnly, ImmediateOrCancel, FillOrKill, Market])?,
+        reduce_only: variant(bytes, &[false, true])?,
+        self_trade: variant(bytes, &[CancelResting, CancelIncoming, CancelBoth])?,
+        price: Price(u32::from_le_bytes(take(bytes)?)),
+        size: Size(u32::from_le_bytes(take(bytes)?)),
+    })
+}
+
+/// The most that a [`Cursor`] is asked to hold.
+pub const MOST_BYTES: usize = 80;
+
+/// Once its calls are inlined, each field is one move.
+pub struct Cursor<'a> {
+    bytes: &'a mut [u8; MOST_BYTES],
+    len: usize,
+}
+
+impl<'a> Cursor<'a> {
+    #[inline(always)]
+    pub fn new(bytes: &'a mut [u8; MOST_BYTES]) -> Self {
+        Self { bytes, len: 0 }
+    }
+
+    /// The XXH3 hash of the action's encoding, if it is an order or a cancel.
+    #[inline(always)]
+    pub(crate) fn hash(self, action: &Action) -> Option<u64> {
+        self.action(
+            action,
+            #[inline(always)]
+            |cursor| xxh3_64(&cursor.bytes[..cursor.len]),
+        )
+    }
+
+    /// Writes the [`Record::Ran`](crate::block::Record::Ran) of an order or a cancel that succeeded on an
+    /// account, and returns its length.
+    #[inline(always)]
+    pub fn ran(self, entry: &Entry, account: Option<AccountId>, effect: Effect) -> Option<usize> {
+        let head = self.put([RAN_TAG]).put(entry.sender.0.to_le_bytes()).put(entry.key.0);
+        let cursor = head.action(&entry.action, |cursor| cursor)?.put([1]).put(account?.0.to_le_bytes());
+        let cursor = match effect {
+            Effect::Placed { market, filled, resting } => cursor
+                .put([PLACED_TAG])
+                .put(market.0.to_le_bytes())
+                .put(filled.0.to_le_bytes())
+                .put(resting.0.to_le_bytes()),
+            Effect::Cancelled { market: Some(market), size } => {
+                cursor.put([CANCELLED_TAG, 1]).put(market.0.to_le_bytes()).put(size.0.to_le_bytes())
+            }
+            _ => return None,
+        };
+        Some(cursor.len)
+    }
+
+    /// Each kind of action calls `then` itself, which so is compiled for a known length.
+    #[inline(always)]
+    fn action<R>(self, action: &Action, then: impl FnOnce(Self) -> R) -> Option<R> {
+        Some(match action {
+            Action::Place(order) => then(self.put([PLACE_TAG]).order(order)),
+            Action::Cancel { order } => then(self.put([CANCEL_TAG]).put(order.0)),
+            Action::Replace { old, order } => then(self.put([REPLACE_TAG]).put(old.0).order(order)),
+            _ => return None,
+        })
+    }
+
+    #[inline(always)]
+    fn order(self, order: &Order) -> Self {
+        let Order { account, market, side, time_in_force, reduce_only, self_trade, price, size } = *order;
+        self.put(account.0.to_le_bytes())
+            .put(market.0.to_le_bytes())
+            .put([side as u8, time_in_force as u8, reduce_only.into(), self_trade as u8])
+            .put(price.0.to_le_bytes())
+            .put(size.0.to_le_bytes())
+    }
+
+    #[inline(always)]
+    fn put<const N: usize>(self, field: [u8; N]) -> Self {
+        self.bytes[self.len..][..N].copy_from_slice(&field);
+        Self { len: self.len + N, ..self }
+    }
+}
