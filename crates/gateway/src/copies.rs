@@ -35,6 +35,7 @@ use crate::{ConnectionId, shape};
 
 /// Copies checked on in one turn.
 const COPIES_PER_TURN: usize = 4096;
+const PREFETCHED_NOTICES: usize = 32;
 /// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
 const LOOKUP_EVERY_US: Micros = 1_000;
 const LOOKUPS_AT_ONCE: usize = 512;
@@ -179,8 +180,15 @@ impl Copies {
         }
     }
 
+    pub fn noticed(&mut self, notices: &[Notice], cx: &mut Context) {
+        for group in notices.chunks(PREFETCHED_NOTICES) {
+            group.iter().for_each(|notice| self.pending.prefetch(notice.sender, notice.key));
+            group.iter().for_each(|&notice| self.settle(notice, cx));
+        }
+    }
+
     /// Settles the copies of one key.
-    pub fn noticed(&mut self, Notice { sender, key, fate }: Notice, cx: &mut Context) {
+    fn settle(&mut self, Notice { sender, key, fate }: Notice, cx: &mut Context) {
         let mut tickets = mem::take(&mut self.same_key);
         tickets.extend(self.pending.of_key(sender, key));
         tickets.sort_unstable();

@@ -251,7 +251,7 @@ impl Gateway {
 
     /// The time to tell clients. The local clock stands in only until an executor has been heard.
     fn time(&self, now: Now) -> UnixMillis {
-        self.venue.clock(now).unwrap_or(now.wall_ms)
+        self.venue.clock(now).unwrap_or(now.wall_ms())
     }
 
     fn copies(&mut self, now: Now) -> (&mut Copies, Context<'_>) {
@@ -290,9 +290,7 @@ impl Gateway {
 
     fn notices(&mut self, now: Now, notices: Vec<Notice>) {
         let (copies, mut cx) = self.copies(now);
-        for notice in notices {
-            copies.noticed(notice, &mut cx);
-        }
+        copies.noticed(&notices, &mut cx);
     }
 
     fn publish(&mut self, now: Now, height: Height) {

@@ -4,15 +4,15 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use tidewater_types::{Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis};
+use tidewater_types::{Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
 
 use crate::ConnectionId;
 use crate::limits::MAX_PENDING;
 use crate::retries::Retry;
 
 const SLOT_BITS: u32 = MAX_PENDING.ilog2();
-/// Room for a burst, taken at the start so that nothing is moved or rehashed in the middle of one.
-const RESERVED: usize = 100_000;
+/// Room for a burst, taken at the start so that little is moved in the middle of one.
+const RESERVED: usize = 28_000;
 
 /// Names a copy: a serial number above its slot. Later copies have higher tickets.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,13 +70,27 @@ impl Copy {
     }
 }
 
+/// In a burst it outgrows the processor's cache. Copies are answered in about the order that they came,
+/// so slots are taken round a ring, and the index can be searched and grown without reading them.
 pub struct Pending {
     slots: Vec<Option<(Ticket, Copy)>>,
-    free: Vec<u32>,
+    /// Where the search for a free slot goes on.
+    next: usize,
     /// One entry for each copy, so a key may have several.
-    by_key: HashTable<u32>,
+    by_key: HashTable<Indexed>,
     hasher: FixedState,
     serial: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Indexed {
+    hash: u32,
+    slot: u32,
+}
+
+/// The table uses the lowest and the highest bits of a hash.
+fn widen(hash: u32) -> u64 {
+    u64::from(hash) << 32 | u64::from(hash)
 }
 
 impl Pending {
@@ -84,8 +98,8 @@ impl Pending {
     /// this gateway sent cannot be taken for one of this run's.
     pub fn new(hash_seed: u64, serial_seed: u64) -> Self {
         Self {
-            slots: Vec::with_capacity(RESERVED),
-            free: Vec::new(),
+            slots: Vec::with_capacity(4 * RESERVED),
+            next: 0,
             by_key: HashTable::with_capacity(RESERVED),
             hasher: FixedState::with_seed(hash_seed),
             serial: serial_seed >> (SLOT_BITS + 1),
@@ -96,20 +110,34 @@ impl Pending {
         self.by_key.len()
     }
 
+    fn hash(&self, sender: SenderId, key: Key) -> u32 {
+        self.hasher.hash_one((sender, key.as_u128())) as u32
+    }
+
+    /// The ring grows while it is over half full, which keeps the search short.
+    fn free_slot(&mut self) -> usize {
+        loop {
+            if self.next == self.slots.len() {
+                if self.slots.len() <= 2 * self.len() && self.slots.len() < MAX_PENDING {
+                    self.slots.push(None);
+                } else {
+                    self.next = 0;
+                }
+            }
+            self.next += 1;
+            if self.slots[self.next - 1].is_none() {
+                return self.next - 1;
+            }
+        }
+    }
+
     pub fn insert(&mut self, copy: Copy) -> Ticket {
         assert!(self.len() < MAX_PENDING, "the caller checks for room");
-        let slot = self.free.pop().unwrap_or_else(|| {
-            self.slots.push(None);
-            self.slots.len() as u32 - 1
-        });
+        let (slot, hash) = (self.free_slot(), self.hash(copy.entry.sender, copy.entry.key));
         self.serial += 1;
-        let ticket = Ticket(self.serial << SLOT_BITS | u64::from(slot));
-        self.slots[slot as usize] = Some((ticket, copy));
-        let hash = |slot: &u32| {
-            let (_, copy) = self.slots[*slot as usize].as_ref().expect("an indexed slot is full");
-            self.hasher.hash_one((copy.entry.sender, copy.entry.key.as_u128()))
-        };
-        self.by_key.insert_unique(hash(&slot), slot, hash);
+        let ticket = Ticket(self.serial << SLOT_BITS | slot as u64);
+        self.slots[slot] = Some((ticket, copy));
+        self.by_key.insert_unique(widen(hash), Indexed { hash, slot: slot as u32 }, |held| widen(held.hash));
         ticket
     }
 
@@ -121,23 +149,35 @@ impl Pending {
     pub fn remove(&mut self, ticket: Ticket) -> Option<Copy> {
         let slot = ticket.slot() as u32;
         let (_, copy) = self.slots.get_mut(ticket.slot())?.take_if(|(held, _)| *held == ticket)?;
-        let hash = self.hasher.hash_one((copy.entry.sender, copy.entry.key.as_u128()));
-        self.by_key.find_entry(hash, |&held| held == slot).expect("every copy is indexed").remove();
-        self.free.push(slot);
+        let hash = widen(self.hash(copy.entry.sender, copy.entry.key));
+        self.by_key.find_entry(hash, |held| held.slot == slot).expect("every copy is indexed").remove();
         Some(copy)
     }
 
+    /// The slots whose keys have the same hash as this one.
+    #[inline]
+    fn candidates(&self, sender: SenderId, key: Key) -> impl Iterator<Item = &Option<(Ticket, Copy)>> {
+        let hash = self.hash(sender, key);
+        let indexed = self.by_key.iter_hash(widen(hash)).filter(move |held| held.hash == hash);
+        indexed.map(|held| &self.slots[held.slot as usize])
+    }
+
+    /// Starts loading a key's copies, so that the waits for many keys overlap.
+    #[inline]
+    pub fn prefetch(&self, sender: SenderId, key: Key) {
+        self.candidates(sender, key).take(1).for_each(cache::prefetch_all);
+    }
+
     /// The copies of one key, in no particular order.
+    #[inline]
     pub fn of_key(&self, sender: SenderId, key: Key) -> impl Iterator<Item = Ticket> {
-        self.by_key.iter_hash(self.hasher.hash_one((sender, key.as_u128()))).filter_map(move |&slot| {
-            let (ticket, copy) = self.slots[slot as usize].as_ref()?;
-            (copy.entry.key == key && copy.entry.sender == sender).then_some(*ticket)
-        })
+        let copies = self.candidates(sender, key).flatten();
+        copies.filter(move |(_, copy)| copy.entry.key == key && copy.entry.sender == sender).map(|it| it.0)
     }
 
     /// The copies that `wanted` picks, oldest first. It reads the whole table, so it is for faults only.
     pub fn select(&self, wanted: impl Fn(&Copy) -> bool) -> Vec<Ticket> {
-        let copies = self.by_key.iter().filter_map(|&slot| self.slots[slot as usize].as_ref());
+        let copies = self.by_key.iter().filter_map(|held| self.slots[held.slot as usize].as_ref());
         let mut tickets: Vec<_> =
             copies.filter(|(_, copy)| wanted(copy)).map(|(ticket, _)| *ticket).collect();
         tickets.sort_unstable();

@@ -13,6 +13,8 @@ use crate::recover::{Condition, file_name, recover};
 const MIN_SPARE_FILES: usize = 3;
 /// Groups this large are a burst, which has better uses for the disk than making files ahead of need.
 const BUSY_GROUP_BYTES: usize = 24 << 10;
+/// The most room that a group starts with. It is sized by the last, so that it is rarely moved.
+const MAX_RESERVED_BYTES: usize = 256 << 10;
 /// Files kept for reuse after a busy spell.
 const MAX_SPARE_FILES: usize = 128;
 
@@ -154,7 +156,8 @@ impl Log {
         let offset = self.group_offset;
         self.group_offset += self.group.len() as u64;
         let name = file_name(self.last_segment().1);
-        let ticket = self.disk.write(&name, offset, std::mem::take(&mut self.group));
+        let next = Vec::with_capacity((2 * self.group.len()).min(MAX_RESERVED_BYTES));
+        let ticket = self.disk.write(&name, offset, std::mem::replace(&mut self.group, next));
         self.syncing.push_back((ticket, self.appended));
     }
 

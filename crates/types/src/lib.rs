@@ -5,7 +5,9 @@
 
 pub mod action;
 pub mod batch;
+pub mod beat;
 pub mod block;
+pub mod cache;
 pub mod client;
 pub mod codec;
 pub mod dag;

@@ -154,6 +154,8 @@ pub struct Progress {
     pub backlog_us: Micros,
     /// The replica has caught up.
     pub active: bool,
+    /// How long a message takes between this replica and the leader.
+    pub leader_us: Micros,
     pub lanes: Vec<LaneProgress>,
 }
 

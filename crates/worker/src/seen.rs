@@ -10,14 +10,33 @@ use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Key, UnixMillis};
 
 /// Keys are grouped by creation time, so the table in use stays in the cache and old ones go whole.
-const BUCKET_MS: u64 = 64;
+const BUCKET_MS: u64 = 4;
 const BUCKETS: usize = ((KEY_LIFETIME_MS + 2 * KEY_FUTURE_MS) / BUCKET_MS) as usize;
+/// The most that one look-up has to index, however many keys claim the same moment.
+const MAX_UNINDEXED: usize = 8_192;
+
+/// Most entries come from other replicas, after the last fresh key of their moment has been looked up.
+/// So they are only listed, and indexed if a retry comes.
+#[derive(Default)]
+struct Bucket {
+    indexed: HashTable<u64>,
+    listed: Vec<u64>,
+}
+
+impl Bucket {
+    fn index(&mut self) {
+        self.indexed.reserve(self.listed.len(), |&held| held);
+        for print in self.listed.drain(..) {
+            self.indexed.entry(print, |&held| held == print, |&held| held).or_insert(print);
+        }
+    }
+}
 
 pub struct Seen {
     /// Unknown to clients, who could otherwise make every entry fall in one place of a table.
     seed: u64,
     first: u64,
-    buckets: VecDeque<HashTable<u64>>,
+    buckets: VecDeque<Bucket>,
 }
 
 impl Seen {
@@ -26,6 +45,7 @@ impl Seen {
     }
 
     /// Names an entry by all of its bytes: a key reused for other content must reach the engine.
+    #[inline]
     pub fn print(&self, encoded_entry: &[u8]) -> u64 {
         xxhash_rust::xxh3::xxh3_64_with_seed(encoded_entry, self.seed)
     }
@@ -34,24 +54,29 @@ impl Seen {
     pub fn advance(&mut self, venue_time: UnixMillis) {
         let first = (venue_time.saturating_sub(KEY_LIFETIME_MS) / BUCKET_MS).max(self.first);
         self.buckets.drain(..((first - self.first) as usize).min(self.buckets.len()));
-        self.buckets.resize_with(BUCKETS, HashTable::new);
+        self.buckets.resize_with(BUCKETS, Bucket::default);
         self.first = first;
     }
 
-    pub fn contains(&self, key: Key, print: u64) -> bool {
-        self.buckets
-            .get(self.place(key))
-            .is_some_and(|bucket| bucket.find(print, |&held| held == print).is_some())
+    pub fn contains(&mut self, key: Key, print: u64) -> bool {
+        self.bucket(key).is_some_and(|bucket| {
+            bucket.index();
+            bucket.indexed.find(print, |&held| held == print).is_some()
+        })
     }
 
+    #[inline]
     pub fn insert(&mut self, key: Key, print: u64) {
-        let place = self.place(key);
-        if let Some(bucket) = self.buckets.get_mut(place) {
-            bucket.entry(print, |&held| held == print, |&held| held).or_insert(print);
+        if let Some(bucket) = self.bucket(key) {
+            bucket.listed.push(print);
+            if bucket.listed.len() == MAX_UNINDEXED {
+                bucket.index();
+            }
         }
     }
 
-    fn place(&self, key: Key) -> usize {
-        (key.created() / BUCKET_MS).wrapping_sub(self.first) as usize
+    #[inline]
+    fn bucket(&mut self, key: Key) -> Option<&mut Bucket> {
+        self.buckets.get_mut((key.created() / BUCKET_MS).wrapping_sub(self.first) as usize)
     }
 }

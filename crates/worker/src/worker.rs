@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
+use tidewater_types::beat::Beat;
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
@@ -38,6 +39,8 @@ pub struct Worker {
     shard: Shard,
     incarnation: Incarnation,
     pace_us: Micros,
+    /// How long a message takes between this replica and the leader.
+    leader_us: Micros,
     intake: Intake,
     shelf: Shelf,
     repair: Repair,
@@ -82,6 +85,7 @@ impl Worker {
             shard,
             incarnation,
             pace_us: layout.pace_us,
+            leader_us: 0,
             intake: Intake::new(replica, shard, &layout, incarnation),
             shelf: Shelf::open(disk)?,
             repair: Repair::new(replica, &layout),
@@ -136,7 +140,8 @@ impl Worker {
                 self.repair.note_answer(now_us, lane, batches.is_empty());
                 let committed =
                     self.lanes.iter().find(|listed| listed.lane == lane).and_then(|listed| listed.committed);
-                for batch in batches {
+                // These have been through a disk. A batch from its author has only been through TLS.
+                for batch in batches.into_iter().take_while(Batch::is_intact) {
                     let current = Some(batch.tip.seq) > committed;
                     self.receive(now_us, batch, current)?;
                 }
@@ -195,8 +200,8 @@ impl Worker {
 
     /// Stores another replica's batch. Only a `current` one matters to the filter and the executors.
     fn receive(&mut self, now_us: Micros, batch: Batch, current: bool) -> Result<(), Halt> {
-        if !batch.is_intact() || batch.lane.shard != self.shard {
-            tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch that is damaged or of another shard");
+        if batch.lane.shard != self.shard {
+            tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch of another shard");
         } else if self.shelf.store(&batch)? && current {
             self.intake.observe(now_us, &batch);
             self.arrived.push(batch);
@@ -225,17 +230,19 @@ impl Worker {
         }
         let held_us = self.health.backlog_us(now_us, &self.intake.authors);
         self.intake.admission.set_backlog(progress.backlog_us.max(held_us));
-        self.lanes = progress.lanes;
+        (self.lanes, self.leader_us) = (progress.lanes, progress.leader_us);
         Ok(())
     }
 
     /// Cuts the batches that are due, and returns when the next is.
-    fn cut_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
+    fn cut_batches(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let Some(since) = self.since else { return Ok(Micros::MAX) };
+        // They reach the leader's region just before its workers sync.
+        let (now_us, lead_us) = (now.mono_us, self.leader_us + self.pace_us / 4);
         let mark = self.intake.hedges.hold_back(self.intake.marks.lowest(now_us));
         let mut due_us = Micros::MAX;
         for kind in 0..self.intake.authors.len() {
-            if self.intake.authors[kind].due_us(mark) <= now_us {
+            if self.intake.authors[kind].due_us(now, lead_us, mark) <= now_us {
                 let batch = self.intake.authors[kind].cut(now_us, since, mark);
                 self.shelf.store(&batch)?;
                 self.arrived.push(batch.clone());
@@ -245,7 +252,7 @@ impl Worker {
                     self.share_usage(now_us, out);
                 }
             }
-            due_us = due_us.min(self.intake.authors[kind].due_us(mark));
+            due_us = due_us.min(self.intake.authors[kind].due_us(now, lead_us, mark));
         }
         Ok(due_us)
     }
@@ -327,8 +334,9 @@ impl Machine for Worker {
             );
         }
         self.take_hedges(now, out);
-        let batch_due_us = self.cut_batches(now_us, out)?;
-        let sync_due_us = self.shelf.sync(now_us, self.pace_us);
+        let batch_due_us = self.cut_batches(now, out)?;
+        // What the leader syncs on the beat is then synced here by the time that its anchor comes.
+        let sync_due_us = self.shelf.sync(now, Beat::every(self.pace_us).later(self.leader_us));
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
             self.stream_due_us = now_us + self.pace_us;
             out.multicast(

@@ -8,6 +8,7 @@ mod table;
 pub use heap::{Heap, Places};
 pub use pages::{Frozen, Pages};
 pub use table::{FrozenTable, Keyed, Row, Slab, Sum, Table};
+pub use tidewater_types::cache::prefetch;
 
 /// A row's place in its container. It differs between replicas, so it never decides anything.
 pub type Slot = u32;
@@ -32,18 +33,4 @@ pub fn prefetch_beyond<T>(items: &[T]) {
     let ahead = items.as_ptr_range().end.cast::<u8>().wrapping_add(1024);
     prefetch(ahead);
     prefetch(ahead.wrapping_add(64));
-}
-
-/// Asks the processor to start loading the cache line at `value`, which need not be valid.
-#[inline(always)]
-pub fn prefetch<T>(value: *const T) {
-    #[cfg(target_arch = "x86_64")]
-    #[allow(unsafe_code)]
-    // SAFETY: a prefetch has no effect that a program can see, and every x86-64 has the instruction.
-    unsafe {
-        use std::arch::x86_64::{_MM_HINT_T0, _mm_prefetch};
-        _mm_prefetch::<_MM_HINT_T0>(value.cast());
-    }
-    #[cfg(not(target_arch = "x86_64"))]
-    let _ = value;
 }
