@@ -8,7 +8,7 @@
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 use std::{io, thread};
 
 #[global_allocator]
@@ -19,6 +19,8 @@ const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// mimalloc fills its arena in aligned chunks of this size, taking the lowest that is free.
 const CHUNK_BYTES: usize = 32 << 20;
 const INTERVAL: Duration = Duration::from_millis(20);
+/// Touching slows the whole machine, so a reserve that a burst draws on is refilled after the burst.
+const REFILL_AFTER: Duration = Duration::from_millis(500);
 
 /// Call it before any other thread starts.
 pub fn keep_freed_memory() {
@@ -39,11 +41,15 @@ pub fn reserve(megabytes: usize) -> io::Result<()> {
 
 /// For a heap that grows: keeps this much free memory touched.
 pub fn stay_ahead_of_the_heap(megabytes: usize) -> io::Result<()> {
-    let mut touched = BTreeSet::new();
+    let (mut touched, mut short_since) = (BTreeSet::new(), None);
     spawn(move || {
         loop {
+            let far = next_address(megabytes << 20) + (megabytes << 20) - 1;
+            let short = !touched.contains(&(far / CHUNK_BYTES));
+            short_since = short.then(|| short_since.unwrap_or_else(Instant::now));
+            let refill = short_since.is_some_and(|since| since.elapsed() > REFILL_AFTER);
             // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
-            for bytes in [64, 64 << 10, megabytes << 20] {
+            for bytes in [64, 64 << 10, if refill { megabytes << 20 } else { CHUNK_BYTES / 2 }] {
                 let start = next_address(bytes);
                 let chunks = start / CHUNK_BYTES..=(start + bytes - 1) / CHUNK_BYTES;
                 for chunk in chunks.filter(|&chunk| touched.insert(chunk)) {
