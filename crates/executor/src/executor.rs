@@ -128,7 +128,7 @@ impl Executor {
     fn execute(&mut self, now_us: Micros, out: &mut Outbox) -> Result<bool, Halt> {
         let (mut work, mut sealed) = (0, None);
         let more = loop {
-            let mut notify = |gateway, notice| self.notices.push(gateway, notice);
+            let mut notify = |gateway, notice, quiet| self.notices.push(gateway, notice, quiet);
             match self.runner.step(|| self.feed.next_job(), &mut notify) {
                 Progress::Idle => break false,
                 Progress::Ran { urgent: true, .. } if self.notices.is_waiting() => break true,
@@ -149,7 +149,8 @@ impl Executor {
     }
 
     fn seal(&mut self, now_us: Micros) -> Result<BlockHeader, Halt> {
-        let (block, replay) = self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice))?;
+        let (block, replay) =
+            self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
         let header = block.header;
         self.executed += u64::from(header.executed);
         self.duplicates += u64::from(header.duplicates);
@@ -254,6 +255,11 @@ impl Machine for Executor {
                     self.notices.attach(gateway, attached);
                 }
             }
+            ToExecutor::Shadow(shadowing) => {
+                if let NodeId::Gateway(gateway) = from {
+                    self.notices.shadow(gateway, shadowing);
+                }
+            }
             ToExecutor::StoreSnapshot { base } => self.snapshots.cover(base),
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
@@ -295,6 +301,7 @@ impl Machine for Executor {
             self.replay_streams.set(peer, None);
             if let NodeId::Gateway(gateway) = peer {
                 self.notices.attach(gateway, false);
+                self.notices.shadow(gateway, false);
             }
         }
         self.feed.handle_link(peer, up, &mut Context { now_us: now.mono_us, links: &self.links, out });

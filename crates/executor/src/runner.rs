@@ -18,8 +18,10 @@ const GROUP_BYTES: usize = 24 << 10;
 /// The steps that lead up to `anchor`. If it raises the height, a seal follows them.
 pub struct Job {
     pub steps: VecDeque<Step>,
-    /// How many of the first steps are answered before the rest run.
-    pub urgent: usize,
+    /// How many of the first steps belong to the cancel lanes.
+    pub quiet: usize,
+    /// Those are answered before the rest run.
+    pub urgent: bool,
     pub anchor: Arc<Anchor>,
     /// The header that the seal must make, if another node has made it before.
     pub expected: Option<BlockHeader>,
@@ -28,7 +30,7 @@ pub struct Job {
 impl From<Arc<Replay>> for Job {
     fn from(replay: Arc<Replay>) -> Self {
         let Replay { steps, anchor, header } = Arc::unwrap_or_clone(replay);
-        Self { steps: steps.into(), urgent: 0, anchor, expected: Some(header) }
+        Self { steps: steps.into(), quiet: 0, urgent: false, anchor, expected: Some(header) }
     }
 }
 
@@ -60,11 +62,12 @@ impl Runner {
         self.engine.header()
     }
 
-    /// Runs a few steps, taking a new job from `next_job` if there is none.
+    /// Runs a few steps, taking a new job from `next_job` if there is none. `notify` also learns whether
+    /// the entry came by a cancel lane.
     pub fn step(
         &mut self,
         next_job: impl FnOnce() -> Option<Job>,
-        notify: &mut impl FnMut(GatewayId, Notice),
+        notify: &mut impl FnMut(GatewayId, Notice, bool),
     ) -> Progress {
         if self.job.is_none() {
             self.job = next_job();
@@ -79,9 +82,9 @@ impl Runner {
             return Progress::Ran { entries: 0, urgent: false };
         }
         self.entries.clear();
-        let (mut bytes, mut urgent) = (0, false);
+        let (mut bytes, quiet) = (0, job.quiet > 0);
         // The clock must not move past entries that have yet to run.
-        while !urgent
+        while quiet == (job.quiet > 0)
             && let Some(step) = job.steps.pop_front_if(|step| match step {
                 Step::Advance(_) => bytes == 0,
                 Step::Apply(_) => bytes < GROUP_BYTES,
@@ -98,11 +101,10 @@ impl Runner {
                 }
             }
             self.done.push(step);
-            urgent = job.urgent == 1;
-            job.urgent = job.urgent.saturating_sub(1);
+            job.quiet = job.quiet.saturating_sub(1);
         }
-        self.engine.apply(&self.entries, notify);
-        Progress::Ran { entries: self.entries.len(), urgent }
+        self.engine.apply(&self.entries, &mut |gateway, notice| notify(gateway, notice, quiet));
+        Progress::Ran { entries: self.entries.len(), urgent: job.urgent && quiet && job.quiet == 0 }
     }
 
     /// Ends the job that said [`Progress::SealDue`].

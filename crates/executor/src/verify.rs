@@ -59,7 +59,7 @@ pub fn verify(
     let first = Height(runner.anchor.height.0 + 1);
     for height in (first.0..=to.0).map(Height) {
         let mut job = Some(Job::from(replays.get(disk, height).ok_or(VerifyError::Missing(height))?));
-        while let Progress::Ran { .. } = runner.step(|| job.take(), &mut |_, _| {}) {}
+        while let Progress::Ran { .. } = runner.step(|| job.take(), &mut |_, _, _| {}) {}
         let (block, _) =
             runner.seal(&mut |_, _| {}).map_err(|halt| VerifyError::Mismatch(halt.to_string()))?;
         if blocks.get(disk, height).is_some_and(|kept| kept != block) {

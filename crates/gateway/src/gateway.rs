@@ -41,6 +41,8 @@ pub struct Gateway {
     polled_us: Option<Micros>,
     venue: Venue,
     routes: Routes,
+    /// The executor that has been asked to shadow the one in use.
+    shadow: Option<NodeId>,
     sessions: Sessions,
     signatures: Signatures,
     logins: Logins,
@@ -71,6 +73,7 @@ impl Gateway {
             polled_us: None,
             venue: Venue::new(&layout),
             routes: Routes::new(home, follower, &layout),
+            shadow: None,
             sessions: Sessions::default(),
             signatures: Signatures::default(),
             logins: Logins::default(),
@@ -320,6 +323,11 @@ impl Gateway {
             self.copies.executor_changed();
         }
         self.moved(change.left, change.joined);
+        let shadow = self.routes.executors.standby();
+        if shadow != self.shadow {
+            out.multicast(std::mem::replace(&mut self.shadow, shadow), ToExecutor::Shadow(false));
+            out.multicast(shadow, ToExecutor::Shadow(true));
+        }
 
         let change = self.routes.follower.review(now.mono_us, self.venue.published(), out);
         self.moved(change.left, change.joined);

@@ -93,6 +93,12 @@ impl Peers {
         self.current.map(|index| self.peers[index].node)
     }
 
+    /// The best good node besides the one in use.
+    pub fn standby(&self) -> Option<NodeId> {
+        let good = self.peers.iter().filter(|peer| peer.good_since_us.is_some());
+        good.map(|peer| peer.node).find(|&node| Some(node) != self.current())
+    }
+
     /// The node in use, and any good one that was in use just now or soon will be.
     pub fn engaged(&self, now_us: Micros) -> impl Iterator<Item = NodeId> + Clone {
         let overlap_us = self.timing.overlap_us;

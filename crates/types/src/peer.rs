@@ -200,6 +200,9 @@ pub enum ToExecutor {
     /// From a gateway: start or stop sending it [`ToGateway::Executed`] with notices. Every gateway
     /// with a link gets [`ToGateway::Heartbeat`].
     Attach(bool),
+    /// From a gateway that is attached elsewhere: start or stop sending it the notices of the cancel
+    /// lanes as well. The first to arrive answers the client, so one slow executor delays no quiet cancel.
+    Shadow(bool),
     Identify(Vec<PublicKey>),
     /// Answered with [`ToGateway::Fates`].
     LookUp(Vec<(SenderId, Key)>),

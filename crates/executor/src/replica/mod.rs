@@ -234,12 +234,11 @@ impl Feed for ReplicaFeed {
             }
         }
         // An extra turn of the loop is worth its cost only if it spares quiet cancels a wait.
-        let urgent =
-            if steps.range(quiet..).map(Step::bytes).sum::<usize>() > WAIT_BYTES { quiet } else { 0 };
+        let urgent = steps.range(quiet..).map(Step::bytes).sum::<usize>() > WAIT_BYTES;
         self.taken = anchor.clone();
         self.blocked_us = None;
         self.sources.iter_mut().for_each(Source::made_progress);
-        Some(Job { steps, urgent, anchor, expected: None })
+        Some(Job { steps, quiet, urgent, anchor, expected: None })
     }
 
     fn poll(&mut self, runner: &Runner, snapshot: u64, context: &mut Context) -> Micros {

@@ -1,4 +1,4 @@
-//! Collects each attached gateway's notices during one poll.
+//! Collects each attached or shadowed gateway's notices during one poll.
 
 use std::mem;
 
@@ -7,24 +7,42 @@ use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
 use tidewater_types::{GatewayId, NodeId, UnixMillis};
 
+#[derive(Clone, Default)]
+struct Listener {
+    attached: bool,
+    shadowed: bool,
+    notices: Vec<Notice>,
+}
+
 #[derive(Default)]
 pub struct Notices {
-    /// By gateway number. `None` for one that is not attached.
-    gateways: Vec<Option<Vec<Notice>>>,
+    /// By gateway number.
+    gateways: Vec<Listener>,
     waiting: bool,
 }
 
 impl Notices {
     pub fn attach(&mut self, gateway: GatewayId, attached: bool) {
-        let place = usize::from(gateway.0);
-        self.gateways.resize(self.gateways.len().max(place + 1), None);
-        self.gateways[place] = attached.then(Vec::new);
+        self.listener(gateway).attached = attached;
     }
 
+    pub fn shadow(&mut self, gateway: GatewayId, shadowed: bool) {
+        self.listener(gateway).shadowed = shadowed;
+    }
+
+    fn listener(&mut self, gateway: GatewayId) -> &mut Listener {
+        let place = usize::from(gateway.0);
+        self.gateways.resize_with(self.gateways.len().max(place + 1), Listener::default);
+        &mut self.gateways[place]
+    }
+
+    /// `quiet` says that the entry came by a cancel lane.
     #[inline]
-    pub fn push(&mut self, gateway: GatewayId, notice: Notice) {
-        if let Some(Some(notices)) = self.gateways.get_mut(usize::from(gateway.0)) {
-            notices.push(notice);
+    pub fn push(&mut self, gateway: GatewayId, notice: Notice, quiet: bool) {
+        if let Some(listener) = self.gateways.get_mut(usize::from(gateway.0))
+            && (listener.attached || quiet && listener.shadowed)
+        {
+            listener.notices.push(notice);
             self.waiting = true;
         }
     }
@@ -38,9 +56,9 @@ impl Notices {
         if !mem::take(&mut self.waiting) && sealed.is_none() {
             return;
         }
-        for (number, notices) in self.gateways.iter_mut().enumerate() {
-            if let Some(notices) = notices.as_mut().filter(|notices| sealed.is_some() || !notices.is_empty())
-            {
+        for (number, Listener { attached, notices, .. }) in self.gateways.iter_mut().enumerate() {
+            let sealed = sealed.filter(|_| *attached);
+            if sealed.is_some() || !notices.is_empty() {
                 // A copy of just the right size, and a buffer that stays in cache.
                 let message = ToGateway::Executed { time, notices: notices.clone(), sealed };
                 notices.clear();

@@ -205,3 +205,16 @@ fn a_primary_that_is_rejoining_hears_of_every_anchor() {
     world.commit(false);
     assert_eq!(world.nodes[&executor(0)].reported_index, world.chain.len() as u64 - 1);
 }
+
+#[test]
+fn a_shadow_sends_the_notices_of_cancels_and_nothing_else() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.ask(executor(0), ToExecutor::Shadow(true));
+    let order = world.place(0, ALICE, Side::Buy);
+    let cancel = world.submit(6, ALICE, Action::Cancel { order });
+    world.place(0, ALICE, Side::Buy);
+    world.commit(true);
+    let messages = executed(&mut world);
+    assert_eq!((messages.len(), messages[0].0[0], messages[0].1), (1, cancel, false));
+    assert!(messages[0].0.iter().all(|&key| key == cancel || key == order));
+}

@@ -183,3 +183,13 @@ fn a_gateway_with_no_executor_withdraws_its_marks() {
     rig.run_ms(1);
     assert_eq!(rig.marks[&worker(0)], None);
 }
+
+#[test]
+fn one_good_executor_shadows_the_one_in_use() {
+    let mut rig = Rig::new();
+    assert_eq!(Vec::from_iter(rig.shadowing.clone()), [executor(1)]);
+    rig.faults.insert(executor(0), Fault::Unfit);
+    rig.run_ms(20);
+    assert_eq!(Vec::from_iter(rig.attached.clone()), [executor(1)]);
+    assert_eq!(Vec::from_iter(rig.shadowing.clone()), [executor(3)]);
+}

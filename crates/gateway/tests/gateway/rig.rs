@@ -75,6 +75,7 @@ pub struct Rig {
     pub faults: BTreeMap<NodeId, Fault>,
     pub dialled: BTreeSet<NodeId>,
     pub attached: BTreeSet<NodeId>,
+    pub shadowing: BTreeSet<NodeId>,
     /// The block that each stream sends next.
     pub streams: BTreeMap<NodeId, Height>,
     pub blocks: Vec<Block>,
@@ -121,6 +122,7 @@ impl Rig {
             faults: BTreeMap::new(),
             dialled: BTreeSet::new(),
             attached: BTreeSet::new(),
+            shadowing: BTreeSet::new(),
             streams: BTreeMap::new(),
             blocks: Vec::new(),
             oldest_kept: Height(1),
@@ -325,6 +327,8 @@ impl Rig {
             }
             Message::Executor(ToExecutor::Attach(true)) => _ = self.attached.insert(node),
             Message::Executor(ToExecutor::Attach(false)) => _ = self.attached.remove(&node),
+            Message::Executor(ToExecutor::Shadow(true)) => _ = self.shadowing.insert(node),
+            Message::Executor(ToExecutor::Shadow(false)) => _ = self.shadowing.remove(&node),
             Message::Executor(ToExecutor::Identify(keys)) => {
                 let keys = keys.into_iter().map(|key| (key, self.identities.get(&key).copied())).collect();
                 let time = self.blocks.last().map_or(0, |block| block.header.time);
