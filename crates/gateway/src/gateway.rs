@@ -254,7 +254,7 @@ impl Gateway {
 
     /// The time to tell clients. The local clock stands in only until an executor has been heard.
     fn time(&self, now: Now) -> UnixMillis {
-        self.venue.clock(now).unwrap_or(now.wall_ms())
+        self.venue.clock(now).unwrap_or(now.wall_ms)
     }
 
     fn copies(&mut self, now: Now) -> (&mut Copies, Context<'_>) {

@@ -75,11 +75,11 @@ impl Venue {
 
     /// A time that no block sealed so far can bear, even at replicas that are ahead of this gateway's.
     pub fn beyond_the_present(&self, now: Now) -> UnixMillis {
-        let Some(clock) = self.clock(now) else { return now.wall_ms() + self.patience_us / 1000 };
+        let Some(clock) = self.clock(now) else { return now.wall_ms + self.patience_us / 1000 };
         // Only the local clock can show a lag that has been there from the start. No executor serves
         // with a lag above the limit, so a clock that far ahead is wrong.
-        let is_plausible = now.wall_ms() <= clock + MAX_LAG_US / 1000;
-        (if is_plausible { clock.max(now.wall_ms()) } else { clock }) + self.patience_us / 1000
+        let is_plausible = now.wall_ms <= clock + MAX_LAG_US / 1000;
+        (if is_plausible { clock.max(now.wall_ms) } else { clock }) + self.patience_us / 1000
     }
 
     /// Blocks come also when the venue is idle, so their absence means no quorum within reach.

@@ -12,5 +12,5 @@ pub fn mono_us() -> Micros {
 
 pub fn now() -> Now {
     let wall = SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default();
-    Now { mono_us: mono_us(), wall_us: wall.as_micros() as Micros }
+    Now { mono_us: mono_us(), wall_ms: wall.as_millis() as u64 }
 }

@@ -19,8 +19,6 @@ struct Worker {
     incarnation: Incarnation,
     opened: bool,
     heard_us: Micros,
-    /// When its last receipt came.
-    synced_us: Micros,
     receipts: BTreeMap<LaneId, Receipt>,
 }
 
@@ -65,7 +63,6 @@ impl Holdings {
         let worker = &mut self.workers[usize::from(shard.0)];
         (worker.incarnation, worker.opened, worker.heard_us) = (incarnation, opened, now_us);
         for receipt in receipts {
-            worker.synced_us = now_us;
             match receipt.tip.seq {
                 0 => _ = worker.receipts.remove(&receipt.lane),
                 _ => _ = worker.receipts.insert(receipt.lane, *receipt),
@@ -95,11 +92,6 @@ impl Holdings {
     pub fn heard_since(&self, since_us: Micros) -> impl Iterator<Item = Shard> {
         let heard = move |worker: &Worker| worker.incarnation.0 != 0 && worker.heard_us >= since_us;
         (0..).zip(&self.workers).filter(move |(_, worker)| heard(worker)).map(|(shard, _)| Shard(shard))
-    }
-
-    /// Whether every running worker has given a receipt since `since_us`.
-    pub fn all_synced_since(&self, since_us: Micros) -> bool {
-        self.workers.iter().all(|worker| worker.incarnation.0 == 0 || worker.synced_us >= since_us)
     }
 
     pub fn receipt(&self, lane: LaneId) -> Option<&Receipt> {

@@ -5,7 +5,6 @@
 use std::sync::Arc;
 
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
-use tidewater_types::beat::Beat;
 use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term, WorkerTips};
 use tidewater_types::machine::Now;
 use tidewater_types::marks::Marks;
@@ -65,12 +64,9 @@ impl Leader {
         self.marks.late()
     }
 
-    /// The earliest time for the next anchor. Workers sync on the beat, so it comes as soon as all of
-    /// them have reported, and late in the beat at the latest.
-    pub fn due_us(&self, now: Now, view: &View) -> Micros {
-        let (Some(proposed_us), pace_us) = (self.proposed_us, view.timing.pace_us) else { return 0 };
-        let tick_us = Beat::every(pace_us).next_us(now, proposed_us);
-        if view.holdings.all_synced_since(tick_us) { tick_us } else { tick_us + pace_us * 3 / 4 }
+    /// The earliest time for the next anchor.
+    pub fn due_us(&self, view: &View) -> Micros {
+        self.proposed_us.map_or(0, |proposed_us| proposed_us + view.timing.pace_us)
     }
 
     /// The next anchor, if it is time for one and there is anything to say.
@@ -79,7 +75,7 @@ impl Leader {
         // Running far ahead of the votes would only give the next leader more to settle.
         let in_flight = before.id.index - view.chain.committed().id.index;
         let crowded = self.proposed_us.is_some() && in_flight * timing.pace_us > timing.silence_us;
-        if now_us < self.due_us(now, view) || crowded {
+        if now_us < self.due_us(view) || crowded {
             return None;
         }
         let mut anchor = Anchor::clone(before);

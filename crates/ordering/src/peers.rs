@@ -140,7 +140,7 @@ impl Peers {
             let held_us = now.mono_us - self.peers[replica.index()].received_us;
             vertex.clock + (held_us + layout.round_trip_us(self.me, replica) / 2) / 1_000
         });
-        others.chain([now.wall_ms()]).collect()
+        others.chain([now.wall_ms]).collect()
     }
 }
 

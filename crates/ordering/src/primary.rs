@@ -305,7 +305,7 @@ impl Primary {
             leaderless: news.leaderless,
             cost: self.election.cost_us(now_us, view),
             successor,
-            clock: now.wall_ms(),
+            clock: now.wall_ms,
             workers: view.holdings.incarnations(
                 view.me,
                 &view.chain.tip().cut,
@@ -359,7 +359,6 @@ impl Primary {
                 idle_us: now_us - self.committed.1,
                 backlog_us: backlogs_us.get(QUORUM - 1).copied().unwrap_or(0),
                 active: view.standing == Standing::Active,
-                leader_us: view.layout.round_trip_us(view.me, view.chain.term().leader) / 2,
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
             };
             out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));
@@ -414,7 +413,7 @@ impl Machine for Primary {
         match &self.role {
             Role::Following => self.catch_up.ask(now_us, &self.view, out),
             Role::Leading(leader) => {
-                let due_us = leader.due_us(now, &self.view);
+                let due_us = leader.due_us(&self.view);
                 wake_us =
                     wake_us.min(if due_us > now_us { due_us } else { now_us + self.view.timing.pace_us });
             }

@@ -113,7 +113,7 @@ impl Node {
     pub fn now(&self, now_us: Micros) -> Now {
         Now {
             mono_us: now_us.strict_add_signed(self.mono_offset_us),
-            wall_us: EPOCH_MS.strict_add_signed(self.clock_error_ms) * MS + now_us,
+            wall_ms: (EPOCH_MS + now_us / MS).strict_add_signed(self.clock_error_ms),
         }
     }
 

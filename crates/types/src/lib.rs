@@ -5,7 +5,6 @@
 
 pub mod action;
 pub mod batch;
-pub mod beat;
 pub mod block;
 pub mod cache;
 pub mod client;

@@ -10,14 +10,8 @@ use crate::{Class, Height, HolderId, Micros, NodeId, UnixMillis};
 pub struct Now {
     /// Never goes back within one run of a process.
     pub mono_us: Micros,
-    /// Since 1970. May be wrong by any amount.
-    pub wall_us: Micros,
-}
-
-impl Now {
-    pub fn wall_ms(self) -> UnixMillis {
-        self.wall_us / 1_000
-    }
+    /// May be wrong by any amount.
+    pub wall_ms: UnixMillis,
 }
 
 pub trait Machine {

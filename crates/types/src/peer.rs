@@ -23,12 +23,17 @@ pub enum Message {
     Gateway(ToGateway),
 }
 
+/// A batch up to this size delays a cancel less than a packet of its own would cost.
+const SMALL_BATCH_BYTES: usize = 16 << 10;
+
 impl Message {
     /// Bulk messages travel on a link's second connection, so that nothing urgent waits behind them.
     /// Order holds within each connection only.
     pub fn is_bulk(&self) -> bool {
         match self {
-            Self::Worker(ToWorker::Batch { batch, .. }) => batch.lane.kind != LaneKind::Cancels,
+            Self::Worker(ToWorker::Batch { batch, .. }) => {
+                batch.lane.kind != LaneKind::Cancels && batch.body.len() > SMALL_BATCH_BYTES
+            }
             Self::Worker(ToWorker::Fetched { .. })
             | Self::Executor(
                 ToExecutor::Fetched { .. }
@@ -154,8 +159,6 @@ pub struct Progress {
     pub backlog_us: Micros,
     /// The replica has caught up.
     pub active: bool,
-    /// How long a message takes between this replica and the leader.
-    pub leader_us: Micros,
     pub lanes: Vec<LaneProgress>,
 }
 

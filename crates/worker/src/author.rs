@@ -4,8 +4,6 @@ use std::collections::VecDeque;
 
 use bytes::Bytes;
 use tidewater_types::batch::{Batch, LaneId, Tip};
-use tidewater_types::beat::Beat;
-use tidewater_types::machine::Now;
 use tidewater_types::{Height, Micros};
 
 /// A batch is cut early at this size.
@@ -44,13 +42,14 @@ impl Author {
         self.body.extend_from_slice(routed);
     }
 
-    /// When the next batch is due, given the mark that it would carry. It is cut `lead_us` before
-    /// the beat.
-    pub fn due_us(&self, now: Now, lead_us: Micros, mark: Option<Height>) -> Micros {
-        if self.body.len() >= FULL_BYTES {
-            0
-        } else if !self.body.is_empty() || mark != self.mark {
-            Beat::every(self.pace_us).earlier(lead_us).next_us(now, self.cut_us)
+    pub fn is_full(&self) -> bool {
+        self.body.len() >= FULL_BYTES
+    }
+
+    /// When the next batch is due, given the mark that it would carry.
+    pub fn due_us(&self, mark: Option<Height>) -> Micros {
+        if !self.body.is_empty() || mark != self.mark {
+            self.cut_us + self.pace_us
         } else {
             // A lane that is stuck has shown its health already.
             self.cut_us + PROBE_US * (1 + self.uncommitted.len() as u64 / 64)

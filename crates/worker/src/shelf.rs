@@ -6,9 +6,8 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_store::{Log, Position};
 use tidewater_types::batch::{Batch, LaneId, Tip};
-use tidewater_types::beat::Beat;
 use tidewater_types::disk::Disk;
-use tidewater_types::machine::{Halt, Now};
+use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Progress, Receipt};
 use tidewater_types::{Height, Micros};
 
@@ -204,15 +203,15 @@ impl Shelf {
         Ok(())
     }
 
-    /// Starts a sync, at most one a beat. Returns when to call again, unless a sync is running.
-    pub fn sync(&mut self, now: Now, beat: Beat) -> Micros {
+    /// Starts a sync, at most one in `pace_us`. Returns when to call again, unless a sync is running.
+    pub fn sync(&mut self, now_us: Micros, pace_us: Micros) -> Micros {
         if !self.log.can_sync() {
             return Micros::MAX;
         }
-        if now.mono_us < self.sync_due_us {
+        if now_us < self.sync_due_us {
             return self.sync_due_us;
         }
-        self.sync_due_us = beat.next_us(now, now.mono_us);
+        self.sync_due_us = now_us + pace_us;
         self.log.sync();
         Micros::MAX
     }

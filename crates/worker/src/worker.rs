@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
-use tidewater_types::beat::Beat;
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
@@ -39,8 +38,6 @@ pub struct Worker {
     shard: Shard,
     incarnation: Incarnation,
     pace_us: Micros,
-    /// How long a message takes between this replica and the leader.
-    leader_us: Micros,
     intake: Intake,
     shelf: Shelf,
     repair: Repair,
@@ -56,6 +53,8 @@ pub struct Worker {
     streams: BTreeSet<NodeId>,
     arrived: Vec<Batch>,
     fetches: VecDeque<Fetch>,
+    /// Lanes are cut together, at most once a pace, so that their batches share a packet.
+    cut_due_us: Micros,
     stream_due_us: Micros,
     fetch_due_us: Micros,
     usage_due_us: Micros,
@@ -85,7 +84,6 @@ impl Worker {
             shard,
             incarnation,
             pace_us: layout.pace_us,
-            leader_us: 0,
             intake: Intake::new(replica, shard, &layout, incarnation),
             shelf: Shelf::open(disk)?,
             repair: Repair::new(replica, &layout),
@@ -97,6 +95,7 @@ impl Worker {
             streams: BTreeSet::new(),
             arrived: Vec::new(),
             fetches: VecDeque::new(),
+            cut_due_us: 0,
             stream_due_us: 0,
             fetch_due_us: 0,
             usage_due_us: 0,
@@ -230,31 +229,34 @@ impl Worker {
         }
         let held_us = self.health.backlog_us(now_us, &self.intake.authors);
         self.intake.admission.set_backlog(progress.backlog_us.max(held_us));
-        (self.lanes, self.leader_us) = (progress.lanes, progress.leader_us);
+        self.lanes = progress.lanes;
         Ok(())
     }
 
     /// Cuts the batches that are due, and returns when the next is.
-    fn cut_batches(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
+    fn cut_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
         let Some(since) = self.since else { return Ok(Micros::MAX) };
-        // They reach the leader's region just before its workers sync.
-        let (now_us, lead_us) = (now.mono_us, self.leader_us + self.pace_us / 4);
         let mark = self.intake.hedges.hold_back(self.intake.marks.lowest(now_us));
+        let round = now_us >= self.cut_due_us;
         let mut due_us = Micros::MAX;
         for kind in 0..self.intake.authors.len() {
-            if self.intake.authors[kind].due_us(now, lead_us, mark) <= now_us {
-                let batch = self.intake.authors[kind].cut(now_us, since, mark);
+            let author = &mut self.intake.authors[kind];
+            if author.is_full() || round && author.due_us(mark) <= now_us {
+                let batch = author.cut(now_us, since, mark);
                 self.shelf.store(&batch)?;
                 self.arrived.push(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
+                if round {
+                    self.cut_due_us = now_us + self.pace_us;
+                }
                 // Usage rides in the same packets.
-                if kind == LaneKind::Cancels as usize && now_us >= self.usage_due_us {
+                if now_us >= self.usage_due_us {
                     self.share_usage(now_us, out);
                 }
             }
-            due_us = due_us.min(self.intake.authors[kind].due_us(now, lead_us, mark));
+            due_us = due_us.min(self.intake.authors[kind].due_us(mark));
         }
-        Ok(due_us)
+        Ok(due_us.max(self.cut_due_us))
     }
 
     fn share_usage(&mut self, now_us: Micros, out: &mut Outbox) {
@@ -334,9 +336,8 @@ impl Machine for Worker {
             );
         }
         self.take_hedges(now, out);
-        let batch_due_us = self.cut_batches(now, out)?;
-        // What the leader syncs on the beat is then synced here by the time that its anchor comes.
-        let sync_due_us = self.shelf.sync(now, Beat::every(self.pace_us).later(self.leader_us));
+        let batch_due_us = self.cut_batches(now_us, out)?;
+        let sync_due_us = self.shelf.sync(now_us, self.pace_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
             self.stream_due_us = now_us + self.pace_us;
             out.multicast(

@@ -256,7 +256,7 @@ impl World {
     }
 
     fn now(&self) -> Now {
-        Now { mono_us: self.now_us, wall_us: 1_000 * self.time() }
+        Now { mono_us: self.now_us, wall_ms: self.time() }
     }
 
     fn settle(&mut self) {

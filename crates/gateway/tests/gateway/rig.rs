@@ -115,7 +115,7 @@ impl Rig {
         let mut rig = Self {
             gateway: Gateway::new(GatewayId(0), ReplicaId(0), follower, layout, CERTIFICATE, [7; 32]),
             // The local wall clock is useless, as it may be.
-            now: Now { mono_us: 0, wall_us: 5_000 },
+            now: Now { mono_us: 0, wall_ms: 5 },
             sealing: true,
             backlog_ms: 0,
             view_lag: 0,

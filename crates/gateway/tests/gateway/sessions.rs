@@ -87,7 +87,7 @@ fn the_local_clock_shows_a_lag_that_was_always_there_unless_it_is_far_out() {
     for (ahead_ms, waits) in [(3_000, true), (3_600_000, false)] {
         let mut rig = Rig::new();
         let challenge = rig.open(OTHER);
-        rig.now.wall_us = 1_000 * (rig.venue_ms() + ahead_ms);
+        rig.now.wall_ms = rig.venue_ms() + ahead_ms;
         rig.log_in(OTHER, NEWCOMER, &challenge);
         rig.run_ms(2_900);
         assert_eq!(rig.replies.is_empty(), waits);
