@@ -18,6 +18,7 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
 /// mimalloc fills its arena in aligned chunks of this size, taking the lowest that is free.
 const CHUNK_BYTES: usize = 32 << 20;
+const MAX_GAP_CHUNKS: usize = 16;
 const INTERVAL: Duration = Duration::from_millis(20);
 /// Touching slows the whole machine, so a reserve that a burst draws on is refilled after the burst.
 const REFILL_AFTER: Duration = Duration::from_millis(500);
@@ -51,7 +52,10 @@ pub fn stay_ahead_of_the_heap(megabytes: usize) -> io::Result<()> {
             // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
             for bytes in [64, 64 << 10, if refill { megabytes << 20 } else { CHUNK_BYTES / 2 }] {
                 let start = next_address(bytes);
-                let chunks = start / CHUNK_BYTES..=(start + bytes - 1) / CHUNK_BYTES;
+                let (first, last) = (start / CHUNK_BYTES, (start + bytes - 1) / CHUNK_BYTES);
+                // The heap may have grown past whole chunks since the last look.
+                let below = touched.range(first.saturating_sub(MAX_GAP_CHUNKS)..first).next();
+                let chunks = below.copied().unwrap_or(first)..=last;
                 for chunk in chunks.filter(|&chunk| touched.insert(chunk)) {
                     touch(chunk * CHUNK_BYTES, CHUNK_BYTES);
                 }

@@ -32,6 +32,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if cluster.pace_us <= 3 * ClusterFile::default_pace_us() {
         match args.name.0 {
             NodeId::Worker(..) => memory::reserve(104)?,
+            NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150)?,
             _ => memory::stay_ahead_of_the_heap(90)?,
         }
     }

@@ -325,8 +325,10 @@ impl Gateway {
         self.moved(change.left, change.joined);
         let shadow = self.routes.executors.standby();
         if shadow != self.shadow {
-            out.multicast(std::mem::replace(&mut self.shadow, shadow), ToExecutor::Shadow(false));
-            out.multicast(shadow, ToExecutor::Shadow(true));
+            for (executor, shadowing) in [(self.shadow, false), (shadow, true)] {
+                executor.inspect(|&executor| out.send(executor, ToExecutor::Shadow(shadowing)));
+            }
+            self.shadow = shadow;
         }
 
         let change = self.routes.follower.review(now.mono_us, self.venue.published(), out);
