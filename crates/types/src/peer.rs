@@ -23,8 +23,9 @@ pub enum Message {
     Gateway(ToGateway),
 }
 
-/// A batch up to this size delays a cancel less than a packet of its own would cost.
-const SMALL_BATCH_BYTES: usize = 16 << 10;
+/// A batch up to this size rides in the cancel lane's packet. A larger one must not, since a burst of
+/// them would fill the connection's congestion window.
+const SMALL_BATCH_BYTES: usize = 1 << 10;
 
 impl Message {
     /// Bulk messages travel on a link's second connection, so that nothing urgent waits behind them.
