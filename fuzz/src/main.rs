@@ -24,4 +24,6 @@ fn plant_seeds(target: &Target) {
     }
 }
 
-libfuzzer_sys::fuzz_target!(init: plant_seeds(&TARGET), |bytes: &[u8]| _ = (TARGET.check)(bytes));
+libfuzzer_sys::fuzz_target!(init: plant_seeds(&TARGET), |bytes: &[u8]| {
+    (TARGET.check)(bytes);
+});

@@ -79,8 +79,9 @@ impl FromRequestParts<Arc<Api>> for Caller {
         let session = match spare.take(public_key) {
             Some(session) => session,
             None => {
+                let session = Session::open(&api.bridge, public_key).await?;
                 parts.extensions.get::<Arc<Place>>().expect("the listener adds it").keep();
-                Session::open(&api.bridge, public_key).await?
+                session
             }
         };
         Ok(Self { api: api.clone(), session, spare })

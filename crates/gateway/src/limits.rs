@@ -4,6 +4,8 @@ use tidewater_types::Micros;
 
 /// When all are taken, the oldest that has not logged in gives way to a newcomer.
 pub const MAX_CONNECTIONS: usize = 16_000;
+/// Connections on which a sender of one holder was the first to log in.
+pub const MAX_CONNECTIONS_PER_HOLDER: u32 = 10_000;
 /// Senders logged in, or logging in, on one connection.
 pub const MAX_SENDERS_PER_CONNECTION: usize = 1 << 16;
 /// Signatures that wait to be checked at one gateway, and likewise logins that wait for a replica.

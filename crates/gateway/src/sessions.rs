@@ -7,7 +7,10 @@ use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, SenderId};
 
 use crate::Map;
-use crate::limits::{IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US, MAX_BAD_LOGINS, MAX_CONNECTIONS, MAX_LOGINS};
+use crate::limits::{
+    IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US, MAX_BAD_LOGINS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_HOLDER,
+    MAX_LOGINS,
+};
 
 /// Connections closed for silence in one turn.
 const TIMEOUTS_PER_TURN: usize = 32;
@@ -24,6 +27,8 @@ pub struct Session {
     /// Logins under way.
     pub logins: usize,
     bad_logins: u32,
+    /// The holder that logged in first, against whose limit the connection counts.
+    holder: Option<HolderId>,
     /// The client has much left to read, so it is sent only what it must have.
     pub congested: bool,
     pub heard_us: Micros,
@@ -36,6 +41,7 @@ pub struct Sessions {
     checks: BTreeSet<(Micros, ConnectionId)>,
     /// The checks of those on which nobody has logged in, and so the oldest first.
     strangers: BTreeSet<(Micros, ConnectionId)>,
+    per_holder: Map<HolderId, u32>,
     pub replies: Vec<(ConnectionId, Reply)>,
     /// Connections that have closed, and may still have subscriptions.
     pub closed: Vec<ConnectionId>,
@@ -54,6 +60,7 @@ impl Sessions {
             pending: 0,
             logins: 0,
             bad_logins: 0,
+            holder: None,
             congested: false,
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
@@ -69,10 +76,17 @@ impl Sessions {
     }
 
     pub fn log_in(&mut self, connection: ConnectionId, Identity { sender, holder }: Identity) {
-        if let Some(session) = self.open.get_mut(&connection) {
-            session.senders.insert(sender, holder);
+        let Some(session) = self.open.get_mut(&connection) else { return };
+        if session.holder.is_none() {
+            let count = self.per_holder.entry(holder).or_default();
+            if *count >= MAX_CONNECTIONS_PER_HOLDER {
+                let reason = format!("busy: this holder has {MAX_CONNECTIONS_PER_HOLDER} connections here");
+                return self.dismiss(connection, reason);
+            }
+            (*count, session.holder) = (*count + 1, Some(holder));
             self.strangers.remove(&(session.check_at_us, connection));
         }
+        session.senders.insert(sender, holder);
     }
 
     /// Whether a queue of `total` logins, `own` of them this connection's, may take another of its. If
@@ -100,6 +114,9 @@ impl Sessions {
         if let Some(session) = self.open.remove(&connection) {
             self.checks.remove(&(session.check_at_us, connection));
             self.strangers.remove(&(session.check_at_us, connection));
+            if let Some(holder) = session.holder {
+                self.per_holder.entry(holder).and_modify(|count| *count -= 1);
+            }
             self.closed.push(connection);
         }
     }

@@ -7,6 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_types as wire;
 use utoipa::openapi::{ObjectBuilder, RefOr, Schema, Type};
 use utoipa::{PartialSchema, ToSchema};
+use uuid::Uuid;
 
 /// Reads a string with `parse`, and says what was `expected` of anything else.
 fn parse_string<'de, D: Deserializer<'de>, T>(
@@ -61,7 +62,8 @@ pub struct Key(pub wire::Key);
 
 impl Serialize for Key {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        serializer.collect_str(&self.0)
+        serializer
+            .serialize_str(Uuid::from_bytes(self.0.0).hyphenated().encode_lower(&mut Uuid::encode_buffer()))
     }
 }
 

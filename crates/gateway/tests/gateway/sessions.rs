@@ -191,6 +191,24 @@ fn nothing_follows_a_goodbye() {
 }
 
 #[test]
+fn one_holder_cannot_take_every_place() {
+    let mut rig = Rig::new();
+    let connect = |rig: &mut Rig, number| {
+        rig.gateway.open(rig.now, ConnectionId(number));
+        rig.gateway.vouch(rig.now, ConnectionId(number), public(ALICE));
+        rig.settle();
+    };
+    (1..=MAX_CONNECTIONS_PER_HOLDER).for_each(|n| connect(&mut rig, 1 + u64::from(n)));
+    assert_eq!(
+        complaint(&mut rig),
+        (ConnectionId(10_001), "busy: this holder has 10000 connections here".to_owned())
+    );
+    rig.connect(ConnectionId(15_000), &[BOB, ALICE]);
+    rig.gateway.close(CLIENT);
+    rig.connect(ConnectionId(15_001), &[ALICE]);
+}
+
+#[test]
 fn strangers_give_way_and_only_a_gateway_full_of_senders_refuses() {
     let mut rig = Rig::new();
     let busy = "busy: this gateway has 16000 connections".to_owned();
@@ -199,7 +217,7 @@ fn strangers_give_way_and_only_a_gateway_full_of_senders_refuses() {
     rig.connect(newcomer, &[BOB]);
     assert_eq!(complaint(&mut rig), (OTHER, busy.clone()));
 
-    (3..=last).for_each(|n| rig.gateway.vouch(rig.now, ConnectionId(n), public(BOB)));
+    (3..=last).for_each(|n| rig.gateway.vouch(rig.now, ConnectionId(n), public(SenderId(n as u32 % 8))));
     rig.settle();
     rig.gateway.open(rig.now, refused);
     rig.settle();

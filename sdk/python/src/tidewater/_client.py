@@ -3,10 +3,11 @@ from collections import defaultdict
 from typing import Self
 from uuid import UUID
 
+from ._fate import Shared
 from ._keys import SigningKey
 from ._link import Link
 from ._options import Options
-from ._sender import Sender, Shared
+from ._sender import Sender
 
 _QUERIES_IN_FLIGHT = 32
 

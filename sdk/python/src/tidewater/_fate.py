@@ -4,7 +4,7 @@ One copy is in flight at a time. A copy that is not explicitly refused may have 
 then on only the venue's replicated word settles the key: an outcome, or "never ran"."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeAlias
 from uuid import UUID
 
@@ -26,6 +26,15 @@ _IN_DOUBT = wire.Verdict("in_doubt")
 _ENVELOPE_BYTES = 128
 
 
+class Shared(NamedTuple):
+    """What the senders of one client have in common."""
+
+    windows: Mapping[TrafficClass | None, asyncio.Semaphore]
+    """One for each class, so that no cancel waits for room behind orders."""
+    queries: asyncio.Semaphore
+    tasks: set[asyncio.Task[Any]]
+
+
 class Pause(NamedTuple):
     """After a throttle, the sender sends nothing in that class for as long as the venue asked."""
 
@@ -43,11 +52,19 @@ def _verdict_of(reply: wire.Reply | None) -> wire.Verdict:
 
 class Tracker:
     def __init__(
-        self, link: Link, reader: Reader, pauses: Pauses, action: Action, used_key: UUID | None
+        self,
+        link: Link,
+        reader: Reader,
+        shared: Shared,
+        pauses: Pauses,
+        action: Action,
+        used_key: UUID | None,
     ) -> None:
-        """Sends the first copy at once if it can, so that messages leave in the order of their keys."""
+        """Sends the first copy at once if it can, so that messages leave in the order of their keys.
+
+        The caller has taken room in the action's window, which is given back with its fate."""
         self.key = used_key or link.clock.fresh_key()
-        self._link, self._reader, self._pauses = link, reader, pauses
+        self._link, self._reader, self._shared, self._pauses = link, reader, shared, pauses
         self._class = traffic_class(action)
         # Encoded once, so that no later change to `action` can make a retry differ.
         encoded = msgspec.Raw(wire.encode(action))
@@ -55,63 +72,63 @@ class Tracker:
         self._key_was_used = used_key is not None
         self._in_doubt = self._key_was_used
         self._last_refusal = _NEVER_SENT
-        self._now_s = asyncio.get_running_loop().time
+        self._loop = asyncio.get_running_loop()
+        self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
-        self._deadline_s = self._now_s() + life_ms / 1000
-        self._retry_until_s = min(self._now_s() + link.options.retry_for_s, self._deadline_s)
+        self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
+        self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
         self._in_flight: _Copy | None = None
         if len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
         elif link.current is not None and self._pause() is None:
             self._in_flight = (link.current, link.current.call(self._request, self._deadline_s))
-
-    def when_settled(
-        self, report: Callable[[Outcome | Failure], None], tasks: set[asyncio.Task[Any]]
-    ) -> None:
-        """Calls `report` once. Nearly every first copy gets an outcome, so only the rest cost a task."""
-
-        def task_ended(task: asyncio.Task[Outcome | Failure]) -> None:
-            tasks.discard(task)
-            report(FateUnknown(self.key) if task.cancelled() else task.result())
-
-        def proceed(first_reply: asyncio.Future[wire.Reply | None] | None) -> None:
-            copy = first_reply.result() if first_reply else None
-            if isinstance(copy, wire.Copy) and copy.verdict.outcome:
-                report(copy.verdict.outcome)
-            elif self._link.closed:
-                report(FateUnknown(self.key))
-            else:
-                tasks.add(task := asyncio.create_task(self._settle()))
-                task.add_done_callback(task_ended)
-
         if self._in_flight:
-            self._in_flight[1].add_done_callback(proceed)
+            self._in_flight[1].add_done_callback(self._proceed)
         else:
-            proceed(None)
+            self._proceed(None)
+
+    def _proceed(self, first_reply: asyncio.Future[wire.Reply | None] | None) -> None:
+        """Nearly every first copy gets an outcome, so only the rest cost a task."""
+        copy = first_reply.result() if first_reply else None
+        if isinstance(copy, wire.Copy) and copy.verdict.outcome:
+            self._report(copy.verdict.outcome)
+        elif self._link.closed:
+            self._report(FateUnknown(self.key))
+        else:
+            self._shared.tasks.add(task := asyncio.create_task(self._settle()))
+            task.add_done_callback(self._task_ended)
+
+    def _task_ended(self, task: asyncio.Task[Outcome | Failure]) -> None:
+        self._shared.tasks.discard(task)
+        self._report(FateUnknown(self.key) if task.cancelled() else task.result())
+
+    def _report(self, fate: Outcome | Failure) -> None:
+        self._shared.windows[self._class].release()
+        self.fate.set_result(fate)
 
     async def _settle(self) -> Outcome | Failure:
         backoff = Backoff()
-        due_s = self._now_s()
+        due_s = self._loop.time()
         while copy := await self._next_copy(due_s):
             connection, reply = copy
             verdict = _verdict_of(await reply)
             if fate := self._fate_of(verdict):
                 return fate
-            due_s = self._now_s() + backoff.next_wait_s()
+            due_s = self._loop.time() + backoff.next_wait_s()
             if verdict.error is None:
                 self._in_doubt = True
                 continue
             self._last_refusal = verdict.error
             if throttle := verdict.error.throttle:
                 wait_s = throttle.retry_after_ms / 1000
-                self._pauses[self._class] = Pause(self._now_s() + wait_s, verdict.error)
+                self._pauses[self._class] = Pause(self._loop.time() + wait_s, verdict.error)
                 due_s += wait_s
             elif verdict.error.code == "unavailable":
                 connection.unavailable.set()
         if not self._in_doubt:
             return Refused(self.key, self._last_refusal)
         try:
-            give_up_s = max(self._deadline_s, self._now_s()) + self._link.options.patience_s
+            give_up_s = max(self._deadline_s, self._loop.time()) + self._link.options.patience_s
             async with asyncio.timeout_at(give_up_s):
                 return await self._look_up()
         except TimeoutError:
@@ -119,7 +136,7 @@ class Tracker:
 
     def _pause(self) -> Pause | None:
         pause = self._pauses.get(self._class)
-        return pause if pause and pause.until_s > self._now_s() else None
+        return pause if pause and pause.until_s > self._loop.time() else None
 
     async def _next_copy(self, due_s: float) -> _Copy | None:
         """The next copy to wait for, or `None` when sending again is useless or too late."""
@@ -133,7 +150,7 @@ class Tracker:
             due_s, self._last_refusal = max(due_s, pause.until_s), pause.cause
         if due_s >= self._retry_until_s:
             return None
-        await asyncio.sleep(due_s - self._now_s())
+        await asyncio.sleep(due_s - self._loop.time())
         try:
             async with asyncio.timeout_at(self._retry_until_s):
                 connection = await self._link.connection()

@@ -1,25 +1,17 @@
 """A logged-in key pair, and how it sends messages."""
 
 import asyncio
-from collections.abc import Generator, Iterable, Mapping
-from typing import Any, NamedTuple
+from collections import deque
+from collections.abc import Generator, Iterable
+from typing import Any
 from uuid import UUID
 
-from ._fate import Pauses, Tracker
+from ._fate import Pauses, Shared, Tracker
 from ._link import Link
 from ._reader import Reader
-from .actions import Action, TrafficClass, traffic_class
+from .actions import Action, traffic_class
 from .errors import Failure
 from .outcomes import Outcome
-
-
-class Shared(NamedTuple):
-    """What the senders of one client have in common."""
-
-    windows: Mapping[TrafficClass | None, asyncio.Semaphore]
-    """One for each class, so that no cancel waits for room behind orders."""
-    queries: asyncio.Semaphore
-    tasks: set[asyncio.Task[Any]]
 
 
 class Pending:
@@ -36,9 +28,13 @@ class Pending:
             raise fate
         return fate
 
+    def done(self) -> bool:
+        """Whether it has its fate, so that awaiting it will not wait."""
+        return self._fate.done()
+
     async def fate(self) -> Outcome | Failure:
         """As awaiting, but a `Failure` is returned rather than raised."""
-        return await asyncio.shield(self._fate)
+        return self._fate.result() if self._fate.done() else await asyncio.shield(self._fate)
 
 
 class Sender(Reader):
@@ -58,7 +54,13 @@ class Sender(Reader):
         """Sends many messages without waiting for one another, and returns their fates in the same order.
 
         Retries can make them run in another order."""
-        return [await pending.fate() for pending in [await self.submit(action) for action in actions]]
+        in_flight: deque[Pending] = deque()
+        fates = []
+        for action in actions:
+            in_flight.append(await self.submit(action))
+            while in_flight and in_flight[0].done():
+                fates.append(await in_flight.popleft().fate())
+        return fates + [await pending.fate() for pending in in_flight]
 
     async def submit(self, action: Action, *, key: UUID | None = None) -> Pending:
         """Sends a message under a fresh key. It waits only for room in the window.
@@ -69,16 +71,8 @@ class Sender(Reader):
         await window.acquire()
         try:
             # The key is made after the wait, which would otherwise use up its lifetime.
-            tracker = Tracker(self._link, self, self._pauses, action, key)
+            tracker = Tracker(self._link, self, self._shared, self._pauses, action, key)
         except BaseException:
             window.release()
             raise
-
-        fate: asyncio.Future[Outcome | Failure] = asyncio.get_running_loop().create_future()
-
-        def report(result: Outcome | Failure) -> None:
-            window.release()
-            fate.set_result(result)
-
-        tracker.when_settled(report, self._shared.tasks)
-        return Pending(tracker.key, fate)
+        return Pending(tracker.key, tracker.fate)

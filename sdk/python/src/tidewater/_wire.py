@@ -5,20 +5,20 @@ from typing import TypeAlias
 import msgspec
 
 from . import outcomes, streams, views
-from ._tagged import Tagged
+from ._tagged import Plain, Tagged
 from .actions import PerClass
 
 PROTOCOL_VERSION = 1
 MAX_MESSAGE_BYTES = 64 * 1024
 
 
-class Verdict(msgspec.Struct):
+class Verdict(Plain):
     type: str
     outcome: outcomes.Outcome | None = None
     error: outcomes.Problem | None = None
 
 
-class AnswerBody(msgspec.Struct):
+class AnswerBody(Plain):
     """Every kind of answer in one. The query decides which fields are set."""
 
     error: outcomes.Problem | None = None

@@ -4,9 +4,7 @@ from decimal import Decimal
 from typing import Literal, TypeAlias
 from uuid import UUID
 
-from msgspec import Struct
-
-from ._tagged import Tagged
+from ._tagged import Plain, Tagged
 
 Side: TypeAlias = Literal["buy", "sell"]
 TimeInForce: TypeAlias = Literal[
@@ -23,7 +21,7 @@ def _plain(value: Decimal) -> Decimal:
     return Decimal(format(Decimal(value), "f"))
 
 
-class Order(Struct):
+class Order(Plain):
     account: int
     market: str
     side: Side
@@ -140,7 +138,7 @@ class FundInsurance(_Payment):
     pass
 
 
-class MarketSpec(Struct):
+class MarketSpec(Plain):
     symbol: str
     tick: Decimal
     lot: Decimal
@@ -177,7 +175,7 @@ class SetCapacity(Tagged):
     per_second: int
 
 
-class PerClass(Struct):
+class PerClass(Plain):
     exit: int
     cancel: int
     make: int

@@ -3,9 +3,7 @@
 from decimal import Decimal
 from typing import TypeAlias
 
-from msgspec import Struct
-
-from ._tagged import Tagged
+from ._tagged import Plain, Tagged
 from .actions import TrafficClass
 
 
@@ -53,7 +51,7 @@ class Rejected(Tagged):
 Effect: TypeAlias = Placed | Cancelled | Swept | Registered | Opened | Listed | Done | Rejected
 
 
-class Outcome(Struct):
+class Outcome(Plain):
     """Final, replicated and the same from every gateway."""
 
     height: int
@@ -83,13 +81,13 @@ class TooOld(Tagged):
 Fate: TypeAlias = Ran | Committed | Unseen | NeverRan | TooOld
 
 
-class Throttle(Struct, rename={"traffic_class": "class"}):
+class Throttle(Plain, rename={"traffic_class": "class"}):
     traffic_class: TrafficClass
     rate_per_s: int
     retry_after_ms: int
 
 
-class Problem(Struct):
+class Problem(Plain):
     """Why a gateway said no. `code` is a word such as "throttled", "invalid" or "forbidden"."""
 
     code: str

@@ -4,10 +4,8 @@ from decimal import Decimal
 from typing import TypeAlias
 from uuid import UUID
 
-from msgspec import Struct
-
 from . import views
-from ._tagged import Tagged
+from ._tagged import Plain, Tagged
 from .actions import Action, Side
 from .outcomes import Effect
 
@@ -36,7 +34,7 @@ class Fill(Tagged):
     fill: views.Fill
 
 
-class Cause(Struct):
+class Cause(Plain):
     type: str
     """A word such as "replaced", "revoked" or "margin"."""
     by: UUID | None = None
@@ -73,12 +71,12 @@ class Insurance(Tagged):
 Record: TypeAlias = Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance
 
 
-class WholeBlock(Struct):
+class WholeBlock(Plain):
     header: views.Header
     records: list[Record]
 
 
-class Quantity(Struct):
+class Quantity(Plain):
     side: Side
     price: Decimal
     size: Decimal

@@ -3,12 +3,11 @@
 from decimal import Decimal
 from uuid import UUID
 
-from msgspec import Struct
-
+from ._tagged import Plain
 from .actions import MarketSpec, PerClass, Side
 
 
-class Market(Struct):
+class Market(Plain):
     id: int
     spec: MarketSpec
     mark: Decimal
@@ -18,12 +17,12 @@ class Market(Struct):
     open_interest: Decimal
 
 
-class Level(Struct):
+class Level(Plain):
     price: Decimal
     size: Decimal
 
 
-class Book(Struct):
+class Book(Plain):
     """Levels from the best price outwards."""
 
     market: str
@@ -32,7 +31,7 @@ class Book(Struct):
     asks: list[Level]
 
 
-class Position(Struct):
+class Position(Plain):
     """`size` and `cost` are negative for a short."""
 
     market: str
@@ -40,7 +39,7 @@ class Position(Struct):
     cost: Decimal
 
 
-class Authority(Struct):
+class Authority(Plain):
     """A grant that stands. No `markets` means all of them."""
 
     agent: int
@@ -48,7 +47,7 @@ class Authority(Struct):
     expires_ms: int | None
 
 
-class Account(Struct):
+class Account(Plain):
     id: int
     owner: int
     height: int
@@ -61,12 +60,12 @@ class Account(Struct):
     grants: list[Authority]
 
 
-class OrderName(Struct):
+class OrderName(Plain):
     sender: int
     key: UUID
 
 
-class OpenOrder(Struct):
+class OpenOrder(Plain):
     order: OrderName
     market: str
     side: Side
@@ -75,13 +74,13 @@ class OpenOrder(Struct):
     reduce_only: bool
 
 
-class Party(Struct):
+class Party(Plain):
     account: int
     order: OrderName | None
     fee: Decimal
 
 
-class Fill(Struct):
+class Fill(Plain):
     """`maker` or `taker` is `None` where that is somebody else."""
 
     market: str
@@ -92,12 +91,12 @@ class Fill(Struct):
     taker: Party | None
 
 
-class FillAt(Struct):
+class FillAt(Plain):
     height: int
     fill: Fill
 
 
-class Header(Struct):
+class Header(Plain):
     height: int
     time_ms: int
     hash: str
@@ -108,12 +107,12 @@ class Header(Struct):
     duplicates: int
 
 
-class Weight(Struct):
+class Weight(Plain):
     holder: int
     weight: int
 
 
-class Policy(Struct):
+class Policy(Plain):
     capacity: int
     budgets: PerClass
     weights: list[Weight]
