@@ -6,7 +6,8 @@ use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, Se
 use crate::Engine;
 use crate::fences::Scope;
 use crate::grants::Terms;
-use crate::store::Slot;
+use crate::limits::TIMER_STEPS_PER_BLOCK;
+use crate::store::{Keyed, Slot};
 
 fn agent_scope(account: AccountId, agent: SenderId) -> Scope {
     Scope { sender: Some(agent), account: Some(account), market: None }
@@ -29,9 +30,12 @@ impl Engine {
         market: MarketId,
     ) -> Result<Slot, Rejection> {
         let version = Some(self.grants.version());
-        let known = self.stakes.slab.find((account, sender, market));
-        if let Some(stake) = known.filter(|&stake| self.stakes.slab[stake].authorised_at == version) {
-            return Ok(stake);
+        if let Some(slot) = self.stakes.slab.find((account, sender, market))
+            && let stake = &self.stakes.slab[slot]
+            && stake.authorised_at == version
+            && self.ledger.positions.get(stake.position).is_some_and(|held| held.id() == (account, market))
+        {
+            return Ok(slot);
         }
         if self.ledger.owner(account)? != sender
             && !self.grants.terms(account, sender).is_some_and(|terms| terms.covers(market))
@@ -39,6 +43,7 @@ impl Engine {
             return Err(Rejection::NotAuthorised);
         }
         self.markets.get(market)?;
+        self.drop_idle_rows();
         let stake = self.stake(account, sender, market);
         self.stakes.slab[stake].authorised_at = version;
         Ok(stake)
@@ -61,7 +66,7 @@ impl Engine {
 
     pub(crate) fn mint(&mut self, minter: SenderId, public_key: PublicKey) -> Result<Effect, Rejection> {
         let sender = self.senders.mint(minter, public_key)?;
-        self.fit_rosters();
+        self.fit_piles();
         Ok(Effect::Registered { sender })
     }
 
@@ -104,8 +109,11 @@ impl Engine {
     }
 
     pub(crate) fn expire_grants(&mut self) {
-        while let Some((account, agent)) = self.grants.pop_expired(self.now) {
-            self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
+        let mut steps = 0;
+        while steps < TIMER_STEPS_PER_BLOCK
+            && let Some((account, agent)) = self.grants.pop_expired(self.now)
+        {
+            steps += 1 + self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
         }
     }
 }

@@ -6,6 +6,7 @@ use tidewater_types::{AccountId, Effect, Key, MarketId, Rejection, SenderId};
 
 use crate::Engine;
 use crate::fences::Scope;
+use crate::limits::TIMER_STEPS_PER_BLOCK;
 use crate::order::{StakeList, order_id};
 use crate::store::{Keyed, Slot};
 
@@ -57,10 +58,13 @@ impl Engine {
     }
 
     pub(crate) fn fire_dead_men(&mut self) {
-        while let Some((at, sender)) = self.senders.pop_dead_man(self.now) {
+        let mut steps = 0;
+        while steps < TIMER_STEPS_PER_BLOCK
+            && let Some((at, sender)) = self.senders.pop_dead_man(self.now)
+        {
             let scope = Scope { sender: Some(sender), account: None, market: None };
             self.fences.raise(scope, Key::new(at, 0));
-            self.sweep_all(scope, Removal::DeadMan);
+            steps += 1 + self.sweep_all(scope, Removal::DeadMan);
         }
     }
 

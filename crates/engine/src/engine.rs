@@ -16,6 +16,7 @@ use tidewater_types::{
 use crate::book::Books;
 use crate::fences::Fences;
 use crate::grants::Grants;
+use crate::idle::Hands;
 use crate::keys::{Keys, RetiredKeys};
 use crate::ledger::Ledger;
 use crate::market::Markets;
@@ -67,6 +68,7 @@ pub struct Engine {
     pub(crate) books: Books,
     pub(crate) stakes: Stakes,
     pub(crate) piles: Piles,
+    pub(crate) hands: Hands,
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
     /// The hash of the policy, and the version that it was taken at.
@@ -81,7 +83,7 @@ impl Engine {
         for public_key in [genesis.operator, genesis.oracle] {
             engine.senders.onboard(public_key).expect("the operator's and the oracle's keys must differ");
         }
-        engine.fit_rosters();
+        engine.fit_piles();
         engine.header.state = engine.state_hash();
         engine
     }
@@ -103,6 +105,7 @@ impl Engine {
             books: Books::default(),
             stakes: Stakes::default(),
             piles: Piles::default(),
+            hands: Hands::default(),
             block: OpenBlock::default(),
             plan: Plan::default(),
             policy_sum: None,
@@ -299,9 +302,8 @@ impl Engine {
     }
 
     /// Call after adding a sender or an account.
-    pub(crate) fn fit_rosters(&mut self) {
-        self.stakes.grow(self.senders.table.len(), self.ledger.accounts.len());
-        self.piles.grow(self.ledger.accounts.len());
+    pub(crate) fn fit_piles(&mut self) {
+        self.piles.grow(self.senders.table.len(), self.ledger.accounts.len());
     }
 
     /// The newest sealed block's header. Before block 1 its height is 0.

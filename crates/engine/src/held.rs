@@ -55,13 +55,18 @@ impl Engine {
         true
     }
 
+    /// Nothing else joins a book while orders are held, so they have the newest priorities.
+    #[inline(always)]
+    pub(crate) fn place_if_held(&self, order: &Resting) -> Option<usize> {
+        let first = self.totals.next_priority - self.block.held.len() as u64;
+        order.priority.checked_sub(first).map(|place| place as usize)
+    }
+
     /// Queues an order that has just left the book for the seal, if it was only held.
     #[inline(always)]
     pub(crate) fn release(&mut self, order: &Resting) -> bool {
-        // Nothing else joins a book while orders are held, so they have the newest priorities.
-        let first = self.totals.next_priority - self.block.held.len() as u64;
-        let Some(place) = order.priority.checked_sub(first) else { return false };
-        let held = self.block.held[place as usize].take().expect("an order leaves the book once");
+        let Some(place) = self.place_if_held(order) else { return false };
+        let held = self.block.held[place].take().expect("an order leaves the book once");
         self.block.queue(Phase::Makes, &held.entry(), held.claim);
         true
     }

@@ -23,6 +23,8 @@ use crate::store::{Frozen, Pages, Slot, Sum};
 pub const BUCKET_MS: u64 = 32;
 /// A snapshot pays for each page, and a quiet venue for a whole page in each bucket.
 const PAGE_ROWS: usize = 2048;
+/// A new bucket expects as many keys as the fullest of this many before it.
+const SIZING_BUCKETS: usize = 12;
 
 #[inline(always)]
 fn bucket_number(key: Key) -> u64 {
@@ -197,9 +199,9 @@ impl Keys {
 
     #[cold]
     fn open(&mut self, place: usize, number: u64, height: Height) -> usize {
-        // The one just before is still filling, with the messages that take longest to be ordered.
-        let before = self.buckets[place.saturating_sub(2)..place].iter();
-        let near = before.filter(|bucket| bucket.number + 2 >= number);
+        // The last few are still filling, with the messages that take longest to be ordered.
+        let before = self.buckets[place.saturating_sub(SIZING_BUCKETS)..place].iter();
+        let near = before.filter(|bucket| bucket.number + SIZING_BUCKETS as u64 >= number);
         let most = near.map(|bucket| bucket.rows.len()).max().unwrap_or(0);
         self.buckets.insert(place, Bucket::new(number, height, most + most / 8));
         place

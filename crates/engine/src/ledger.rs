@@ -81,6 +81,14 @@ impl Ledger {
         })
     }
 
+    /// Drops the position in this slot, if it is blank and no order is behind it.
+    pub fn drop_if_idle(&mut self, slot: Slot) {
+        if self.positions.get(slot).is_some_and(|position| position.worst_lots() == 0) {
+            let Position { account, .. } = self.positions.remove(slot);
+            self.holdings[account.0].positions.retain(|&(_, held)| held != slot);
+        }
+    }
+
     /// In order of market.
     pub fn open_positions(&self, account: AccountId) -> impl Iterator<Item = (Slot, &Position)> {
         let held = self.holdings[account.0].positions.iter();

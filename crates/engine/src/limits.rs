@@ -18,7 +18,8 @@ pub const MAX_ACCOUNTS: usize = 16_000_000;
 pub const MAX_SENDERS: usize = 16_000_000;
 pub const MAX_MINTED_PER_HOLDER: u32 = 100_000;
 pub const MAX_GRANTS_PER_ACCOUNT: u32 = 100_000;
-pub const MAX_ORDERS_PER_ACCOUNT: u32 = 1_000_000;
+/// Of one account, and of one sender. A sweep covers no more, so this bounds the work of one message.
+pub const MAX_OPEN_ORDERS: u32 = 100_000;
 pub const MAX_ORDERS: usize = 64_000_000;
 pub const MAX_WEIGHT: u32 = 1_000_000;
 pub const MAX_SYMBOL_BYTES: usize = 32;
@@ -32,6 +33,9 @@ pub const MAX_MATCHES: usize = 4096;
 pub const REVIEWS_PER_BLOCK: usize = 512;
 /// Positions, orders and fills that liquidation may handle in one block.
 pub const LIQUIDATION_STEPS_PER_BLOCK: usize = 512;
+/// Dead-man switches fired and the orders that they remove, after which the rest wait for the next
+/// block. Expiring grants have as many.
+pub const TIMER_STEPS_PER_BLOCK: usize = 4096;
 
 /// A market with no oracle price for longer than this takes cancels only.
 pub const ORACLE_STALE_MS: u64 = 30_000;

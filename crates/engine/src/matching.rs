@@ -100,7 +100,7 @@ impl Engine {
             let order = &self.orders[slot];
             self.ledger.prefetch_account(order.account);
             self.orders.prefetch_index(self.orders.hash(order.id()));
-            self.piles.prefetch(order.account);
+            self.piles.prefetch(order.account, order.sender);
             if order.account == taker.account {
                 if taker.self_trade != SelfTrade::CancelIncoming {
                     steps.push(Step::Remove(slot, Removal::SelfTrade));

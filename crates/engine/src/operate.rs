@@ -27,7 +27,7 @@ impl Engine {
             Operation::Onboard { public_key, weight } => {
                 in_range((1..=MAX_WEIGHT).contains(&weight))?;
                 let sender = self.senders.onboard(public_key)?;
-                self.fit_rosters();
+                self.fit_piles();
                 self.set_weight(HolderId(sender.0), weight);
                 return Ok(Effect::Registered { sender });
             }
@@ -36,7 +36,7 @@ impl Engine {
                 in_range(self.ledger.accounts.len() < MAX_ACCOUNTS)?;
                 self.receive(deposit)?;
                 let account = self.ledger.open(owner);
-                self.fit_rosters();
+                self.fit_piles();
                 self.ledger.credit(&self.markets, account, deposit.0);
                 return Ok(Effect::Opened { account });
             }

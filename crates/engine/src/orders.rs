@@ -8,12 +8,12 @@ use crate::order::{OrderId, Resting};
 use crate::store::{Keyed, Slot};
 
 impl Engine {
-    /// The stake with these names, which must all exist.
+    /// The stake with these names, which must all exist. An empty one may have lost its position.
     pub(crate) fn stake(&mut self, account: AccountId, sender: SenderId, market: MarketId) -> Slot {
-        self.stakes.slab.find((account, sender, market)).unwrap_or_else(|| {
-            let position = self.ledger.position(account, market);
-            self.stakes.open(account, sender, market, position)
-        })
+        let known = self.stakes.slab.find((account, sender, market));
+        let stake = known.unwrap_or_else(|| self.stakes.open(account, sender, market));
+        self.stakes.slab[stake].position = self.ledger.position(account, market);
+        stake
     }
 
     #[inline]
@@ -21,7 +21,7 @@ impl Engine {
         let slot = self.orders.insert(order);
         self.books.add(self.orders.derived_mut(slot), slot);
         self.stakes.add(&mut self.orders, slot);
-        self.piles.count_new_order(order.account);
+        self.piles.count_new_order(&order);
         self.expose(&order, order.remaining.0.into());
     }
 

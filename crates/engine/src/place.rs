@@ -5,7 +5,7 @@ use tidewater_types::{Effect, Key, Order, Price, Rejection, SenderId, Size, Time
 
 use crate::Engine;
 use crate::account::closable;
-use crate::limits::{MAX_MATCHES, MAX_ORDERS, MAX_ORDERS_PER_ACCOUNT, MAX_POSITION_LOTS};
+use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_ORDERS, MAX_POSITION_LOTS};
 use crate::matching::{Taker, reaches};
 use crate::order::Resting;
 use crate::store::Slot;
@@ -36,7 +36,7 @@ impl Engine {
         let price = self.check_price(order)?;
         self.reclaim(account);
         let size = loop {
-            match self.check_limits(order, position, price) {
+            match self.check_limits(sender, order, position, price) {
                 Err(_) if self.reclaim_all(account) => {}
                 result => break result?,
             }
@@ -107,22 +107,27 @@ impl Engine {
 
     /// The checks that spent orders can make fail, and never pass.
     #[inline]
-    fn check_limits(&mut self, order: &Order, position: Slot, price: Price) -> Result<Size, Rejection> {
-        let size = self.check_size(order, position)?;
+    fn check_limits(
+        &mut self,
+        sender: SenderId,
+        order: &Order,
+        position: Slot,
+        price: Price,
+    ) -> Result<Size, Rejection> {
+        let size = self.check_size(sender, order, position)?;
         self.check_margin(order, position, price, size).map(|()| size)
     }
 
     /// The order's size, cut to the position if it is reduce-only.
     #[inline]
-    fn check_size(&self, order: &Order, position: Slot) -> Result<Size, Rejection> {
+    fn check_size(&self, sender: SenderId, order: &Order, position: Slot) -> Result<Size, Rejection> {
         let position = &self.ledger.positions[position];
         // A position below the minimum size must still be closable.
         if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
             return Err(Rejection::TooSmall);
         }
-        let is_full = self.piles.open_orders(order.account) >= MAX_ORDERS_PER_ACCOUNT
-            || self.orders.len() >= MAX_ORDERS;
-        if is_full && may_rest(order) {
+        let open = self.piles.open_orders(order.account).max(self.piles.sent_orders(sender));
+        if (open >= MAX_OPEN_ORDERS || self.orders.len() >= MAX_ORDERS) && may_rest(order) {
             return Err(Rejection::TooManyOrders);
         }
         let lots = u64::from(order.size.0);

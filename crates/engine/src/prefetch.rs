@@ -11,7 +11,7 @@ use crate::Engine;
 use crate::book::level_id;
 use crate::open_block::Claim;
 use crate::order::{Resting, order_id};
-use crate::store::{Keyed, NONE, Slab, Slot};
+use crate::store::{Keyed, NONE, Slab, Slot, prefetch};
 
 const STAGES: usize = 4;
 /// Messages from one stage to the next.
@@ -63,7 +63,7 @@ impl Engine {
     #[inline(always)]
     fn prefetch_removal(&self, order: &Resting) {
         self.books.prefetch_removal(order);
-        self.piles.prefetch(order.account);
+        self.piles.prefetch(order.account, order.sender);
     }
 
     /// Returns the row's stake.
@@ -88,14 +88,17 @@ impl Engine {
         match stage {
             0 => *order = look_up(&self.orders, order_id(sender, old)),
             1 => *order = guess(&self.orders, *order),
-            // An order that is not resting is looked for among the keys.
-            2 if *order == NONE => self.keys.prefetch(sender, old),
-            3 if *order == NONE => self.keys.prefetch_row(sender, old),
-            3 => {
-                if let Some(order) = self.orders.get(*order).filter(|order| !order.is_spent()) {
-                    self.prefetch_removal(order);
+            2 => {
+                if let Some(resting) = self.orders.get(*order).filter(|order| !order.is_spent()) {
+                    self.prefetch_removal(resting);
+                    let Some(place) = self.place_if_held(resting) else { return };
+                    prefetch(&self.block.held[place]);
                 }
+                // An order that is only held, or is not resting, is looked for among the keys.
+                *order = NONE;
+                self.keys.prefetch(sender, old);
             }
+            _ if *order == NONE => self.keys.prefetch_row(sender, old),
             _ => {}
         }
     }
@@ -118,7 +121,7 @@ impl Engine {
             0 => {
                 *stake = look_up(&self.stakes.slab, (order.account, entry.sender, order.market));
                 *level = look_up(&self.books.slab, level_id(order.market, order.side, order.price));
-                self.piles.prefetch(order.account);
+                self.piles.prefetch(order.account, entry.sender);
                 self.ledger.prefetch_tally(order.account);
             }
             1 => {
@@ -168,7 +171,7 @@ impl Engine {
             } else {
                 self.prefetch_position(maker.stake);
                 look_up(&self.orders, maker.id());
-                self.piles.prefetch(maker.account);
+                self.piles.prefetch(maker.account, maker.sender);
             }
         }
     }

@@ -135,7 +135,8 @@ impl Engine {
             };
             head(self.stakes.after(&self.orders, stake, key))
         };
-        let mut heads: BinaryHeap<_> = self.stakes.of_account(account).filter_map(first).collect();
+        let mut heads: BinaryHeap<_> =
+            self.stakes.of_account(account).into_iter().filter_map(first).collect();
         let mut orders = Vec::new();
         while orders.len() < PAGE
             && let Some(Reverse((order, slot))) = heads.pop()

@@ -179,7 +179,7 @@ impl Saved {
         // This sets the horizon. What lies before it was retired before the snapshot.
         engine.keys.retire(engine.now);
         engine.keys.take_retired();
-        engine.fit_rosters();
+        engine.fit_piles();
         engine.markets.ids().for_each(|_| engine.books.add_market());
         let mut by_priority: Vec<_> =
             self.orders.iter().map(|(slot, order)| (order.priority, slot)).collect();

@@ -11,7 +11,7 @@
 
 use std::iter;
 
-use tidewater_types::AccountId;
+use tidewater_types::{AccountId, SenderId};
 
 use crate::Engine;
 use crate::order::Resting;
@@ -40,11 +40,16 @@ impl Default for Pile {
 #[derive(Default)]
 pub struct Piles {
     piles: Pages<Pile, 4096>,
+    /// Each sender's count of open orders.
+    sent: Pages<u32, 4096>,
     next_to_tidy: Slot,
 }
 
 impl Piles {
-    pub fn grow(&mut self, accounts: usize) {
+    pub fn grow(&mut self, senders: usize, accounts: usize) {
+        while self.sent.len() < senders {
+            self.sent.push(0);
+        }
         while self.piles.len() < accounts {
             self.piles.push(Pile::default());
         }
@@ -56,8 +61,14 @@ impl Piles {
     }
 
     #[inline(always)]
-    pub fn count_new_order(&mut self, account: AccountId) {
-        self.piles[account.0].open_orders += 1;
+    pub fn sent_orders(&self, sender: SenderId) -> u32 {
+        self.sent[sender.0]
+    }
+
+    #[inline(always)]
+    pub fn count_new_order(&mut self, order: &Resting) {
+        self.piles[order.account.0].open_orders += 1;
+        self.sent[order.sender.0] += 1;
     }
 
     /// The row that the account's next order will reclaim. `None` also if there is no such account.
@@ -67,8 +78,9 @@ impl Piles {
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, account: AccountId) {
+    pub fn prefetch(&self, account: AccountId, sender: SenderId) {
         self.piles.prefetch(account.0);
+        self.sent.prefetch(sender.0);
     }
 }
 
@@ -78,6 +90,7 @@ impl Engine {
     pub(crate) fn spend(&mut self, slot: Slot) {
         let order = self.orders.derived_mut(slot);
         let account = order.account;
+        self.piles.sent[order.sender.0] -= 1;
         let pile = &mut self.piles.piles[account.0];
         order.spend(pile.top);
         *pile = Pile { open_orders: pile.open_orders - 1, spent: pile.spent + 1, top: slot };

@@ -6,13 +6,12 @@
 
 use std::collections::BTreeMap;
 use std::mem;
-use std::ops::Range;
 
 use tidewater_types::{AccountId, Key, MarketId, SenderId};
 
 use crate::fences::Scope;
 use crate::order::{Resting, StakeList};
-use crate::store::{Keyed, Pages, Slab, Slot, Table};
+use crate::store::{Keyed, NONE, Slab, Slot, Table};
 
 /// The mean number of orders from one signpost to the next.
 const SIGNPOST_GAP: u32 = 32;
@@ -23,7 +22,7 @@ pub struct Stake {
     pub account: AccountId,
     pub sender: SenderId,
     pub market: MarketId,
-    /// The account's position in this market.
+    /// The account's position in this market. That of an empty stake may since have been dropped.
     pub position: Slot,
     /// The version of the grants at which the sender was last seen to have authority here.
     pub authorised_at: Option<u64>,
@@ -32,8 +31,7 @@ pub struct Stake {
     floor: Key,
     len: u32,
     signposts: u32,
-    /// Whether it is on its sender's and its account's roster.
-    on_roster: [bool; 2],
+    is_enrolled: bool,
 }
 
 const _: () = assert!(size_of::<Option<Stake>>() == 64);
@@ -47,59 +45,71 @@ impl Keyed for Stake {
     }
 }
 
-/// Stakes that may hold orders. Empty ones leave at the next sweep, so that a cancel never touches it.
-#[derive(Clone, Default)]
-struct Roster {
-    stakes: Vec<(MarketId, Slot)>,
-    is_sorted: bool,
+/// Stakes that may hold orders. Empty ones leave at the next sweep, so that a cancel never touches these.
+#[derive(Default)]
+struct Rosters {
+    by_account: BTreeMap<(AccountId, SenderId, MarketId), Slot>,
+    by_sender: BTreeMap<(SenderId, MarketId, AccountId), Slot>,
 }
 
-impl Roster {
-    /// Where the stakes in `market`, or all of them, are.
-    fn range(&mut self, market: Option<MarketId>) -> Range<usize> {
-        let Some(market) = market else { return 0..self.stakes.len() };
-        if !mem::replace(&mut self.is_sorted, true) {
-            // A stable sort takes one pass over what was sorted before.
-            self.stakes.sort_by_key(|&(market, _)| market);
+impl Rosters {
+    #[cold]
+    fn enrol(&mut self, stake: &Stake, slot: Slot) {
+        self.by_account.insert(stake.id(), slot);
+        self.by_sender.insert((stake.sender, stake.market, stake.account), slot);
+    }
+
+    fn strike(&mut self, stake: &mut Stake) {
+        if mem::take(&mut stake.is_enrolled) {
+            self.by_account.remove(&stake.id());
+            self.by_sender.remove(&(stake.sender, stake.market, stake.account));
         }
-        self.stakes.partition_point(|&(other, _)| other < market)
-            ..self.stakes.partition_point(|&(other, _)| other <= market)
+    }
+
+    fn in_scope(&self, Scope { sender, account, market }: Scope) -> Vec<Slot> {
+        let senders = sender.map_or([SenderId(0), SenderId(u32::MAX)], |sender| [sender; 2]);
+        let markets = market.map_or([MarketId(0), MarketId(u16::MAX)], |market| [market; 2]);
+        match account {
+            Some(account) => (self.by_account)
+                .range((account, senders[0], markets[0])..=(account, senders[1], markets[1]))
+                .filter(|((.., its), _)| market.is_none_or(|market| market == *its))
+                .map(|(_, &slot)| slot)
+                .collect(),
+            None => (self.by_sender)
+                .range((senders[0], markets[0], AccountId(0))..=(senders[1], markets[1], AccountId(u32::MAX)))
+                .map(|(_, &slot)| slot)
+                .collect(),
+        }
     }
 }
-
-const BY_SENDER: usize = 0;
-const BY_ACCOUNT: usize = 1;
 
 #[derive(Default)]
 pub struct Stakes {
     pub slab: Slab<Stake>,
-    /// Each sender's and each account's.
-    rosters: [Pages<Roster>; 2],
+    rosters: Rosters,
     signposts: BTreeMap<(Slot, Key), Slot>,
 }
 
 impl Stakes {
-    pub fn open(&mut self, account: AccountId, sender: SenderId, market: MarketId, position: Slot) -> Slot {
+    pub fn open(&mut self, account: AccountId, sender: SenderId, market: MarketId) -> Slot {
         self.slab.insert(Stake {
             account,
             sender,
             market,
-            position,
+            position: NONE,
             authorised_at: None,
             orders: StakeList::default(),
             floor: Key::default(),
             len: 0,
             signposts: 0,
-            on_roster: [false; 2],
+            is_enrolled: false,
         })
     }
 
-    /// Makes room on the rosters for this many senders and accounts.
-    pub fn grow(&mut self, senders: usize, accounts: usize) {
-        for (rosters, len) in self.rosters.iter_mut().zip([senders, accounts]) {
-            while rosters.len() < len {
-                rosters.push(Roster::default());
-            }
+    /// Drops the stake in this slot, if it has no rows.
+    pub fn drop_if_idle(&mut self, slot: Slot) {
+        if self.slab.get(slot).is_some_and(|stake| stake.len == 0) {
+            self.rosters.strike(&mut self.slab.remove(slot));
         }
     }
 
@@ -117,12 +127,8 @@ impl Stakes {
             stake.signposts += 1;
             self.signposts.insert((order.stake, order.key), slot);
         }
-        for (roster, number) in [(BY_SENDER, order.sender.0), (BY_ACCOUNT, order.account.0)] {
-            if !mem::replace(&mut stake.on_roster[roster], true) {
-                let roster = &mut self.rosters[roster][number];
-                roster.stakes.push((order.market, order.stake));
-                roster.is_sorted = false;
-            }
+        if !mem::replace(&mut stake.is_enrolled, true) {
+            self.rosters.enrol(stake, order.stake);
         }
     }
 
@@ -169,35 +175,24 @@ impl Stakes {
 
     /// The stakes in `scope` that may hold orders with keys below `below`, by account, sender and market.
     pub fn in_scope(&mut self, scope: Scope, below: Option<Key>) -> Vec<Slot> {
-        let (roster, number) = [scope.sender.map(|sender| sender.0), scope.account.map(|account| account.0)]
-            .into_iter()
-            .enumerate()
-            .filter_map(|(roster, number)| Some((roster, number?)))
-            .min_by_key(|&(roster, number)| self.rosters[roster][number].stakes.len())
-            .expect("a scope names a sender or an account");
+        let listed = self.rosters.in_scope(scope);
+        listed.iter().for_each(|&slot| self.slab.prefetch_row(slot));
         let mut found = Vec::new();
-        let listed = &mut self.rosters[roster][number];
-        let range = listed.range(scope.market);
-        let empty = listed.stakes.extract_if(range, |&mut (_, slot)| {
+        for slot in listed {
             let stake = &mut self.slab[slot];
-            stake.on_roster[roster] = stake.len > 0;
-            if stake.len > 0
-                && below.is_none_or(|below| stake.floor.as_u128() < below.as_u128())
-                && scope.sender.is_none_or(|sender| sender == stake.sender)
-                && scope.account.is_none_or(|account| account == stake.account)
-            {
+            if stake.len == 0 {
+                self.rosters.strike(stake);
+            } else if below.is_none_or(|below| stake.floor.as_u128() < below.as_u128()) {
                 found.push((stake.id(), slot));
             }
-            stake.len == 0
-        });
-        empty.for_each(drop);
+        }
         found.sort_unstable();
         found.into_iter().map(|(_, slot)| slot).collect()
     }
 
-    /// Every stake of the account that holds orders, and perhaps others, in no fixed order.
-    pub fn of_account(&self, account: AccountId) -> impl Iterator<Item = Slot> {
-        self.rosters[BY_ACCOUNT][account.0].stakes.iter().map(|&(_, stake)| stake)
+    /// Every stake of the account that holds orders, and perhaps others.
+    pub fn of_account(&self, account: AccountId) -> Vec<Slot> {
+        self.rosters.in_scope(Scope { sender: None, account: Some(account), market: None })
     }
 }
 

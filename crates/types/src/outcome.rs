@@ -73,7 +73,7 @@ pub enum Rejection {
     PriceBand,
     #[error("the size is below the market's minimum")]
     TooSmall,
-    #[error("the account has as many open orders as it may")]
+    #[error("the account or the sender has as many open orders as it may")]
     TooManyOrders,
     #[error("the market is halted")]
     Halted,

@@ -79,6 +79,11 @@ impl<T: Keyed> Slab<T> {
         self.len
     }
 
+    /// One more than the highest slot that was ever used.
+    pub fn slots(&self) -> usize {
+        self.rows.len()
+    }
+
     #[inline(always)]
     pub fn get(&self, slot: Slot) -> Option<&T> {
         self.rows.get(slot)?.as_ref()

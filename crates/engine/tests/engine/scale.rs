@@ -5,7 +5,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_engine::Engine;
 use tidewater_engine::limits::*;
 use tidewater_types::action::Operation;
-use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
@@ -142,10 +142,10 @@ fn orders_that_arrive_in_any_order_are_paged_and_swept_by_key() {
 }
 
 #[test]
-fn an_account_rests_a_million_orders_and_one_order_meets_a_bounded_number() {
+fn an_account_rests_a_bounded_number_of_orders_and_one_order_meets_a_bounded_number() {
     let mut venue = Venue::new();
     let ((maker, bids), (taker, sells)) = (venue.open(RICH), venue.open(RICH));
-    let keys: Vec<Key> = (0..=MAX_ORDERS_PER_ACCOUNT)
+    let keys: Vec<Key> = (0..=MAX_OPEN_ORDERS)
         .map(|_| venue.send(maker, Action::Place(order(bids, Side::Buy, 1, 10_000))))
         .collect();
     let sweep = venue.send(taker, Action::Place(order(sells, Side::Sell, 10_000, 10_000)));
@@ -163,6 +163,87 @@ fn an_account_rests_a_million_orders_and_one_order_meets_a_bounded_number() {
             resting: Size(0)
         }
     );
+}
+
+#[test]
+fn a_sender_rests_a_bounded_number_of_orders_over_all_its_accounts() {
+    let mut venue = Venue::new();
+    let (agent, owners) = (venue.onboard(), [venue.open(RICH), venue.open(RICH)]);
+    for (owner, account) in owners {
+        venue.send(owner, Action::Grant { account, agent, markets: Vec::new(), expires: None });
+    }
+    venue.seal();
+    let bid = |n: u32| Action::Place(order(owners[n as usize % 2].1, Side::Buy, 1, 9_000));
+    let keys: Vec<Key> = (0..=MAX_OPEN_ORDERS).map(|n| venue.send(agent, bid(n))).collect();
+    let own = venue.send(owners[0].0, bid(0));
+    venue.seal();
+    assert_eq!(venue.effect(agent, keys[keys.len() - 1]), Effect::Rejected(Rejection::TooManyOrders));
+    assert!(matches!(venue.effect(owners[0].0, own), Effect::Placed { .. }));
+    venue.send(agent, Action::Cancel { order: keys[0] });
+    let again = venue.send(agent, bid(1));
+    venue.seal();
+    assert!(matches!(venue.effect(agent, again), Effect::Placed { .. }));
+}
+
+#[test]
+fn switches_and_grants_that_end_together_are_spread_over_blocks() {
+    for cause in [Removal::DeadMan, Removal::GrantExpired] {
+        let mut venue = Venue::new();
+        let ((owner, account), at) = (venue.open(RICH), Some(venue.now + 1000));
+        let agents: Vec<_> = (0..3 * TIMER_STEPS_PER_BLOCK / 2).map(|_| venue.onboard()).collect();
+        for &agent in &agents {
+            let [dead_man, expires] = if cause == Removal::DeadMan { [at, None] } else { [None, at] };
+            venue.send(owner, Action::Grant { account, agent, markets: Vec::new(), expires });
+            venue.send(agent, Action::DeadMan { at: dead_man });
+        }
+        venue.seal();
+        agents
+            .iter()
+            .for_each(|&agent| _ = venue.send(agent, Action::Place(order(account, Side::Buy, 1, 9_000))));
+        venue.seal();
+        venue.wait(1001);
+        for _ in 0..3 {
+            let is_removal =
+                |record: &Record| matches!(record, Record::Removed { cause: its, .. } if *its == cause);
+            assert_eq!(venue.seal().into_iter().filter(is_removal).count(), TIMER_STEPS_PER_BLOCK / 2);
+        }
+        assert_eq!(all_open_orders(&venue, account), []);
+    }
+}
+
+/// Each of 800 accounts quotes once in every market, and takes its quotes away again.
+#[test]
+fn rows_that_outlast_their_orders_are_bounded_and_dropping_them_changes_nothing() {
+    let mut venue = Venue::new();
+    (1..MAX_MARKETS).for_each(|market| venue.list(&format!("M{market}")));
+    let traders: Vec<_> = (0..800).map(|_| venue.open(RICH)).collect();
+    venue.seal();
+    let quote = |venue: &mut Venue, (sender, account), side| {
+        for market in (0..MAX_MARKETS as u16).map(MarketId) {
+            venue.send(sender, Action::Place(Order { market, ..order(account, side, 1, 10_000) }));
+        }
+        venue.engine.seal(&mut |_, _| {});
+    };
+    // These end with a position and an order in each market, which must all stay.
+    for (trader, side) in [(0, Side::Sell), (1, Side::Buy), (0, Side::Buy), (0, Side::Buy), (1, Side::Buy)] {
+        quote(&mut venue, traders[trader], side);
+    }
+    for &trader in traders[2..].iter().chain(&traders[2..20]) {
+        quote(&mut venue, trader, Side::Buy);
+        let margin = initial_margin(&venue.engine, trader.1);
+        assert_eq!(margin, MAX_MARKETS as i128 * 10 * DOLLAR);
+        let key = venue.send(trader.0, Action::CancelAll { account: None, market: None, agent: None });
+        assert_eq!(venue.effect(trader.0, key), Effect::Swept { orders: MAX_MARKETS as u32 });
+    }
+    assert!(
+        venue.engine.derived_rows().iter().all(|&rows| rows < 540_000),
+        "{:?}",
+        venue.engine.derived_rows()
+    );
+    assert_eq!(all_open_orders(&venue, traders[0].1).len(), 2 * MAX_MARKETS);
+    assert_eq!(audit(&venue.engine).accounts[1].1.len(), MAX_MARKETS);
+    venue.seal();
+    assert_eq!(restored(&venue.engine.snapshot()).header(), venue.engine.header());
 }
 
 #[test]

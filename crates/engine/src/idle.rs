@@ -1,0 +1,42 @@
+//! Bounds the rows that outlast their orders: empty stakes, and blank positions.
+//!
+//! They are worth keeping, since the next order will most likely need them again. Past a generous number,
+//! each order that may add one first looks at a few others in turn, and drops those that are idle. A table
+//! so stops growing when a quarter of it is idle. Which rows are kept decides nothing.
+
+use crate::Engine;
+use crate::store::Slot;
+
+/// Nothing is dropped from a table that is smaller than this.
+const KEPT_ROWS: usize = 1 << 19;
+const LOOKS: usize = 4;
+
+/// The next stake and the next position to look at.
+#[derive(Default)]
+pub struct Hands([Slot; 2]);
+
+/// The slots to look at now, in a table of `rows` that uses `slots`.
+fn turn(hand: &mut Slot, rows: usize, slots: usize) -> impl Iterator<Item = Slot> + use<> {
+    let first = *hand as usize % slots.max(1);
+    let end = if rows < KEPT_ROWS { first } else { slots.min(first + LOOKS) };
+    *hand = end as Slot;
+    first as Slot..end as Slot
+}
+
+impl Engine {
+    /// The caller must hold no slot of an empty stake or a blank position.
+    pub(crate) fn drop_idle_rows(&mut self) {
+        let Hands([stake, position]) = &mut self.hands;
+        for slot in turn(stake, self.stakes.slab.len(), self.stakes.slab.slots()) {
+            self.stakes.drop_if_idle(slot);
+        }
+        for slot in turn(position, self.ledger.positions.len(), self.ledger.positions.slots()) {
+            self.ledger.drop_if_idle(slot);
+        }
+    }
+
+    /// How many rows the engine keeps for combinations of account, sender and market, and for positions.
+    pub fn derived_rows(&self) -> [usize; 2] {
+        [self.stakes.slab.len(), self.ledger.positions.len()]
+    }
+}
