@@ -199,7 +199,7 @@ impl Gateway {
 
     /// Says that all that quiet clients had sent by `at_us` has been handed over, and whether busy ones
     /// have input `left`. Marks wait for it. A driver whose clients never wait for it needs neither this
-    /// nor [`Self::set_output_written`]; any other calls both in every turn.
+    /// nor [`Self::set_output_written`]; any other calls both as often as it can.
     pub fn set_input_read(&mut self, at_us: Micros, left: bool) {
         self.marks.input_read(at_us, left);
     }

@@ -8,8 +8,9 @@ use tidewater_types::{Height, Micros};
 /// A client that has not heard of a block yet counts from the one before. This is the time allowed for
 /// the news to reach it, and for what it sent just before to reach the gateway.
 const IN_TRANSIT_US: Micros = 3_000;
-/// How much longer a mark waits for unread input. A flood is never read to its end.
-const UNREAD_US: Micros = 20_000;
+/// How much longer a mark waits for the unread input of a burst that is being admitted. It is less than
+/// any worker's patience.
+const UNREAD_US: Micros = 50_000;
 
 #[derive(Default)]
 pub struct Marks {

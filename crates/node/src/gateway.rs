@@ -40,11 +40,14 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
     let _api =
         tidewater_api::serve(TcpListener::from(listen(config.http.resolve()?)?), tls, certificate, bridge)?;
 
-    let (mut deadline_us, mut caught_up_us) = (0, 0);
+    let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);
     loop {
         // Whatever a client had sent by this time, the wait reports.
         let read_at_us = mono_us();
-        deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
+        if !sockets.has_quiet_output() || read_at_us >= written_us + MAX_MARK_DELAY_US {
+            written_us = read_at_us;
+            deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
+        }
         let now = driver.wait(&mut gateway, deadline_us)?;
         sockets.admit(now, driver.net.registry(), &mut gateway);
         sockets.notice(now, driver.net.ready());

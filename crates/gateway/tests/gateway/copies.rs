@@ -256,7 +256,7 @@ fn a_mark_counts_from_when_its_block_was_written_to_clients() {
 }
 
 #[test]
-fn a_mark_trails_its_block_and_waits_20_ms_for_unread_input() {
+fn a_mark_trails_its_block_and_waits_50_ms_for_unread_input() {
     let mut rig = Rig::new();
     let marked = |rig: &Rig| rig.marks[&worker(0)].unwrap().0;
     let height = rig.height().0;
@@ -267,10 +267,10 @@ fn a_mark_trails_its_block_and_waits_20_ms_for_unread_input() {
 
     rig.run_ms(7);
     let mut marks = Vec::new();
-    for _ in 0..24 {
+    for _ in 0..54 {
         rig.gateway.set_input_read(rig.now.mono_us + 1000, true);
         rig.run_ms(1);
         marks.push(marked(&rig) - height);
     }
-    assert_eq!(marks, [[0; 22].as_slice(), &[1, 1]].concat());
+    assert_eq!(marks, [[0; 52].as_slice(), &[1, 1]].concat());
 }

@@ -1,4 +1,4 @@
-//! Clients' sockets. Reading and writing each have a budget for one turn of the loop and three queues,
+//! Clients' sockets. Reading and writing each have a budget for one turn of the loop and a few queues,
 //! so that no noisy connection, crowd of feeds or flood over many sockets keeps a quiet sender waiting.
 
 use std::collections::VecDeque;
@@ -21,9 +21,13 @@ const SECOND: usize = 1;
 /// The queue of connections that have had a copy throttled in the last [`THROTTLED_US`].
 const THROTTLED: usize = 2;
 const THROTTLED_US: Micros = 200_000;
+/// The queue of connections that were in the first with more than [`BULKY_BYTES`] to write.
+const BULKY: usize = 3;
+const BULKY_BYTES: usize = 2048;
 /// The budgets of one turn, by queue.
 const READ_BUDGET_BYTES: [usize; 3] = [96 * 1024, 32 * 1024, 64 * 1024];
-const WRITE_BUDGET_BYTES: [usize; 3] = [128 * 1024, 16 * 1024, 64 * 1024];
+const WRITE_BUDGET_BYTES: [(usize, usize); 4] =
+    [(FIRST, 128 * 1024), (BULKY, 128 * 1024), (SECOND, 16 * 1024), (THROTTLED, 64 * 1024)];
 const ARRIVALS_PER_TURN: usize = 16;
 
 /// With this much unsent, a connection's feeds pause.
@@ -39,12 +43,12 @@ const LINGER_US: Micros = 3_000_000;
 const REVIEW_EVERY_US: Micros = 100_000;
 
 /// Queues of connections. They are served in order, and none is ever starved.
-type Turns = [VecDeque<ConnectionId>; 3];
+type Turns = [VecDeque<ConnectionId>; 4];
 
 struct Client {
     stream: TlsStream,
     awaits_read: bool,
-    awaits_write: [bool; 3],
+    awaits_write: [bool; 4],
     throttled_until_us: Micros,
     congested: bool,
     /// The longest reply since the backlog was last empty.
@@ -107,7 +111,7 @@ impl Sockets {
             let client = Client {
                 stream,
                 awaits_read: true,
-                awaits_write: [false; 3],
+                awaits_write: [false; 4],
                 throttled_until_us: 0,
                 congested: false,
                 largest_bytes: 0,
@@ -208,13 +212,17 @@ impl Sockets {
     /// Says whether there is work for another turn.
     pub fn write(&mut self, now: Now, gateway: &mut Gateway) -> bool {
         let mut more = !self.arrivals.is_empty();
-        for (queue, mut budget_bytes) in WRITE_BUDGET_BYTES.into_iter().enumerate() {
+        for (queue, mut budget_bytes) in WRITE_BUDGET_BYTES {
             while budget_bytes > 0
                 && let Some(id) = self.writers[queue].pop_front()
             {
                 let Some(client) = self.clients.get_mut(&id) else { continue };
                 client.awaits_write[queue] = false;
                 let (before_bytes, was_congested) = (client.stream.backlog_bytes(), client.congested);
+                if queue == FIRST && before_bytes > BULKY_BYTES {
+                    client.queue_write(now.mono_us, id, BULKY, &mut self.writers);
+                    continue;
+                }
                 let written_bytes = before_bytes - self.write_one(now, id, gateway);
                 budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + written_bytes);
                 // Its feeds may be able to go on.
@@ -225,6 +233,11 @@ impl Sockets {
             self.review(now.mono_us, gateway);
         }
         more || self.writers.iter().any(|queue| !queue.is_empty())
+    }
+
+    /// Whether a short reply, such as word of a new block, has not been written yet.
+    pub fn has_quiet_output(&self) -> bool {
+        !self.writers[FIRST].is_empty()
     }
 
     /// Returns the backlog that is left.

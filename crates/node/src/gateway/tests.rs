@@ -164,6 +164,18 @@ fn a_quiet_connection_is_answered_ahead_of_many_throttled_ones() {
 }
 
 #[test]
+fn a_short_reply_is_written_in_the_same_turn_as_a_long_one_before_it() {
+    let mut server = Server::new();
+    let (_busy, mut quiet) = (server.connect(), server.connect());
+    let pong = Reply::Pong { id: 0, time: 0, height: Height(0) };
+    (0..10_000).for_each(|_| server.sockets.send(server.now, ConnectionId(1), &pong));
+    server.sockets.send(server.now, ConnectionId(2), &pong);
+    server.sockets.write(server.now, &mut server.gateway);
+    assert!(!server.sockets.has_quiet_output());
+    while quiet.read().unwrap().is_empty() {}
+}
+
+#[test]
 fn a_client_that_never_reads_is_told_why_and_then_cut_off() {
     let mut server = Server::new();
     let mut client = server.connect();
