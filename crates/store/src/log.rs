@@ -1,6 +1,6 @@
 //! An append-only log with group commit, over segment files that are written ahead and reused.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -36,6 +36,10 @@ pub struct Log {
     spare_files: VecDeque<u64>,
     preparing: Option<(Ticket, u64)>,
     next_file: u64,
+    /// The last segment's file was not written ahead, so the log moves on once others have been.
+    growing: bool,
+    /// Files that it moved on from, which would have to grow again if they were reused.
+    short_files: BTreeSet<u64>,
     /// Records not yet handed to the disk, and their offset in the last segment.
     group: Vec<u8>,
     group_offset: u64,
@@ -67,6 +71,8 @@ impl Log {
             spare_files: found.spare_files.into(),
             preparing: None,
             next_file: found.next_file,
+            growing: false,
+            short_files: BTreeSet::new(),
             group: Vec::new(),
             group_offset: 0,
             typical_group_bytes: 0,
@@ -79,8 +85,7 @@ impl Log {
             log.chores.remove(&file_name(file));
         }
         // Past its readable end, the last segment may hold pieces of a torn write. Never write there.
-        let length = log.disk.segment_bytes();
-        log.start_segment(found.next_number, length);
+        log.start_segment(found.next_number);
         Ok((log, found.condition))
     }
 
@@ -88,10 +93,11 @@ impl Log {
     pub fn append<T: BorshSerialize>(&mut self, record: &T) -> Position {
         let length = FRAME_BYTES + borsh::object_length(record).expect("a record fits in memory");
         let offset = self.group_offset + self.group.len() as u64;
-        if offset > SECTOR_BYTES as u64 && offset + length as u64 > self.disk.segment_bytes() {
+        let full = offset + length as u64 > self.disk.segment_bytes();
+        if offset > SECTOR_BYTES as u64 && (full || (self.growing && self.spare_files.len() > 1)) {
+            self.short_files.extend((!full).then_some(self.last_segment().1));
             self.write_group();
-            // With no file ready, growing an empty one is slower to sync but waits for nothing.
-            self.start_segment(self.last_segment().0 + 1, 0);
+            self.start_segment(self.last_segment().0 + 1);
         }
         let (segment, offset) = (self.last_segment().0, self.group_offset + self.group.len() as u64);
         format::append_record(&mut self.group, segment, offset, record);
@@ -131,7 +137,13 @@ impl Log {
     /// Lets go of the records before `keep`, and of none that is not yet followed by a durable one.
     pub fn trim(&mut self, keep: Position) {
         let kept = self.segments.split_off(&keep.min(self.durable).segment);
-        self.spare_files.extend(std::mem::replace(&mut self.segments, kept).into_values());
+        for file in std::mem::replace(&mut self.segments, kept).into_values() {
+            if self.short_files.remove(&file) {
+                self.chores.remove(&file_name(file));
+            } else {
+                self.spare_files.push_back(file);
+            }
+        }
     }
 
     /// The position of the newest record.
@@ -161,10 +173,12 @@ impl Log {
         self.syncing.push_back((ticket, self.appended));
     }
 
-    fn start_segment(&mut self, number: u64, new_file_bytes: u64) {
+    fn start_segment(&mut self, number: u64) {
+        // With no file ready, growing an empty one is slower to sync but waits for nothing.
+        self.growing = self.spare_files.is_empty();
         let file = self.spare_files.pop_front().unwrap_or_else(|| {
             let file = self.new_file();
-            self.disk.prepare(&file_name(file), new_file_bytes);
+            self.disk.prepare(&file_name(file), 0);
             file
         });
         let header =
