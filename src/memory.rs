@@ -31,9 +31,9 @@ pub fn keep_freed_memory() {
 
 /// For a heap that stays small: touches this much once. Anything more comes in small pages, whose cost
 /// is spread thin.
-pub fn reserve(megabytes: usize) -> io::Result<()> {
+pub fn reserve(megabytes: usize, delay: Duration) -> io::Result<()> {
     let start = next_address(megabytes << 20);
-    spawn(move || {
+    spawn(delay, move || {
         touch(start, megabytes << 20);
         // SAFETY: it sets a flag of this process, and reads no memory. A kernel that lacks it costs only time.
         unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
@@ -41,9 +41,9 @@ pub fn reserve(megabytes: usize) -> io::Result<()> {
 }
 
 /// For a heap that grows: keeps this much free memory touched.
-pub fn stay_ahead_of_the_heap(megabytes: usize) -> io::Result<()> {
+pub fn stay_ahead_of_the_heap(megabytes: usize, delay: Duration) -> io::Result<()> {
     let (mut touched, mut short_since) = (BTreeSet::new(), None);
-    spawn(move || {
+    spawn(delay, move || {
         loop {
             let far = next_address(megabytes << 20) + (megabytes << 20) - 1;
             let short = !touched.contains(&(far / CHUNK_BYTES));
@@ -66,7 +66,11 @@ pub fn stay_ahead_of_the_heap(megabytes: usize) -> io::Result<()> {
 }
 
 /// Touching takes half a second, which a restart must not wait for.
-fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+fn spawn(delay: Duration, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
+    let work = move || {
+        thread::sleep(delay);
+        work();
+    };
     thread::Builder::new().name("memory".to_owned()).spawn(work).map(drop)
 }
 

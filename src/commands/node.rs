@@ -1,6 +1,7 @@
 use std::io::{self, IsTerminal};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use tidewater_config::{ClusterFile, Folder, NodeName};
 use tidewater_node::Options;
@@ -9,6 +10,9 @@ use tracing_subscriber::EnvFilter;
 use tracing_subscriber::filter::LevelFilter;
 
 use crate::memory;
+
+/// Touching memory can take most of a machine for a second, so a node first gets the venue going again.
+const RESTART: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,9 +35,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     // A reserve is of no use where the pace is already as long as the stall that it saves.
     if cluster.pace_us <= 3 * ClusterFile::default_pace_us() {
         match args.name.0 {
-            NodeId::Worker(..) => memory::reserve(104)?,
-            NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150)?,
-            _ => memory::stay_ahead_of_the_heap(90)?,
+            NodeId::Worker(..) => memory::reserve(104, RESTART)?,
+            NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
+            // An executor is about to load a snapshot.
+            _ => memory::stay_ahead_of_the_heap(90, Duration::ZERO)?,
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start };

@@ -215,6 +215,33 @@ impl Prefetch for (Entry, Claim) {
     }
 }
 
+/// An order that a snapshot puts back.
+impl Prefetch for Resting {
+    #[inline(always)]
+    fn prefetch(&self, engine: &Engine, stage: usize, [position, stake, level, ..]: &mut Notes) {
+        match stage {
+            0 => {
+                *position = look_up(&engine.ledger.positions, (self.account, self.market));
+                *stake = look_up(&engine.stakes.slab, (self.account, self.sender, self.market));
+                *level = look_up(&engine.books.slab, level_id(self.market, self.side, self.price));
+                engine.piles.prefetch(self.account, self.sender);
+                engine.ledger.prefetch_tally(self.account);
+            }
+            1 => {
+                guess(&engine.ledger.positions, *position);
+                (*stake, *level) = (guess(&engine.stakes.slab, *stake), guess(&engine.books.slab, *level));
+            }
+            2 => engine.prefetch_stakes(engine.stakes.slab.get(*stake).map(|_| *stake).as_slice()),
+            _ => {
+                engine.orders.prefetch_insertion(self.id());
+                if let Some(level) = engine.books.slab.get(*level) {
+                    engine.books.queues.prefetch_end(level.orders);
+                }
+            }
+        }
+    }
+}
+
 /// The row of an order that is being swept.
 impl Prefetch for Slot {
     #[inline(always)]

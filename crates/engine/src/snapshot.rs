@@ -22,11 +22,13 @@ use crate::ledger::Ledger;
 use crate::market::{Market, Markets};
 use crate::order::Resting;
 use crate::senders::{Sender, Senders};
-use crate::store::{FrozenTable, Sum, Table};
+use crate::store::{FrozenTable, Row, Sum, Table};
 
 const MAGIC: [u8; 4] = *b"TWSN";
 const VERSION: u32 = 2;
 const BUFFER_BYTES: usize = 1 << 16;
+/// Orders are gathered in runs that fit the cache, so that their misses overlap.
+const RESTORED_AT_ONCE: usize = 1024;
 
 /// The state after one block. It shares memory with the engine, which copies a row before changing
 /// it, so drop it as soon as it is written.
@@ -57,7 +59,8 @@ struct Saved {
     markets: Table<Market>,
     accounts: Table<Account>,
     positions: Table<Position>,
-    orders: Table<Resting>,
+    /// They get their index as they go back on the books. A row that is repeated changes the hash.
+    orders: Vec<Resting>,
     keys: Keys,
 }
 
@@ -147,6 +150,8 @@ impl Engine {
 
 impl Saved {
     fn state_hash(&self) -> Digest {
+        let mut orders = Sum::default();
+        self.orders.iter().for_each(|order| orders.add(order.sum()));
         let sums = [
             Sum::of(&self.policy),
             self.senders.sum(),
@@ -155,7 +160,7 @@ impl Saved {
             self.markets.sum(),
             self.accounts.sum(),
             self.positions.sum(),
-            self.orders.sum(),
+            orders,
             self.keys.sum(),
         ];
         state_hash(&self.header, &self.totals, sums)
@@ -182,12 +187,14 @@ impl Saved {
         engine.fit_piles();
         engine.markets.ids().for_each(|_| engine.books.add_market());
         let mut by_priority: Vec<_> =
-            self.orders.iter().map(|(slot, order)| (order.priority, slot)).collect();
+            self.orders.iter().enumerate().map(|(place, order)| (order.priority, place)).collect();
         by_priority.sort_unstable();
-        for (_, slot) in by_priority {
-            let order = self.orders[slot];
-            let stake = engine.stake(order.account, order.sender, order.market);
-            engine.rest(Resting { stake, ..order });
+        for run in by_priority.chunks(RESTORED_AT_ONCE) {
+            let orders: Vec<Resting> = run.iter().map(|&(_, place)| self.orders[place]).collect();
+            engine.pipeline(&orders, |engine, _, &order| {
+                let stake = engine.stake(order.account, order.sender, order.market);
+                engine.rest(Resting { stake, ..order });
+            });
         }
         engine.books.take_changes().for_each(drop);
         engine

@@ -80,7 +80,10 @@ impl Executor {
                 return Err(io::Error::other("a follower needs at least one upstream"));
             }
             Role::Follower { .. } => every_ms / (2 * REPLICAS as u64),
-            Role::Replica(replica) => every_ms * u64::from(replica.0) / REPLICAS as u64,
+            // Neighbours take turns far apart, so a restart without one region still finds a recent snapshot.
+            Role::Replica(replica) => {
+                every_ms * (3 * u64::from(replica.0) % REPLICAS as u64) / REPLICAS as u64
+            }
         };
         if matches!(role, Role::Replica(_)) && !retention.replays_on_replicas {
             retention.replays_mb = 0;
@@ -166,7 +169,9 @@ impl Executor {
         }
         let entries = u64::from(header.executed) + u64::from(header.duplicates);
         self.surge.note_block(entries);
-        if self.snapshots.is_due_after(entries, header.time, now_us) && !self.surge.is_surging() {
+        if self.snapshots.is_due_after(entries, header.time, self.feed.is_caught_up(), now_us)
+            && !self.surge.is_surging()
+        {
             self.take_snapshot(now_us);
         }
         Ok(header)

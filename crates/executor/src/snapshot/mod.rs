@@ -133,8 +133,9 @@ impl Snapshots {
         self.cover = index;
     }
 
-    /// Notes a block of `entries`, and says whether to take a snapshot now.
-    pub fn is_due_after(&mut self, entries: u64, time: UnixMillis, now_us: Micros) -> bool {
+    /// Notes a block of `entries`, and says whether to take a snapshot now. The schedule waits until this
+    /// node has `caught_up`, since a snapshot would slow a replay that the venue may be waiting for.
+    pub fn is_due_after(&mut self, entries: u64, time: UnixMillis, caught_up: bool, now_us: Micros) -> bool {
         self.entries += entries;
         self.sealed_us = Some(now_us);
         // The venue's clock can stand still, and peers prune nothing until snapshots are taken.
@@ -143,7 +144,7 @@ impl Snapshots {
             && (self.wanted
                 || self.newest().is_some_and(|(name, _)| name.index < self.cover)
                 || overdue
-                || self.schedule.slot(time) != self.slot
+                || (caught_up && self.schedule.slot(time) != self.slot)
                 || self.entries >= MOST_ENTRIES)
     }
 
