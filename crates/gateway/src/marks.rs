@@ -11,6 +11,12 @@ const IN_TRANSIT_US: Micros = 3_000;
 /// How much longer a mark waits for the unread input of a burst that is being admitted. It is less than
 /// any worker's patience.
 const UNREAD_US: Micros = 50_000;
+/// The time in transit while clients come back to a gateway that has just started. Each sends all that
+/// it has saved up, and is slow to read meanwhile. It is less than a worker's patience.
+const RETURNING_US: Micros = 40_000;
+/// Clients are coming back for this long after a login, if that is this soon after the first.
+const AFTER_LOGIN_US: Micros = 300_000;
+const RETURN_US: Micros = 5_000_000;
 
 #[derive(Default)]
 pub struct Marks {
@@ -21,11 +27,19 @@ pub struct Marks {
     waiting: VecDeque<(Height, Micros)>,
     read_at_us: Option<Micros>,
     unread_input: bool,
+    first_login_us: Option<Micros>,
+    returning_until_us: Micros,
 }
 
 impl Marks {
     pub fn input_read(&mut self, at_us: Micros, left: bool) {
         (self.read_at_us, self.unread_input) = (Some(at_us), left);
+    }
+
+    pub fn logged_in(&mut self, now_us: Micros) {
+        if now_us < *self.first_login_us.get_or_insert(now_us) + RETURN_US {
+            self.returning_until_us = now_us + AFTER_LOGIN_US;
+        }
     }
 
     pub fn published(&mut self, height: Height) {
@@ -34,7 +48,8 @@ impl Marks {
 
     /// The replies so far have gone out, so what was published is on its way to the clients.
     pub fn announced(&mut self, now_us: Micros) {
-        self.waiting.extend(self.unannounced.take().map(|height| (height, now_us + IN_TRANSIT_US)));
+        let transit_us = if now_us < self.returning_until_us { RETURNING_US } else { IN_TRANSIT_US };
+        self.waiting.extend(self.unannounced.take().map(|height| (height, now_us + transit_us)));
     }
 
     /// The mark to send after the copies of this turn.

@@ -201,7 +201,9 @@ impl Peers {
     /// once the warm nodes have one again.
     fn adjust_links(&mut self, now_us: Micros, out: &mut Outbox) {
         let good = self.peers.iter().filter(|peer| peer.good_since_us.is_some()).count();
-        self.widen_at_us = (good < 2).then(|| self.widen_at_us.unwrap_or(now_us + self.timing.dial_us));
+        // With nothing to use at all, whichever node is first to recover must be found soon.
+        let wait_us = if good == 0 { self.timing.dial_us / 2 } else { self.timing.dial_us };
+        self.widen_at_us = (good < 2).then(|| self.widen_at_us.unwrap_or(now_us + wait_us));
         let mut widen = self.widen_at_us.take_if(|at_us| now_us >= *at_us).is_some();
         let settled =
             self.peers.iter().filter(|peer| peer.warm && peer.has_been_good(now_us, PROBATION_US)).count()
