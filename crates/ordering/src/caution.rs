@@ -25,6 +25,10 @@ pub struct Caution {
 }
 
 impl Caution {
+    pub fn begin(&mut self, now_us: Micros, timing: &Timing) {
+        self.until_us = now_us + 2 * timing.cautious_block_us;
+    }
+
     /// The least time between two seals, given how each lane stands now.
     pub fn shortest_block_us(
         &mut self,
@@ -35,9 +39,11 @@ impl Caution {
         if timing.cautious_block_us <= timing.shortest_block_us {
             return timing.shortest_block_us;
         }
-        let lanes: Vec<Regard> = lanes.collect();
-        if lanes != self.lanes {
-            (self.lanes, self.until_us) = (lanes, now_us + 2 * timing.cautious_block_us);
+        for (place, regard) in lanes.enumerate() {
+            self.lanes.resize(self.lanes.len().max(place + 1), Regard::Unmarked);
+            if std::mem::replace(&mut self.lanes[place], regard) != regard && regard != Regard::WaitedFor {
+                self.begin(now_us, timing);
+            }
         }
         if now_us < self.until_us { timing.cautious_block_us } else { timing.shortest_block_us }
     }

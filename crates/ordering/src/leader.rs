@@ -50,6 +50,9 @@ impl Leader {
             proposed_us: None,
             sealed_us,
         };
+        if outage {
+            leader.caution.begin(now_us, &view.timing);
+        }
         for (lane, _) in view.chain.tip().cut.lanes() {
             leader.note_receipts(now_us, view.holdings.receipt(lane).copied().as_slice());
         }
