@@ -393,7 +393,7 @@ impl Machine for Gateway {
                 self.notices(now, notices);
             }
             ToGateway::Identified { time, keys } => {
-                self.marks.logged_in(now.mono_us);
+                self.marks.logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
                 for key in keys {
                     self.logins.identified(now, time, key, &self.venue, &mut self.sessions);
                 }

@@ -14,9 +14,11 @@ const UNREAD_US: Micros = 50_000;
 /// The time in transit while clients come back to a gateway that has just started. Each sends all that
 /// it has saved up, and is slow to read meanwhile. It is less than a worker's patience.
 const RETURNING_US: Micros = 40_000;
-/// Clients are coming back for this long after a login, if that is this soon after the first.
+/// Clients are coming back for this long after a login, if that is this soon after the first, and
+/// there has been a crowd of them.
 const AFTER_LOGIN_US: Micros = 300_000;
 const RETURN_US: Micros = 5_000_000;
+const CROWD: usize = 32;
 
 #[derive(Default)]
 pub struct Marks {
@@ -27,6 +29,7 @@ pub struct Marks {
     waiting: VecDeque<(Height, Micros)>,
     read_at_us: Option<Micros>,
     unread_input: bool,
+    logins: usize,
     first_login_us: Option<Micros>,
     returning_until_us: Micros,
 }
@@ -36,8 +39,9 @@ impl Marks {
         (self.read_at_us, self.unread_input) = (Some(at_us), left);
     }
 
-    pub fn logged_in(&mut self, now_us: Micros) {
-        if now_us < *self.first_login_us.get_or_insert(now_us) + RETURN_US {
+    pub fn logged_in(&mut self, now_us: Micros, senders: usize) {
+        self.logins = self.logins.saturating_add(senders);
+        if now_us < *self.first_login_us.get_or_insert(now_us) + RETURN_US && self.logins >= CROWD {
             self.returning_until_us = now_us + AFTER_LOGIN_US;
         }
     }

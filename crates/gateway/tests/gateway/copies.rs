@@ -274,3 +274,23 @@ fn a_mark_trails_its_block_and_waits_50_ms_for_unread_input() {
     }
     assert_eq!(marks, [[0; 52].as_slice(), &[1, 1]].concat());
 }
+
+#[test]
+fn marks_trail_further_while_a_crowd_logs_in_to_a_new_gateway() {
+    let trail = |rig: &Rig| rig.height().0 - rig.marks[&worker(0)].unwrap().0;
+    let crowd = |from: u32| (from..from + 40).map(SenderId).collect::<Vec<_>>();
+    let mut rig = Rig::new();
+    let alice = rig.identities[&public(ALICE)];
+    rig.identities
+        .extend((10..90).map(SenderId).map(|sender| (public(sender), venue::Identity { sender, ..alice })));
+    rig.connect(ConnectionId(7), &crowd(10));
+    rig.run_ms(105);
+    assert_eq!(trail(&rig), 4);
+    rig.run_ms(400);
+    assert_eq!(trail(&rig), 0);
+
+    rig.run_ms(5_000);
+    rig.connect(ConnectionId(8), &crowd(50));
+    rig.run_ms(100);
+    assert_eq!(trail(&rig), 0);
+}
