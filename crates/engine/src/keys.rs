@@ -267,6 +267,7 @@ impl Keys {
 }
 
 /// A `Vec` of these is decoded as [`Keys`].
+#[derive(Clone)]
 pub struct FrozenBucket {
     number: u64,
     first_height: Height,

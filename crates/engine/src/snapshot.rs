@@ -31,8 +31,8 @@ const BUFFER_BYTES: usize = 1 << 16;
 const RESTORED_AT_ONCE: usize = 1024;
 
 /// The state after one block. It shares memory with the engine, which copies a row before changing
-/// it, so drop it as soon as it is written.
-#[derive(BorshSerialize)]
+/// it, so write it soon.
+#[derive(Clone)]
 pub struct Snapshot {
     header: BlockHeader,
     totals: Totals,
@@ -69,9 +69,14 @@ impl Snapshot {
         self.header
     }
 
-    pub fn write_to(&self, writer: &mut dyn Write) -> io::Result<()> {
-        let mut writer = BufWriter::with_capacity(BUFFER_BYTES, writer);
-        (MAGIC, VERSION, self, self.header.digest()).serialize(&mut writer)?;
+    /// Each part is dropped as soon as it is written. The keys come last: they take longest, and unlike
+    /// the tables they seldom change, so sharing them costs the engine little.
+    pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
+        let writer = &mut BufWriter::with_capacity(BUFFER_BYTES, writer);
+        (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.grants).serialize(writer)?;
+        (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
+        (self.orders,).serialize(writer)?;
+        (self.keys, self.header.digest()).serialize(writer)?;
         writer.flush()
     }
 }

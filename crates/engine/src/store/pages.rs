@@ -177,6 +177,7 @@ impl<T: Clone, const N: usize> IndexMut<Slot> for Pages<T, N> {
     }
 }
 
+#[derive(Clone)]
 pub struct Frozen<T, const N: usize = 1024> {
     pages: Vec<Arc<Page<T, N>>>,
     len: usize,

@@ -258,6 +258,7 @@ impl<T: Row> Table<T> {
 }
 
 /// Encoded as a `u32` count and the rows in order of slot, and decoded as a [`Table`].
+#[derive(Clone)]
 pub struct FrozenTable<T>(Frozen<Option<T>>);
 
 impl<T: Row> BorshSerialize for FrozenTable<T> {

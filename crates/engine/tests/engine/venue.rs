@@ -22,7 +22,7 @@ pub fn genesis() -> Genesis {
 
 pub fn bytes(snapshot: &Snapshot) -> Vec<u8> {
     let mut bytes = Vec::new();
-    snapshot.write_to(&mut bytes).unwrap();
+    snapshot.clone().write_to(&mut bytes).unwrap();
     bytes
 }
 
