@@ -21,8 +21,6 @@ use crate::store::{Frozen, Pages, Slot, Sum};
 
 /// A power of two.
 pub const BUCKET_MS: u64 = 32;
-/// A snapshot pays for each page, and a quiet venue for a whole page in each bucket.
-const PAGE_ROWS: usize = 2048;
 /// A new bucket expects as many keys as the fullest of this many before it.
 const SIZING_BUCKETS: usize = 12;
 
@@ -35,7 +33,7 @@ struct Bucket {
     number: u64,
     /// The block that was open when the bucket was made.
     first_height: Height,
-    rows: Pages<KeyRow, PAGE_ROWS>,
+    rows: Pages<KeyRow>,
     index: KeyIndex,
     /// Its seed is secret, so clients cannot choose keys that collide.
     hasher: RandomState,
@@ -271,7 +269,7 @@ impl Keys {
 pub struct FrozenBucket {
     number: u64,
     first_height: Height,
-    rows: Frozen<KeyRow, PAGE_ROWS>,
+    rows: Frozen<KeyRow>,
 }
 
 impl BorshSerialize for FrozenBucket {

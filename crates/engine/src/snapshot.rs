@@ -73,7 +73,8 @@ impl Snapshot {
     /// the tables they seldom change, so sharing them costs the engine little.
     pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
         let writer = &mut BufWriter::with_capacity(BUFFER_BYTES, writer);
-        (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.grants).serialize(writer)?;
+        (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.grants)
+            .serialize(writer)?;
         (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
         (self.orders,).serialize(writer)?;
         (self.keys, self.header.digest()).serialize(writer)?;

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use load::{BLOCK_MS, Load, MAKERS, MARK};
 use rand::Rng;
 use tidewater_engine::Engine;
+use tidewater_engine::limits::MAX_OPEN_ORDERS;
 use tidewater_types::block::Record;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
@@ -27,7 +28,7 @@ const SKEW: f64 = 1.1;
 
 /// The scenarios that need gigabytes.
 const LARGE: [&str; 5] = ["sustained", "accounts", "hot", "deep", "snapshot"];
-const SCENARIOS: [(&str, fn()); 11] = [
+const SCENARIOS: [(&str, fn()); 12] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
     ("accounts", || mix("mix, 600,000 accounts", 595_000, SKEW, 8000, 300)),
@@ -36,7 +37,8 @@ const SCENARIOS: [(&str, fn()); 11] = [
     ("calm", calm),
     ("takes", takes),
     ("sweeps", sweeps),
-    ("crash", crash),
+    ("large-sweeps", large_sweeps),
+    ("crash", || [4_000, 40_000].into_iter().for_each(crash)),
     ("snapshot", snapshot),
     ("queries", queries),
 ];
@@ -135,6 +137,10 @@ fn is_fill(record: &Record) -> bool {
     matches!(record, Record::Fill(_))
 }
 
+fn is_removal(record: &Record) -> bool {
+    matches!(record, Record::Removed { .. })
+}
+
 fn takes() {
     measure("takes, for each fill", &mut warm(QUIET, SKEW, 8000), |load| {
         let block = |_| {
@@ -151,7 +157,6 @@ fn takes() {
 
 fn sweeps() {
     let mut load = warm(QUIET, SKEW, 8000);
-    let is_removal = |record: &Record| matches!(record, Record::Removed { .. });
     let cancel_all = Action::CancelAll { account: None, market: None, agent: None };
     measure("cancel-all, for each order", &mut load, |load| {
         let sweep = |maker: usize| {
@@ -178,12 +183,39 @@ fn sweeps() {
     });
 }
 
-/// 40,000 accounts at 20 times leverage go under water, with an empty book and no insurance.
-fn crash() {
+/// One message that removes all of an agent's orders on one account, up to the most that it may have.
+fn large_sweeps() {
+    let mut load = warm(QUIET, SKEW, 8000);
+    for orders in [1_000, 10_000, MAX_OPEN_ORDERS as usize] {
+        for name in ["cancel-all", "revocation"] {
+            let trader = load.add_trader(1, (0..30).map(MarketId).collect(), 1 << 60);
+            load.block();
+            load.run(10, orders / 10, |load| load.quote(trader, None));
+            load.run(5, FULL_BLOCK, |load| {
+                let maker = any_maker(load);
+                load.cancel(maker);
+                load.quote(maker, None);
+            });
+            let (agent, (account, owner)) = (load.traders[trader].sender, load.traders[trader].accounts[0]);
+            match name {
+                "cancel-all" => {
+                    load.send(agent, Action::CancelAll { account: None, market: None, agent: None })
+                }
+                _ => load.send(owner, Action::Revoke { account, agent }),
+            };
+            measure(&format!("one {name}, for each order"), &mut load, |load| {
+                Some(count_records(load, is_removal))
+            });
+        }
+    }
+}
+
+/// Accounts at 20 times leverage go under water, with an empty book and no insurance.
+fn crash(accounts: usize) {
     let mut load = Load::new(QUIET, SKEW);
     let value = i128::from(MARK) * 100 * 100;
     let traders: Vec<usize> =
-        (0..80_000).map(|_| load.add_trader(1, vec![MarketId(0)], value / 20)).collect();
+        (0..2 * accounts).map(|_| load.add_trader(1, vec![MarketId(0)], value / 20)).collect();
     load.block();
     for (&trader, side) in traders.iter().zip([Side::Buy, Side::Sell].into_iter().cycle()) {
         let order = Order {
@@ -229,14 +261,14 @@ fn queries() {
     let mut load = warm(QUIET, SKEW, 8000);
     let trader = load.add_trader(1, vec![MarketId(0), MarketId(1)], 1 << 60);
     load.block();
-    load.run(25, 20_000, |load| load.quote(trader, None));
+    load.run(5, 20_000, |load| load.quote(trader, None));
     let (account, sender) = (load.traders[trader].accounts[0].0, load.traders[trader].sender);
-    let after = Some(block::OrderRef { sender, key: load.traders[trader].live[250_000] });
+    let after = Some(block::OrderRef { sender, key: load.traders[trader].live[50_000] });
     for (name, query) in [
         ("query: markets", Query::Markets),
         ("query: a book", Query::Book { market: MarketId(0), depth: 100 }),
         ("query: an account", Query::Account { account: AccountId(0) }),
-        ("query: a page of 500,000 orders", Query::OpenOrders { account, after }),
+        ("query: a page of 100,000 orders", Query::OpenOrders { account, after }),
         ("query: audit", Query::Audit),
     ] {
         let answer = once(name, || load.engine.query(SenderId::OPERATOR, &query));
