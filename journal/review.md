@@ -28,6 +28,10 @@ simulator does.
 
 The tests of the gateway and the WebSocket were seen to fail before their fixes.
 
+Seven more were fixed later. [logins.md](logins.md) has callers that never log in, relayed challenges and
+minting without proof, and [feeds-and-queries.md](feeds-and-queries.md) fairness between holders. Both ports
+now end with `close_notify`, an oversized WebSocket message gets its goodbye, and latency is a histogram.
+
 ## Left as it is
 
 - **The venue's clock never goes back.** If most of the clocks that a leader hears are once far ahead, it
@@ -36,21 +40,8 @@ The tests of the gateway and the WebSocket were seen to fail before their fixes.
   replicas have been heard from. Capping each step would also slow the clock after a real outage.
 - **Retries of keys that have run use no share**, by design, and cost a look-up each. A client that sends
   them faster than a gateway's 512,000 look-ups a second fills its table as old keys could.
-- **Queries are fair between gateways, not between holders.** Deep books asked for by one holder, also
-  through new subscriptions, delay other queries at that gateway. They do not queue with trading.
-- **Connections have no limit by address.** Callers that never log in can hold all 16,000 places of a
-  gateway for 30 s at a time.
-- **A login signs the challenge and nothing of the venue**, so a key must not also be used at a venue that
-  is not trusted: that one could relay a challenge.
-- **Minting asks for no proof of the secret key.** A holder that learns a public key before it is onboarded
-  can register it first. It gains no authority, but the key is then of no use to its owner.
 - **The engine keeps a row for each account, sender and market that ever met in an order**, until it
   restarts. An owner with 100,000 minted keys can make that about a gigabyte for each of its accounts.
-- **The binary port closes without TLS's `close_notify`.** Frames carry their length and `Goodbye` is the
-  last, so a cut cannot pass for an end, but a strict library reports an error there.
-- **An oversized WebSocket message** ends the library's stream, so its goodbye can still be lost to a reset.
-- **Gateway latency is a counter with a `within_ms` label**, not a Prometheus histogram. It is valid, and
-  the alerts use it, but `histogram_quantile` cannot.
 
 ## Design
 
