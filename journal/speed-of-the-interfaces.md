@@ -37,7 +37,31 @@ and logged in on it: two round trips where WebSocket has one, which fits 1.00 ms
 sessions by token would let clients make the server hold memory. Instead a TCP connection keeps the session
 of its last request, so the limit on connections bounds them. I have not measured the result.
 
+## On a quiet machine
+
+The same command with nothing else running, at 35350d2, one run. In brackets is a run half an hour earlier,
+before the change below and with a slower venue.
+
+| | Rust client | WebSocket | HTTP | Python SDK |
+|---|---|---|---|---|
+| one cancel | 4.6 ms | 4.8 ms | 5.0 ms | 5.1 ms |
+| cancels a second, many at once | 213,000 (175,000) | 310,000 (245,000) | 34,000 (31,000) | 63,700 (14,800) |
+| book, 1 level | 1.2 ms | 1.2 ms | 1.2 ms | 1.2 ms |
+| book, 1,000 levels | 1.2 ms | 1.4 ms | 1.7 ms | 1.8 ms |
+| 150 markets | 1.2 ms | 1.5 ms | 1.6 ms | 2.1 ms |
+| 20,000 open orders | 32 ms | 52 ms (71) | 54 ms (75) | 69 ms (171) |
+| feed of 20,000 orders | 4.9 ms | 54 ms (105) | | 99 ms (145) |
+
+Python's rate was again the widest gap, and the earlier profile had missed why: `perf` put 40% of the
+process in the garbage collector. Each message in flight held several closures, `execute_all` kept every
+message's future until the end, and each decoded reply was tracked. The closures are now methods, settled
+messages are dropped as they come, and replies are untracked. That gave about four times the rate, of which
+the venue's own gain explains at most 1.3.
+
+The floor of 1.2 ms for a query is the rest that the gateway's and the executor's loops take between turns
+([wake-ups.md](wake-ups.md)). HTTP's rate is its 256 connections divided by the time of one cancel.
+
 ## Left
 
-A JSON feed costs about 6 µs a record, writing and reading together, ten times the binary one. Each decimal
+A JSON feed costs about 2.7 µs a record, writing and reading together, ten times the binary one. Each decimal
 and symbol is a `String`, and serde buffers tagged objects when it reads them.
