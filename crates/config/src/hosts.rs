@@ -170,7 +170,7 @@ impl HostList {
     }
 
     /// A region's followers form two trees, each fed by one executor. Each follower can fall back on
-    /// the other tree, and then on an executor.
+    /// its parent's neighbour, and then on its parent's parent, so an executor has links to only a few.
     fn upstreams(&self, follower: usize) -> Vec<NodeName> {
         let region = self.followers[follower].region;
         let earlier: Vec<usize> =
@@ -184,7 +184,9 @@ impl HostList {
         replicas.rotate_left(place % REPLICAS);
         replicas.sort_by(|a, b| distance_ms(a).total_cmp(&distance_ms(b)));
 
-        let parents = place.checked_sub(2).map(|child| [child / FAN_OUT, (child / FAN_OUT) ^ 1]);
+        let above = |place: usize| place.checked_sub(2).map(|child| child / FAN_OUT);
+        let parent = above(place);
+        let parents = [parent, parent.map(|parent| parent ^ 1), parent.and_then(above)];
         let parents =
             parents.into_iter().flatten().map(|parent| NodeId::Follower(FollowerId(earlier[parent] as u16)));
         parents.chain(replicas.into_iter().map(NodeId::Executor)).take(3).map(NodeName).collect()

@@ -91,7 +91,8 @@ fn a_hundred_followers_cost_the_replicas_two_streams() {
     );
     assert_eq!(executors.map(|(_, fed)| fed).sum::<usize>(), 2);
     assert!(cluster.nodes().all(|node| fed_by(node) <= 4));
-    assert!(cluster.followers.iter().all(|follower| matches!(follower.upstreams[2].0, NodeId::Executor(_))));
+    let on_executors = cluster.followers.iter().filter(|it| matches!(it.upstreams[2].0, NodeId::Executor(_)));
+    assert_eq!(on_executors.count(), 10);
 }
 
 #[test]

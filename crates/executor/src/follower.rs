@@ -15,6 +15,10 @@ const NEAR_BLOCKS: u64 = 5;
 const FAR_BLOCKS: u64 = 100;
 /// Blocks come even when the venue is idle, so an upstream that is quiet for this long is of no use.
 const PATIENCE_US: Micros = 300_000;
+/// The wait before going back to the first upstream. A try that fails costs the patience above, so each
+/// doubles the next wait.
+const FIRST_RETURN_US: Micros = 1_000_000;
+const LONGEST_RETURN_US: Micros = 64_000_000;
 
 pub struct FollowerFeed {
     upstreams: Vec<NodeId>,
@@ -23,6 +27,9 @@ pub struct FollowerFeed {
     streaming: bool,
     patience_us: Micros,
     heard_us: Micros,
+    /// When it last changed upstream, and how long it then stays away from the first.
+    moved_us: Micros,
+    return_after_us: Micros,
     /// Blocks that have not run. The upstream's window bounds them.
     replays: VecDeque<Arc<Replay>>,
     received: Height,
@@ -42,6 +49,8 @@ impl FollowerFeed {
             streaming: false,
             patience_us: PATIENCE_US + 4 * round_trip_us,
             heard_us: 0,
+            moved_us: 0,
+            return_after_us: FIRST_RETURN_US,
             replays: VecDeque::new(),
             received: runner.anchor.height,
             acknowledged: runner.anchor.height,
@@ -60,11 +69,30 @@ impl FollowerFeed {
         self.newest.map(|newest| newest.0.saturating_sub(self.acknowledged.0))
     }
 
+    /// Keeps the tree of followers in the shape that it was given. Otherwise every pause in the blocks
+    /// would leave some of them on an executor for good.
+    fn return_to_first(&mut self, context: &mut Context) {
+        let stayed_us = context.now_us.saturating_sub(self.moved_us);
+        if self.at == 0 {
+            if stayed_us >= LONGEST_RETURN_US {
+                self.return_after_us = FIRST_RETURN_US;
+            }
+        } else if stayed_us >= self.return_after_us
+            && self.streaming
+            && self.replays.is_empty()
+            && context.links.contains(&self.upstreams[0])
+        {
+            self.return_after_us = (2 * self.return_after_us).min(LONGEST_RETURN_US);
+            self.stream_from(0, context);
+        }
+    }
+
     fn stream_from(&mut self, at: usize, context: &mut Context) {
         if self.streaming && at != self.at {
             context.out.send(self.upstream(), ToExecutor::StreamReplays(None));
         }
         (self.at, self.streaming, self.heard_us) = (at, true, context.now_us);
+        self.moved_us = context.now_us;
         context.out.send(self.upstream(), ToExecutor::StreamReplays(Some(Height(self.received.0 + 1))));
     }
 }
@@ -96,13 +124,12 @@ impl Feed for FollowerFeed {
         }
     }
 
-    fn handle_link(&mut self, peer: NodeId, up: bool, context: &mut Context) {
+    fn handle_link(&mut self, peer: NodeId, up: bool, _context: &mut Context) {
         if !up && peer == self.upstream() {
             self.streaming = false;
         }
-        // Going back to the first choice keeps the tree of followers in the shape that it was given.
-        if up && peer == self.upstreams[0] && self.replays.is_empty() {
-            self.stream_from(0, context);
+        if up && peer == self.upstreams[0] {
+            self.return_after_us = FIRST_RETURN_US;
         }
     }
 
@@ -124,6 +151,7 @@ impl Feed for FollowerFeed {
                 self.stream_from(at, context);
             }
         }
+        self.return_to_first(context);
         let limit = if self.caught_up { FAR_BLOCKS } else { NEAR_BLOCKS };
         self.caught_up = self.lag().is_some_and(|lag| lag <= limit);
         Micros::MAX

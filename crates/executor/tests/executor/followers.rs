@@ -52,6 +52,18 @@ fn a_follower_leaves_an_upstream_that_is_dead_or_silent() {
 }
 
 #[test]
+fn a_follower_goes_back_to_its_first_upstream_after_a_pause_in_the_blocks() {
+    let mut world = World::with_venue(2, frequent());
+    follow(&mut world, FIRST, &[0, 1].map(executor), frequent(), FakeDisk::default());
+    world.trade_ms(20, 1);
+    world.wait_ms(500);
+    world.trade_ms(1_500, 1);
+    world.silent.insert(executor(1));
+    world.trade_ms(100, 1);
+    assert_eq!(world.header(FIRST), world.header(executor(0)));
+}
+
+#[test]
 fn a_follower_serves_only_while_its_upstream_does() {
     let mut world = World::with_venue(1, frequent());
     follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
