@@ -57,14 +57,7 @@ impl Cutter {
 
     pub fn note_receipts(&mut self, now_us: Micros, receipts: &[Receipt]) {
         for receipt in receipts {
-            let Lane { waiting, named, .. } = self.lanes.entry(receipt.lane).or_default();
-            let newest = waiting.back().map(|&(_, newest)| newest).or(*named);
-            // Its arrival has been noted already.
-            if newest.is_some_and(|newest| (1..=newest.tip.seq).contains(&receipt.tip.seq))
-                && receipt.lane.kind == LaneKind::Cancels
-            {
-                continue;
-            }
+            let waiting = &mut self.lanes.entry(receipt.lane).or_default().waiting;
             waiting.truncate(MAX_WAITING_RECEIPTS - 1);
             waiting.push_back((now_us, *receipt));
         }

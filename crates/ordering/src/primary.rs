@@ -150,11 +150,6 @@ impl Primary {
                     leader.note_receipts(now_us, &lanes);
                 }
             }
-            (NodeId::Worker(replica, _), ToPrimary::Arrived(lanes)) if replica == self.view.me => {
-                if let Role::Leading(leader) = &mut self.role {
-                    leader.note_receipts(now_us, &lanes);
-                }
-            }
             (NodeId::Worker(replica, shard), ToPrimary::Demand(demand)) if replica == self.view.me => {
                 out.multicast(
                     self.workers().filter(|&worker| worker != from),
@@ -364,7 +359,6 @@ impl Primary {
                 idle_us: now_us - self.committed.1,
                 backlog_us: backlogs_us.get(QUORUM - 1).copied().unwrap_or(0),
                 active: view.standing == Standing::Active,
-                leader: view.chain.term().leader,
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
             };
             out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));

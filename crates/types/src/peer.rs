@@ -11,8 +11,8 @@ use crate::dag::{Anchor, Vertex};
 use crate::query::{Answer, Query, QueryError};
 use crate::venue::{Identity, Policy};
 use crate::{
-    Class, Digest, Entry, Fate, Height, HolderId, Incarnation, Key, Micros, PublicKey, REPLICAS, ReplicaId,
-    SenderId, Shard, UnixMillis,
+    Class, Digest, Entry, Fate, Height, HolderId, Incarnation, Key, Micros, PublicKey, REPLICAS, SenderId,
+    Shard, UnixMillis,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -76,9 +76,6 @@ pub enum ToPrimary {
         opened: bool,
         lanes: Vec<Receipt>,
     },
-    /// From a worker of the leader: batches of cancel lanes that it has just been sent, and has not synced.
-    /// They may be named, but count as nobody's receipt.
-    Arrived(Vec<Receipt>),
     /// From a worker, to pass on to the replica's other workers.
     Demand(Bytes),
     /// From the executor: send [`ToExecutor::Committed`] for every anchor after this index.
@@ -163,7 +160,6 @@ pub struct Progress {
     pub backlog_us: Micros,
     /// The replica has caught up.
     pub active: bool,
-    pub leader: ReplicaId,
     pub lanes: Vec<LaneProgress>,
 }
 

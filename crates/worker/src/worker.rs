@@ -7,7 +7,7 @@ use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
-    Decline, LaneProgress, Message, Progress, Receipt, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
+    Decline, LaneProgress, Message, Progress, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
 };
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Incarnation, Micros, NodeId, ReplicaId, Shard};
@@ -52,9 +52,6 @@ pub struct Worker {
     /// The executors that want each batch as it arrives, and the batches that they are owed.
     streams: BTreeSet<NodeId>,
     arrived: Vec<Batch>,
-    leader: ReplicaId,
-    /// Cancel batches that the leader has yet to hear of, if it is this replica.
-    nameable: Vec<Receipt>,
     fetches: VecDeque<Fetch>,
     /// Lanes are cut together, at most once a pace, so that their batches share a packet.
     cut_due_us: Micros,
@@ -97,8 +94,6 @@ impl Worker {
             gateways: BTreeSet::new(),
             streams: BTreeSet::new(),
             arrived: Vec::new(),
-            leader: ReplicaId(0),
-            nameable: Vec::new(),
             fetches: VecDeque::new(),
             cut_due_us: 0,
             stream_due_us: 0,
@@ -208,13 +203,6 @@ impl Worker {
             tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch of another shard");
         } else if self.shelf.store(&batch)? && current {
             self.intake.observe(now_us, &batch);
-            let Batch { lane, tip, mark, .. } = batch;
-            if self.leader == self.replica
-                && lane.kind == LaneKind::Cancels
-                && self.shelf.tip(lane) == tip.seq
-            {
-                self.nameable.push(Receipt { lane, tip, mark, bytes: batch.body.len() as u32 });
-            }
             self.arrived.push(batch);
         }
         Ok(())
@@ -241,7 +229,7 @@ impl Worker {
         }
         let held_us = self.health.backlog_us(now_us, &self.intake.authors);
         self.intake.admission.set_backlog(progress.backlog_us.max(held_us));
-        (self.lanes, self.leader) = (progress.lanes, progress.leader);
+        self.lanes = progress.lanes;
         Ok(())
     }
 
@@ -346,9 +334,6 @@ impl Machine for Worker {
                 primary,
                 ToPrimary::Receipts { incarnation: self.incarnation, opened: self.since.is_some(), lanes },
             );
-        }
-        if !self.nameable.is_empty() {
-            out.send(primary, ToPrimary::Arrived(std::mem::take(&mut self.nameable)));
         }
         self.take_hedges(now, out);
         let batch_due_us = self.cut_batches(now_us, out)?;
