@@ -134,7 +134,10 @@ impl Executor {
             let mut notify = |gateway, notice, quiet| self.notices.push(gateway, notice, quiet);
             match self.runner.step(|| self.feed.next_job(), &mut notify) {
                 Progress::Idle => break false,
+                Progress::Ran { urgent: true, .. } if self.notices.is_waiting() => break true,
                 Progress::Ran { entries, .. } => work += entries + 1,
+                // A seal takes a while, and the cancels before it are final already.
+                Progress::SealDue if self.notices.is_waiting() => break true,
                 Progress::SealDue => {
                     sealed = Some(self.seal(now_us)?);
                     break true;
@@ -144,9 +147,7 @@ impl Executor {
                 break true;
             }
         };
-        if sealed.is_some() {
-            self.notices.flush(self.runner.anchor.time, sealed, out);
-        }
+        self.notices.flush(self.runner.anchor.time, sealed, out);
         Ok(more)
     }
 
