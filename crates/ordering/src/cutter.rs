@@ -97,8 +97,7 @@ impl Cutter {
         // Cancels that were sent in the farthest region are still on their way.
         let farthest_us = active.iter().map(|&other| view.layout.round_trip_us(view.me, other) / 2).max();
         let complete_us = now_us.saturating_sub(farthest_us.unwrap_or(0)).min(self.held_us.unwrap_or(now_us));
-        let _ = (complete_us, view.timing.order_margin_us);
-        self.name_sent_by(LaneKind::Orders, now_us);
+        self.name_sent_by(LaneKind::Orders, complete_us.saturating_sub(view.timing.order_margin_us));
 
         for (&id, lane) in &self.lanes {
             if let (Some(named), Some(receipt)) = (cut.tip(id), lane.named) {
