@@ -20,12 +20,18 @@ faster in the same hour, so these runs do not say what each was worth. At 35350d
 |---|---|---|---|---|
 | `feeds` | 0 | 0.000% | 28 / 48 | 43 / 91 |
 | `feeds`, again | 0 | 0.001% | 31 / 64 | 95 / 180 |
+| `feeds`, a third time | 0 | 0.006% | 30 / 50 | 100 / 159 |
+| the same file with `feed = false`, just before | 0 | 0.000% | 28 / 36 | 29 / 40 |
 | `signal-burst` | 0 | 0.000% | 26 / 32 | 27 / 34 |
 
-Every promise holds, but feeds still cost latency in the burst. With `perf` running, the gateways' threads
+Every promise holds, but feeds still cost latency in the burst, above all for the makers, who follow 60 topics
+each. I did not separate the gateways' part in that from the generator's, whose makers parse their own feeds.
+With `perf` running, the gateways' threads
 took a fifth more CPU with feeds than without, mostly for socket writes, the API took one more core, and the
-generator 1.2 more. Both `feeds` runs also had one to three seconds outside the bursts with a quiet p99 of 80 to
-126 ms, against one of 78 ms in `signal-burst`. I did not find their cause.
+generator 1.2 more.
+
+The first two `feeds` runs also had one to three seconds outside the bursts with a quiet p99 of 80 to 126 ms.
+The third had none. I did not find their cause.
 
 Holding feeds back while trading input waits was not built: they already have only 0.2 ms of work and 16 KiB
 of writes in a turn. The next step would be to write feeds from another thread, which means sharing a
