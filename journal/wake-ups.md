@@ -35,6 +35,5 @@ Pinning executors to cores of their own changed nothing that I could see through
 
 ## Not built
 
-The leader could name a batch on arrival, before its own sync. The voters in its region must still sync the
-batch and then their vote, so I expected only about a millisecond. Running those two syncs side by side would
-save two more, but a vote would no longer mean "I hold it", and recovery rests on that.
+Syncing a batch and its vote side by side might save a millisecond or two, but a vote would no longer mean
+"I hold it", and recovery rests on that. [the-tail-in-the-burst.md](the-tail-in-the-burst.md) has the later tries.

@@ -1,0 +1,57 @@
+# The tail in the burst
+
+## Problem
+
+A quiet cancel's p99 in `signal-burst` was 45 to 81 ms, against 32 outside bursts. Timestamps on batches
+explained only 36 of that. So I stamped single cancels at eleven points, from the due time to the client's read,
+and averaged each stage over the slowest 2% alone. The stamps were never committed.
+
+That view changed the question. The slow cancels were not slow everywhere. Nearly all belonged to one or two
+replicas and one stretch of 100 ms, and had lost their time in one stage: 18 to 22 ms before one executor, or 12 to
+66 ms before one gateway.
+
+All runs here are the first 10 s of `signal-burst` on one 32-core virtual machine. Its speed drifted by 40% within
+an hour, judged by the primaries' CPU time for the same work, so only neighbouring runs compare. Times are in ms.
+
+## What helped
+
+| change | before | after |
+|---|---|---|
+| Post-only orders take their place at the commit, so seals are short (4470faf) | 1,500 to 2,200 executor turns over 2 ms | 660 to 690 |
+| A second executor also answers quiet cancels (ec4e82e) | Wait for the executor, p99: 10.9, 13.4, 11.1 | 6.5, 7.1, 8.1, 6.9 |
+| The memory reserve has no holes (ff04468) | Quiet p99: 43.5, 49.6 | 33.0, 35.6, 38.1 |
+| The gateway's table of copies is a ring, read ahead (90df89d) | Gateways in a burst: 2.7 cores outside the kernel | 2.2 |
+| Workers index other replicas' entries only when a retry comes, hash only what came from a disk, and cut their lanes together (90df89d, b9cbfa1) | Workers in a burst: 4.1 cores outside the kernel | 3.0 |
+
+The holes mattered most, and I had thought that problem solved. Counting page faults in each long turn showed
+exactly one in nearly every gateway stall of 9 to 14 ms. The thread that touches memory ahead of the heap looked at
+three addresses, and missed the chunks that the heap had jumped over.
+
+The second executor works because executors are slow one at a time: one snapshots, or shares a core. It gets only
+the cancel lanes' notices, so a burst of heavy cancels costs it nothing more.
+
+## What did not
+
+| option | result | |
+|---|---|---|
+| A common beat: batches, syncs and anchors on ticks of the wall clock, so that none waits half a pace (90df89d, removed in b9cbfa1) | Outside bursts, p50 25.8 and 26.5 with it; 25.6 and 26.5 with the clocks scattered | The wait for an anchor fell from 0.9 to 0.1, but fourteen logs synced at one instant and a sync rose from 0.5 to 0.9. It might pay where each log has its own disk |
+| The leader names a batch on arrival, before its own sync (dc43889) | Switched every 500 ms within one `calm` run: 25.4 / 31.8 with, 25.3 / 31.7 without | The voters beside the leader then wait for their own syncs |
+| That, and syncs twice as often in the leader's region | 24.7 / 30.2 against 24.9 / 31.0, likewise | Under 1 ms, for 3,000 more syncs a second. Not kept |
+| A pace of 1 ms, or of 1.5 | Quiet p99 46.6 and 38.2, beside 47.6 and 38.0. Makers 126 and 86, beside 86 and 42 | The median gains 2 ms, and the burst lacks the CPU |
+| Loops that rest 0.1 ms instead of 0.5 | p50 1 ms lower, p99 no better | A third more CPU |
+| Reno for this kernel's BBR, in case pacing held a burst back | 35.6, 35.8 against 34.7, 32.7 | No effect on loopback |
+| `O_DIRECT` for the logs, in a throw-away program with 21 writers | 0.46 / 1.25 against 0.49 / 1.17 | No effect |
+| The pacer ignores the two slowest executors | 85.4 | Two slow ones can be in one region |
+| Two gateways a replica | 40.6 against 49.9 | It only halved the share of senders behind each stall |
+
+For a while batches of up to 16 KiB shared the cancel lane's connection, to save packets. That is free on
+loopback, but on a real link a burst of them would fill the congestion window ahead of quiet cancels. The limit
+is 1 KiB.
+
+Switching an option within one run, and splitting the samples by time, was the only comparison that saw half a
+millisecond through the noise. I should have started with it.
+
+## What is left
+
+Beyond the 16 to 20 ms on the wire, a cancel spends about 8 ms at the median: three waits of half a pace, two
+syncs, and nine hand-overs between threads. `metro` shows the same 8 ms on a floor of 2.
