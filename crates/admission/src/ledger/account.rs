@@ -13,8 +13,6 @@ use crate::window::{Pair, Windows};
 const LOCAL_LEEWAY: f64 = 1.25;
 /// How many times its share of a spread holder's copies are even considered.
 const DRAWN_SHARES: f64 = 2.5;
-/// With a share this large, all of them are.
-const UNDRAWN_PER_S: f64 = 500.0;
 /// The longest that a gateway refuses a sender by itself. A deficit saves up far more than this.
 const LONGEST_BAN_S: f64 = 0.02;
 /// The part of a holder's share that its owner's key can always have, and the part that its starved
@@ -69,9 +67,7 @@ impl Account<'_> {
         // at the same instant. Considering only a random few of the copies puts them out of step.
         let mut is_drawn = || {
             let drawn = DRAWN_SHARES * share.rate_per_s * self.slow.age_s(now_us) + 1.0;
-            !holder.is_spread()
-                || share.rate_per_s >= UNDRAWN_PER_S
-                || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
+            !holder.is_spread() || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
         };
 
         let grant = if over_floor_s <= 0.0 || (credit >= 1.0 && is_drawn()) {

@@ -138,3 +138,12 @@ fn a_runaway_agent_does_not_starve_its_siblings() {
         assert_eq!(copies.filter(|copy| copy.sender == MINTED + 1 && !copy.admitted).count(), 0);
     });
 }
+
+#[test]
+fn short_pulses_through_every_replica_get_an_equal_share() {
+    let steady = Load::new(HONEST, 150_000.0, MAKING);
+    let pulsers = Load::new(CHEATS, 1e6, MAKING).route(Route::Everywhere).pulsing(20, 100);
+    check_everywhere(60_000, &with_bystanders([steady, pulsers]), 6_000, |record| {
+        assert!(!record.steady_overload(Class::Make).is_empty());
+    });
+}
