@@ -13,11 +13,8 @@ use crate::window::Weight;
 /// two seconds over which fairness is judged.
 const SAVED: f64 = 2.0;
 const SAVED_S: f64 = 0.15;
-/// A holder that stays under a tiny share can save this many messages, so that a few that come together
-/// by chance are not refused. Fairness is judged to within five.
-const SAVED_SLOWLY: f64 = 4.0;
 /// The most that it can owe: what seven replicas can each admit from savings, and this time at its rate.
-const OWED: f64 = 7.0 * SAVED_SLOWLY;
+const OWED: f64 = 7.0 * SAVED;
 const OWED_S: f64 = 1.0;
 /// How long replicas take to agree on the level, once an overload begins.
 const SETTLING_S: f64 = 0.5;
@@ -54,15 +51,12 @@ impl Refill {
 
     #[inline]
     pub fn share(&self, now_us: Micros, weight: Weight) -> Share {
-        let rate_per_s = self.level_per_s * f64::from(weight.units);
-        let limited_s = seconds(now_us.saturating_sub(self.onset_us));
         Share {
-            rate_per_s,
+            rate_per_s: self.level_per_s * f64::from(weight.units),
             units: f64::from(weight.units),
             granted: self.granted_at(now_us),
             saved_s: SAVED_S,
-            saved_slowly: SAVED_SLOWLY.min(SAVED + rate_per_s * limited_s),
-            limited_s,
+            limited_s: seconds(now_us.saturating_sub(self.onset_us)),
         }
     }
 
@@ -79,14 +73,13 @@ pub struct Share {
     units: f64,
     granted: f64,
     saved_s: f64,
-    saved_slowly: f64,
     limited_s: f64,
 }
 
 impl Share {
     #[inline]
     pub fn part(self, part: f64) -> Self {
-        Self { rate_per_s: self.rate_per_s * part, units: self.units * part, saved_slowly: 0.0, ..self }
+        Self { rate_per_s: self.rate_per_s * part, units: self.units * part, ..self }
     }
 
     /// Without savings from before the overload, for a holder that has had its burst in causing it.
@@ -114,7 +107,7 @@ impl Share {
     /// The messages that `deficit` can pay for. Negative is debt.
     #[inline]
     pub fn credit(self, deficit: Deficit) -> f64 {
-        ((self.granted - deficit.spent) * self.units).min(self.allows(self.saved_s).max(self.saved_slowly))
+        ((self.granted - deficit.spent) * self.units).min(self.allows(self.saved_s))
     }
 
     #[inline]
