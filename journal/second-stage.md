@@ -39,6 +39,20 @@ The lane, at 1.7 M/s and 5 ms. A loose pacer is no better than none, and a tight
 makers: what is left for quiet cancels is the seal, which no pacer can split. When the executors keep up
 the lane costs one more mark a block. When they do not, the makers pay, which is the point.
 
+## Measured again, with a faster executor
+
+On e21ed20, the whole of `signal-burst` on another 32-core virtual machine, alternating. Edge only is the same
+build with no cancel counted as heavy. Burst cancel p50 / p99 in ms:
+
+| design | quiet | makers |
+|---|---|---|
+| edge only | 31.2 / 45.0, 30.4 / 41.7 | 32.7 / 43.9, 31.6 / 43.0 |
+| the lane | 29.1 / 42.0, 31.6 / 46.8 | 46.3 / 116.0, 44.4 / 76.4 |
+
+In `signal-overload` the quiet p99 was 37.2 with edge only, and 34.8 and 40.7 with the lane, on other seeds. So
+once the executors keep up with the burst, that pacer gave quiet senders nothing measurable and cost the
+makers 30 to 70 ms. The lane earns its place only where the executors are slower than the admitted burst.
+
 ## What went wrong
 
 - At first the quiet p99 did not move at all. Workers saw their held lane as lagging and called themselves
