@@ -6,8 +6,8 @@
 
 use tidewater_types::Micros;
 
-/// In bytes of batches a microsecond. A cancel is 39 bytes, so this starts at 1.7 million a second.
-const FIRST_RATE: f64 = 65.0;
+/// In bytes of batches a microsecond. A cancel is 39 bytes, so this starts at 2 million a second.
+const FIRST_RATE: f64 = 80.0;
 const LEAST_RATE: f64 = 4.0;
 const MOST_RATE: f64 = 400.0;
 /// The rate changes by a factor of e in no less than this, several times the delay of the feedback.
