@@ -32,7 +32,7 @@ pub struct Log {
     chores: Box<dyn Disk>,
     /// Each live segment's file, by number. The last is being written.
     segments: BTreeMap<u64, u64>,
-    /// Oldest first, so that the segments left on disk always form an unbroken run.
+    /// Oldest first, so that reuse takes from the start of the run of segments that a restart reads.
     spare_files: VecDeque<u64>,
     preparing: Option<(Ticket, u64)>,
     next_file: u64,

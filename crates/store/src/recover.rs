@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use borsh::BorshDeserialize;
 use tidewater_types::disk::{Disk, SECTOR_BYTES};
 
 use crate::Position;
@@ -90,9 +91,9 @@ pub fn recover(
 fn read_header(disk: &dyn Disk, name: &str) -> io::Result<Option<Header>> {
     let sector = disk.read(name, 0, SECTOR_BYTES)?;
     let Some(content) = format::parse_record(&sector, 0, 0) else { return Ok(None) };
-    match content.first_chunk().map(|version| u32::from_le_bytes(*version)) {
-        Some(VERSION) => borsh::from_slice(content).map(Some),
-        _ => Err(io::Error::other(format!("{name} is not in log format {VERSION}, which this build reads"))),
+    match u32::deserialize(&mut &content[..])? {
+        VERSION => borsh::from_slice(content).map(Some),
+        found => Err(io::Error::other(format!("{name} has version {found}; this build reads {VERSION}"))),
     }
 }
 

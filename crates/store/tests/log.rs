@@ -89,6 +89,21 @@ fn a_failed_disk_makes_nothing_durable() {
 }
 
 #[test]
+fn a_log_of_another_version_is_refused_and_kept() {
+    let disk = FakeDisk::default();
+    let header = borsh::to_vec(&(1u32, [1u64, 0, 0])).unwrap();
+    let checksum = crc32fast::hash(&[&[0; 16], &header[..]].concat());
+    let mut files = disk.handle();
+    files.prepare("log-000000", 0);
+    files.write("log-000000", 0, [borsh::to_vec(&(header.len() as u32, checksum)).unwrap(), header].concat());
+    disk.settle();
+    let error = Log::open(disk.handle(), |_, _: Record| {}).err().unwrap();
+    assert_eq!(error.to_string(), "log-000000 has version 1; this build reads 2");
+    disk.settle();
+    assert_eq!(files.list().unwrap().len(), 1);
+}
+
+#[test]
 fn real_files_reopen_across_segments() {
     let folder = tempfile::tempdir().unwrap();
     let disk = || Box::new(RealDisk::open(folder.path(), Arc::new(|| ())).unwrap());

@@ -18,7 +18,7 @@ pub use recorder::{BlockRecorder, Recorder};
 pub use stream::Stream;
 
 /// The version of every file in a history.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 
 const FACTS_FILE: &str = "facts.json";
 const EVENTS_EXTENSION: &str = "events";

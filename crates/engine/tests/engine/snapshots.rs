@@ -58,7 +58,8 @@ fn another_version_is_named() {
     assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 2");
 }
 
-/// A change to this hash is a change to the protocol, and needs a new snapshot version.
+/// A change to this hash is a change to the protocol, and needs a new snapshot version. If the encoding of an
+/// action or an effect changed, so do the versions of logs, tables, bench histories and links.
 #[test]
 fn the_state_hash_is_pinned() {
     let mut venue = Venue::new();
