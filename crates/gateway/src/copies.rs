@@ -93,21 +93,16 @@ impl Copies {
     }
 
     pub fn submit(&mut self, connection: ConnectionId, id: u32, entry: Entry, cx: &mut Context) {
-        self.tally.received += 1;
-        let arrived = cx.venue.published();
         let overdue = entry.key.deadline() < cx.venue.committed_time();
         let holder = match self.accept(connection, &entry, overdue, cx) {
             Ok(holder) => holder,
-            Err(refusal) => {
-                let verdict = Verdict::Refused(refusal);
-                self.tally.count(&verdict);
-                return cx.sessions.reply(connection, Reply::Copy { id, arrived, verdict });
-            }
+            Err(refusal) => return self.refuse(connection, id, refusal, cx),
         };
+        self.tally.received += 1;
         let ticket = self.pending.insert(Copy {
             connection,
             id,
-            arrived,
+            arrived: cx.venue.published(),
             arrived_us: cx.now.mono_us,
             arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
             passed_over: 0,
@@ -127,6 +122,15 @@ impl Copies {
         } else {
             self.queues[usize::from(cx.routes.shard(holder).0)].push(ticket);
         }
+    }
+
+    /// Refuses a copy as it arrives.
+    #[inline]
+    pub fn refuse(&mut self, connection: ConnectionId, id: u32, refusal: Refusal, cx: &mut Context) {
+        let verdict = Verdict::Refused(refusal);
+        self.tally.received += 1;
+        self.tally.count(&verdict);
+        cx.sessions.reply(connection, Reply::Copy { id, arrived: cx.venue.published(), verdict });
     }
 
     fn accept(

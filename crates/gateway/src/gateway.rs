@@ -1,18 +1,19 @@
-//! Joins the parts: hands each input to the part that it concerns, and polls them in order.
+//! Joins the parts, and hands each client's request to the one that it concerns.
+
+mod cluster;
 
 use std::vec::Drain;
 
 use tidewater_types::client::{
-    CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, Verdict, login_message,
-    mint_message, split_frame,
+    CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, login_message, mint_message,
+    split_frame,
 };
-use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
+use tidewater_types::machine::Now;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Layout;
 use tidewater_types::{
-    Action, Fate, FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, Refusal, ReplicaId,
-    SenderId, UnixMillis,
+    Action, FollowerId, GatewayId, HolderId, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
+    UnixMillis,
 };
 
 use crate::copies::{Context, Copies};
@@ -21,18 +22,13 @@ use crate::jobs::{Claim, Finding, Purpose};
 use crate::limits::QUIET_PENDING;
 use crate::logins::{self, Logins};
 use crate::marks::Marks;
-use crate::pending::{Pending, Ticket};
+use crate::pending::Pending;
 use crate::queries::{Queries, Question, Waiter};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
 use crate::signatures::Signatures;
 use crate::venue::Venue;
 use crate::{ConnectionId, Done, Job};
-
-/// The longest time between two polls, and so the grain of every timeout.
-const TICK_US: Micros = 5_000;
-/// A longer time between two polls means that this process was paused or starved.
-const PAUSED_US: Micros = 30_000;
 
 pub struct Gateway {
     id: GatewayId,
@@ -243,8 +239,8 @@ impl Gateway {
             }
             Purpose::Mint { id, .. } => {
                 let reason = "the proof is not the new key's signature for this minter".to_owned();
-                let verdict = Verdict::Refused(Refusal::Invalid(reason));
-                sessions.reply(connection, Reply::Copy { id, arrived: self.venue.published(), verdict });
+                let (copies, mut cx) = self.copies(now);
+                copies.refuse(connection, id, Refusal::Invalid(reason), &mut cx);
             }
         }
         if !holds {
@@ -280,194 +276,10 @@ impl Gateway {
         let allowed = !session.congested && self.queries.allow(now.mono_us, holder, query);
         allowed.then_some(holder).ok_or(QueryError::Busy)
     }
-
-    fn answer(&mut self, now: Now, id: u64, answer: Answer) {
-        let Some((waiter, source)) = self.queries.take(id) else { return };
-        let (feeds, mut cx) = self.feeds(now);
-        match waiter {
-            Waiter::Client { connection, id } => cx.sessions.reply(connection, Reply::Answer { id, answer }),
-            Waiter::Subscription(subscription) => feeds.checked(subscription, answer, &mut cx),
-            Waiter::Shelf(height) => feeds.shelf.fetched(now.mono_us, height, source, answer),
-        }
-    }
-
-    fn notices(&mut self, now: Now, notices: Vec<Notice>) {
-        let (copies, mut cx) = self.copies(now);
-        copies.noticed(&notices, &mut cx);
-    }
-
-    fn publish(&mut self, now: Now, height: Height) {
-        if self.venue.publish(now, height) {
-            self.marks.published(height);
-            self.copies.block_published();
-        }
-    }
-
-    fn review_routes(&mut self, now: Now, out: &mut Outbox) {
-        for shard in 0..self.routes.workers.len() {
-            let change = self.routes.workers[shard].review(now.mono_us, Height(0), out);
-            let (copies, cx) = self.copies(now);
-            for (worker, failure) in change.failed {
-                copies.worker_failed(worker, failure, &cx);
-            }
-            self.moved(change.left, change.joined);
-        }
-
-        let change = self.routes.executors.review(now.mono_us, self.venue.published(), out);
-        if let Some(executor) = change.left {
-            out.send(executor, ToExecutor::Attach(false));
-        }
-        if let Some(executor) = change.joined {
-            // The look-ups follow on the same connection, so no key falls between them and the notices.
-            out.send(executor, ToExecutor::Attach(true));
-            self.copies.executor_changed();
-        }
-        self.moved(change.left, change.joined);
-        let shadow = self.routes.executors.standby();
-        if shadow != self.shadow {
-            for (executor, shadowing) in [(self.shadow, false), (shadow, true)] {
-                executor.inspect(|&executor| out.send(executor, ToExecutor::Shadow(shadowing)));
-            }
-            self.shadow = shadow;
-        }
-
-        let change = self.routes.follower.review(now.mono_us, self.venue.published(), out);
-        self.moved(change.left, change.joined);
-    }
-
-    fn moved(&mut self, left: Option<NodeId>, joined: Option<NodeId>) {
-        if left != joined {
-            self.queries.routes_changed(left);
-            self.moves_total += u64::from(left.is_some());
-        }
-    }
 }
 
 fn draw<const N: usize>(random: &mut blake3::OutputReader) -> [u8; N] {
     let mut bytes = [0; N];
     random.fill(&mut bytes);
     bytes
-}
-
-impl Machine for Gateway {
-    fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
-        let (Message::Gateway(message), Some(peers)) = (message, self.routes.peers_of(from)) else { return };
-        peers.heard(now.mono_us, from);
-        match message {
-            ToGateway::Health { healthy } => peers.set_fit(from, healthy),
-            ToGateway::Declined(declines) => {
-                if declines.iter().any(|(_, decline)| *decline == Decline::Unavailable) {
-                    peers.set_fit(from, false);
-                }
-                let (copies, mut cx) = self.copies(now);
-                for (ticket, decline) in declines {
-                    copies.declined(from, Ticket(ticket), decline, &mut cx);
-                }
-            }
-            ToGateway::Heartbeat { serving, height, time } => {
-                peers.set_fit(from, serving);
-                peers.set_height(from, height);
-                self.venue.hear_time(now, time);
-                if serving && self.routes.executor() == Some(from) {
-                    self.publish(now, height);
-                }
-            }
-            // What an executor has run is committed, so it holds also from one that was just left.
-            ToGateway::Executed { time, notices, sealed } => {
-                if let Some(header) = sealed {
-                    peers.set_height(from, header.height);
-                    self.feeds.shelf.put(from, header, None);
-                    self.publish(now, header.height);
-                }
-                self.venue.hear_time(now, time);
-                self.notices(now, notices);
-            }
-            ToGateway::Fates(mut notices) => {
-                if let Some(archive) = self.routes.archive(from) {
-                    let forgotten = notices.extract_if(.., |notice| notice.fate == Fate::TooOld);
-                    let keys: Vec<_> = forgotten.map(|notice| (notice.sender, notice.key)).collect();
-                    if !keys.is_empty() {
-                        out.send(archive, ToExecutor::LookUp(keys));
-                    }
-                }
-                self.notices(now, notices);
-            }
-            ToGateway::Identified { time, keys } => {
-                self.marks.logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
-                for key in keys {
-                    self.logins.identified(now, time, key, &self.venue, &mut self.sessions);
-                }
-            }
-            ToGateway::Share { id, rates_per_s } => self.answer(now, id, Answer::Share(rates_per_s)),
-            ToGateway::Answer { id, .. } if !self.queries.is_with(id, from) => {}
-            ToGateway::Answer { id, answer: Answer::Fate(Fate::TooOld) }
-                if self.routes.archive(from).is_some() =>
-            {
-                self.queries.refer(id)
-            }
-            ToGateway::Answer { id, answer } => self.answer(now, id, answer),
-            ToGateway::Block(block) => self.feeds.shelf.streamed(from, block, out),
-            ToGateway::BlocksEnded { .. } => self.feeds.shelf.stream_ended(now.mono_us, from),
-        }
-    }
-
-    fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
-        if let Some(peers) = self.routes.peers_of(peer).filter(|_| !up) {
-            peers.link_down(peer);
-        }
-    }
-
-    fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
-        let now_us = now.mono_us;
-        let gap_us = self.polled_us.replace(now_us).map_or(0, |last_us| now_us.saturating_sub(last_us));
-        if gap_us > PAUSED_US {
-            self.venue.excuse(now_us, gap_us);
-            self.routes.all().for_each(|peers| peers.excuse(now_us, gap_us));
-        }
-        self.review_routes(now, out);
-        self.sessions.dismiss_silent(now_us);
-
-        let mark = self.marks.release(now_us);
-        let (copies, mut cx) = self.copies(now);
-        let copies_us = copies.poll(mark, &mut cx, out);
-
-        while let Some(id) = self.queries.overdue(now_us, self.venue.outage_us) {
-            self.answer(now, id, Answer::Error(QueryError::Unavailable));
-        }
-        self.signatures.poll(&mut self.sessions, &mut self.jobs);
-        let reader = self.routes.reader();
-        let (feeds, mut cx) = self.feeds(now);
-        let more = feeds.poll(reader, &mut cx, out)
-            | self.queries.poll(&self.routes, out)
-            | self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, out);
-
-        let deadlines_us = [copies_us, self.marks.due_us(), more.then_some(now_us)];
-        Ok(deadlines_us.into_iter().flatten().fold(now_us + TICK_US, Micros::min))
-    }
-
-    fn status(&self, now: Now) -> Status {
-        let workers = self.routes.workers.iter().map(|peers| peers.current());
-        let waiting_for = if self.routes.executor().is_none() {
-            Some("an executor that is caught up".to_owned())
-        } else if !self.venue.is_live(now) {
-            Some("a new block, which takes a quorum".to_owned())
-        } else {
-            let shard = workers.clone().position(|worker| worker.is_none());
-            shard.map(|shard| format!("a healthy worker of shard {shard}"))
-        };
-        let mut status = Status { waiting_for, ..Status::default() };
-        status.add("height", &[], self.venue.published().0 as f64);
-        status.add("gateway_connections", &[], self.sessions.len() as f64);
-        status.add("gateway_pending_copies", &[], self.copies.len() as f64);
-        status.add("gateway_pending_queries", &[], self.queries.len() as f64);
-        status.add("gateway_subscriptions", &[], self.feeds.len() as f64);
-        status.add("gateway_logins_total", &[], self.logins.logins_total as f64);
-        status.add("gateway_goodbyes_total", &[], self.sessions.dismissed_total as f64);
-        status.add("gateway_moves_total", &[], self.moves_total as f64);
-        self.copies.tally.report(&mut status);
-        for node in workers.chain([self.routes.executor(), self.routes.follower.current()]).flatten() {
-            status.add("gateway_using", &[("peer", &node.to_string())], 1.0);
-        }
-        status
-    }
 }

@@ -107,6 +107,7 @@ fn a_key_is_minted_only_with_its_own_consent_to_that_minter() {
         assert_eq!(rig.submissions.len(), usize::from(passes));
         assert_eq!(matches!(rig.verdicts()[..], [(1, Verdict::Refused(Refusal::Invalid(_)))]), !passes);
     }
+    assert_eq!(rig.metric("gateway_copies_total"), 3.0);
 }
 
 #[test]
