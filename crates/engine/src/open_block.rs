@@ -2,6 +2,7 @@
 
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::quick::RAN_TAG;
 use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce};
 
 use crate::body::Body;
@@ -79,7 +80,6 @@ impl OpenBlock {
     /// Writes a [`Record::Ran`] without cloning the entry.
     #[inline(always)]
     pub fn ran(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
-        const RAN_TAG: u8 = 0;
         if !self.body.try_append(
             #[inline(always)]
             |cursor| cursor.ran(entry, account, effect),

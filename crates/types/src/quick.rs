@@ -17,7 +17,8 @@ use crate::{
 
 const KEY_AT: usize = size_of::<GatewayId>() + size_of::<SenderId>();
 const ORDER_BYTES: usize = 18;
-const RAN_TAG: u8 = 0;
+/// The first byte of a [`Record::Ran`](crate::block::Record::Ran).
+pub const RAN_TAG: u8 = 0;
 const PLACED_TAG: u8 = 0;
 const CANCELLED_TAG: u8 = 1;
 const PLACE_TAG: u8 = 0;

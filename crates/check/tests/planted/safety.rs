@@ -9,7 +9,7 @@ use tidewater_types::*;
 use crate::script::*;
 
 const T: Micros = 1000 * MS;
-const CANCELLED: Effect = Effect::Cancelled { market: Some(tidewater_types::MarketId(0)), size: Size(1) };
+const CANCELLED: Effect = Effect::Cancelled { market: Some(MarketId(0)), size: Size(1) };
 const OVERTOOK: Effect = Effect::Cancelled { market: None, size: Size(0) };
 const CANCEL_ALL: Action = Action::CancelAll { account: None, market: None, agent: None };
 const REVOKE: Action = Action::Revoke { account: ACCOUNTS[0], agent: AGENT };

@@ -152,16 +152,12 @@ fn an_account_rests_a_bounded_number_of_orders_and_one_order_meets_a_bounded_num
     venue.engine.seal(&mut |_, _| {});
     assert_eq!(
         venue.effect(maker, keys[keys.len() - 2]),
-        Effect::Placed { market: tidewater_types::MarketId(0), filled: Size(0), resting: Size(1) }
+        Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(1) }
     );
     assert_eq!(venue.effect(maker, keys[keys.len() - 1]), Effect::Rejected(Rejection::TooManyOrders));
     assert_eq!(
         venue.effect(taker, sweep),
-        Effect::Placed {
-            market: tidewater_types::MarketId(0),
-            filled: Size(MAX_MATCHES as u32),
-            resting: Size(0)
-        }
+        Effect::Placed { market: MarketId(0), filled: Size(MAX_MATCHES as u32), resting: Size(0) }
     );
 }
 

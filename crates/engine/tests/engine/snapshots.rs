@@ -122,7 +122,7 @@ fn writes_to_shared_pages_reach_the_engine_and_not_the_snapshot() {
             let key = venue.send(sender, Action::Cancel { order });
             assert_eq!(
                 venue.effect(sender, key),
-                Effect::Cancelled { market: Some(tidewater_types::MarketId(0)), size: Size(1) }
+                Effect::Cancelled { market: Some(MarketId(0)), size: Size(1) }
             );
             venue.send(sender, place(n));
         }
