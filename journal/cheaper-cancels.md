@@ -4,6 +4,8 @@ Every figure is from `cargo bench -p tidewater-engine`, at the lowest priority o
 average of 30 to 60 and at times more. One binary varied by a factor of 1.6 from one second to the next, so the
 figures are for steering only. They leave out decoding and page faults.
 
+[short-seals.md](short-seals.md) and [counting-instructions.md](counting-instructions.md) have what came after.
+
 ## The problem
 
 In `signal-burst` an executor must run 1.6 million cancels a second, and a profile of the cluster showed about

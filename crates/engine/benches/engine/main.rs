@@ -227,6 +227,8 @@ fn crash(accounts: usize) {
         load.send(load.traders[trader].sender, Action::Place(order));
     }
     load.block();
+    // The next block still has work from so many fills at once.
+    load.block();
     let first = load.engine.header().height.0;
     load.set_marks(MARK * 8 / 10);
     measure("crash, for each account", &mut load, |load| {

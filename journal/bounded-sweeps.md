@@ -1,0 +1,36 @@
+# Bounding sweeps
+
+## The problem
+
+A cancel-all, a revocation or a dead-man switch costs about 300 ns for each order that it removes. An account could
+rest a million orders and a sender any number, so one message could stop every replica for a third of a second or
+more. Any number of switches could fire in one block.
+
+## Options
+
+**Make the orders dead at once, and remove them over later blocks.** Not built. A revocation must cancel its orders
+in its own block, and readers of blocks learn that from a record for each order. Dead orders would also stay in the
+levels that feeds show, hold margin and turn post-only orders away, or else each must be visited at once after all.
+
+**Spread a sweep over its block's commits.** The seal must finish it, so the wait only moves by one block.
+
+**Limits.** Kept (075e010). An account and a sender may each rest 100,000 orders, five times what a maker was
+promised. Timers have a budget in each block, since forty thousand switches falling due together is just what the
+loss of a region would cause.
+
+| orders in one cancel-all | ms |
+|---|---|
+| 1,000 | 0.34 |
+| 10,000 | 3.2 |
+| 100,000 | 29 |
+
+Revocations cost the same. Two costs are not bounded. Many sweeps in one block add up: forty makers with 8,000 orders
+each would take about 90 ms, and unlike their single cancels the leader does not pace them. And a cancel-all that is older
+than all of its sender's orders still reads each stake, 13 µs for a maker of the workloads. Rosters in order of least key
+would end that, but each of five kinds of scope would need its own.
+
+## Rows that outlast their orders
+
+A row stayed for every account, sender and market that ever met. Dropping one with its last order would make most of
+a quiet trader's orders rebuild it. So past 524,288 rows, each order that may add one looks at four others in turn and
+drops the idle ones. The rosters became trees so that a stake can leave them.
