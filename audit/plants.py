@@ -87,6 +87,16 @@ def a_key_runs_after_its_deadline(history: History) -> None:
     history.blocks[_ran(history, "Placed")[0] - 1].header.time += 2 * DEADLINE_MS
 
 
+@_breaks(replies.guards)
+def a_relayed_login_is_accepted(history: History) -> None:
+    next(note for note in history.notes if note.kind == "probe").got = "LoggedIn"
+
+
+@_breaks(chain.clock)
+def the_clock_leaps_an_hour(history: History) -> None:
+    next(history.updates("Block"))[1].update.block.header.time += 3_600_000
+
+
 @_breaks(chain.diverged)
 def a_replica_has_another_state(history: History) -> None:
     block = next(history.updates("Block"))[1].update.block
@@ -111,7 +121,9 @@ def a_block_is_gone(history: History) -> None:
 @_breaks(replay.cancel_missed)
 def an_order_outruns_its_cancel(history: History) -> None:
     sender, key = name_of(_ran(history, "Placed")[1].entry)
-    _insert(history, 1, sender, variant("Cancel", order=key), variant("Cancelled", size=0))
+    _insert(
+        history, 1, sender, variant("Cancel", order=key), variant("Cancelled", market=None, size=0)
+    )
 
 
 @_breaks(replay.cancel_missed)
@@ -135,6 +147,45 @@ def an_agent_trades_after_its_revocation(history: History) -> None:
 @_breaks(replay.matching)
 def a_fill_is_off_its_price(history: History) -> None:
     _first_fill(history)[1].price += 1
+
+
+@_breaks(replay.matching)
+def an_outcome_names_another_market(history: History) -> None:
+    _ran(history, "Placed")[1].effect.market += 1
+
+
+@_breaks(replay.matching)
+def a_halted_market_takes_an_order(history: History) -> None:
+    height, record = _ran(history, "Placed")
+    halt = variant("Operate", variant("Halt", market=record.effect.market))
+    _insert(history, height, OPERATOR, halt, variant("Done"))
+
+
+@_breaks(replay.cancel_missed)
+def an_order_outlives_a_dead_man_switch(history: History) -> None:
+    height, record = next(
+        (h, r) for h, r in history.records("Ran") if vars(r.effect).get("resting")
+    )
+    at = history.blocks[height].header.time - 1
+    record.entry.key = bytes(16)
+    _insert(history, height, record.entry.sender, variant("DeadMan", at=at), variant("Done"))
+
+
+@_breaks(replay.revocation)
+def a_grant_outlasts_its_expiry(history: History) -> None:
+    for _, record in history.records("Ran"):
+        if record.entry.action.kind == "Grant":
+            record.entry.action.expires = 0
+
+
+@_breaks(money.fees)
+def a_fee_is_rounded_down(history: History) -> None:
+    _first_fill(history)[1].maker.fee -= 1
+
+
+@_breaks(readers.mirror)
+def a_snapshot_has_a_level_too_many(history: History) -> None:
+    next(history.updates("BookSnapshot"))[1].update.value.bids.append((1, 1))
 
 
 @_breaks(money.money)
@@ -178,7 +229,9 @@ def a_feed_goes_to_another_owner(history: History) -> None:
 
 @_breaks(service.wrongly_throttled)
 def a_quiet_sender_is_throttled(history: History) -> None:
-    _served(history).replies[-1].verdict = variant("Refused", variant("Throttled"))
+    copy = _served(history)
+    throttle = variant("Throttled", **{"class": variant(service.class_of(copy))})
+    copy.replies[-1].verdict = variant("Refused", throttle)
 
 
 @_breaks(service.late)

@@ -16,6 +16,7 @@ from audit.client.record import Recorder
 from audit.client.wire import variant
 from audit.load import cast, readers
 from audit.load.flood import flood
+from audit.load.probes import probe_guards
 from audit.load.traffic import Traffic
 from audit.rig.faults import Faults
 from audit.rig.layout import REPLICAS
@@ -35,7 +36,7 @@ class Plan:
 
 
 SHORT = Plan(20_000, 2, 60, 2, 1, 5, 1.5, 1)
-LONG = Plan(10_000, 7, 120, 8, 10, 20, 12, 2.5)
+LONG = Plan(10_000, 7, 120, 8, 10, 21, 12, 2.5)
 
 
 def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None:
@@ -84,6 +85,8 @@ class _Run:
             self._recorder.write("trading")
             await asyncio.sleep(self._plan.calm_s)
             async with asyncio.timeout(PATIENCE_S):
+                stranger = self._cast.stranger, self._stranger_signer
+                await probe_guards(self._stranger, self._recorder, *stranger)
                 await flood(self._traders, self._cast, self._plan.flood_s)
             await asyncio.sleep(self._plan.between_faults_s)
             await self._inflict_faults()
@@ -103,7 +106,8 @@ class _Run:
             for gateway in (None, *self._officers.gateways)
         ]
         self._cast = await cast.onboard(self._officers, self._random("cast"))
-        self._stranger = self._pool(self._cast.signers[-1:])
+        self._stranger_signer = self._cast.signers[-1]
+        self._stranger = self._pool([self._stranger_signer])
         await cast.mint(self._pool(list(self._cast.signers)), self._cast, self._random("mint"))
         self._traders = self._pool(officers + self._cast.signers)
         self._traffic = Traffic(self._traders, self._cast, self._random("traffic"))

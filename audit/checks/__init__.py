@@ -13,14 +13,18 @@ SAFETY: list[Check] = [
     replies.refused_but_executed,
     replies.executed_twice,
     replies.deadline,
+    replies.guards,
     chain.diverged,
+    chain.clock,
     chain.block_order,
     chain.recovery,
     replay.cancel_missed,
     replay.revocation,
     replay.matching,
     money.money,
+    money.fees,
     readers.feeds,
+    readers.mirror,
     readers.privacy,
 ]
 SERVICE: list[Check] = [

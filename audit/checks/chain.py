@@ -27,6 +27,13 @@ def diverged(history: History) -> Iterator[str]:
             yield f"`tidewater verify` exited {note.code}: {note.said}"
 
 
+def clock(history: History) -> Iterator[str]:
+    """Four replicas always have the audit's clock, so the venue's is never far ahead of it."""
+    for _, reply in history.updates("Block"):
+        if (ahead_ms := reply.update.block.header.time - reply.at_s * 1000) > 1000:
+            yield f"block {reply.height} is dated {ahead_ms:.0f} ms after it was read"
+
+
 def may_take(action: Value) -> bool:
     order = order_of(action)
     return order is not None and order.time_in_force.kind != "PostOnly"

@@ -76,3 +76,18 @@ def money(history: History) -> Iterator[str]:
             books.follow(record)
         for audit in audits[height]:
             yield from (f"at block {height}, {how}" for how in books.compare(audit))
+
+
+def fees(history: History) -> Iterator[str]:
+    specs = {
+        record.effect.market: record.entry.action.value.value
+        for _, record in history.records("Ran")
+        if record.effect.kind == "Listed"
+    }
+    for height, record in history.records("Fill"):
+        fill, spec = record.value, specs[record.value.market]
+        value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
+        for party, ppm in ((fill.maker, spec.maker_fee_ppm), (fill.taker, spec.taker_fee_ppm)):
+            due = -(-value * ppm // 10**6) if party.order else 0
+            if party.fee != due:
+                yield f"in block {height}, account {party.account} paid {party.fee}, not {due}"

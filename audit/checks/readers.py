@@ -1,12 +1,15 @@
 """Feeds show what the blocks hold, with no gap or repeat, and only to those who may see it."""
 
+from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
+from audit.checks.chain import may_take, order_of
 from audit.checks.replay import Replay
 from audit.client.keys import OPERATOR
-from audit.client.wire import Value
+from audit.client.wire import Value, variant
 from audit.history import Block, Exchange, History, show
+from audit.load.cast import MARKETS
 
 HIDDEN = Value(account=0xFFFFFFFF, order=None, fee=0)
 QUIET_BLOCKS = 128
@@ -32,17 +35,53 @@ def _due(topic: Value, block: Block) -> list[Any]:
     return [(fill.taker_side, fill.price, fill.size) for fill in fills]
 
 
-def _snapshot(history: History, book: Value) -> Iterator[str]:
-    sizes = {
-        (level.side.kind, level.price): level.size
-        for height, level in history.records("Level")
-        if height <= book.height and level.market == book.market
-    }
-    for side, shown in (("Buy", book.bids), ("Sell", book.asks)):
-        for price, size in shown:
-            # A view may already hold cancels of the next block, so it can only be smaller.
-            if size > sizes.get((side, price), 0):
-                yield f"a snapshot of block {book.height} shows {size} lots at {price}"
+Levels = dict[tuple[str, int], int]
+
+
+def _books(history: History) -> dict[tuple[int, int], Levels]:
+    """By market and height, as each block ended."""
+    books: dict[tuple[int, int], Levels] = {}
+    for market in MARKETS:
+        levels: Levels = {}
+        for height, block in history.blocks.items():
+            levels = books[market, height] = _applied(levels, _due(variant("Book", market), block))
+    return books
+
+
+def _applied(levels: Levels, changes: list[Any]) -> Levels:
+    if not changes:
+        return levels
+    changed = levels | {(side.kind, price): size for side, price, size in changes}
+    return {level: size for level, size in changed.items() if size}
+
+
+def _quotes(block: Block, market: int) -> Counter[tuple[str, int]]:
+    sizes: Counter[tuple[str, int]] = Counter()
+    for action in (record.entry.action for record in block.records if record.kind == "Ran"):
+        if (order := order_of(action)) and order.market == market and not may_take(action):
+            sizes[order.side.kind, order.price] += order.size
+    return sizes
+
+
+def mirror(history: History) -> Iterator[str]:
+    """A book that a client keeps from a snapshot and its updates is the venue's book."""
+    books = _books(history)
+    for feed, first in history.updates("BookSnapshot"):
+        view = first.update.value
+        sides = ("Buy", view.bids), ("Sell", view.asks)
+        kept = {(side, price): size for side, levels in sides for price, size in levels}
+        where = f"market {view.market} from block {view.height} at gateway {feed.session.gateway}"
+        # A view may already hold the next block's cancels and post-only orders, but nothing else.
+        if following := history.blocks.get(view.height + 1):
+            most = Counter(books.get((view.market, view.height), {}))
+            if extra := Counter(kept) - (most + _quotes(following, view.market)):
+                yield f"{where} starts with {dict(extra)} too much"
+        for reply in feed.replies[1:]:
+            if reply.kind == "Feed":
+                kept = _applied(kept, reply.update.value)
+                if wrong := kept.items() ^ books.get((view.market, reply.height), kept).items():
+                    yield f"{where} differs at block {reply.height} by {wrong}"
+                    break
 
 
 def _feed(history: History, feed: Exchange) -> Iterator[str]:
@@ -59,9 +98,8 @@ def _feed(history: History, feed: Exchange) -> Iterator[str]:
                 yield f"skipped something in blocks {cursor} to {height - 1}"
             if ended:
                 return
-            if reply.update.kind == "BookSnapshot":
-                yield from _snapshot(history, reply.update.value)
-            elif reply.update.value != (due := _due(topic, history.blocks[height])):
+            due = _due(topic, history.blocks[height])
+            if reply.update.kind != "BookSnapshot" and reply.update.value != due:
                 extra = [item for item in reply.update.value if item not in due]
                 missing = [item for item in due if item not in reply.update.value]
                 yield f"differs from block {height}: added {extra}, left out {missing}"

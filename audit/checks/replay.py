@@ -44,6 +44,12 @@ class _Sweep:
         )
 
 
+@dataclass
+class _Grant:
+    markets: list[int]
+    expires: int | None
+
+
 class Replay:
     def __init__(self, history: History) -> None:
         self.findings: list[Finding] = []
@@ -54,14 +60,20 @@ class Replay:
         self._levels: dict[tuple[int, str, int], int] = {}
         self._dead: set[Name] = set()
         self._sweeps: list[_Sweep] = []
-        self._granted_in: dict[tuple[int, int], int] = {}
+        self._grants: dict[tuple[int, int], _Grant] = {}
+        self._dead_men: dict[int, int | None] = {}
+        self._halted: set[int] = set()
+        self._swept = 0
         self._revoked_by: dict[tuple[int, int], bytes] = {}
         self._taken: dict[Name, int] = defaultdict(int)
         for self._height, block in history.blocks.items():
+            self._time = block.header.time
+            self._fresh: set[tuple[int, int]] = set()
             for record in block.records:
                 self._follow(record)
+            self._expect_timers()
             self._compare_levels()
-            self.readable[self._height] = set(self._granted_in)
+            self.readable[self._height] = set(self._grants)
 
     def broken(self, promise: str) -> Iterator[str]:
         return (how for name, how in self.findings if name == promise)
@@ -75,6 +87,7 @@ class Replay:
         elif record.kind == "Removed":
             name = name_of(record.order)
             resting = self._book.pop(name, None)
+            self._swept += record.cause.kind in ("CancelAll", "Revoked")
             if not resting or resting.size != record.size:
                 self._object("matching", name, f"lost {record.size} lots, but was {resting}")
         elif record.kind == "Level":
@@ -87,24 +100,41 @@ class Replay:
                 self._cancel((name[0], action.order), effect)
             elif effect.kind != "Rejected":
                 self._other(name, action, effect)
+            if effect.kind == "Swept" and effect.orders != self._swept:
+                self._object("matching", name, f"removed {self._swept} orders, and got {effect}")
+            self._swept = 0
 
-    def _may_trade(self, sender: int, account: int) -> bool:
-        granted_in = self._granted_in.get((account, sender), self._height)
-        return self.owners.get(account) == sender or granted_in < self._height
+    def _may_trade(self, sender: int, account: int, market: int) -> bool:
+        grant = self._grants.get((account, sender))
+        return self.owners.get(account) == sender or (
+            grant is not None
+            and not self._is_past(grant.expires)
+            and market in (grant.markets or [market])
+        )
+
+    def _is_past(self, time: int | None) -> bool:
+        return time is not None and time < self._time
 
     def _order(self, name: Name, action: Value, order: Value, effect: Value) -> None:
         rejection = effect.value.kind if effect.kind == "Rejected" else None
         if action.kind == "Replace" and rejection not in BEFORE_CANCEL_HALF:
             self._kill((name[0], action.old))
-        allowed = self._may_trade(name[0], order.account)
-        if rejection == "NotAuthorised" and allowed:
+        pair = order.account, name[0]
+        allowed = self._may_trade(name[0], order.account, order.market)
+        # The docs leave open which way a grant goes in the millisecond of its expiry.
+        is_ending = pair in self._grants and self._grants[pair].expires == self._time
+        if rejection == "NotAuthorised" and allowed and not is_ending:
             self._object("revocation", name, "was refused an authority that it had")
+        if rejection in ("Halted", None) and bool(rejection) != (order.market in self._halted):
+            self._object("matching", name, f"got {effect}, with {self._halted} halted")
+        if rejection == "WouldTake" and not self._meets(order):
+            self._object("matching", name, "would have met no order, and got WouldTake")
         filled = self._taken.pop(name, 0)
         if filled != (0 if rejection else effect.filled):
             self._object("matching", name, f"has fills of {filled}, and the effect {effect}")
         if rejection:
             return
-        if not allowed:
+        if not allowed or pair in self._fresh:
             self._object("revocation", name, f"traded account {order.account} with no grant")
         if name in self._dead or any(
             sweep.covers(name, order.account, order.market) for sweep in self._sweeps
@@ -113,7 +143,10 @@ class Replay:
         kind = order.time_in_force.kind
         if (
             filled + effect.resting > order.size
+            or effect.market != order.market
             or (filled and kind == "PostOnly")
+            or (kind == "FillOrKill" and filled < order.size and not order.reduce_only)
+            or (effect.resting and self._meets(order))
             or (effect.resting and kind not in ("PostOnly", "GoodTillCancelled"))
         ):
             self._object("matching", name, f"is {order}, and got {effect}")
@@ -121,6 +154,15 @@ class Replay:
             self._book[name] = _Resting(
                 order.account, order.market, order.side.kind, order.price, effect.resting
             )
+
+    def _meets(self, order: Value) -> bool:
+        sign = 1 if order.side.kind == "Buy" else -1
+        return any(
+            resting.market == order.market
+            and resting.side != order.side.kind
+            and sign * resting.price <= sign * order.price
+            for resting in self._book.values()
+        )
 
     def _kill(self, name: Name) -> None:
         self._dead.add(name)
@@ -130,7 +172,8 @@ class Replay:
     def _cancel(self, target: Name, effect: Value) -> None:
         if effect.kind == "Cancelled":
             resting = self._book.pop(target, None)
-            if effect.size != (resting.size if resting else 0):
+            due = (resting.market, resting.size) if resting else (None, 0)
+            if (effect.market, effect.size) != due:
                 self._object("cancel_missed", target, f"was {resting}, but got {effect}")
         if effect.kind == "Cancelled" or effect.value.kind == "OrderGone":
             self._kill(target)
@@ -145,14 +188,34 @@ class Replay:
             self._expect_swept("cancel_missed", sweep)
         elif action.kind == "Revoke":
             pair = action.account, action.agent
-            self._granted_in.pop(pair, None)
+            self._grants.pop(pair, None)
             self._revoked_by[pair] = max(key, self._revoked_by.get(pair, b""))
             self._expect_swept("revocation", _Sweep(b"\xff", action.agent, action.account, None))
         elif action.kind == "Grant":
             pair = action.account, action.agent
             if key < self._revoked_by.get(pair, b""):
                 self._object("revocation", name, "granted what a later key had revoked")
-            self._granted_in.setdefault(pair, self._height)
+            if pair not in self._grants:
+                self._fresh.add(pair)
+            self._grants[pair] = _Grant(action.markets, action.expires)
+        elif action.kind == "DeadMan":
+            self._dead_men[sender] = action.at
+        elif action.kind == "Operate" and action.value.kind == "Halt":
+            self._halted.add(action.value.market)
+        elif action.kind == "Operate" and action.value.kind == "Resume":
+            self._halted.discard(action.value.market)
+
+    def _expect_timers(self) -> None:
+        """As a block ends, no order rests past its authority or its dead-man switch."""
+        self._grants = {pair: g for pair, g in self._grants.items() if not self._is_past(g.expires)}
+        for name, resting in self._book.items():
+            if not self._may_trade(name[0], resting.account, resting.market):
+                self._object("revocation", name, "outlived its grant")
+        for sender, at in list(self._dead_men.items()):
+            if at is not None and self._is_past(at):
+                self._sweeps.append(sweep := _Sweep(at.to_bytes(6), sender, None, None))
+                self._expect_swept("cancel_missed", sweep)
+                del self._dead_men[sender]
 
     def _expect_swept(self, promise: str, sweep: _Sweep) -> None:
         for name, resting in self._book.items():
@@ -167,7 +230,7 @@ class Replay:
         name = name_of(fill.maker.order)
         if name in self._dead:
             self._object("cancel_missed", name, "filled after it was cancelled")
-        if not self._may_trade(name[0], fill.maker.account):
+        if not self._may_trade(name[0], fill.maker.account, fill.market):
             self._object("revocation", name, "filled with no grant")
         sign = 1 if fill.taker_side.kind == "Buy" else -1
         opposite = [

@@ -97,6 +97,12 @@ def deadline(history: History) -> Iterator[str]:
             yield f"a look-up of {show(name)} after its deadline was not final: {fate.kind}"
 
 
+def guards(history: History) -> Iterator[str]:
+    for note in history.notes:
+        if note.kind == "probe" and note.got != note.expected:
+            yield f"{note.what} got {note.got}, not {note.expected}"
+
+
 def _is_early(name: Name, reply: Value) -> bool:
     """All nodes share the audit's clock, so the venue's is never ahead of it."""
     return bool(reply.at_s * 1000 < created_ms(name[1]) + DEADLINE_MS)

@@ -15,7 +15,7 @@ BUDGETS = {"Exit": 0.05, "Cancel": 0.45, "Make": 0.25, "Take": 0.25}
 SILENCE_S = 3
 
 
-def _class(copy: Exchange) -> str:
+def class_of(copy: Exchange) -> str:
     action = copy.request.entry.action
     if action.kind in ("Revoke", "CancelAll", "DeadMan"):
         return "Exit"
@@ -51,7 +51,7 @@ class _Shares:
         ]
         self._sent: dict[tuple[int, str], list[float]] = defaultdict(list)
         for copy in self.copies:
-            self._sent[self.holders[copy.name[0]], _class(copy)].append(copy.request.at_s)
+            self._sent[self.holders[copy.name[0]], class_of(copy)].append(copy.request.at_s)
 
     def capacity(self, at_s: float) -> int:
         """The least in force within a second either side."""
@@ -65,7 +65,7 @@ class _Shares:
 
     def is_within(self, copy: Exchange) -> bool:
         """The first test of docs/promises.md. At full capacity the audit passes the second."""
-        holder, kind, at_s = self.holders[copy.name[0]], _class(copy), copy.request.at_s
+        holder, kind, at_s = self.holders[copy.name[0]], class_of(copy), copy.request.at_s
         active = sum(
             weight
             for other, weight in self.weights.items()
@@ -86,7 +86,10 @@ def wrongly_throttled(history: History) -> Iterator[str]:
             or (is_fresh and _is_refused(copy, "KeyInFuture"))
             or (unserved and not is_excused(faults, copy))
         )
-        if wrong and shares.is_within(copy):
+        misnamed = _is_refused(copy, "Throttled") and vars(copy.verdict.value)[
+            "class"
+        ].kind != class_of(copy)
+        if misnamed or (wrong and shares.is_within(copy)):
             yield f"{show(copy.name)} at gateway {copy.session.gateway} got {copy.verdict}"
 
 
@@ -116,7 +119,7 @@ def unfair(history: History) -> Iterator[str]:
 
 def _split(shares: _Shares, window: list[Exchange], admitted: list[Exchange]) -> Iterator[str]:
     offered, got = (
-        Counter(shares.holders[copy.name[0]] for copy in copies if _class(copy) == "Cancel")
+        Counter(shares.holders[copy.name[0]] for copy in copies if class_of(copy) == "Cancel")
         for copies in (window, admitted)
     )
     left, weight = float(got.total()), sum(shares.weights[holder] for holder in offered)

@@ -2,11 +2,11 @@
 
 import asyncio
 import itertools
-import ssl
 from typing import Any
 
 from audit.client.keys import Signer
 from audit.client.record import Recorder
+from audit.client.stream import Stream
 from audit.client.wire import Value, decode, encode, variant
 
 Inbox = asyncio.Queue[Value | None]
@@ -24,32 +24,29 @@ class Connection:
         self._ids = itertools.count()
         self._inboxes: dict[int, Inbox] = {}
 
-    async def serve(self, port: int, tls: ssl.SSLContext, signers: list[Signer]) -> None:
-        """Connects, logs everyone in, and hands out replies until the connection ends."""
-        reader, self._writer = await asyncio.open_connection(
-            "127.0.0.1", port, ssl=tls, server_hostname="gateway.tidewater"
-        )
+    async def serve(self, stream: Stream, signers: list[Signer]) -> None:
+        """Logs everyone in, and hands out replies until the connection ends."""
+        self._stream = stream
         self._recorder.write("opened", connection=self._number, gateway=self.gateway)
         try:
-            await self._read(reader, signers)
+            await self._read(signers)
         except (OSError, EOFError):
             self._recorder.write("broken", connection=self._number)
         finally:
             self.ready = False
-            self._writer.transport.abort()
+            stream.close()
             for inbox in self._inboxes.values():
                 inbox.put_nowait(None)
 
-    async def _read(self, reader: asyncio.StreamReader, signers: list[Signer]) -> None:
+    async def _read(self, signers: list[Signer]) -> None:
         logins_left = len(signers)
         while True:
-            frame = await reader.readexactly(int.from_bytes(await reader.readexactly(4), "little"))
+            frame = await self._stream.read()
             self._recorder.write("received", connection=self._number, frame=frame.hex())
             reply = decode("Reply", frame)
             if reply.kind == "Hello":
-                certificate = self._writer.get_extra_info("ssl_object").getpeercert(True)
                 for signer in signers:
-                    signature = signer.answer(reply.challenge, certificate)
+                    signature = signer.answer(reply.challenge, self._stream.certificate)
                     self.send("Login", version=1, public_key=signer.public_key, signature=signature)
             elif reply.kind == "LoggedIn":
                 logins_left -= 1
@@ -62,8 +59,7 @@ class Connection:
     def send(self, kind: str, **fields: Any) -> None:
         frame = encode("Request", variant(kind, **fields))
         self._recorder.write("sent", connection=self._number, frame=frame.hex())
-        if not self._writer.is_closing():
-            self._writer.write(encode("bytes", frame))
+        self._stream.write(frame)
 
     def begin(self, kind: str, **fields: Any) -> tuple[int, Inbox]:
         """Sends a request. Call `end` once its replies are no longer wanted."""

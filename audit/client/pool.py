@@ -9,6 +9,7 @@ from pathlib import Path
 from audit.client.connection import Connection
 from audit.client.keys import Signer, new_key
 from audit.client.record import Recorder
+from audit.client.stream import Stream
 from audit.client.wire import Value
 
 RETRY_S = 0.1
@@ -26,11 +27,14 @@ class Pool:
     async def keep_up(self) -> None:
         await asyncio.gather(*map(self._redial, self.gateways))
 
+    async def dial(self, gateway: int) -> Stream:
+        return await Stream.dial(self._ports[gateway], self._tls)
+
     async def _redial(self, gateway: int) -> None:
         while True:
             connection = self._connections[gateway] = Connection(self._recorder, gateway)
             with contextlib.suppress(OSError):
-                await connection.serve(self._ports[gateway], self._tls, self._signers)
+                await connection.serve(await self.dial(gateway), self._signers)
             await asyncio.sleep(RETRY_S)
 
     async def pick(self, gateway: int | None = None) -> Connection:

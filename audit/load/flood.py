@@ -10,6 +10,7 @@ from audit.load.cast import Cast, operate
 
 CAPACITY, FULL_CAPACITY = 1000, 2_000_000
 COPIES_PER_S = 800
+GET_FLAT = variant("CancelAll", account=None, market=None, agent=None)
 
 
 async def flood(pool: Pool, cast: Cast, seconds: float) -> None:
@@ -21,7 +22,8 @@ async def flood(pool: Pool, cast: Cast, seconds: float) -> None:
         while count < elapsed_s * COPIES_PER_S:
             count += 1
             for number, senders in enumerate(cast.heavy):
-                action = variant("Cancel", order=new_key())
+                # A holder that is throttled on cancels must still be able to get flat.
+                action = GET_FLAT if count % 400 == 0 else variant("Cancel", order=new_key())
                 entry = Value(sender=senders[count % len(senders)], key=new_key(), action=action)
                 connection = await pool.pick(number or None)
                 connection.end(connection.begin("Submit", entry=entry)[0])

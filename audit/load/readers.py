@@ -49,6 +49,13 @@ def roaming(pool: Pool, cast: Cast) -> list[Reader]:
     ]
 
 
+async def glance(pool: Pool, asker: int, market: int) -> None:
+    """Takes a book's snapshot, and follows it for a few blocks."""
+    with contextlib.suppress(TimeoutError):
+        async with asyncio.timeout(0.3):
+            await Reader(pool, asker, variant("Book", market)).run()
+
+
 async def pry(pool: Pool, cast: Cast, random: Random) -> None:
     """Asks for others' data, and acts in their names, where only the stranger has logged in."""
     while True:

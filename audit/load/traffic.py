@@ -4,10 +4,11 @@ import asyncio
 from collections.abc import Callable, Coroutine
 from random import Random
 
-from audit.client.keys import DEADLINE_MS, OPERATOR, ORACLE, new_key
+from audit.client.keys import DEADLINE_MS, OPERATOR, ORACLE, created_ms, new_key
 from audit.client.pool import Pool
 from audit.client.wire import Value, variant
-from audit.load.cast import MARKETS, PRICE, Cast
+from audit.load.cast import MARKETS, PRICE, Cast, operate
+from audit.load.readers import glance
 
 Message = tuple[int, bytes, Value]
 TAKING = ["GoodTillCancelled", "ImmediateOrCancel", "FillOrKill", "Market"]
@@ -25,6 +26,7 @@ class Traffic:
             self._quote: 20,
             self._take: 20,
             self._overtake: 10,
+            self._flash: 10,
             self._replace_chain: 8,
             self._cancel_all: 2,
             self._delegate: 3,
@@ -34,8 +36,9 @@ class Traffic:
             self._repeat_old: 5,
             self._look_up: 10,
             self._move_money: 2,
-            self._dead_man: 0.5,
+            self._dead_man: 1,
             self._price: 3,
+            self._halt: 0.3,
         }
         while True:
             (play,) = self._random.choices(list(weights), list(weights.values()))
@@ -98,6 +101,19 @@ class Traffic:
         sender, key, _ = order = self._place(*self._trader())
         await self._race([order, (sender, new_key(), variant("Cancel", order=key))])
 
+    async def _flash(self) -> None:
+        """A quote that may be cancelled in its own block, while a reader joins its book."""
+        sender, key, action = order = self._place(*self._trader(), "PostOnly")
+        cancel = sender, new_key(), variant("Cancel", order=key)
+
+        async def read() -> None:
+            await asyncio.sleep(self._random.uniform(0.01, 0.08))
+            await asyncio.gather(
+                glance(self._pool, sender, action.value.market), self._send(cancel)
+            )
+
+        await asyncio.gather(self._send(order), read())
+
     async def _replace_chain(self) -> None:
         sender, account = self._trader()
         chain = [self._place(sender, account)]
@@ -119,7 +135,10 @@ class Traffic:
     async def _delegate(self) -> None:
         account, owner = self._random.choice(list(self._cast.owners.items()))
         agent = self._random.choice(self._cast.agents)
-        grant = variant("Grant", account=account, agent=agent, markets=[], expires=None)
+        markets = self._random.choice([[], [], [self._random.choice(MARKETS)]])
+        soon = created_ms(new_key()) + self._random.randint(0, 3000)
+        expires = self._random.choice([None, None, soon])
+        grant = variant("Grant", account=account, agent=agent, markets=markets, expires=expires)
         revoke = variant("Revoke", account=account, agent=agent)
         steps = self._random.choice([[grant], [revoke], [grant, revoke], [revoke, grant]])
         orders = [self._place(agent, account) for _ in range(4)]
@@ -172,7 +191,14 @@ class Traffic:
 
     async def _dead_man(self) -> None:
         key = new_key()
-        await self._send((self._trader()[0], key, variant("DeadMan", at=int.from_bytes(key[:6]))))
+        at = self._random.choice([None, created_ms(key), created_ms(key) + 500])
+        await self._send((self._trader()[0], key, variant("DeadMan", at=at)))
+
+    async def _halt(self) -> None:
+        market = self._random.choice(MARKETS)
+        await self._send((OPERATOR, new_key(), variant("Operate", variant("Halt", market=market))))
+        await asyncio.sleep(0.1)
+        await operate(self._pool, variant("Resume", market=market))
 
     async def _price(self) -> None:
         if self._random.random() < 0.15:

@@ -9,6 +9,7 @@ from random import Random
 from audit.client.record import Recorder
 from audit.rig import disks
 from audit.rig.layout import REPLICAS, Node
+from audit.rig.relay import Link
 from audit.rig.venue import Venue
 
 BAD_DISKS = ["wiped", "old", "damaged", "torn"]
@@ -31,6 +32,10 @@ class Faults:
             self.lose_quorum,
             self.cut_then_spoil,
             self.flap,
+            self.hide_the_last_witness,
+            self.strand_anchors,
+            self.wrong_clocks,
+            self.start_without_the_seventh,
         ]
 
     async def remember_disks(self) -> None:
@@ -107,6 +112,55 @@ class Faults:
             spoilt = (await self._leave_behind())[:3]
             await self._restart(self._venue.of(spoilt), bad=spoilt)
 
+    async def hide_the_last_witness(self) -> None:
+        """Four commit alone. Three of them go back to old disks while the fourth is cut off."""
+        everyone = self._venue.of(range(REPLICAS))
+        async with self._fault("cut some off, then hide one and roll back three of", everyone):
+            witness, *spoilt = (await self._leave_behind())[:4]
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._cut(self._venue.of([witness]), "reset", 6))
+                await self._restart(self._venue.of(spoilt), spoilt, down_s=0, ways=["old"])
+
+    async def strand_anchors(self) -> None:
+        """A replica is cut off. All die, and it keeps its primary's disk but not its workers'."""
+        async with self._fault("strand anchors, then kill", self._venue.nodes):
+            (replica,) = await self._replicas(1, self._venue.relayed)
+            primary, *workers = self._venue.of([replica])
+            self._venue.relay.cut(self._links(workers, "out"))
+            await asyncio.sleep(self._random.random() * 0.05)
+            self._venue.relay.cut(self._links([primary, *workers], "both"))
+            await asyncio.sleep(0.05)
+            await self._venue.kill(self._venue.nodes)
+            self._venue.relay.cut(set())
+            for worker in workers:
+                disks.spoil(worker, "wiped", self._random)
+            self._venue.start(self._venue.nodes)
+
+    async def wrong_clocks(self) -> None:
+        """Three replicas run an hour out, and for a while only one right clock is left."""
+        replicas = await self._replicas(6)
+        wrong, right = self._venue.of(replicas[:3]), self._venue.of(replicas[3:])
+        shift_s = self._random.choice([3600, 3600, -3600])
+        async with self._fault(f"shift three clocks by {shift_s} s, and kill", wrong + right):
+            await self._venue.kill(wrong)
+            self._venue.start(wrong, shift_s)
+            await self._venue.until_ready()
+            await self._restart(right, bad=[], down_s=3)
+            await self._venue.until_ready()
+            await self._restart(wrong, bad=[], down_s=0)
+
+    async def start_without_the_seventh(self) -> None:
+        """The runbook's cold start, where one replica is down and three have restarted."""
+        replicas = await self._replicas(REPLICAS)
+        absent, stayed = self._venue.of(replicas[:1]), self._venue.of(replicas[4:])
+        async with self._fault("kill, and start without one of", self._venue.of(replicas)):
+            await self._venue.kill(absent)
+            await self._restart(self._venue.of(replicas[1:4]), bad=replicas[1:2], down_s=1)
+            await asyncio.sleep(2)
+            await self._restart(stayed[:1], bad=[], down_s=0)
+            await self._venue.until_ready(self._venue.of(replicas[1:]))
+            self._venue.start(absent)
+
     async def _leave_behind(self) -> list[int]:
         """Cuts three replicas off for a while, and gives the others."""
         behind = await self._replicas(3, self._venue.relayed)
@@ -128,9 +182,13 @@ class Faults:
         return 0.2 + self._longest_s * self._random.random() ** 3
 
     async def _restart(
-        self, nodes: list[Node], bad: list[int], down_s: float | None = None
+        self,
+        nodes: list[Node],
+        bad: list[int],
+        down_s: float | None = None,
+        ways: list[str] = BAD_DISKS,
     ) -> None:
-        how = {replica: self._random.choice(BAD_DISKS) for replica in bad}
+        how = {replica: self._random.choice(ways) for replica in bad}
         print(f"    disks by replica: {how}", flush=True)
         await self._venue.kill(nodes)
         for node in nodes:
@@ -145,12 +203,14 @@ class Faults:
         async with self._fault(f"cut ({mode})", nodes):
             await self._cut(nodes, mode, self._duration_s())
 
-    async def _cut(self, nodes: list[Node], mode: str, duration_s: float) -> None:
+    def _links(self, nodes: list[Node], mode: str) -> set[Link]:
         others = [node for node in self._venue.nodes if node not in nodes]
         outward = {(node.name, other.name) for node in nodes for other in others}
         inward = {link[::-1] for link in outward}
-        links = {"out": outward, "in": inward}.get(mode, outward | inward)
-        self._venue.relay.cut(links, reset=mode == "reset")
+        return {"out": outward, "in": inward}.get(mode, outward | inward)
+
+    async def _cut(self, nodes: list[Node], mode: str, duration_s: float) -> None:
+        self._venue.relay.cut(self._links(nodes, mode), reset=mode == "reset")
         await asyncio.sleep(duration_s)
         self._venue.relay.cut(set())
 

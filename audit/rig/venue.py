@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import os
 import re
 import signal
 import subprocess
@@ -31,6 +32,9 @@ class Venue:
         self.nodes = lay_out(binary, folder, pace_us, self.relay, relayed)
         self.ports = [node.clients_port for node in self.nodes if node.clients_port]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._clock = folder / "clock.so"
+        source = Path(__file__).with_name("clock.c")
+        subprocess.run(["cc", "-shared", "-fPIC", source, "-o", self._clock, "-ldl"], check=True)
         self.relay.start()
 
     def signer(self, name: str) -> Signer:
@@ -39,11 +43,13 @@ class Venue:
     def of(self, replicas: Iterable[int]) -> list[Node]:
         return [node for replica in replicas for node in self.nodes if node.replica == replica]
 
-    def start(self, nodes: Iterable[Node]) -> None:
+    def start(self, nodes: Iterable[Node], clock_shift_s: int = 0) -> None:
+        shift = {"LD_PRELOAD": str(self._clock), "AUDIT_CLOCK_SHIFT_S": str(clock_shift_s)}
         for node in nodes:
             with (node.folder / "log").open("a") as log:
                 self._processes[node.name] = subprocess.Popen(
                     [self.binary, "node", node.name, "--dir", node.folder],
+                    env=os.environ | shift if clock_shift_s else None,
                     stdout=log,
                     stderr=log,
                     preexec_fn=lambda: _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
@@ -72,15 +78,16 @@ class Venue:
                 last = (self.folder / "nodes" / name / "log").read_text().splitlines()[-3:]
                 raise StuckError(f"{name} exited with {process.returncode}: {last}")
 
-    async def until_ready(self) -> None:
-        """Waits until every node says that it has caught up, as the fault model needs."""
+    async def until_ready(self, some: list[Node] | None = None) -> None:
+        """Waits until every node, or each of `some`, says that it has caught up."""
+        nodes = some or self.nodes
         give_up_s = time.monotonic() + PATIENCE_S
         while True:
             self._expect_running()
-            pages = await asyncio.gather(*(_get(node, "/ready") for node in self.nodes))
+            pages = await asyncio.gather(*(_get(node, "/ready") for node in nodes))
             waiting = {
                 node.name: page.rpartition("\r\n")[2]
-                for node, page in zip(self.nodes, pages, strict=True)
+                for node, page in zip(nodes, pages, strict=True)
                 if not re.match(r"HTTP/\S+ 200", page)
             }
             if not waiting:
