@@ -32,8 +32,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
     start_logging();
     memory::keep_freed_memory();
-    // A reserve is of no use where the pace is already as long as the stall that it saves.
-    if cluster.pace_us <= 3 * ClusterFile::default_pace_us() {
+    // On one machine a long pace means few cores, and thirty reserves would cost more than their stalls.
+    let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };
+    if cluster.pace_us <= longest_pace_us {
         match args.name.0 {
             NodeId::Worker(..) => memory::reserve(104, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
