@@ -33,7 +33,7 @@ fn a_flood_is_shared_equally() {
     check_everywhere(150_000, &with_bystanders([makers]), 4_500, |record| {
         assert!(!record.steady_overload(Class::Cancel).is_empty());
         assert!(!record.steady_overload(Class::Make).is_empty());
-        assert!(record.shed * 2 > record.throttled(), "{} of {}", record.shed, record.throttled());
+        assert!(record.shed * 10 > record.throttled() * 6, "{} of {}", record.shed, record.throttled());
     });
 }
 
