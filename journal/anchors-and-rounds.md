@@ -57,11 +57,18 @@ It also halves the replies in a burst of cancels.
 
 ## Cancels at the commit, orders at the seal
 
-I did not build answering cancels at the seal. The same runs show its price, since orders are answered
-there: about 25 ms more at the median, and 45 ms at p99, of which about 10 ms is the hold below.
+Both alternatives were built later, and each ran once beside the usual build: the first 10 s of `signal-burst`,
+on one 32-core virtual machine. Quiet senders, p50 / p99 in ms:
 
-Holding orders until the farthest region's cancels are in costs takers in region 0 about 14 ms. The
-lock-step build has no such hold, and had 1 to 4 stale fills in each `calm` run, where this had none.
+| design | cancels in the burst | orders | stale fills with a head start of 0, 2, 5 ms |
+|---|---|---|---|
+| Cancels answered at the seal (6902996) | 47.4 / 74.9 | 49.5 / 70.7 | 0, 0, 0 |
+| At each commit, the run before | 28.7 / 37.2 | 48.6 / 68.0 | 0, 0, 0 |
+| Orders named without waiting for earlier cancels (11bdcdd) | 28.7 / 37.2 | 40.3 / 55.7 | 37, 23, 7 |
+| With the wait, a neighbouring run | 29.5 / 38.0 | 46.9 / 65.4 | 0, 0, 0 |
+
+Answering at the seal doubles the number that matters and gains nothing. The hold costs every order 7 ms at the
+median and 10 at p99. It stays: a maker whose cancel was sent first should not be hit.
 
 ## Guessed wrong
 

@@ -48,3 +48,9 @@ cores on page faults in a burst, and executors outran a reserve of one chunk and
 | 90 MB ahead for executors; a fixed reserve for workers, with small pages beyond it (ecd13de) | 14 to 35, 4 to 9 | 1,130 MB |
 
 The last stays. Other work shared the machine in all of these runs. The reserves are on at a pace of 3 ms or less.
+
+## Holes, and when to refill
+
+The reserve still missed chunks that the heap had jumped over, and each such page stopped a gateway for 10 ms
+([the-tail-in-the-burst.md](the-tail-in-the-burst.md)). Commit ff04468 fills the gaps. The touching itself took two
+cores in a burst, so since 42bf3e3 all but the next chunk waits half a second.
