@@ -1,4 +1,8 @@
-# An independent review
+# Independent reviews
+
+There have been two. [Left as it is](#left-as-it-is) lists what is open after both.
+
+## The first review
 
 A read of the code by a model that had written none of it: ordering, workers and the log against the fault
 model; one cancel and one order from socket to outcome; what the code assumes of the kernel and of its
@@ -9,7 +13,7 @@ It found no way to lose an acknowledged message, fork the chain, run a key twice
 run, or call a key that ran "never ran". That is the result of reading, and proves less than the
 simulator does.
 
-## Fixed
+### Fixed
 
 | finding | what was done | test |
 |---|---|---|
@@ -32,21 +36,87 @@ Seven more were fixed later. [logins.md](logins.md) has callers that never log i
 minting without proof, and [feeds-and-queries.md](feeds-and-queries.md) fairness between holders. Both ports
 now end with `close_notify`, an oversized WebSocket message gets its goodbye, and latency is a histogram.
 
-## Left as it is
-
-- **The venue's clock never goes back.** If most of the clocks that a leader hears are once far ahead, it
-  stands still until real time catches up. Meanwhile no key retires, so memory grows with every message,
-  and no dead-man switch, grant or oracle price expires. Three wrong clocks are enough when only four
-  replicas have been heard from. Capping each step would also slow the clock after a real outage.
-- **Retries of keys that have run use no share**, by design, and cost a look-up each. A client that sends
-  them faster than a gateway's 512,000 look-ups a second fills its table as old keys could.
-- **The engine keeps a row for each account, sender and market that ever met in an order**, until it
-  restarts. An owner with 100,000 minted keys can make that about a gigabyte for each of its accounts.
-
-## Design
+### Design
 
 No source file was over 400 lines. A search for repeated code found 56 pairs of places. Of the first 40,
 most only share a shape, and the rest are test fixtures, lists of fields, and the JSON types that mirror
 the wire types so that the two can change apart. A search by name found no unused public function. The
 hand-written parts that a library might replace were kept: the engine's hash index never pauses to grow,
 the TLS stream serves a loop with no async runtime, and the log runs on a disk that the simulator can crash.
+
+## The second review
+
+Another model that had written none of the code read what changed after `395980d`: the recovery rules, held
+orders, bans and retries, hedges, the shadow executor, logins, the log, and the changes to tests, workloads, the
+checker and the load generator. It ran unit tests only, and timed nothing. It found no way to break a safety
+promise. These looked the most likely, and hold:
+
+| suspicion | why it holds |
+|---|---|
+| A good replica takes back a vote, since a restarted worker has reported only some lanes | The first receipts on a link cover every lane, and a worker that has sent none is not judged |
+| A held order outlives a revocation or a cancel-all in its block | Every way off the book releases it, and it then meets all checks again |
+| A book's snapshot shows a held order that no update ever removes | A block lists every level that was touched, changed or not |
+| Dropping idle rows changes a replica's blocks | Sweeps sort their stakes, and the heaps' ranks are unique |
+| A ban refuses a copy that is within its share, or one that may run | It counts from when its cause was sent and ends before the floor test could pass. A copy in doubt is never refused |
+| Removing a short segment leaves a gap that reads as damage | A restart walks back from the newest segment, and treats what lies beyond a gap as spare |
+
+### Fixed
+
+| finding | what was done | test |
+|---|---|---|
+| Four formats changed their layout and kept version 1 | See the next table | `a_log_of_another_version_is_refused_and_kept` |
+| A mint with a bad proof built its own refusal, and was missing from the gateway's counts | One function refuses arriving copies | `a_key_is_minted_only_with_its_own_consent_to_that_minter` |
+| One file of 473 lines held both sides of the gateway. A record's tag was defined twice | Split by side; defined once | |
+| The limits on readers in `docs/storage.md` were still by gateway | Rewritten | |
+
+A search for repeated code found seven new pairs, which only share a shape.
+
+| format | changed after `395980d` | version |
+|---|---|---|
+| Log | A primary's records list lanes taken on trust. A mint in a batch has a proof | 2, raised by this review |
+| History table | Effects name their market, and mints have a proof | 2, raised by this review |
+| Bench history | The same | 2, raised by this review |
+| Links between nodes | New messages, and new fields | 2, raised by this review |
+| The engine's state in a snapshot | Effects, and the state hash | 2, raised with the change |
+| The snapshot file around it, the cluster file, the host list, the bench roster | No | 1 |
+| The client protocol | Logins, mints and effects | Still 1. Nothing was released, and an older client cannot log in, so it misreads nothing |
+
+### Changes to tests
+
+The rule is that no fault test is loosened, and that a wrong test is replaced only by one as strict. No standard,
+fault or cheat workload changed.
+
+| change | verdict |
+|---|---|
+| `9d55369`: a copy counts as admitted if a look-up found that it ran | Right. It is stricter on shares and on the 110% bound. It eases the 90% bound, but only by messages that did run |
+| `c31d3db`: the soak cancels more and places less | Accepted. The soak has no faults, and keeps its seed, rate and length. Its load is somewhat lighter, so its figures do not compare with those of `calm` |
+| `e5b6894`: the simulator restarts a primary when six wait for a destroyed seventh | Less is demanded, rightly. Starting unasked was unsafe, as the model check and a planted bug show, and the promises allow waiting. It acts only after healing, on a status that asks for it |
+| `e5b6894`: three more ambushes | Stricter, but it changes what old seeds do, so only a new sweep shows that their failures are gone |
+| `5c0b098`: old keys are sent again only after a block from after the leap | Right. The checker took the intended expiry for a fault. The run must now also make that block |
+| `b71f34d`: gateways must shed half of a flood, not four fifths | Loosened, to mend fairness. They shed 65%, so the bound is now three fifths |
+| `075e010`: an account rests 100,000 orders, not a million | A lower limit of the product, tested as exactly as before |
+| `e21ed20`: a mark waits 50 ms for unread input, not 20 | A changed constant, pinned as exactly as before |
+| `172510e`: not every follower falls back on an executor | A changed design. The bound on streams stands |
+| `6fe7da8`: the audit lets a book's snapshot show held orders | Wider there, but it now also checks the book after every update |
+| The rest | They follow new types and messages, or add cases |
+
+The load generator does not flatter latency, which still counts from due times. Reading for longer delays its own sends,
+and that is charged to the venue. It now takes a feed's height as a block that it has seen, which eases the client's count of
+`late` for subscribers, and is what the promise says.
+
+## Left as it is
+
+- **The venue's clock never goes back.** Three wrong clocks can no longer put it ahead, but four can, and it then
+  stands still until true time catches up. A leap that mends most clocks is also ignored while one in reach
+  keeps the old time. [ordering.md](../docs/ordering.md#the-venues-clock) has the rules.
+- **One client can make others' cancels wait between continents.** One duplicate makes a worker hold every key that is
+  over 10 ms old, for the next 10 s. A sender that is far away, or has a slow clock, so waits once for up to the
+  longest one-way delay, and may be filled meanwhile.
+- **Timers are not fair between holders.** One holder's 100,000 minted keys can set switches or grants that end
+  together, and so put off everyone else's by 25 blocks or more. A grant that waits is still in force.
+- **Sweeps in one block add up**, and nothing paces them. See [bounded-sweeps.md](bounded-sweeps.md).
+- **A retry of a key that ran can be throttled** during its sender's ban, if the key is no older than the one that began
+  the ban. A later retry gets the outcome.
+- **A mint meets admission only after its proof is checked.** It shares that queue with logins, so a flood of mints
+  from many connections slows logins, and its `arrived` height is taken after the wait.
+- **Senders that share a connection share its place in the queue.** One that is throttled puts the others last.
