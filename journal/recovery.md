@@ -29,8 +29,9 @@ demands that all replicas catch up and commit.
 | search | states | rule taken out, and the fork found |
 |---|---|---|
 | 3 replicas, three more terms | 339,740 | Electing any chain; counting a vote cast in a later term |
-| 3 replicas, a voter and the leader lose their disks | 2,539,480 | Trusting the disk |
-| 3 replicas, all restart, one bad disk | 380,830 | A cold start by a bare majority |
+| 3 replicas, a voter and the leader lose their disks | 1,969,450 | Trusting the disk |
+| 3 replicas, all restart, one bad disk | 251,262 | A cold start by a bare majority |
+| 3 replicas, one restarts, one gets an old disk or takes back a vote | 317,384 | Taking a replica out of reach for dead; believing an old standing |
 | 5 replicas, one restart, two that never hear of the new term | 88,819 | Counting a replaced incarnation's promise |
 
 Five replicas without those limits did not finish in a minute on 12 cores. The last fork needs five, and it
@@ -39,9 +40,7 @@ although the code has it.
 
 ## What went wrong
 
-- Three caught up, three restarted and one out of reach is ambiguous: if the seventh still runs, three bad
-  disks are allowed, and six are not enough. Waiting for ever would fail "a region and one more". The rule
-  counts disks that are known to be bad, and treats a replica out of reach as not running.
+- The first rule treated a replica out of reach as not running. That forks: see below.
 - The simulator's first 300 seeds found a deadlock in 15. A replica lacked batches that the others had
   pruned, so it could not vote, and its own base moved only on the word of caught-up peers, of which a cold
   start has none. Now any peer's snapshot counts, and a replica skips to a peer's base.
@@ -49,9 +48,61 @@ although the code has it.
   wiped during a power cut they refused 323,616 copies over three seconds. Executors now serve only once
   the start has ended.
 
-## Left
+## Six, with a seventh that is only cut off
 
-A restart replays up to 20 s of batches, which takes 1.1 to 1.3 s at 80,000 a second. The contract
-allows 1 s, so `fault-kill-all` fails `stalled`. More frequent snapshots might cure it, but an engine runs
-slower while one is being written, and a burst is then more likely to meet one. Touching memory in the background
-at a start did not cure it either: 1.3 and 1.6 s in one run, on a machine that was also running the audit.
+Three replicas may have bad disks while four run, and a replica that is cut off still runs. So let four commit while
+three are in the dark, roll three of the four back, and cut the fourth off. The six in reach started, and the chain
+forked, in 8 of the first 160 ambush seeds once I had added this one. The model had hidden it: it allowed a start by
+six only when it knew that few disks were bad, which no replica can know.
+
+The six see the same thing when a region and one more replica die and only the region returns.
+
+| option | why not |
+|---|---|
+| Keep starting, and narrow the fault model | The model is the contract, and it allows waiting |
+| Commit that a silent replica is out, so that it cannot be the fourth | It would then need four others to readmit it. A healed cut would no longer give back a quorum |
+| Take a refused connection as proof of death | A firewall can refuse too, and a dead machine refuses nothing |
+| Wait when the seventh could make four (chosen) | That one case now needs the seventh, or an operator |
+
+I built only the last. It has a catch of its own: a replica can promise as "recovering" and catch up afterwards, so
+that four run after all. Each supporter therefore repeats its standing before six start.
+
+## Anchors whose batches are lost
+
+Three seeds in 200,000 never ended their cold start. Two replicas had voted for an anchor, and both had then lost the
+worker's disk. An ambush for it stopped the venue in 10 of the same 160 seeds.
+
+My first idea was to let the leader drop a tail once every replica says that it lacks a batch. But those reports are
+made at different times, through two links each, and a batch can move between them. Each fix needed another round.
+The rule that I kept needs no new argument. A primary whose worker has lost what it vouched for is already a bad
+replica, and a bad replica may forget anything. It only has to know that it did vouch, since a vote may also rest on
+others' receipts. So the log lists the lanes that a vote took on trust, which is nearly always none.
+
+Seed 93695 on `6470438` looked the same and was not. Five replicas could have elected one of themselves. The two with
+the doomed tail took turns for 25 terms, because each could win a few milliseconds before any rival could, and a
+replica gave way only to rivals that could win already. A leader that has failed now always waits one turn.
+
+## The clock
+
+The median of the clocks *heard* is wrong when three of five are. The fourth highest is never ahead, but with four
+replicas up it is the lowest, and one clock that is behind would stop time. So the fourth highest and the fourth
+lowest only bound the clock, and it runs on by the monotonic clock between them. The ambush showed both failures of the
+old rule: 9 seeds leapt ahead and 4 stood still.
+
+## Restarting everything
+
+At 80,000 a second the first block came 1.1 to 1.6 s after every process was started again. In one run:
+
+| from the start | what | change |
+|---|---|---|
+| 0.2 to 0.6 s | The first promise waited for its log to write 8 MiB ahead | The log grows an empty file at first. The election now ends by 0.3 s |
+| 0.1 to 0.7 s | Loading a snapshot of 60 MB, half of it cache misses in putting orders back | They are indexed once, and prefetched |
+| up to 1.4 s | Primaries voted only once their executors had replayed, so the venue waited for the fourth | Safety needs only the disks. It now waits for the first |
+| throughout | With memory that the host had taken back, touching reserves took 61% of all CPU | Workers and gateways do it 3 s later |
+
+On `bcb734c`, `fault-kill-all` then passed in its one run, with the first block about 0.85 s after the start. Three wiped
+replicas had caught up 3.9 to 4.2 s after theirs. Returning clients also send all that they have saved up, and were `late`
+as they count it, so a new gateway holds its marks for 40 ms while a crowd logs in.
+
+I lost some time profiling a build without link-time optimisation, whose engine is much slower. More frequent
+snapshots would shorten the replay further, but an engine runs slower while one is written, so I left them at 20 s.

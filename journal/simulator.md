@@ -24,7 +24,7 @@ cut them from 16% of seeds to 10%. The tests' 300 seeds now take 15 s on four co
 | 1752 | A leader whose worker heard no peers kept leading, had no marks, and sealed blocks early: `late` |
 | 2054 | The leader's worker froze. The new leader waited out its patience again, and the gap was 261 ms |
 
-All six are fixed. Three findings are not:
+All six are fixed. Three findings were not, at first ([the first two since are](#one-mild-fault)):
 
 - **Faults on `global`.** 38 of about 120 seeds with one fault there broke `late` or `wrongly_throttled`, mostly
   just after the excused second. Tripling the seal's patience still failed 28 of those 38. Blocks of at least
@@ -96,8 +96,37 @@ All 89 service failures had one mild fault. I replayed the other two and read th
   with nothing committed. My guess is the endless cold start's cause without a cold start: the newest chain ends in
   an uncommitted anchor whose batches nobody has any more. I did not confirm it, and nothing fixes it.
 
-Both pass on `3285bd8`, which proves little, since changes to timing reshuffle the seeds.
+Both pass on `3285bd8`, which proves little, since changes to timing reshuffle the seeds. My guess about 93695 was
+half right: [recovery.md](recovery.md#anchors-whose-batches-are-lost) has its cause.
 
 The planted bugs needed upkeep. `receipt-before-sync` no longer applied. `rejoin-without-batches` was missed once
 workers withheld their own readiness (`738f554`), so it now removes that guard too, and seed 68 catches it. The
 other 13 were caught on `6470438`.
+
+## One mild fault
+
+Of the 3,000 mild seeds below 50,000, 19 broke a service promise: 16 on `global`, and 3 `stalled` elsewhere. Printing
+each seal with the marks that it waited for, beside each gateway's moves, showed these causes.
+
+| cause | change |
+|---|---|
+| A gateway took 600 ms after a new leader's start to leave a bad worker. Nobody waited for its lane, and five blocks were sealed | Blocks of 460 ms, for two blocks after a mark is lost. My earlier try at 88 ms was shorter than an ordinary block there |
+| A lane that lagged by 300 ms was too slow for the seal, and not slow enough for gateways to leave | The same, for as long as a late lane's mark moves |
+| A restarted worker wrote before its farthest link was up. Executors there fetched its batches, fell behind, and lost their gateways | It links first |
+| A leader whose worker heard no peers counted anchors to find that out, and wrote few. Its successor then began the open block anew: gaps of 279 to 342 ms | It goes by the clock, and the block runs on |
+| Gateways refused copies after 1.44 s without a block, though the promise allows a gap of 1.63 s | They wait 1.66 s |
+
+| version | failures among mild seeds on `global` |
+|---|---|
+| Before | 16 in seeds below 50,000, which hold about 170 |
+| Long blocks after any change of marks | 11 of 338 |
+| Workers link first, and the simulator's own fault below is fixed | 2 of 338 |
+| Long blocks only when a mark is lost | 0 of 364 |
+
+The simulator's fault: it leapt the clocks, waited a fixed time, and sent old keys again. With long blocks its clients
+had not yet seen the new time, so the checker took the expiries for the venue's. It now waits for that block.
+
+On `ca59981` no mild seed of 0 to 99,999 fails. Three ambushes make no progress: 19155, 28010 and 37716.
+
+`seal-without-marks` was missed on that commit: in the tests' few seeds that judge service, the shortest block alone kept
+the promise. Its patch now halves that timer too.
