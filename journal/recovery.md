@@ -97,12 +97,16 @@ At 80,000 a second the first block came 1.1 to 1.6 s after every process was sta
 |---|---|---|
 | 0.2 to 0.6 s | The first promise waited for its log to write 8 MiB ahead | The log grows an empty file at first. The election now ends by 0.3 s |
 | 0.1 to 0.7 s | Loading a snapshot of 60 MB, half of it cache misses in putting orders back | They are indexed once, and prefetched |
-| up to 1.4 s | Primaries voted only once their executors had replayed, so the venue waited for the fourth | Safety needs only the disks. It now waits for the first |
+| up to 1.4 s | Primaries voted only once their executors had replayed, so the venue waited for the fourth | Tried, and taken back: see below |
 | throughout | With memory that the host had taken back, touching reserves took 61% of all CPU | Workers and gateways do it 3 s later |
 
 On `bcb734c`, `fault-kill-all` then passed in its one run, with the first block about 0.85 s after the start. Three wiped
 replicas had caught up 3.9 to 4.2 s after theirs. Returning clients also send all that they have saved up, and were `late`
 as they count it, so a new gateway holds its marks for 40 ms while a crowd logs in.
+
+That run let a primary vote before its executor had replayed, which was wrong. A primary with an old disk can sit beside a
+worker that has dropped the batches which its old snapshot needs. Three seeds of 100,000 on `ca59981` then destroyed the other
+holders, and some nodes never recovered. The wait is back. To do without it, workers must report what they have dropped.
 
 I lost some time profiling a build without link-time optimisation, whose engine is much slower. More frequent
 snapshots would shorten the replay further, but an engine runs slower while one is written, so I left them at 20 s.

@@ -198,7 +198,7 @@ impl Primary {
 
     /// A replica counts again once the others have committed its new incarnation, and its disks hold
     /// all that was committed up to there: whatever an earlier incarnation vouched for is in that. Its
-    /// executor need not have run it yet, so a cold start waits for the first to finish, not the fourth.
+    /// executor must have run it, since workers may have dropped batches that an old snapshot needs.
     fn rejoin(&mut self) -> Result<(), Halt> {
         let view = &mut self.view;
         let committed = view.chain.committed();
@@ -216,6 +216,7 @@ impl Primary {
         if view.standing != Standing::Active
             && view.chain.synced().1 >= target.id
             && view.holdings.missing(target) == 0
+            && self.feed.executed() >= target.id.index
             && self.feed.snapshot() >= view.chain.base().id.index
         {
             view.standing = Standing::Active;
