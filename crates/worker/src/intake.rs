@@ -39,7 +39,7 @@ impl Intake {
             authors: LaneKind::ALL.map(author),
             // Shorter than the leader's patience with a lane, so one slow gateway does not cost the
             // others theirs.
-            marks: Marks::new(50_000 + layout.longest_round_trip_us() + 4 * layout.pace_us),
+            marks: Marks::new(70_000 + layout.longest_round_trip_us() + 4 * layout.pace_us),
             seen: Seen::new(incarnation.0),
             duplicates: 0,
             hedges: Hedges::new(layout, replica),
