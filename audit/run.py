@@ -36,7 +36,7 @@ class Plan:
 
 
 SHORT = Plan(20_000, 2, 60, 2, 1, 5, 1.5, 1)
-LONG = Plan(10_000, 7, 120, 8, 10, 21, 12, 2.5)
+LONG = Plan(10_000, 7, 120, 8, 10, 22, 12, 2.5)
 
 
 def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None:

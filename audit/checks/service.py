@@ -113,7 +113,8 @@ def unfair(history: History) -> Iterator[str]:
             window = [copy for copy in shares.copies if 0 <= copy.request.at_s - from_s < 2]
             admitted = [copy for copy in window if copy.verdict.kind == "Outcome"]
             if not 0.9 <= len(admitted) / (2 * capacity) <= 1.1:
-                yield f"{len(admitted)} were admitted in 2 s, at a capacity of {capacity}"
+                when = f"in the 2 s from {from_s - start_s:.1f} s into the flood"
+                yield f"{len(admitted)} were admitted {when}, at a capacity of {capacity}"
             yield from _split(shares, window, admitted)
 
 
@@ -140,7 +141,8 @@ def stalled(history: History) -> Iterator[str]:
         ]
         most_s = 1 if any(fault.touches_a_primary for fault in near) else 0.25
         if to_s - from_s > most_s and from_s > trading_s and all(f.leaves_a_quorum for f in near):
-            yield f"block {block.header.height} came after {to_s - from_s:.3f} s"
+            during = [f"{from_s - f.start_s:.2f} s into {f.what} {f.nodes}" for f in near]
+            yield f"block {block.header.height} came after {to_s - from_s:.3f} s, from {during}"
 
 
 def silent(history: History) -> Iterator[str]:

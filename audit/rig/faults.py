@@ -36,6 +36,7 @@ class Faults:
             self.strand_anchors,
             self.wrong_clocks,
             self.start_without_the_seventh,
+            self.cut_workers,
         ]
 
     async def remember_disks(self) -> None:
@@ -97,6 +98,11 @@ class Faults:
 
     async def cut_processes(self) -> None:
         await self._isolate(self._random.sample(self._venue.of(self._venue.relayed), 2))
+
+    async def cut_workers(self) -> None:
+        """One worker of each of two replicas. No primary fails, so blocks get no extra time."""
+        replicas = await self._replicas(2, self._venue.relayed)
+        await self._isolate([self._random.choice(self._venue.of([r])[1:]) for r in replicas])
 
     async def cut_then_kill_all(self) -> None:
         """Four commit alone. Then all die, and two of those four come back on bad disks."""
