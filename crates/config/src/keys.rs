@@ -1,6 +1,5 @@
 //! Senders' Ed25519 keys. A key file holds the 32-byte seed as 64 hex digits.
 
-use std::fs;
 use std::path::Path;
 
 use ed25519_dalek::Signer;
@@ -9,7 +8,7 @@ use hex::FromHex;
 use tidewater_types::client::mint_message;
 use tidewater_types::{Action, PublicKey, SenderId};
 
-use crate::{Error, durable};
+use crate::{Error, durable, read_text};
 
 pub fn generate() -> SigningKey {
     SigningKey::from_bytes(&rand::random())
@@ -32,7 +31,7 @@ pub fn parse_public(text: &str) -> Result<PublicKey, String> {
 }
 
 pub fn read(path: &Path) -> Result<SigningKey, Error> {
-    let text = fs::read_to_string(path).map_err(Error::at(path))?;
+    let text = read_text(path).map_err(Error::at(path))?;
     let seed = <[u8; 32]>::from_hex(text.trim_start_matches('\u{feff}').trim());
     let seed = seed.map_err(|_| Error::at(path)("a key file holds 64 hex digits"))?;
     Ok(SigningKey::from_bytes(&seed))

@@ -1,15 +1,11 @@
 //! Reads a TOML file so that every mistake is reported with its line and key.
 
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
 use serde::de::DeserializeOwned;
 use toml::de::{DeTable, DeValue};
 
-use crate::Error;
-
-const MAX_FILE_BYTES: u64 = 4 << 20;
+use crate::{Error, read_text};
 
 /// A value that has the right type and makes no sense. `key` is a path like `replica[2].region`.
 #[derive(Debug)]
@@ -31,7 +27,7 @@ pub fn read_toml<T: DeserializeOwned>(
     version: u32,
     check: impl FnOnce(&T) -> Result<(), Mistake>,
 ) -> Result<T, Error> {
-    let text = read_text(path)?;
+    let text = read_text(path).map_err(Error::at(path))?;
     let blame = |offset: usize, key: &str, problem: &str| Error::Line {
         path: path.to_owned(),
         line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),
@@ -64,17 +60,6 @@ pub fn read_toml<T: DeserializeOwned>(
         .map_err(|error| blame(start(error.inner()), &error.path().to_string(), error.inner().message()))?;
     check(&value).map_err(|mistake| blame(locate(&root, &mistake.key), &mistake.key, &mistake.problem))?;
     Ok(value)
-}
-
-fn read_text(path: &Path) -> Result<String, Error> {
-    let mut bytes = Vec::new();
-    File::open(path)
-        .and_then(|file| file.take(MAX_FILE_BYTES + 1).read_to_end(&mut bytes))
-        .map_err(Error::at(path))?;
-    if bytes.len() as u64 > MAX_FILE_BYTES {
-        return Err(Error::at(path)(format!("the file is over the limit of {MAX_FILE_BYTES} bytes")));
-    }
-    String::from_utf8(bytes).map_err(|_| Error::at(path)("a TOML file must be saved as UTF-8"))
 }
 
 /// The offset of the value at `key`, or of the nearest table around it.

@@ -160,6 +160,19 @@ fn files_saved_on_windows_read_the_same() {
 }
 
 #[test]
+fn utf_16_is_named_with_or_without_its_mark() {
+    let dir = tempdir().unwrap();
+    let path = dir.path().join("file");
+    for mark in ["", "\u{feff}"] {
+        let bytes: Vec<u8> = format!("{mark}{EXAMPLE}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+        fs::write(&path, bytes).unwrap();
+        for error in [HostList::load(&path).unwrap_err(), keys::read(&path).unwrap_err()] {
+            assert!(error.to_string().ends_with("must be saved as UTF-8"), "{error}");
+        }
+    }
+}
+
+#[test]
 fn a_pasted_character_and_a_missing_key_are_named() {
     let dir = tempdir().unwrap();
     let complaint = |good, bad| load_hosts(&dir, &EXAMPLE.replace(good, bad)).unwrap_err();

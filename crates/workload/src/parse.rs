@@ -18,7 +18,7 @@ const MOST_SKEW: f64 = 20.0;
 impl Workload {
     pub fn load(path: &Path) -> Result<Self> {
         let file = path.display().to_string();
-        match std::fs::read_to_string(path) {
+        match tidewater_config::read_text(path) {
             Ok(text) => Self::parse(&file, &text),
             Err(cause) => Err(Error::Unreadable { file, cause }),
         }
