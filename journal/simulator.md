@@ -129,4 +129,5 @@ had not yet seen the new time, so the checker took the expiries for the venue's.
 On `ca59981` no mild seed of 0 to 99,999 fails. Three ambushes make no progress: 19155, 28010 and 37716.
 
 `seal-without-marks` was missed on that commit: in the tests' few seeds that judge service, the shortest block alone kept
-the promise. Its patch now halves that timer too.
+the promise. For a while its patch halved that timer too. The patch is now as it was, and the tests run
+54 more mild seeds. With the bug planted on `b97b7d5`, seeds 953, 2203, 2453 and 2503 were `late`, and no other that judges service below 3,600.

@@ -23,9 +23,7 @@ mod story;
 mod witness;
 mod world;
 
-use std::ops::Range;
-use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::mpsc;
+use std::sync::{Mutex, mpsc};
 use std::thread;
 
 pub use outcome::{Coverage, Outcome};
@@ -36,13 +34,13 @@ type Random = rand_xoshiro::Xoshiro256PlusPlus;
 const MS: tidewater_types::Micros = 1000;
 
 /// Runs seeds on all cores, and gives each outcome to `report` until it returns `false`.
-pub fn run_many(seeds: Range<u64>, mut report: impl FnMut(Outcome) -> bool) {
-    let next = AtomicU64::new(seeds.start);
+pub fn run_many(seeds: impl Iterator<Item = u64> + Send, mut report: impl FnMut(Outcome) -> bool) {
+    let seeds = Mutex::new(seeds);
     let cores = thread::available_parallelism().map_or(1, usize::from);
     thread::scope(|scope| {
         let (sender, outcomes) = mpsc::sync_channel(cores);
         for sender in std::iter::repeat_n(sender, cores) {
-            let claim = || Some(next.fetch_add(1, Ordering::Relaxed)).filter(|seed| seeds.contains(seed));
+            let claim = || seeds.lock().expect("no holder of this lock panics").next();
             scope.spawn(move || {
                 std::iter::from_fn(claim).try_for_each(|seed| sender.send(run_named(seed)).ok())
             });
