@@ -48,8 +48,9 @@ the TLS stream serves a loop with no async runtime, and the log runs on a disk t
 
 Another model that had written none of the code read what changed after `395980d`: the recovery rules, held
 orders, bans and retries, hedges, the shadow executor, logins, the log, and the changes to tests, workloads, the
-checker and the load generator. It ran unit tests only, and timed nothing. It found no way to break a safety
-promise. These looked the most likely, and hold:
+checker and the load generator. It ran unit tests and the simulator, and timed nothing. It found no way to break a
+safety promise. It also passed the rule that let a primary vote before its executor had replayed, which a long sweep then
+showed to be wrong ([recovery.md](recovery.md)). These looked the most likely faults, and hold:
 
 | suspicion | why it holds |
 |---|---|
@@ -94,6 +95,7 @@ fault or cheat workload changed.
 | `e5b6894`: three more ambushes | Stricter, but it changes what old seeds do, so only a new sweep shows that their failures are gone |
 | `5c0b098`: old keys are sent again only after a block from after the leap | Right. The checker took the intended expiry for a fault. The run must now also make that block |
 | `b71f34d`: gateways must shed half of a flood, not four fifths | Loosened, to mend fairness. They shed 65%, so the bound is now three fifths |
+| `288fb5d`: the planted bug `seal-without-marks` also halves a timer | Loosened, since the tests no longer caught the bug alone. The patch is restored, and 54 more mild seeds catch it |
 | `075e010`: an account rests 100,000 orders, not a million | A lower limit of the product, tested as exactly as before |
 | `e21ed20`: a mark waits 50 ms for unread input, not 20 | A changed constant, pinned as exactly as before |
 | `172510e`: not every follower falls back on an executor | A changed design. The bound on streams stands |
