@@ -106,7 +106,16 @@ as they count it, so a new gateway holds its marks for 40 ms while a crowd logs 
 
 That run let a primary vote before its executor had replayed, which was wrong. A primary with an old disk can sit beside a
 worker that has dropped the batches which its old snapshot needs. Three seeds of 100,000 on `ca59981` then destroyed the other
-holders, and some nodes never recovered. The wait is back. To do without it, workers must report what they have dropped.
+holders, and some nodes never recovered. Commit b97b7d5 put the wait back.
 
 I lost some time profiling a build without link-time optimisation, whose engine is much slower. More frequent
 snapshots would shorten the replay further, but an engine runs slower while one is written, so I left them at 20 s.
+
+## What workers have dropped
+
+Waiting for the replay did not close that hole: an executor can replay from other replicas' workers, and its own
+disks would still lack the stretch between its old snapshot and its workers' oldest batch. With the wait,
+`fault-kill-all` and `fault-no-quorum` also broke `stalled` again.
+
+Workers now store and report the anchor that they have pruned to, and a replica has caught up only once its snapshot
+covers that. The wait is gone again. The three seeds pass with this change alone applied to `ca59981`.

@@ -50,8 +50,8 @@ impl Feed {
         self.unexecuted.front().map_or(0, |&(_, committed_us)| now_us - committed_us)
     }
 
-    /// The next message for the executor, if there is anything new.
-    pub fn next(&mut self, now_us: Micros, chain: &Chain, active: bool) -> Option<ToExecutor> {
+    /// The next message for the executor, if there is anything new. Its snapshot must cover `floor`.
+    pub fn next(&mut self, now_us: Micros, chain: &Chain, floor: u64, active: bool) -> Option<ToExecutor> {
         let (base, committed) = (chain.base().id.index, chain.committed());
         let known = self.unexecuted.back().map_or(self.executed, |&(last, _)| last);
         if committed.id.index > known && self.unexecuted.len() < MAX_UNEXECUTED_RUNS {
@@ -62,9 +62,9 @@ impl Feed {
             self.sent = None;
             return Some(ToExecutor::NeedSnapshot { base });
         }
-        if self.snapshot < base && self.told_base < base {
-            self.told_base = base;
-            return Some(ToExecutor::StoreSnapshot { base });
+        if self.snapshot < floor && self.told_base < floor {
+            self.told_base = floor;
+            return Some(ToExecutor::StoreSnapshot { base: floor });
         }
         let count = newest.min(self.executed + WINDOW).saturating_sub(sent);
         if count == 0 && active == self.told_active {

@@ -30,6 +30,8 @@ pub struct Holdings {
     ended: Vec<(u64, LaneId, Tip)>,
     /// The anchors up to here have been searched for such lanes.
     searched: u64,
+    /// The newest anchor whose batches one of the workers has dropped.
+    pruned: u64,
 }
 
 impl Holdings {
@@ -39,6 +41,7 @@ impl Holdings {
             runs: vec![Vec::new(); usize::from(shards)],
             ended: Vec::new(),
             searched: 0,
+            pruned: 0,
         }
     }
 
@@ -68,6 +71,16 @@ impl Holdings {
                 _ => _ = worker.receipts.insert(receipt.lane, *receipt),
             }
         }
+    }
+
+    pub fn note_pruned(&mut self, index: u64) {
+        self.pruned = self.pruned.max(index);
+    }
+
+    /// The anchor that a stored snapshot must cover, for this replica's disks to replay all that follows.
+    /// After a start from an old disk, a worker may have dropped more than the chain has.
+    pub fn replay_floor(&self, chain: &Chain) -> u64 {
+        self.pruned.max(chain.base().id.index)
     }
 
     /// The running workers, for the leader to open lanes for. One that has been replaced and is still

@@ -141,10 +141,11 @@ impl Primary {
             (NodeId::Primary(_), ToPrimary::Anchors { term, committed, anchors }) => {
                 self.catch_up.receive(&mut self.view.chain, term, committed, anchors)?;
             }
-            (NodeId::Worker(replica, shard), ToPrimary::Receipts { incarnation, opened, lanes })
+            (NodeId::Worker(replica, shard), ToPrimary::Receipts { incarnation, opened, pruned, lanes })
                 if replica == self.view.me =>
             {
                 self.view.holdings.record(now_us, shard, incarnation, opened, &lanes);
+                self.view.holdings.note_pruned(pruned);
                 self.fresh_receipts |= !lanes.is_empty();
                 if let Role::Leading(leader) = &mut self.role {
                     leader.note_receipts(now_us, &lanes);
@@ -198,7 +199,7 @@ impl Primary {
 
     /// A replica counts again once the others have committed its new incarnation, and its disks hold
     /// all that was committed up to there: whatever an earlier incarnation vouched for is in that. Its
-    /// executor must have run it, since workers may have dropped batches that an old snapshot needs.
+    /// executor need not have run it yet, so a cold start waits for the first to finish, not the fourth.
     fn rejoin(&mut self) -> Result<(), Halt> {
         let view = &mut self.view;
         let committed = view.chain.committed();
@@ -216,8 +217,7 @@ impl Primary {
         if view.standing != Standing::Active
             && view.chain.synced().1 >= target.id
             && view.holdings.missing(target) == 0
-            && self.feed.executed() >= target.id.index
-            && self.feed.snapshot() >= view.chain.base().id.index
+            && self.feed.snapshot() >= view.holdings.replay_floor(&view.chain)
         {
             view.standing = Standing::Active;
             tracing::info!(height = committed.height.0, "caught up");
@@ -403,7 +403,8 @@ impl Machine for Primary {
         // The blocks of a cold start hold nothing, and must not tell gateways that the venue trades.
         let trading =
             self.view.standing == Standing::Active && self.view.chain.committed().start == Start::Warm;
-        while let Some(message) = self.feed.next(now_us, &self.view.chain, trading) {
+        let floor = self.view.holdings.replay_floor(&self.view.chain);
+        while let Some(message) = self.feed.next(now_us, &self.view.chain, floor, trading) {
             out.send(NodeId::Executor(self.view.me), message);
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.

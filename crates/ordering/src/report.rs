@@ -63,8 +63,9 @@ impl Primary {
                 count(Standing::Blank),
             ));
         }
+        let lacks_snapshot = self.feed.snapshot() < view.holdings.replay_floor(chain);
         if view.standing == Standing::Active {
-            return None;
+            return lacks_snapshot.then(|| "a snapshot that covers what its workers have dropped".into());
         }
         let newest = others.map(|(_, vertex)| vertex.committed).max().unwrap_or(0);
         Some(format!(
@@ -72,7 +73,7 @@ impl Primary {
             newest.saturating_sub(chain.committed().id.index),
             newest.saturating_sub(self.feed.executed()),
             view.holdings.missing(chain.committed()),
-            if self.feed.snapshot() < chain.base().id.index { "; a snapshot to fetch" } else { "" },
+            if lacks_snapshot { "; a snapshot to fetch" } else { "" },
             if self.joined.is_none() { "; not yet readmitted by the others" } else { "" },
         ))
     }

@@ -71,9 +71,11 @@ pub enum ToPrimary {
     },
     /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them. A tip of
     /// 0 says that the worker has let go of the lane. `opened` says that it has had lanes of its own.
+    /// It has dropped the batches of the anchors up to `pruned`.
     Receipts {
         incarnation: Incarnation,
         opened: bool,
+        pruned: u64,
         lanes: Vec<Receipt>,
     },
     /// From a worker, to pass on to the replica's other workers.

@@ -23,7 +23,10 @@ const READ_BATCHES: usize = 192;
 enum Record {
     BatchV1(Batch),
     /// Without these, a lane that has lost its start to damage would look like one that was pruned.
-    FloorsV1(Vec<(LaneId, Tip)>),
+    FloorsV1 {
+        pruned: u64,
+        floors: Vec<(LaneId, Tip)>,
+    },
 }
 
 #[derive(Clone, Copy)]
@@ -65,18 +68,21 @@ pub struct Shelf {
     sync_due_us: Micros,
     /// A record of the floors, and how far the log can be trimmed once that is synced.
     trim: Option<(Position, Position)>,
+    pruned: u64,
 }
 
 impl Shelf {
     pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
         let mut found: BTreeMap<LaneId, (Lane, BTreeMap<u64, Slot>)> = BTreeMap::new();
+        let mut pruned = 0;
         let (log, _) = Log::open(disk, |position, record| match record {
             Record::BatchV1(batch) => {
                 let (lane, slots) = found.entry(batch.lane).or_default();
                 lane.since = batch.since;
                 slots.insert(batch.tip.seq, Slot { position, digest: batch.tip.digest, mark: batch.mark });
             }
-            Record::FloorsV1(floors) => {
+            Record::FloorsV1 { pruned: index, floors } => {
+                pruned = index;
                 floors.into_iter().for_each(|(id, floor)| found.entry(id).or_default().0.floor = floor);
             }
         })?;
@@ -94,6 +100,7 @@ impl Shelf {
             early_bytes: 0,
             sync_due_us: 0,
             trim: None,
+            pruned,
         })
     }
 
@@ -194,13 +201,19 @@ impl Shelf {
             }
         }
         if moved {
+            self.pruned = self.pruned.max(progress.base);
             let floors = self.lanes.iter().map(|(&id, lane)| (id, lane.floor)).collect();
-            let record = self.log.append(&Record::FloorsV1(floors));
+            let record = self.log.append(&Record::FloorsV1 { pruned: self.pruned, floors });
             let oldest =
                 self.lanes.values().filter_map(|lane| lane.slots.front()).map(|slot| slot.position).min();
             self.trim = Some((record, oldest.map_or(record, |oldest| oldest.min(record))));
         }
         Ok(())
+    }
+
+    /// The newest anchor whose batches have been let go. A primary with an old disk does not know it.
+    pub fn pruned(&self) -> u64 {
+        self.pruned
     }
 
     /// Starts a sync, at most one in `pace_us`. Returns when to call again, unless a sync is running.
@@ -251,3 +264,6 @@ impl Shelf {
 fn weight(batch: &Batch) -> usize {
     batch.body.len() + BATCH_OVERHEAD_BYTES
 }
+
+#[cfg(test)]
+mod tests;

@@ -332,7 +332,12 @@ impl Machine for Worker {
         if heartbeat || !lanes.is_empty() {
             out.send(
                 primary,
-                ToPrimary::Receipts { incarnation: self.incarnation, opened: self.since.is_some(), lanes },
+                ToPrimary::Receipts {
+                    incarnation: self.incarnation,
+                    opened: self.since.is_some(),
+                    pruned: self.shelf.pruned(),
+                    lanes,
+                },
             );
         }
         self.take_hedges(now, out);
