@@ -169,6 +169,9 @@ def an_order_outlives_a_dead_man_switch(history: History) -> None:
     at = history.blocks[height].header.time - 1
     record.entry.key = bytes(16)
     _insert(history, height, record.entry.sender, variant("DeadMan", at=at), variant("Done"))
+    # It goes last, or a real setting in the same block would move the switch.
+    records = history.blocks[height].records
+    records.append(records.pop(0))
 
 
 @_breaks(replay.revocation)
