@@ -166,5 +166,5 @@ impl Crew {
 
 fn route(roster: &Roster, api: Api, signers: &[Signer]) -> Arc<Route> {
     let keys = signers.iter().map(|signer| roster.secret.key(signer.number)).collect();
-    Arc::new(Route { api, keys, scatter: rand::random::<u16>().into() })
+    Arc::new(Route { api, keys })
 }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use mio::Token;
+use rand::seq::SliceRandom;
 use tidewater_config::{keys, tls};
 use tidewater_net::{Readiness, TlsStream};
 use tidewater_types::block::BlockHeader;
@@ -39,8 +40,6 @@ pub(super) struct Route {
     pub api: Api,
     /// Deriving a key costs as much as signing with it, so it is done once.
     pub keys: Vec<SigningKey>,
-    /// Scatters the connections of a dead gateway over the live ones.
-    pub scatter: usize,
 }
 
 struct Gateway {
@@ -117,8 +116,10 @@ impl Gateways {
         may_move: bool,
     ) -> (GatewayId, Link) {
         loop {
-            let others = self.site.gateways_from(route.scatter).filter(|&it| may_move && it != home);
+            let others = self.site.gateways().filter(|&it| may_move && it != home);
             let mut candidates: Vec<GatewayId> = [home].into_iter().chain(others).collect();
+            // Going round in order would send all of a lost region's connections to the gateway after it.
+            candidates[1..].shuffle(&mut rand::rng());
             candidates.sort_by_key(|&gateway| may_move && Some(gateway) == shunned);
             for gateway in candidates {
                 match self.dial(&route, gateway).await {
