@@ -119,3 +119,21 @@ disks would still lack the stretch between its old snapshot and its workers' old
 
 Workers now store and report the anchor that they have pruned to, and a replica has caught up only once its snapshot
 covers that. The wait is gone again. The three seeds pass with this change alone applied to `ca59981`.
+
+## Two workers cut off together
+
+The outside audit cut off a worker of the leader and one of another replica for 0.6 s, and blocks stopped for all of it.
+My reading: the leader had named a batch that only those two held. It stepped down, but the other replica had voted for that
+anchor too, so it had the longest chain, won, and got nothing committed either. A replica whose votes nobody has joined now
+stands last.
+
+Three audit seeds with 16 such cuts each, at a pace of 10 ms, gave these gaps over the 250 ms allowed, at most three a run
+being printed:
+
+| | gaps, ms |
+|---|---|
+| Before | 251, 269, 279, 281, 283, 527, 688, 690 |
+| After | 253, 253, 261, 262, 264, 266, 275, 276, 282 |
+
+So the promise still breaks, in 10 of 48 cuts against 9 before, but by the length of one election and not of the cut.
+Closing it needs the leader to notice sooner, or to name only what a third replica holds, which costs every cancel.

@@ -93,7 +93,13 @@ impl Election {
         let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
         // A worker that hears no peers still reports, but cannot tell a leader when to seal.
         let deaf = now_us > self.awaited.1 + view.timing.worker_silence_us + view.timing.round_trip_us;
-        let handicaps = stuck as u64 + u64::from(deaf) + u64::from(now_us < self.disgraced_until_us);
+        // Votes that the others have not joined may be for batches that they cannot get. A leader with
+        // those in its chain would get nothing committed either.
+        let alone = view.chain.term().leader != view.me
+            && view.chain.accepted().id.index > view.chain.committed().id.index
+            && now_us > self.progress_us + view.timing.silence_us / 2;
+        let handicaps =
+            stuck as u64 + u64::from(deaf) + u64::from(alone) + u64::from(now_us < self.disgraced_until_us);
         u32::try_from(view.peers.cost_us(now_us, &view.layout) + handicaps * HANDICAP_US).unwrap_or(u32::MAX)
     }
 
