@@ -136,4 +136,5 @@ being printed:
 | After | 253, 253, 261, 262, 264, 266, 275, 276, 282 |
 
 So the promise still breaks, in 10 of 48 cuts against 9 before, but by the length of one election and not of the cut.
-Closing it needs the leader to notice sooner, or to name only what a third replica holds, which costs every cancel.
+At the usual pace on `continental`, one of the five pairs of cuts in `fault-two-workers` left 380 ms, which I have not
+explained. Closing it needs the leader to notice sooner, or to name only what a third replica holds, which costs every cancel.
