@@ -53,6 +53,10 @@ In `signal-overload` the quiet p99 was 37.2 with edge only, and 34.8 and 40.7 wi
 once the executors keep up with the burst, that pacer gave quiet senders nothing measurable and cost the
 makers 30 to 70 ms. The lane earns its place only where the executors are slower than the admitted burst.
 
+I then tried a first rate of 2.4 M/s against 1.7, alternating, on the first 10 s of `signal-burst`. Quiet p99 was 41.2 and 44.8
+against 42.1 and 37.2, and the makers' 47.9 and 67.9 against 64.8 and 53.7: no difference through the noise. It starts at
+2.0 M/s since 9c8aec9, on the reasoning alone that 1.7 leaves no room to catch up with a burst of 1.6.
+
 ## What went wrong
 
 - At first the quiet p99 did not move at all. Workers saw their held lane as lagging and called themselves
