@@ -90,7 +90,7 @@ fault or cheat workload changed.
 | change | verdict |
 |---|---|
 | `9d55369`: a copy counts as admitted if a look-up found that it ran | Right. It is stricter on shares and on the 110% bound. It eases the 90% bound, but only by messages that did run |
-| `c31d3db`: the soak cancels more and places less | Accepted. The soak has no faults, and keeps its seed, rate and length. Its load is somewhat lighter, so its figures do not compare with those of `calm` |
+| `c31d3db`: the soak cancels more and places less | Accepted. The soak has no faults, and keeps its seed, rate and length. Its load is somewhat lighter, so its figures do not compare with those of `calm`. Later undone: the lighter mix is now `soak-balanced.toml` |
 | `e5b6894`: the simulator restarts a primary when six wait for a destroyed seventh | Less is demanded, rightly. Starting unasked was unsafe, as the model check and a planted bug show, and the promises allow waiting. It acts only after healing, on a status that asks for it |
 | `e5b6894`: three more ambushes | Stricter, but it changes what old seeds do, so only a new sweep shows that their failures are gone |
 | `5c0b098`: old keys are sent again only after a block from after the leap | Right. The checker took the intended expiry for a fault. The run must now also make that block |
