@@ -39,4 +39,8 @@ impl Engine {
     pub fn derived_rows(&self) -> [usize; 2] {
         [self.stakes.slab.len(), self.ledger.positions.len()]
     }
+
+    pub fn resting_orders(&self) -> usize {
+        self.orders.len()
+    }
 }

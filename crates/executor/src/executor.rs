@@ -345,6 +345,7 @@ impl Machine for Executor {
             ("serving", self.feed.is_caught_up().into()),
             ("executed_total", self.executed),
             ("duplicates_total", self.duplicates),
+            ("resting_orders", self.runner.engine.resting_orders() as u64),
             ("queries_total", self.requests.queries.answered),
             ("snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
             ("snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),
