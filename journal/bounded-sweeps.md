@@ -29,6 +29,21 @@ each would take about 90 ms, and unlike their single cancels the leader does not
 than all of its sender's orders still reads each stake, 13 µs for a maker of the workloads. Rosters in order of least key
 would end that, but each of five kinds of scope would need its own.
 
+## Whose timer goes first
+
+Timers first fired earliest first. A time may lie in the past, so one holder's 100,000 minted keys could always be
+earliest, and put off everyone else's switches and expiries by 25 blocks, again and again. A grant that waited was
+still in force.
+
+| option | |
+|---|---|
+| A budget for each holder | Bounds no block: the loss of a region makes 40,000 holders due at once |
+| In each block, the holder that has used least goes next | A holder whose every switch removes 4,096 orders, and is earliest, still takes each whole block |
+| Turns by holder that go on from block to block | Kept. It adds two numbers to the state, and each grant's holder, so the snapshot's version is 3 |
+
+Waiting is also harmless now. While any timer waits, each order that runs, and each that a match reaches, is checked
+against its own. When none waits, that is two tests of an empty set.
+
 ## Rows that outlast their orders
 
 A row stayed for every account, sender and market that ever met. Dropping one with its last order would make most of

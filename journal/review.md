@@ -114,8 +114,6 @@ and that is charged to the venue. It now takes a feed's height as a block that i
 - **One client can make others' cancels wait between continents.** One duplicate makes a worker hold every key that is
   over 10 ms old, for the next 10 s. A sender that is far away, or has a slow clock, so waits once for up to the
   longest one-way delay, and may be filled meanwhile.
-- **Timers are not fair between holders.** One holder's 100,000 minted keys can set switches or grants that end
-  together, and so put off everyone else's by 25 blocks or more. A grant that waits is still in force.
 - **Sweeps in one block add up**, and nothing paces them. See [bounded-sweeps.md](bounded-sweeps.md).
 - **A retry of a key that ran can be throttled** during its sender's ban, if the key is no older than the one that began
   the ban. A later retry gets the outcome.

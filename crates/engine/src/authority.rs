@@ -84,15 +84,22 @@ impl Engine {
         if expires.is_some_and(|expires| expires < self.now) {
             return Err(Rejection::OutOfRange);
         }
-        let mut terms = Terms { markets: markets.to_vec(), expires };
+        let grantor = self.senders.holder(sender).expect("the sender was checked");
+        let mut terms = Terms { markets: markets.to_vec(), expires, grantor };
         terms.markets.sort_unstable();
         terms.markets.dedup();
         terms.markets.shrink_to_fit();
         // A grant replaces the one before, so orders in markets that it leaves out must go.
         let mut lost = self.stakes.in_scope(agent_scope(account, agent), None);
-        lost.retain(|&stake| !terms.covers(self.stakes.slab[stake].market));
+        let has_expired = self.grants.is_overdue(account, agent);
+        lost.retain(|&stake| has_expired || !terms.covers(self.stakes.slab[stake].market));
         self.grants.grant(account, agent, key, terms)?;
-        self.sweep(&lost, None, usize::MAX, Removal::Revoked);
+        self.sweep(
+            &lost,
+            None,
+            usize::MAX,
+            if has_expired { Removal::GrantExpired } else { Removal::Revoked },
+        );
         Ok(())
     }
 
@@ -108,10 +115,19 @@ impl Engine {
         Ok(Effect::Swept { orders: self.sweep_all(agent_scope(account, agent), Removal::Revoked) as u32 })
     }
 
+    /// Why the orders of this sender on this account are as good as removed, if a timer of theirs is due and
+    /// waits for its turn.
+    #[inline]
+    pub(crate) fn overdue(&self, account: AccountId, sender: SenderId) -> Option<Removal> {
+        let switch = self.senders.overdue_switch(sender).map(|_| Removal::DeadMan);
+        switch.or(self.grants.is_overdue(account, sender).then_some(Removal::GrantExpired))
+    }
+
     pub(crate) fn expire_grants(&mut self) {
+        self.grants.lapse(self.now);
         let mut steps = 0;
         while steps < TIMER_STEPS_PER_BLOCK
-            && let Some((account, agent)) = self.grants.pop_expired(self.now)
+            && let Some((account, agent)) = self.grants.pop_expired(&mut self.totals.next_to_expire)
         {
             steps += 1 + self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
         }

@@ -58,9 +58,10 @@ impl Engine {
     }
 
     pub(crate) fn fire_dead_men(&mut self) {
+        self.senders.switches.advance(self.now);
         let mut steps = 0;
         while steps < TIMER_STEPS_PER_BLOCK
-            && let Some((at, sender)) = self.senders.pop_dead_man(self.now)
+            && let Some((at, sender)) = self.senders.pop_dead_man(&mut self.totals.next_to_fire)
         {
             let scope = Scope { sender: Some(sender), account: None, market: None };
             self.fences.raise(scope, Key::new(at, 0));

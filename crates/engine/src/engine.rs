@@ -9,8 +9,8 @@ use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::peer::Notice;
 use tidewater_types::venue::{Genesis, Identity, Policy};
 use tidewater_types::{
-    AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, Key, Outcome, PublicKey, Rejection,
-    SenderId, Size, UnixMillis,
+    AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, HolderId, Key, Outcome, PublicKey,
+    Rejection, SenderId, Size, UnixMillis,
 };
 
 use crate::book::Books;
@@ -43,6 +43,9 @@ pub(crate) struct Totals {
     pub next_priority: u64,
     /// Where liquidation goes on among the distressed accounts.
     pub next_to_liquidate: AccountId,
+    /// Whose turn it is, among the holders with dead-man switches that are due, and with expired grants.
+    pub next_to_fire: HolderId,
+    pub next_to_expire: HolderId,
 }
 
 /// What an action did, and the account that it concerned.
@@ -219,7 +222,9 @@ impl Engine {
         let done = |result: Result<(), Rejection>| result.map(|()| Effect::Done);
         match *action {
             Action::Place(ref order) | Action::Replace { ref order, .. } => {
-                let cancelled = self.keys.is_cancelled(claim.ticket).then_some(Rejection::CancelledFirst);
+                let is_stopped = self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at);
+                let cancelled =
+                    (is_stopped || self.keys.is_cancelled(claim.ticket)).then_some(Rejection::CancelledFirst);
                 (Some(order.account), self.place(sender, key, order, claim.veto.or(cancelled)))
             }
             // `commit` has found that the order is not resting.

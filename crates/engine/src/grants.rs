@@ -4,16 +4,19 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::query::GrantView;
-use tidewater_types::{AccountId, Key, MarketId, Rejection, SenderId, UnixMillis};
+use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
 use crate::limits::MAX_GRANTS_PER_ACCOUNT;
 use crate::store::{Keyed, Row, Table};
+use crate::timers::Timers;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Terms {
     /// In order. Empty means all.
     pub markets: Vec<MarketId>,
     pub expires: Option<UnixMillis>,
+    /// The holder of the account's owner, in whose turn it is ended.
+    pub grantor: HolderId,
 }
 
 impl Terms {
@@ -46,7 +49,7 @@ impl Row for Grant {}
 #[derive(Default)]
 pub struct Grants {
     pub table: Table<Grant>,
-    expiries: BTreeSet<(UnixMillis, AccountId, SenderId)>,
+    expiries: Timers<(AccountId, SenderId)>,
     /// Rows without terms, by the deadline of their latest key.
     ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
     in_force: BTreeSet<(AccountId, SenderId)>,
@@ -67,8 +70,23 @@ impl Grants {
         self.version
     }
 
+    /// Of the grant in force.
     pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
+        self.listed(account, agent).filter(|terms| !self.has_lapsed(terms))
+    }
+
+    /// Whether the grant has expired, and its orders wait for their turn to be removed.
+    #[inline]
+    pub fn is_overdue(&self, account: AccountId, agent: SenderId) -> bool {
+        self.expiries.any_due() && self.listed(account, agent).is_some_and(|terms| self.has_lapsed(terms))
+    }
+
+    fn listed(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
         self.table.by_id((account, agent))?.terms.as_ref()
+    }
+
+    fn has_lapsed(&self, terms: &Terms) -> bool {
+        terms.expires.is_some_and(|at| self.expiries.has_passed(at))
     }
 
     /// In order of agent.
@@ -78,7 +96,7 @@ impl Grants {
     }
 
     pub fn view(&self, account: AccountId, agent: SenderId) -> Option<GrantView> {
-        let Terms { markets, expires } = self.terms(account, agent)?.clone();
+        let Terms { markets, expires, .. } = self.terms(account, agent)?.clone();
         Some(GrantView { agent, markets, expires })
     }
 
@@ -93,7 +111,7 @@ impl Grants {
             return Err(Rejection::Superseded);
         }
         let is_full = self.counts.get(&account).is_some_and(|&count| count >= MAX_GRANTS_PER_ACCOUNT);
-        if is_full && self.terms(account, agent).is_none() {
+        if is_full && self.listed(account, agent).is_none() {
             return Err(Rejection::OutOfRange);
         }
         self.take(account, agent);
@@ -107,9 +125,15 @@ impl Grants {
         self.put(Grant { account, agent, latest, terms: None });
     }
 
-    /// Ends and returns the earliest grant whose expiry the clock has passed.
-    pub fn pop_expired(&mut self, now: UnixMillis) -> Option<(AccountId, SenderId)> {
-        let (_, account, agent) = *self.expiries.first().filter(|(at, ..)| *at < now)?;
+    /// Takes the force out of every grant whose expiry is before `now`.
+    pub fn lapse(&mut self, now: UnixMillis) {
+        self.expiries.advance(now);
+        self.version += u64::from(self.expiries.any_due());
+    }
+
+    /// Ends and returns the lapsed grant whose turn it is.
+    pub fn pop_expired(&mut self, turn: &mut HolderId) -> Option<(AccountId, SenderId)> {
+        let (_, (account, agent)) = self.expiries.next(turn)?;
         self.revoke(account, agent, Key::default());
         Some((account, agent))
     }
@@ -125,7 +149,7 @@ impl Grants {
     fn put(&mut self, grant: Grant) {
         let (account, agent) = grant.id();
         if let Some(terms) = &grant.terms {
-            self.expiries.extend(terms.expires.map(|at| (at, account, agent)));
+            terms.expires.iter().for_each(|&at| self.expiries.insert(terms.grantor, at, (account, agent)));
             self.in_force.insert((account, agent));
             *self.counts.entry(account).or_default() += 1;
         } else {
@@ -138,7 +162,7 @@ impl Grants {
         let grant = self.table.take((account, agent))?;
         if let Some(terms) = &grant.terms {
             if let Some(at) = terms.expires {
-                self.expiries.remove(&(at, account, agent));
+                self.expiries.remove(terms.grantor, at, (account, agent));
             }
             self.in_force.remove(&(account, agent));
             self.counts.entry(account).and_modify(|count| *count -= 1);

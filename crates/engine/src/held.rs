@@ -71,7 +71,7 @@ impl Engine {
         true
     }
 
-    /// Gives the held orders their outcomes, unless the block's prices or a halt now bar them.
+    /// Gives the held orders their outcomes, unless the block's prices, a halt or a timer now bar them.
     pub(crate) fn confirm_held(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut all = mem::take(&mut self.block.held);
         for (place, held) in all.iter().enumerate() {
@@ -79,7 +79,7 @@ impl Engine {
                 self.keys.prefetch_ticket(later.claim.ticket);
             }
             let Some(held @ Held { sender, key, order, claim, effect, .. }) = *held else { continue };
-            if self.check_price(&order).is_ok() {
+            if self.check_price(&order).is_ok() && self.overdue(order.account, sender).is_none() {
                 let fate = self.conclude(&held.entry(), claim, Some(order.account), effect);
                 notify(claim.gateway, Notice { sender, key, fate });
                 self.block.body.catch_up();

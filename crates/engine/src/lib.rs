@@ -38,6 +38,7 @@ mod snapshot;
 mod spent;
 mod stakes;
 mod store;
+mod timers;
 mod watch;
 
 pub use engine::Engine;

@@ -33,8 +33,8 @@ pub const MAX_MATCHES: usize = 4096;
 pub const REVIEWS_PER_BLOCK: usize = 512;
 /// Positions, orders and fills that liquidation may handle in one block.
 pub const LIQUIDATION_STEPS_PER_BLOCK: usize = 512;
-/// Dead-man switches fired and the orders that they remove, after which the rest wait for the next
-/// block. Expiring grants have as many.
+/// Dead-man switches fired and the orders that they remove, after which the rest wait for their
+/// turn in a later block. Expiring grants have as many.
 pub const TIMER_STEPS_PER_BLOCK: usize = 4096;
 
 /// A market with no oracle price for longer than this takes cancels only.

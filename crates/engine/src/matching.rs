@@ -85,7 +85,8 @@ pub struct Plan {
 impl Engine {
     /// Works out what `taker` would do to at most `most` resting orders.
     pub(crate) fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
-        let Plan { steps, makers } = &mut self.plan;
+        let mut plan = mem::take(&mut self.plan);
+        let Plan { steps, makers } = &mut plan;
         steps.clear();
         makers.clear();
         self.ledger.prefetch_account(taker.account);
@@ -101,7 +102,9 @@ impl Engine {
             self.ledger.prefetch_account(order.account);
             self.orders.prefetch_index(self.orders.hash(order.id()));
             self.piles.prefetch(order.account, order.sender);
-            if order.account == taker.account {
+            if let Some(cause) = self.overdue(order.account, order.sender) {
+                steps.push(Step::Remove(slot, cause));
+            } else if order.account == taker.account {
                 if taker.self_trade != SelfTrade::CancelIncoming {
                     steps.push(Step::Remove(slot, Removal::SelfTrade));
                 }
@@ -126,6 +129,7 @@ impl Engine {
                 break;
             }
         }
+        self.plan = plan;
         reach
     }
 

@@ -1,13 +1,12 @@
 //! Registered public keys, and their dead-man switches.
 
-use std::collections::BTreeSet;
-
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
 use crate::limits::{MAX_MINTED_PER_HOLDER, MAX_SENDERS};
 use crate::store::{Keyed, Row, Table};
+use crate::timers::Timers;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sender {
@@ -33,12 +32,15 @@ impl Row for Sender {}
 #[derive(Default)]
 pub struct Senders {
     pub table: Table<Sender>,
-    switches: BTreeSet<(UnixMillis, SenderId)>,
+    pub switches: Timers<SenderId>,
 }
 
 impl Senders {
     pub fn restore(table: Table<Sender>) -> Self {
-        let switches = table.iter().filter_map(|(id, row)| Some((row.dead_man?, SenderId(id)))).collect();
+        let mut switches = Timers::default();
+        for (_, Sender { identity, dead_man, .. }) in table.iter() {
+            dead_man.iter().for_each(|&at| switches.insert(identity.holder, at, identity.sender));
+        }
         Self { table, switches }
     }
 
@@ -100,19 +102,27 @@ impl Senders {
         if key < row.dead_man_key {
             return Err(Rejection::Superseded);
         }
-        if let Some(before) = row.dead_man {
-            self.switches.remove(&(before, sender));
-        }
-        self.switches.extend(at.map(|at| (at, sender)));
-        self.table.update(sender.0, |row| (row.dead_man, row.dead_man_key) = (at, key));
+        self.move_switch(sender, at);
+        self.table.update(sender.0, |row| row.dead_man_key = key);
         Ok(())
     }
 
-    /// Disarms and returns the earliest switch whose time the clock has passed.
-    pub fn pop_dead_man(&mut self, now: UnixMillis) -> Option<(UnixMillis, SenderId)> {
-        let (at, sender) = *self.switches.first().filter(|(at, _)| *at < now)?;
-        self.switches.pop_first();
-        self.table.update(sender.0, |row| row.dead_man = None);
-        Some((at, sender))
+    /// Disarms and returns the due switch whose turn it is.
+    pub fn pop_dead_man(&mut self, turn: &mut HolderId) -> Option<(UnixMillis, SenderId)> {
+        self.switches.next(turn).inspect(|&(_, sender)| self.move_switch(sender, None))
+    }
+
+    /// The time of the sender's switch, if it is due and waits for its turn.
+    #[inline]
+    pub fn overdue_switch(&self, sender: SenderId) -> Option<UnixMillis> {
+        let row = self.switches.any_due().then(|| &self.table[sender.0])?;
+        row.dead_man.filter(|&at| self.switches.has_passed(at))
+    }
+
+    fn move_switch(&mut self, sender: SenderId, at: Option<UnixMillis>) {
+        let holder = self.table[sender.0].identity.holder;
+        let before = self.table.update(sender.0, |row| std::mem::replace(&mut row.dead_man, at));
+        before.into_iter().for_each(|before| self.switches.remove(holder, before, sender));
+        at.into_iter().for_each(|at| self.switches.insert(holder, at, sender));
     }
 }

@@ -25,7 +25,7 @@ use crate::senders::{Sender, Senders};
 use crate::store::{FrozenTable, Row, Sum, Table};
 
 const MAGIC: [u8; 4] = *b"TWSN";
-const VERSION: u32 = 2;
+const VERSION: u32 = 3;
 const BUFFER_BYTES: usize = 1 << 16;
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
 const RESTORED_AT_ONCE: usize = 1024;
@@ -190,6 +190,8 @@ impl Saved {
         // This sets the horizon. What lies before it was retired before the snapshot.
         engine.keys.retire(engine.now);
         engine.keys.take_retired();
+        engine.senders.switches.advance(engine.now);
+        engine.grants.lapse(engine.now);
         engine.fit_piles();
         engine.markets.ids().for_each(|_| engine.books.add_market());
         let mut by_priority: Vec<_> =

@@ -4,4 +4,5 @@ mod reference;
 mod scale;
 mod script;
 mod snapshots;
+mod timers;
 mod venue;

@@ -55,7 +55,7 @@ fn another_version_is_named() {
     let mut stored = bytes(&Engine::new(&genesis()).snapshot());
     stored[4] = 9;
     let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
-    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 2");
+    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 3");
 }
 
 /// A change to this hash is a change to the protocol, and needs a new snapshot version. If the encoding of an
@@ -74,7 +74,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "b9ce952562b496429761fa60df17736e0a91d20c404570655a7c38cd36f33577"
+        "ceaa2283597c89ad550f0b51ee3768b89838b2db03777ee1385ae20129e3369a"
     );
 }
 

@@ -136,6 +136,16 @@ impl Venue {
         SenderId(self.senders - 1)
     }
 
+    /// The key exists from the next seal, and no other may be registered before that but by this.
+    pub fn mint(&mut self, minter: SenderId) -> SenderId {
+        self.send(
+            minter,
+            Action::MintAgent { public_key: public_key(self.senders), proof: Box::new([0; 64]) },
+        );
+        self.senders += 1;
+        SenderId(self.senders - 1)
+    }
+
     /// The account exists from the next seal.
     pub fn open(&mut self, deposit: i128) -> (SenderId, AccountId) {
         let owner = self.onboard();

@@ -13,6 +13,16 @@ fn check_price(spec: &MarketSpec, price: Price) -> Result<(), Rejection> {
     ensure(value > 0 && value <= 1 << 48, OutOfRange)
 }
 
+/// Every holder's earliest timer, then every holder's second, and so on.
+fn in_turns<T: Copy + Ord>(all: Vec<(u64, T)>, holder: impl Fn(T) -> HolderId) -> Vec<(u64, T)> {
+    let mut timers = all.clone();
+    timers.sort_by_key(|timer| {
+        let earlier = all.iter().filter(|other| holder(other.1) == holder(timer.1) && *other < timer);
+        (earlier.count(), holder(timer.1))
+    });
+    timers
+}
+
 impl Exchange {
     pub fn check_sender(&self, sender: SenderId) -> Result<(), Rejection> {
         ensure((sender.0 as usize) < self.senders.len(), UnknownSender)
@@ -55,8 +65,7 @@ impl Exchange {
         let mut switches: Vec<_> =
             self.dead_men.iter().filter_map(|(&sender, (_, at))| Some(((*at)?, sender))).collect();
         switches.retain(|&(at, _)| at < self.now);
-        switches.sort();
-        for (at, sender) in switches {
+        for (at, sender) in in_turns(switches, |sender| self.senders[sender.0 as usize].1) {
             self.dead_men.get_mut(&sender).unwrap().1 = None;
             self.cancel_alls.push((Some(sender), None, None, Key::new(at, 0)));
             self.sweep(Removal::DeadMan, |open| open.name.sender == sender);
@@ -64,8 +73,8 @@ impl Exchange {
         let mut expiries: Vec<_> =
             self.grants.iter().filter_map(|(&pair, (_, at))| Some(((*at)?, pair))).collect();
         expiries.retain(|&(at, _)| at < self.now);
-        expiries.sort();
-        for (_, pair) in expiries {
+        let grantor = |(account, _)| self.senders[self.account(account).owner.0 as usize].1;
+        for (_, pair) in in_turns(expiries, grantor) {
             self.grants.remove(&pair);
             self.sweep(Removal::GrantExpired, |open| (open.order.account, open.name.sender) == pair);
         }
