@@ -123,7 +123,7 @@ none was unanswered. The SDKs are unchanged, so a venue's clients should not all
 
 With one worker a replica, throughput fell from 689,000 to 90,000 a second as the offer rose to 1,000,000. The workers still
 sent 77 MB/s each, and the executors' loops turned 10,000 to 30,000 times a second. My guess is that an executor whose worker is slow
-turns to the other replicas' workers, which are just as full. Not confirmed, and not fixed.
+turns to the other replicas' workers, which are just as full. It was one of three causes: see [full-workers.md](full-workers.md).
 
 ### The soak
 

@@ -165,8 +165,10 @@ impl Controller {
         for (rate_per_s, &count) in rates.zip(venue.flow.offered.iter().chain(&venue.flow.admitted)) {
             *rate_per_s += blend * (count as f64 / span_s - *rate_per_s);
         }
-        let admitted_per_s = load.admitted_per_s.iter().sum();
-        load.capacity_per_s = self.strain.capacity_per_s(span_s, self.configured_per_s, admitted_per_s);
+        let (admitted_per_s, offered_per_s) =
+            (load.admitted_per_s.iter().sum(), load.offered_per_s.iter().sum());
+        load.capacity_per_s =
+            self.strain.capacity_per_s(span_s, self.configured_per_s, admitted_per_s, offered_per_s);
     }
 
     /// Steers what is really admitted to the capacity. Curves overstate what pulsing holders can take,

@@ -40,6 +40,8 @@ impl Flow {
 pub struct Usage {
     /// The time since the author's last report.
     pub span_us: Micros,
+    /// How late its turns run.
+    pub late_us: Micros,
     pub limits: Option<Limits>,
     pub used: Vec<Used>,
 }

@@ -12,6 +12,7 @@
 mod control;
 mod curve;
 mod gossip;
+mod lateness;
 mod ledger;
 mod report;
 mod shedder;
@@ -26,6 +27,7 @@ use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, SenderId, Sh
 
 use control::{Controller, Limits};
 use gossip::{Demand, Flow, Source, Usage, Used};
+use lateness::Lateness;
 use ledger::Ledger;
 pub use shedder::{Offer, Shedder};
 
@@ -46,6 +48,8 @@ pub struct Admission {
     limits_are_news: bool,
     ledger: Ledger,
     controller: Controller,
+    backlog_us: Micros,
+    lateness: Lateness,
     /// What this shard's holders sent to any replica since the last step.
     shard_flow: Flow,
     /// What the other shards' holders did.
@@ -69,6 +73,9 @@ impl Admission {
             limits_are_news: false,
             ledger: Ledger::new(layout.shards, delay_us, u64::from(replica.0)),
             controller: Controller::new(delay_us),
+            backlog_us: 0,
+
+            lateness: Lateness::new(layout.pace_us, step_us),
             shard_flow: Flow::default(),
             sibling_flow: Flow::default(),
             judged: Flow::default(),
@@ -86,7 +93,22 @@ impl Admission {
 
     /// Says how far execution or replication trails. A lasting backlog lowers the capacity.
     pub fn set_backlog(&mut self, backlog_us: Micros) {
-        self.controller.set_backlog(backlog_us);
+        self.backlog_us = backlog_us;
+    }
+
+    /// Says how long after it was due the worker has got round to a turn. Lasting lateness is a backlog too.
+    pub fn note_turn(&mut self, now_us: Micros, late_us: Micros) {
+        self.lateness.note_turn(now_us, late_us);
+    }
+
+    /// Whether most of this shard's workers are late, so that moving work between them would only add to it.
+    pub fn is_shard_full(&self, now_us: Micros) -> bool {
+        self.lateness.is_common(now_us)
+    }
+
+    /// How late the worker's recent turns were.
+    pub fn late_us(&self) -> Micros {
+        self.lateness.own_us()
     }
 
     /// Judges one copy of a holder of this shard. Refused copies count as demand too.
@@ -103,7 +125,10 @@ impl Admission {
         let admitted = u32::from(verdict.is_ok());
         self.shard_flow.count(class, 1, admitted);
         self.judged.count(class, 1, admitted);
-        verdict
+        verdict.map_err(|throttle| Throttle {
+            rationed: throttle.ban_us > 0 && self.lateness.is_late(),
+            ..throttle
+        })
     }
 
     /// Counts copies that a gateway's [`Shedder`] refused.
@@ -121,12 +146,12 @@ impl Admission {
             return None;
         }
         let used = self.ledger.take_unreported(now_us);
-        if used.is_empty() && !self.limits_are_news {
+        if used.is_empty() && !self.limits_are_news && !self.lateness.is_late() {
             return None;
         }
         self.reported_us = now_us;
         let limits = std::mem::take(&mut self.limits_are_news).then(|| self.controller.limits());
-        let usage = Usage { span_us, limits, used };
+        let usage = Usage { span_us, late_us: self.late_us(), limits, used };
         Some(codec::encode(&usage).into())
     }
 
@@ -140,6 +165,7 @@ impl Admission {
         if !peer.is_timely(now_us, usage.span_us, self.controller.limits().is_limiting()) {
             return;
         }
+        self.lateness.hear(now_us, from, usage.late_us);
         if let Some(limits) = usage.limits {
             peer.remember(now_us, limits);
         }
@@ -198,6 +224,7 @@ impl Admission {
         let complete = shards_heard == self.siblings.len();
         let peers = self.nearest.iter().filter_map(|peer| self.peers[peer.index()].recent(now_us));
         let was_limiting = self.controller.limits().is_limiting();
+        self.controller.set_backlog(self.backlog_us.max(self.lateness.as_backlog_us(now_us)));
         let limits = self.controller.step(&venue, complete, peers);
         self.limits_are_news |= complete && (was_limiting || limits.is_limiting());
         self.ledger.set_limits(now_us, &limits);

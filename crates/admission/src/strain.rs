@@ -5,7 +5,7 @@ use tidewater_types::Micros;
 use crate::seconds;
 
 /// The backlog that a strained cluster is held to. An absorbed burst leaves far less.
-const TARGET_S: f64 = 0.1;
+pub const TARGET_S: f64 = 0.1;
 /// A backlog must stay over the target for this long to count, so that one stall throttles nobody.
 const PATIENCE_S: f64 = 0.15;
 /// The excess backlog is worked off over about this time.
@@ -27,8 +27,14 @@ pub struct Strain {
 }
 
 impl Strain {
-    /// The capacity to admit to, after another `span_s`.
-    pub fn capacity_per_s(&mut self, span_s: f64, configured_per_s: f64, admitted_per_s: f64) -> f64 {
+    /// The capacity to admit to, after another `span_s`. The strain is over once all that is offered fits.
+    pub fn capacity_per_s(
+        &mut self,
+        span_s: f64,
+        configured_per_s: f64,
+        admitted_per_s: f64,
+        offered_per_s: f64,
+    ) -> f64 {
         let excess_s = seconds(self.backlog_us) - TARGET_S;
         self.behind_s = if excess_s > 0.0 { self.behind_s + span_s } else { 0.0 };
         let onset = (self.behind_s > PATIENCE_S).then_some(admitted_per_s.min(configured_per_s));
@@ -39,7 +45,7 @@ impl Strain {
         let severity = (seconds(self.backlog_us) / SEVERE_S).clamp(1.0, 10.0);
         let least_per_s = MODEST_PER_S.min(configured_per_s / 2.0) / severity.powi(2);
         let speed_per_s = speed_per_s.max(least_per_s);
-        let recovered = excess_s < 0.0 && speed_per_s > configured_per_s.min(1.25 * admitted_per_s);
+        let recovered = excess_s < 0.0 && speed_per_s > configured_per_s.min(1.25 * offered_per_s);
         self.speed_per_s = (!recovered).then_some(speed_per_s);
         (speed_per_s * (1.0 + correction)).clamp(least_per_s, configured_per_s)
     }

@@ -164,10 +164,12 @@ impl Copies {
         let Some(copy) = self.pending.get(ticket).filter(|copy| copy.stage == Stage::Sent(worker)) else {
             return;
         };
+        if let Decline::Throttled(class, throttle) = decline {
+            self.shedder.throttled(copy.since_us, offer(copy.holder, &copy.entry, class), throttle);
+        }
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),
             Decline::Throttled(class, throttle) if !copy.in_doubt => {
-                self.shedder.throttled(copy.since_us, offer(copy.holder, &copy.entry, class), throttle);
                 self.finish(ticket, Verdict::Refused(refusal(class, throttle)), cx);
             }
             // A throttled copy that an earlier worker may have batched waits like any other duplicate.

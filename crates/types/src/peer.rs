@@ -344,6 +344,8 @@ pub struct Throttle {
     pub retry_after_ms: u32,
     /// For this long, the gateway may refuse the sender's new keys in the class without asking.
     pub ban_us: u16,
+    /// The worker is full. The gateway should itself hold the sender to a little over this rate, for a while.
+    pub rationed: bool,
 }
 
 /// The fate of one key.

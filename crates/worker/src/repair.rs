@@ -14,6 +14,8 @@ use crate::shelf::Shelf;
 const GRACE_US: Micros = 8_000;
 /// On top of the round trip.
 const TIMEOUT_US: Micros = 60_000;
+/// The turns that a request and its answer wait for, at both ends.
+const LATE_TURNS: Micros = 4;
 
 /// A lane that lacks batches up to `through`.
 struct Need {
@@ -26,6 +28,8 @@ struct Need {
 pub struct Repair {
     /// The other replicas, nearest first, with the round trip to each.
     nearest: Vec<(ReplicaId, Micros)>,
+    /// Added to every wait.
+    slack_us: Micros,
     linked: [bool; REPLICAS],
     needs: BTreeMap<LaneId, Need>,
     /// When each lane's request in flight is given up.
@@ -36,11 +40,22 @@ impl Repair {
     pub fn new(me: ReplicaId, layout: &Layout) -> Self {
         let nearest =
             layout.nearest(me)[1..].iter().map(|&other| (other, layout.round_trip_us(me, other))).collect();
-        Self { nearest, linked: Default::default(), needs: BTreeMap::new(), asked: BTreeMap::new() }
+        Self {
+            nearest,
+            slack_us: 0,
+            linked: Default::default(),
+            needs: BTreeMap::new(),
+            asked: BTreeMap::new(),
+        }
     }
 
     pub fn set_link(&mut self, replica: ReplicaId, up: bool) {
         self.linked[replica.index()] = up;
+    }
+
+    /// What a late worker lacks is most likely unread in its own sockets, and its peers are as slow to answer.
+    pub fn set_lateness(&mut self, late_us: Micros) {
+        self.slack_us = LATE_TURNS * late_us;
     }
 
     pub fn is_linked_to_all(&self) -> bool {
@@ -70,7 +85,7 @@ impl Repair {
             }
             // A batch behind a gap, or from an author out of reach, is not on its way.
             let coming = gap_end.is_none() && self.linked[lane.replica.index()];
-            let ask_us = now_us + if coming { GRACE_US } else { 0 };
+            let ask_us = now_us + if coming { GRACE_US + self.slack_us } else { 0 };
             let need = self.needs.entry(lane).or_insert(Need { through: to, ask_us, failures: 0 });
             if now_us < need.ask_us || self.asked.contains_key(&lane) {
                 continue;
@@ -80,7 +95,7 @@ impl Repair {
             sources.sort_by_key(|(other, _)| listed.held[other.index()] < from);
             if let Some(&&(source, round_trip_us)) = sources.get(need.failures % sources.len().max(1)) {
                 out.send(NodeId::Worker(source, lane.shard), ToWorker::Fetch { lane, from, to });
-                self.asked.insert(lane, now_us + round_trip_us + TIMEOUT_US);
+                self.asked.insert(lane, now_us + round_trip_us + TIMEOUT_US + self.slack_us);
             }
         }
     }

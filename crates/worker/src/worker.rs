@@ -59,6 +59,8 @@ pub struct Worker {
     fetch_due_us: Micros,
     usage_due_us: Micros,
     heartbeat_due_us: Micros,
+    /// When the last poll asked for the next.
+    poll_due_us: Micros,
     /// Every gateway hears from three workers of each shard, so these are a large venue's commonest packets.
     health_every_us: Micros,
     /// When gateways are next told of this worker's health, and what they were last told.
@@ -100,6 +102,7 @@ impl Worker {
             fetch_due_us: 0,
             usage_due_us: 0,
             heartbeat_due_us: 0,
+            poll_due_us: Micros::MAX,
             health_every_us: 10 * layout.pace_us,
             health_told: (0, false),
             dialled: false,
@@ -150,7 +153,8 @@ impl Worker {
                 self.intake.admission.apply_usage(now_us, replica, &usage)
             }
             (NodeId::Worker(..) | NodeId::Executor(_), ToWorker::Fetch { lane, from: first, to }) => {
-                // An asker that gets no answer tries elsewhere.
+                // An asker has given up its earlier request for the lane. One that gets no answer tries elsewhere.
+                self.fetches.retain(|fetch| (fetch.asker, fetch.lane) != (from, lane));
                 if self.fetches.len() < MAX_FETCHES {
                     self.fetches.push_back(Fetch { asker: from, lane, from: first, to });
                 }
@@ -160,6 +164,7 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Policy(policy)) => self.intake.admission.set_policy(&policy),
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 self.follow(now_us, *progress)?;
+                self.repair.set_lateness(self.intake.admission.late_us());
                 self.repair.ask(now_us, &self.lanes, &self.shelf, out);
             }
             (NodeId::Primary(_), ToWorker::Demand(shard, demand)) => {
@@ -267,7 +272,12 @@ impl Worker {
     }
 
     fn tell_health(&mut self, now_us: Micros, out: &mut Outbox) {
-        let healthy = self.condition(now_us) == Condition::Healthy;
+        let healthy = match self.condition(now_us) {
+            Condition::Healthy => true,
+            // A gateway that left would send all that waits here to another worker, which is as full.
+            Condition::Slow(_) => self.intake.admission.is_shard_full(now_us),
+            Condition::Unavailable(_) => false,
+        };
         if now_us >= self.health_told.0 || healthy != self.health_told.1 {
             self.health_told = (now_us + self.health_every_us, healthy);
             out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::Health { healthy });
@@ -327,6 +337,7 @@ impl Machine for Worker {
             out.dial(primary);
             self.peers().take(self.replica.index()).for_each(|peer| out.dial(peer));
         }
+        self.intake.admission.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
         let lanes = self.shelf.take_receipts()?;
         let heartbeat = now_us >= self.heartbeat_due_us;
         if heartbeat || !lanes.is_empty() {
@@ -363,7 +374,8 @@ impl Machine for Worker {
         let fetch_due_us = self.serve_fetch(now_us, out)?;
         let stream_due_us = if self.arrived.is_empty() { Micros::MAX } else { self.stream_due_us };
         let dues_us = [batch_due_us, sync_due_us, stream_due_us, fetch_due_us, self.heartbeat_due_us];
-        Ok(dues_us.into_iter().fold(now_us + POLL_US, Micros::min))
+        self.poll_due_us = dues_us.into_iter().fold(now_us + POLL_US, Micros::min).max(now_us);
+        Ok(self.poll_due_us)
     }
 
     fn status(&self, now: Now) -> Status {
@@ -385,6 +397,7 @@ impl Machine for Worker {
             &[],
             self.health.lag_us(now.mono_us, &self.intake.authors) as f64 / 1e6,
         );
+        status.add("turn_lateness_seconds", &[], self.intake.admission.late_us() as f64 / 1e6);
         status.add("missing_batches", &[], missing as f64);
         status.add("late_gateways", &[], self.intake.marks.late() as f64);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);

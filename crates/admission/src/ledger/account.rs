@@ -84,6 +84,7 @@ impl Account<'_> {
                 rate_per_s: (share.rate_per_s as u32).max(1),
                 retry_after_ms: ((1e3 * wait_s) as u32).min(999) + 1,
                 ban_us: (1e6 * ban_s) as u16,
+                rationed: false,
             });
         };
         if let Some(local) = local {

@@ -25,7 +25,7 @@ impl FirstCome {
         );
         self.credit += self.fitting;
         if self.credit < 1.0 {
-            return Err(Throttle { rate_per_s: 1, retry_after_ms: 1, ban_us: 0 });
+            return Err(Throttle { rate_per_s: 1, retry_after_ms: 1, ban_us: 0, rationed: false });
         }
         self.credit -= 1.0;
         Ok(Grant::Plain)

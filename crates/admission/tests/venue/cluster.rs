@@ -49,8 +49,12 @@ pub struct Cluster {
     pub pause: Option<(Worker, Range<u64>)>,
     /// What is sent during this time arrives all together at its end.
     pub stall_ms: Range<u64>,
+    /// How long ago the copy of a throttle left its gateway.
+    pub throttle_age_us: u64,
     random: Xoshiro256PlusPlus,
     pub now_ms: u64,
+    /// Copies that have reached a worker.
+    pub judged: u64,
     pub record: Record,
 }
 
@@ -95,8 +99,10 @@ impl Cluster {
             notes: BTreeMap::new(),
             pause: None,
             stall_ms: 0..0,
+            throttle_age_us: 0,
             random: Xoshiro256PlusPlus::seed_from_u64(a + u64::from(capacity)),
             now_ms: 0,
+            judged: 0,
             record: Record::default(),
         };
         cluster.set_policy(Policy { capacity, ..Policy::default() });
@@ -178,8 +184,13 @@ impl Cluster {
             self.record.shed += 1;
             return false;
         }
+        self.judged += 1;
         let verdict = worker.admit(now_us, offer.holder, offer.sender, offer.class);
-        verdict.inspect_err(|&throttle| shedder.throttled(now_us, offer, throttle)).is_ok()
+        verdict
+            .inspect_err(|&throttle| {
+                shedder.throttled(now_us.saturating_sub(self.throttle_age_us), offer, throttle)
+            })
+            .is_ok()
     }
 
     fn poll(&mut self) {

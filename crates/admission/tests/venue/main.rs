@@ -4,6 +4,7 @@ mod cheats;
 mod cluster;
 mod comparison;
 mod faults;
+mod full;
 mod load;
 mod operator;
 mod random;

@@ -17,6 +17,12 @@ const CATCH_UP_PATIENCE_US: Micros = 300_000;
 /// The shortest stay away from home.
 const STAY_US: Micros = 250_000;
 const HOME: usize = 0;
+/// Three workers may fail, so leaving two besides home says nothing of the rest. If more are left, all are
+/// likely full, and each change only adds to their work. It then doubles the patience, up to a limit.
+const FREE_STRIKES: u64 = 2;
+const MOST_STRIKES: u64 = FREE_STRIKES + 4;
+/// One strike is forgotten in each such time without another.
+const STRIKE_US: Micros = 1_000_000;
 
 pub struct Source {
     pub shard: Shard,
@@ -28,6 +34,8 @@ pub struct Source {
     moved_us: Micros,
     blocking_us: Option<Micros>,
     lacking: bool,
+    /// How many other replicas' workers were lately left, and when the last was.
+    strikes: (u64, Micros),
 }
 
 impl Source {
@@ -42,6 +50,7 @@ impl Source {
             moved_us: 0,
             blocking_us: None,
             lacking: false,
+            strikes: (0, 0),
         }
     }
 
@@ -62,9 +71,16 @@ impl Source {
     /// return whether the requests that are out must be sent again.
     pub fn watch(&mut self, blocking: bool, caught_up: bool, context: &mut Context) -> bool {
         self.blocking_us = blocking.then(|| self.blocking_us.unwrap_or(context.now_us));
+        let (now_us, (strikes, struck_us)) = (context.now_us, self.strikes);
+        let strikes = strikes.saturating_sub((now_us - struck_us) / STRIKE_US);
+        let least_us = if caught_up || self.lacking { PATIENCE_US } else { CATCH_UP_PATIENCE_US };
         let patience_us = 2 * self.round_trips_us[self.at]
-            + if caught_up || self.lacking { PATIENCE_US } else { CATCH_UP_PATIENCE_US };
-        self.blocking_us.is_some_and(|since| context.now_us >= since + patience_us) && self.move_on(context)
+            + least_us.max(PATIENCE_US << strikes.saturating_sub(FREE_STRIKES));
+        let leaves = self.blocking_us.is_some_and(|since_us| now_us >= since_us + patience_us);
+        if leaves && self.at != HOME {
+            self.strikes = (MOST_STRIKES.min(strikes + 1), now_us);
+        }
+        leaves && self.move_on(context)
     }
 
     /// `from` has passed on another replica's batch, so it runs and hears its peers.

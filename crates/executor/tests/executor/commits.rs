@@ -113,6 +113,21 @@ fn a_silent_worker_is_left_and_later_returned_to() {
 }
 
 #[test]
+fn when_every_worker_is_slow_it_stops_going_round_them_and_later_moves_as_fast_as_ever() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.silent.extend((0..7).map(worker));
+    world.trade_ms(3_000, 1);
+    let changes = world.metric(executor(0), "source_changes_total");
+    assert!(changes < 20.0, "{changes} changes, each of which asks for everything again");
+
+    world.silent.clear();
+    world.trade_ms(7_000, 1);
+    world.silent.insert(worker(0));
+    world.trade_ms(50, 1);
+    world.assert_agreed();
+}
+
+#[test]
 fn while_catching_up_a_slow_worker_is_waited_for_and_a_lacking_one_is_not() {
     let mut world = World::with_venue(1, Retention::default());
     world.trade_ms(1_000, 1);

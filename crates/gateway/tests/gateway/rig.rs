@@ -26,7 +26,7 @@ const REGISTERED: u32 = 8;
 const EPOCH_MS: UnixMillis = 1_800_000_000_000;
 
 pub const fn throttled(ban_us: u16) -> Decline {
-    Decline::Throttled(Class::Cancel, Throttle { rate_per_s: 9, retry_after_ms: 5, ban_us })
+    Decline::Throttled(Class::Cancel, Throttle { rate_per_s: 9, retry_after_ms: 5, ban_us, rationed: false })
 }
 
 /// Alice's shard on this replica.
