@@ -29,6 +29,10 @@ impl Caution {
         self.until_us = now_us + 2 * timing.cautious_block_us;
     }
 
+    pub fn is_on(&self, now_us: Micros) -> bool {
+        now_us < self.until_us
+    }
+
     /// The least time between two seals, given how each lane stands now.
     pub fn shortest_block_us(
         &mut self,
@@ -45,6 +49,6 @@ impl Caution {
                 self.begin(now_us, timing);
             }
         }
-        if now_us < self.until_us { timing.cautious_block_us } else { timing.shortest_block_us }
+        if self.is_on(now_us) { timing.cautious_block_us } else { timing.shortest_block_us }
     }
 }

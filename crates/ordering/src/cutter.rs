@@ -24,6 +24,10 @@ struct Lane {
     named: Option<Receipt>,
     /// How far the lane may be named.
     limit: u64,
+    /// What this replica held when the term began. It may be why the last term ended.
+    inherited: u64,
+    /// When its newest receipt came.
+    heard_us: Micros,
     /// Since when four other replicas have held more of it than this one.
     behind_us: Option<Micros>,
     /// How long its batches take to come from their author.
@@ -52,19 +56,34 @@ pub struct Cutter {
 
 impl Cutter {
     pub fn new(now_us: Micros, view: &View) -> Self {
-        Self { lanes: BTreeMap::new(), pacer: Pacer::new(now_us, view.timing.pace_us), held_us: None }
+        let held = view.chain.tip().cut.lanes().filter_map(|(id, _)| view.holdings.receipt(id));
+        let inherit = |&receipt: &Receipt| {
+            let waiting = VecDeque::from([(now_us, receipt)]);
+            (receipt.lane, Lane { waiting, heard_us: now_us, inherited: receipt.tip.seq, ..Lane::default() })
+        };
+        Self {
+            lanes: held.map(inherit).collect(),
+            pacer: Pacer::new(now_us, view.timing.pace_us),
+            held_us: None,
+        }
     }
 
     pub fn note_receipts(&mut self, now_us: Micros, receipts: &[Receipt]) {
         for receipt in receipts {
-            let waiting = &mut self.lanes.entry(receipt.lane).or_default().waiting;
-            waiting.truncate(MAX_WAITING_RECEIPTS - 1);
-            waiting.push_back((now_us, *receipt));
+            let lane = self.lanes.entry(receipt.lane).or_default();
+            lane.waiting.truncate(MAX_WAITING_RECEIPTS - 1);
+            lane.waiting.push_back((now_us, *receipt));
+            lane.heard_us = now_us;
         }
     }
 
     pub fn forget_ended(&mut self, cut: &Cut) {
         self.lanes.retain(|&lane, _| cut.tip(lane).is_some());
+    }
+
+    /// Whether `lane` has had receipts here, but none since `since_us`.
+    pub fn is_silent(&self, lane: LaneId, since_us: Micros) -> bool {
+        self.lanes.get(&lane).is_some_and(|lane| (1..since_us).contains(&lane.heard_us))
     }
 
     /// The newest of this replica's receipts for `lane` that an anchor names.
@@ -79,11 +98,18 @@ impl Cutter {
         waiting.chain(lane.named).find(|receipt| receipt.tip.seq <= lane.limit)
     }
 
-    /// Moves each lane's tip as far as a quorum holds it, or is about to. Heavy cancels with a mark
-    /// up to `overdue` are not paced: the seal cannot wait for them any longer.
-    pub fn advance(&mut self, now_us: Micros, view: &View, overdue: Option<Height>, cut: &mut Cut) {
+    /// Moves each lane's tip as far as a quorum holds it, or unless `wary` is about to. Heavy cancels
+    /// with a mark up to `overdue` are not paced: the seal cannot wait for them any longer.
+    pub fn advance(
+        &mut self,
+        now_us: Micros,
+        view: &View,
+        overdue: Option<Height>,
+        wary: bool,
+        cut: &mut Cut,
+    ) {
         let active: Vec<ReplicaId> = view.peers.active(now_us).map(|(replica, _)| replica).collect();
-        self.set_limits(now_us, view, &active, cut);
+        self.set_limits(now_us, view, &active, wary, cut);
 
         // Gateways leave an executor that is far behind, so one sick replica need not slow the venue.
         let others = view.peers.active(now_us).map(|(_, vertex)| Micros::from(vertex.backlog_us));
@@ -106,7 +132,7 @@ impl Cutter {
         }
     }
 
-    fn set_limits(&mut self, now_us: Micros, view: &View, active: &[ReplicaId], cut: &mut Cut) {
+    fn set_limits(&mut self, now_us: Micros, view: &View, active: &[ReplicaId], wary: bool, cut: &mut Cut) {
         let before = &view.chain.tip().cut;
         for (id, named) in before.lanes() {
             let receipts = active.iter().filter_map(|&replica| view.peers.receipt(replica, id, before));
@@ -117,7 +143,8 @@ impl Cutter {
             lane.one_way_us = view.layout.round_trip_us(view.me, id.replica) / 2;
             // Every vote waits for a batch that is named early, so name it early only if it is known
             // to have left its author, and enough replicas are taking its lane in.
-            lane.limit = named.seq.max(if keeping_up + 1 < QUORUM {
+            let doubted = wary || certified.seq.max(named.seq) < lane.inherited;
+            lane.limit = named.seq.max(if doubted || keeping_up + 1 < QUORUM {
                 certified.seq
             } else if id.replica == view.me {
                 receipts.map(|tip| tip.seq).max().unwrap_or(0)

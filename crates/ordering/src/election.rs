@@ -1,7 +1,7 @@
 //! When to stand for leader, and when to hand over. [`crate::quorum::elects`] decides who has won.
 
 use tidewater_types::dag::{Standing, Start, Term};
-use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId};
+use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
 use crate::peers::ballot;
 use crate::quorum::{Candidate, elects};
@@ -70,7 +70,8 @@ impl Election {
         self.disgraced_until_us = now_us + DISGRACE * view.timing.silence_us;
     }
 
-    /// Whether the current term's leader is gone, has given up, or gets nothing committed.
+    /// Whether the current term's leader is gone, has given up, gets nothing committed, or has named
+    /// batches that cannot be had.
     pub fn is_leaderless(&self, now_us: Micros, view: &View) -> bool {
         let term = view.chain.term();
         let gone = if term.leader == view.me {
@@ -84,7 +85,9 @@ impl Election {
         // A first commit takes the promises' round trip as well as its own.
         let settling = view.chain.committed().id.term != term;
         let allowed_us = view.timing.silence_us * if settling { 2 } else { 1 };
-        term.number == 0 || gone || now_us > self.progress_us + allowed_us
+        // What a worker says just after a commit or a promise may be from before it.
+        let starved = view.holdings.is_starved() && now_us > self.progress_us + view.timing.report_us;
+        term.number == 0 || gone || starved || now_us > self.progress_us + allowed_us
     }
 
     /// What it would cost the venue for this replica to lead.
@@ -93,14 +96,18 @@ impl Election {
         let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
         // A worker that hears no peers still reports, but cannot tell a leader when to seal.
         let deaf = now_us > self.awaited.1 + view.timing.worker_silence_us + view.timing.round_trip_us;
-        // Votes that the others have not joined may be for batches that they cannot get. A leader with
-        // those in its chain would get nothing committed either.
-        let alone = view.chain.term().leader != view.me
-            && view.chain.accepted().id.index > view.chain.committed().id.index
-            && now_us > self.progress_us + view.timing.silence_us / 2;
+        let alone = self.is_alone(now_us, view);
         let handicaps =
             stuck as u64 + u64::from(deaf) + u64::from(alone) + u64::from(now_us < self.disgraced_until_us);
         u32::try_from(view.peers.cost_us(now_us, &view.layout) + handicaps * HANDICAP_US).unwrap_or(u32::MAX)
+    }
+
+    /// Votes that the others have not joined may be for batches that they cannot get. A leader with
+    /// those in its chain would get nothing committed either.
+    fn is_alone(&self, now_us: Micros, view: &View) -> bool {
+        view.chain.accepted().id.index > view.chain.committed().id.index
+            && now_us > self.progress_us + view.timing.report_us
+            && self.is_leaderless(now_us, view)
     }
 
     /// The term to stand in, if this replica should stand now. It stands only when it expects to win,
@@ -149,7 +156,10 @@ impl Election {
         let rivals = willing
             .filter(|(replica, vertex)| (vertex.cost, *replica) < rank && wins(vertex.standing, vertex.vote));
         // One that has failed may have the longest chain, and be able to win before its rivals are.
-        let least = u64::from(now_us < self.disgraced_until_us);
+        // So may one that is alone. With the leader still there, the batches are what is wrong.
+        let leader = view.chain.term().leader;
+        let present = leader == view.me || view.peers.heard(now_us).any(|(replica, _)| replica == leader);
+        let least = u64::from(now_us < self.disgraced_until_us || present && self.is_alone(now_us, view));
         wins(view.standing, view.ballot().vote).then(|| least.max(rivals.count() as u64))
     }
 
@@ -160,6 +170,9 @@ impl Election {
         if !standing || view.ballot().term != term || view.ballot().vote != view.chain.tip().id || self.won {
             return None;
         }
+        // Votes can pass this one's while it stands. The others need not wait to find out that it has lost.
+        let behind = view.peers.heard(now_us).filter(|(_, vertex)| vertex.vote <= view.ballot().vote);
+        self.resigned |= behind.count() + 1 < QUORUM;
         let promises =
             view.peers.ballots(view.ballot()).map(|ballot| ballot.filter(|ballot| ballot.term == term));
         let standings = promises.map(|ballot| ballot.map(|ballot| (ballot.incarnation, ballot.standing)));

@@ -18,6 +18,7 @@ struct Worker {
     /// 0 while its link is down.
     incarnation: Incarnation,
     opened: bool,
+    starved: bool,
     heard_us: Micros,
     receipts: BTreeMap<LaneId, Receipt>,
 }
@@ -71,6 +72,15 @@ impl Holdings {
                 _ => _ = worker.receipts.insert(receipt.lane, *receipt),
             }
         }
+    }
+
+    pub fn note_starved(&mut self, shard: Shard, starved: bool) {
+        self.workers[usize::from(shard.0)].starved = starved;
+    }
+
+    /// Whether a worker has failed to get a batch that an uncommitted anchor names.
+    pub fn is_starved(&self) -> bool {
+        self.workers.iter().any(|worker| worker.starved)
     }
 
     pub fn note_pruned(&mut self, index: u64) {

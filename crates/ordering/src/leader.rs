@@ -53,9 +53,6 @@ impl Leader {
         if outage {
             leader.caution.begin(now_us, &view.timing);
         }
-        for (lane, _) in view.chain.tip().cut.lanes() {
-            leader.note_receipts(now_us, view.holdings.receipt(lane).copied().as_slice());
-        }
         leader
     }
 
@@ -72,6 +69,12 @@ impl Leader {
         self.proposed_us.map_or(0, |proposed_us| proposed_us + view.timing.pace_us)
     }
 
+    /// Whether a successor would take office before the open block must be sealed. If not, that comes first.
+    pub fn can_leave(&self, now_us: Micros, view: &View) -> bool {
+        let Timing { round_trip_us, heartbeat_us, longest_block_us, .. } = view.timing;
+        now_us - self.sealed_us + round_trip_us + 2 * heartbeat_us < longest_block_us
+    }
+
     /// The next anchor, if it is time for one and there is anything to say.
     pub fn propose(&mut self, now: Now, view: &View, clock: &mut Clock) -> Option<Arc<Anchor>> {
         let (now_us, timing, before) = (now.mono_us, view.timing, view.chain.tip());
@@ -86,7 +89,7 @@ impl Leader {
         if self.start == Start::Warm {
             let pressed = now_us - self.sealed_us > timing.longest_block_us / 2;
             let overdue = pressed.then(|| Height((before.height.0 + 1).saturating_sub(MARK_DISTANCE)));
-            self.cutter.advance(now_us, view, overdue, &mut anchor.cut);
+            self.cutter.advance(now_us, view, overdue, self.is_wary(now_us, view), &mut anchor.cut);
             self.open_lanes(now_us, view, &mut anchor);
         }
         if self.may_seal(now_us, view, &anchor) {
@@ -104,6 +107,17 @@ impl Leader {
         anchor.start = self.start;
         self.proposed_us = Some(now_us);
         Some(Arc::new(anchor))
+    }
+
+    /// A batch that is named early can be lost with its few holders, and dropping it takes an election.
+    /// There is no time for one while a fault is already holding the seal back.
+    fn is_wary(&self, now_us: Micros, view: &View) -> bool {
+        let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
+        let mut lanes = view.chain.tip().cut.lanes().filter(|(id, _)| id.kind == LaneKind::Cancels);
+        self.caution.is_on(now_us)
+            || lanes.any(|(id, _)| {
+                self.cutter.is_silent(id, since_us) && self.marks.waits_for(&(id.worker_index(), id.kind))
+            })
     }
 
     /// Names each restarted primary's new incarnation, and ends a cold start once four are caught up.

@@ -53,8 +53,8 @@ pub struct Primary {
     pub(crate) joined: Option<Arc<Anchor>>,
     /// The newest commit that has been acted on, and when.
     pub(crate) committed: (u64, Micros),
-    /// The newest block that an anchor here seals, and when that anchor came.
-    sealed: (Height, Micros),
+    /// When the seal of each block came, from the newest committed one on. A new term can drop the rest.
+    sealed_us: BTreeMap<Height, Micros>,
     told: Option<News>,
     spoke_us: Micros,
     fresh_receipts: bool,
@@ -94,7 +94,7 @@ impl Primary {
             clock: Clock::default(),
             divergence: Divergence::new(me),
             joined: None,
-            sealed: Default::default(),
+            sealed_us: BTreeMap::new(),
             told: None,
             spoke_us: 0,
             fresh_receipts: false,
@@ -141,11 +141,13 @@ impl Primary {
             (NodeId::Primary(_), ToPrimary::Anchors { term, committed, anchors }) => {
                 self.catch_up.receive(&mut self.view.chain, term, committed, anchors)?;
             }
-            (NodeId::Worker(replica, shard), ToPrimary::Receipts { incarnation, opened, pruned, lanes })
-                if replica == self.view.me =>
-            {
+            (
+                NodeId::Worker(replica, shard),
+                ToPrimary::Receipts { incarnation, opened, pruned, starved, lanes },
+            ) if replica == self.view.me => {
                 self.view.holdings.record(now_us, shard, incarnation, opened, &lanes);
                 self.view.holdings.note_pruned(pruned);
+                self.view.holdings.note_starved(shard, starved);
                 self.fresh_receipts |= !lanes.is_empty();
                 if let Role::Leading(leader) = &mut self.role {
                     leader.note_receipts(now_us, &lanes);
@@ -188,9 +190,9 @@ impl Primary {
         let committed = self.view.newest_committed();
         self.view.chain.commit(committed);
         self.view.holdings.follow(&self.view.chain);
-        if self.view.chain.tip().height != self.sealed.0 {
-            self.sealed = (self.view.chain.tip().height, now_us);
-        }
+        let heights = self.view.chain.committed().height..=self.view.chain.tip().height;
+        self.sealed_us.retain(|height, _| heights.contains(height));
+        self.sealed_us.entry(*heights.end()).or_insert(now_us);
         if committed > self.committed.0 {
             self.committed = (committed, now_us);
             self.election.note_commit(now_us);
@@ -254,14 +256,16 @@ impl Primary {
             if let Some(start) = self.election.count(now_us, &self.view) {
                 tracing::info!(term = self.view.chain.term().number, ?start, "leading");
                 self.election.note_win(now_us);
-                self.role = Role::Leading(Box::new(Leader::new(now_us, self.sealed.1, start, &self.view)));
+                let sealed_us = self.sealed_us.get(&self.view.chain.tip().height).copied().unwrap_or(now_us);
+                self.role = Role::Leading(Box::new(Leader::new(now_us, sealed_us, start, &self.view)));
             } else if let Some(term) = self.election.stand(now_us, &self.view) {
                 tracing::info!(term = term.number, "standing");
                 self.promise(now_us, term);
             }
         }
         let Role::Leading(leader) = &mut self.role else { return Ok(None) };
-        if let Some(successor) = self.election.successor(now_us, &self.view) {
+        let successor = self.election.successor(now_us, &self.view);
+        if let Some(successor) = successor.filter(|_| leader.can_leave(now_us, &self.view)) {
             tracing::info!(%successor, "handing over to a replica that is better placed");
             self.role = Role::HandingOver(successor);
             return Ok(None);

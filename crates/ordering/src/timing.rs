@@ -15,6 +15,8 @@ pub struct Timing {
     pub silence_us: Micros,
     /// A primary's own worker is taken for stuck after this long.
     pub worker_silence_us: Micros,
+    /// By then a worker has heard of a change in the chain, and answered.
+    pub report_us: Micros,
     /// How long the seal waits for a lane that trails the others.
     pub patience_us: Micros,
     /// About half the time that a mark takes to come round. Each block waits on the one two before it,
@@ -34,12 +36,14 @@ pub struct Timing {
 impl Timing {
     pub fn new(layout: &Layout) -> Self {
         let (pace_us, round_trip_us) = (layout.pace_us, layout.longest_round_trip_us());
+        let heartbeat_us = (2 * pace_us).max(8_000);
         Self {
             pace_us,
-            heartbeat_us: (2 * pace_us).max(8_000),
+            heartbeat_us,
             round_trip_us,
             silence_us: 100_000 + 2 * round_trip_us + 10 * pace_us,
             worker_silence_us: 50_000 + 10 * pace_us,
+            report_us: heartbeat_us + 20_000,
             patience_us: 90_000 + round_trip_us + 4 * pace_us,
             shortest_block_us: (round_trip_us / 2 + 3 * pace_us + 4_000).max(10_000),
             cautious_block_us: (3 * round_trip_us).saturating_sub(200_000),

@@ -10,7 +10,13 @@ fn asked_beside_a_worker_that_pruned(pruned: u64) -> Vec<u64> {
     let (me, now, mut out) = (ReplicaId(0), Now { mono_us: 1, wall_ms: 1 }, Outbox::default());
     let layout = Layout { shards: 2, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
     let mut primary = Primary::open(me, layout, Incarnation(1), FakeDisk::default().handle()).unwrap();
-    let receipts = ToPrimary::Receipts { incarnation: Incarnation(2), opened: true, pruned, lanes: vec![] };
+    let receipts = ToPrimary::Receipts {
+        incarnation: Incarnation(2),
+        opened: true,
+        pruned,
+        starved: false,
+        lanes: vec![],
+    };
     let executed = ToPrimary::Executed {
         index: 20,
         height: Default::default(),

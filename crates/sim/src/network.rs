@@ -1,6 +1,8 @@
 //! Links as TCP makes them: two ordered channels each way, which lose messages only when the link is
 //! reset. A cut holds messages back. Each end learns of a link's coming and going in its own time.
 
+use std::ops::Range;
+
 use rand::Rng;
 use tidewater_types::Micros;
 use tidewater_types::peer::Message;
@@ -32,6 +34,8 @@ pub struct Path {
     /// An attempt to connect is on the agenda.
     pub connecting: bool,
     pub cut_until_us: Micros,
+    /// While nothing arrives, not even what was on its way.
+    pub severed_us: Range<Micros>,
     /// An extra delay, and when it ends and lets go of all that it holds.
     pub lag: (Micros, Micros),
     delay_us: Micros,

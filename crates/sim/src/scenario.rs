@@ -15,7 +15,7 @@ use crate::{MS, Random};
 pub enum Profile {
     /// No faults. Every promise must hold.
     Calm,
-    /// One fault of a kind that workloads have. Every promise must hold.
+    /// One fault of a kind that workloads have, and then several workers at once. Every promise must hold.
     Mild,
     /// No faults, and several times the capacity. Every promise must hold.
     Overload,

@@ -122,7 +122,10 @@ impl Story<'_> {
         match world.scenario.profile {
             Profile::Calm => world.run_for(1500 * MS)?,
             Profile::Overload => world.run_for(4400 * MS)?,
-            Profile::Mild => self.faults.push(self.nemesis.mild(world)?),
+            Profile::Mild => {
+                self.faults.push(self.nemesis.mild(world)?);
+                self.faults.extend(self.nemesis.strike_workers(world)?);
+            }
             Profile::Storm => {
                 let beats = world.random.random_range(3..12);
                 self.nemesis.storm(world, beats)?;

@@ -71,11 +71,13 @@ pub enum ToPrimary {
     },
     /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them. A tip of
     /// 0 says that the worker has let go of the lane. `opened` says that it has had lanes of its own.
-    /// It has dropped the batches of the anchors up to `pruned`.
+    /// It has dropped the batches of the anchors up to `pruned`. It is `starved` if an uncommitted anchor
+    /// names a batch that it has failed to get.
     Receipts {
         incarnation: Incarnation,
         opened: bool,
         pruned: u64,
+        starved: bool,
         lanes: Vec<Receipt>,
     },
     /// From a worker, to pass on to the replica's other workers.

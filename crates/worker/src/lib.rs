@@ -8,6 +8,7 @@ mod author;
 mod health;
 mod heavy;
 mod hedges;
+mod hunger;
 mod intake;
 mod repair;
 mod seen;

@@ -92,7 +92,8 @@ impl Repair {
             }
             let mut sources: Vec<_> =
                 self.nearest.iter().filter(|(other, _)| self.linked[other.index()]).collect();
-            sources.sort_by_key(|(other, _)| listed.held[other.index()] < from);
+            // The author has failed to deliver once already.
+            sources.sort_by_key(|(other, _)| (listed.held[other.index()] < from, *other == lane.replica));
             if let Some(&&(source, round_trip_us)) = sources.get(need.failures % sources.len().max(1)) {
                 out.send(NodeId::Worker(source, lane.shard), ToWorker::Fetch { lane, from, to });
                 self.asked.insert(lane, now_us + round_trip_us + TIMEOUT_US + self.slack_us);

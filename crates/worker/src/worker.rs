@@ -13,6 +13,7 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Incarnation, Micros, NodeId, ReplicaId, Shard};
 
 use crate::health::{Condition, Health};
+use crate::hunger::Hunger;
 use crate::intake::Intake;
 use crate::repair::Repair;
 use crate::shelf::Shelf;
@@ -41,6 +42,7 @@ pub struct Worker {
     intake: Intake,
     shelf: Shelf,
     repair: Repair,
+    hunger: Hunger,
     health: Health,
     /// A committed anchor that names this worker's lanes. It writes nothing before it knows one.
     since: Option<u64>,
@@ -89,6 +91,7 @@ impl Worker {
             intake: Intake::new(replica, shard, &layout, incarnation),
             shelf: Shelf::open(disk)?,
             repair: Repair::new(replica, &layout),
+            hunger: Hunger::new(replica, &layout),
             health: Health::new(&layout),
             since: None,
             lanes: Vec::new(),
@@ -234,6 +237,7 @@ impl Worker {
         }
         let held_us = self.health.backlog_us(now_us, &self.intake.authors);
         self.intake.admission.set_backlog(progress.backlog_us.max(held_us));
+        self.hunger.note(now_us, &progress.lanes, &self.shelf);
         self.lanes = progress.lanes;
         Ok(())
     }
@@ -347,6 +351,7 @@ impl Machine for Worker {
                     incarnation: self.incarnation,
                     opened: self.since.is_some(),
                     pruned: self.shelf.pruned(),
+                    starved: self.hunger.is_starved(now_us, &self.shelf),
                     lanes,
                 },
             );
@@ -370,6 +375,7 @@ impl Machine for Worker {
         if heartbeat {
             self.heartbeat_due_us = now_us + HEARTBEAT_US;
             self.tell_health(now_us, out);
+            self.repair.ask(now_us, &self.lanes, &self.shelf, out);
         }
         let fetch_due_us = self.serve_fetch(now_us, out)?;
         let stream_due_us = if self.arrived.is_empty() { Micros::MAX } else { self.stream_due_us };

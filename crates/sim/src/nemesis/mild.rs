@@ -1,8 +1,9 @@
-//! One fault of a kind that a workload can have, which the venue must serve its clients through.
+//! Faults of the kinds that a workload can have, which the venue must serve its clients through.
 
 use rand::Rng;
+use rand::seq::SliceRandom;
 use tidewater_check::history::Fault;
-use tidewater_types::{NodeId, ReplicaId, Shard};
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId, Shard};
 
 use super::storm::replicas;
 use super::{Disk, Nemesis, Target};
@@ -13,6 +14,7 @@ use crate::world::{Failure, World};
 /// The promises excuse 1 s either side of a fault's start and end, so it must last well over two.
 const SPAN_US: u64 = 2600 * MS;
 const AFTER_US: u64 = 1500 * MS;
+const EXCUSED_US: u64 = 1000 * MS;
 
 impl Nemesis {
     /// Strikes once, trades on until well after, and returns what the checker must be told.
@@ -29,34 +31,81 @@ impl Nemesis {
             1 => Target::workers(world, &[replica], shard),
             _ => Target::replicas(world, &[replica]),
         };
-        let mut fault =
-            Fault { start_us: world.now_us(), end_us: Some(world.now_us() + SPAN_US), ..Fault::default() };
+        let fault = self.afflict(world, target, SPAN_US);
+        world.run_for(SPAN_US + AFTER_US)?;
+        Ok(fault)
+    }
+
+    /// Strikes two or three workers of one shard, together or in quick succession. Mostly they are the
+    /// leader's and its neighbours'. No primary fails, so blocks get no extra time.
+    pub fn strike_workers(&mut self, world: &mut World) -> Result<Vec<Fault>, Failure> {
+        let (beat_us, mut faults) = (world.scenario.beat_us(), Vec::new());
+        // What a fault excuses must not reach back to the one before.
+        world.run_for(EXCUSED_US)?;
+        for _ in 0..2 {
+            world.run_until("every replica to be ready", 40 * beat_us, |world| {
+                self.take_stock(world).len() == REPLICAS
+            })?;
+            let shard = Shard(world.random.random_range(0..world.scenario.layout.shards));
+            let mut struck = replicas(world, REPLICAS);
+            let (leader, severing) = (world.witness.leader(), world.random.random());
+            if world.random.random_ratio(2, 3) {
+                struck.sort_by_key(|&it| (it != leader, world.scenario.layout.round_trip_us(leader, it)));
+            }
+            struck.truncate(pick(&mut world.random, &[2, 2, 3]));
+            struck.shuffle(&mut world.random);
+            for replica in struck {
+                let (target, span_us) = (Target::workers(world, &[replica], shard), 2 * beat_us);
+                faults.push(if severing {
+                    self.sever(world, &target, &target.elsewhere(world), span_us);
+                    describe(world, &target, span_us)
+                } else {
+                    self.afflict(world, target, span_us)
+                });
+                let longest_us = pick(&mut world.random, &[1, 1, beat_us / 8, beat_us]);
+                let gap_us = world.random.random_range(0..longest_us);
+                world.run_for(gap_us)?;
+            }
+            self.wait_until_clear(world)?;
+            world.run_for(beat_us)?;
+        }
+        Ok(faults)
+    }
+
+    /// Kills, pauses, cuts off or delays `target`.
+    fn afflict(&mut self, world: &mut World, target: Target, span_us: Micros) -> Fault {
+        let mut fault = describe(world, &target, span_us);
         let elsewhere = target.elsewhere(world);
         match world.random.random_range(0..8) {
             0..3 => {
                 let disk = pick(&mut world.random, &[Disk::Kept, Disk::Empty, Disk::Old]);
-                self.kill(world, &target, disk, false, SPAN_US);
+                self.kill(world, &target, disk, false, span_us);
                 fault.killed = true;
             }
-            3 => self.pause(world, &target, SPAN_US),
-            4 => self.cut(world, &target, &elsewhere, true, SPAN_US),
-            5 => self.cut(world, &target, &elsewhere, false, SPAN_US),
-            6 => self.cut(world, &elsewhere, &target, false, SPAN_US),
+            3 => self.pause(world, &target, span_us),
+            4 => self.cut(world, &target, &elsewhere, true, span_us),
+            5 => self.cut(world, &target, &elsewhere, false, span_us),
+            6 => self.cut(world, &elsewhere, &target, false, span_us),
             _ => {
                 let delay_us = pick(&mut world.random, &[60 * MS, 300 * MS, 2000 * MS]);
-                self.lag(world, &target, &elsewhere, delay_us, SPAN_US);
+                self.lag(world, &target, &elsewhere, delay_us, span_us);
             }
         }
-        for &index in &target.nodes {
-            match world.nodes[index].id {
-                NodeId::Primary(replica) => fault.primaries.push(replica),
-                NodeId::Worker(replica, shard) => fault.workers.push((replica, shard)),
-                NodeId::Gateway(gateway) => fault.gateways.push(gateway),
-                NodeId::Executor(_) | NodeId::Follower(_) => {}
-            }
-        }
-        fault.label = target.name;
-        world.run_for(SPAN_US + AFTER_US)?;
-        Ok(fault)
+        fault
     }
+}
+
+/// What the checker is told of a fault that starts now.
+fn describe(world: &World, target: &Target, span_us: Micros) -> Fault {
+    let (label, start_us) = (target.name.clone(), world.now_us());
+    let mut fault = Fault { label, start_us, end_us: Some(start_us + span_us), ..Fault::default() };
+    for &index in &target.nodes {
+        match world.nodes[index].id {
+            NodeId::Primary(replica) => fault.primaries.push(replica),
+            NodeId::Worker(replica, shard) => fault.workers.push((replica, shard)),
+            NodeId::Gateway(gateway) => fault.gateways.push(gateway),
+            NodeId::Executor(_) | NodeId::Follower(_) => {}
+        }
+    }
+    fault
 }

@@ -233,6 +233,17 @@ impl Nemesis {
         }
     }
 
+    /// A cut both ways that also holds what is on its way, and reaches each link at its own moment.
+    fn sever(&mut self, world: &mut World, one: &Target, other: &Target, span_us: Micros) {
+        let end_us = self.begin(world, "cuts", &format!("sever {} <-> {}", one.name, other.name), span_us);
+        for (from, to) in pairs(one, other).chain(pairs(other, one)) {
+            let start_us = world.now_us() + world.random.random_range(0..2 * world.scenario.layout.pace_us);
+            let severed_us = &mut world.network.path(from, to).severed_us;
+            let running = severed_us.end > start_us;
+            *severed_us = if running { severed_us.start.min(start_us) } else { start_us }..end_us;
+        }
+    }
+
     fn lag(&mut self, world: &mut World, from: &Target, to: &Target, delay_us: Micros, span_us: Micros) {
         let what = format!("lag {} -> {} by {} ms", from.name, to.name, delay_us / MS);
         let end_us = self.begin(world, "lags", &what, span_us);

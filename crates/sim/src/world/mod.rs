@@ -84,7 +84,13 @@ impl<'a> World<'a> {
             let due_us = self.clients.act(self.now_us());
             self.place_calls();
             while let Some((order, (index, event))) = self.agenda.next(until_us.min(due_us)) {
-                let resumes_us = self.nodes[index].paused_until_us;
+                let mut resumes_us = self.nodes[index].paused_until_us;
+                if let Event::Packet { from, .. } = event
+                    && let severed_us = &self.network.path(from, index).severed_us
+                    && severed_us.start <= self.agenda.now_us()
+                {
+                    resumes_us = resumes_us.max(severed_us.end);
+                }
                 if self.now_us() < resumes_us && !matches!(event, Event::DiskDone { .. } | Event::Poll) {
                     self.agenda.put_off(resumes_us, order, (index, event));
                     continue;
