@@ -23,7 +23,7 @@ use tidewater_types::peer::{Decline, Notice, Throttle, ToExecutor};
 use tidewater_types::{Class, Entry, Fate, Height, HolderId, Micros, NodeId, Refusal};
 
 use crate::dispatch::Dispatch;
-use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
+use crate::limits::{ANSWER_TIMEOUT_US, MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
 use crate::peers::Failure;
 use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::retries::{Retries, Retry};
@@ -39,8 +39,8 @@ const PREFETCHED_NOTICES: usize = 32;
 /// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
 const LOOKUP_EVERY_US: Micros = 1_000;
 const LOOKUPS_AT_ONCE: usize = 512;
-/// A copy is looked up after this many patiences, even if word of it should be on its way.
-const LOST_AFTER_PATIENCES: u64 = 20;
+/// How much longer than an outage a copy waits for its first verdict, whatever the venue seems to be doing.
+const SILENCE_US: Micros = 500_000;
 
 pub struct Copies {
     pending: Pending,
@@ -106,6 +106,7 @@ impl Copies {
             arrived_us: cx.now.mono_us,
             arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
             passed_over: 0,
+            out_of_time: false,
             holder,
             entry,
             stage: if overdue { Stage::Overdue } else { Stage::Held },
@@ -328,7 +329,13 @@ impl Copies {
             let uncommitted = matches!(copy.stage, Stage::Held | Stage::Sent(_) | Stage::Parked);
             copy.passed_over += u8::from(uncommitted && cx.venue.committed_time() > copy.arrived_time);
             let lost = Micros::from(copy.passed_over) * cx.venue.patience_us >= cx.venue.outage_us;
-            if stranded || lost || !cx.venue.is_live(cx.now) {
+            // Those signs rest on what other nodes say, so this one rests on nothing but the time. It takes
+            // two checks, since the first may end a pause of this process, with the verdict still unread.
+            let limit_us =
+                if copy.stage == Stage::Acked { ANSWER_TIMEOUT_US } else { cx.venue.outage_us + SILENCE_US };
+            let out_of_time = now_us >= copy.arrived_us + limit_us;
+            let silent = mem::replace(&mut copy.out_of_time, out_of_time) && out_of_time;
+            if stranded || lost || silent || !cx.venue.is_live(cx.now) {
                 let verdict =
                     if copy.may_run() { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
                 self.finish(ticket, verdict, cx);
@@ -339,7 +346,7 @@ impl Copies {
                     Stage::Overdue => true,
                     Stage::Parked | Stage::Acked => false,
                 };
-                if !expects_word || now_us >= copy.since_us + LOST_AFTER_PATIENCES * cx.venue.patience_us {
+                if !expects_word || out_of_time {
                     self.look_up(ticket);
                 }
                 self.checks.push_back((now_us + cx.venue.patience_us, ticket));

@@ -46,6 +46,8 @@ pub struct Copy {
     pub arrived_time: UnixMillis,
     /// How many checks have found it uncommitted although later commits had run.
     pub passed_over: u8,
+    /// The last check found that it had waited too long.
+    pub out_of_time: bool,
     pub holder: HolderId,
     pub entry: Entry,
     pub stage: Stage,

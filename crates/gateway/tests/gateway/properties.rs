@@ -12,6 +12,9 @@ use tidewater_types::*;
 use crate::protocol::requests;
 use crate::rig::*;
 
+/// What `docs/protocol.md` promises for the rig's round trips.
+const PROMPT_US: Micros = 2_000_000;
+
 /// Feeds `bytes` to a new gateway in pieces of these sizes, as a socket would.
 fn replies_to(bytes: &[u8], sizes: &[usize]) -> Vec<Reply> {
     let mut rig = Rig::new();
@@ -28,6 +31,8 @@ fn replies_to(bytes: &[u8], sizes: &[usize]) -> Vec<Reply> {
 #[derive(Clone, Debug)]
 enum Step {
     Submit,
+    /// A copy of a key that is past its deadline.
+    SubmitOld,
     /// Another copy of an earlier key.
     Retry(Index),
     /// A worker deals with one of the copies that it was sent, however long ago. `None` batches it.
@@ -35,6 +40,7 @@ enum Step {
     Run(Index),
     Fault(NodeId, Option<Fault>),
     Sealing(bool),
+    ClockStands(bool),
     Wait(u64),
 }
 
@@ -42,14 +48,16 @@ fn step() -> impl Strategy<Value = Step> {
     let decline =
         prop::option::of(prop::sample::select(&[THROTTLED, Decline::Duplicate, Decline::Unavailable]));
     let node = prop_oneof![(0..4u8).prop_map(worker), (0..4u8).prop_map(executor)];
-    let fault = prop::option::of(prop::sample::select(&[Fault::Down, Fault::Silent, Fault::Unfit]));
+    let fault = prop::option::of(prop::sample::select(&[Fault::Down, Fault::Silent, Fault::Unfit, Fault::Deaf]));
     prop_oneof![
         4 => Just(Step::Submit),
+        1 => Just(Step::SubmitOld),
         2 => any::<Index>().prop_map(Step::Retry),
         6 => (any::<Index>(), decline).prop_map(|(index, decline)| Step::Work(index, decline)),
         2 => any::<Index>().prop_map(Step::Run),
         4 => (node, fault).prop_map(|(node, fault)| Step::Fault(node, fault)),
         1 => prop::bool::weighted(0.8).prop_map(Step::Sealing),
+        1 => prop::bool::weighted(0.3).prop_map(Step::ClockStands),
         4 => prop_oneof![4 => 1..120u64, 1 => 120..1_500u64].prop_map(Step::Wait),
     ]
 }
@@ -85,15 +93,21 @@ proptest! {
     }
 
     #[test]
-    fn every_copy_gets_one_true_verdict(steps in vec(step(), 1..120)) {
+    fn every_copy_gets_one_true_verdict_and_a_first_one_promptly(steps in vec(step(), 1..120)) {
         let mut rig = Rig::new();
         let mut copies: Vec<Entry> = Vec::new();
         // The tickets that a batch may hold. A key must have as many copies that were not refused.
         let mut may_run: BTreeMap<Key, BTreeSet<u64>> = BTreeMap::new();
         let mut batched: Vec<Entry> = Vec::new();
-        for step in steps {
+        let mut sent_us = Vec::new();
+        for step in steps.into_iter().chain([Step::Wait(PROMPT_US / 1000), Step::Wait(8_500)]) {
             match step {
                 Step::Submit => copies.push(rig.submit_cancel(copies.len() as u32)),
+                Step::SubmitOld => {
+                    let entry = Entry { key: Key::new(1, copies.len() as u128), ..rig.cancel() };
+                    rig.submit(copies.len() as u32, &entry);
+                    copies.push(entry);
+                }
                 Step::Retry(index) if !copies.is_empty() => {
                     let entry = index.get(&copies).clone();
                     rig.submit(copies.len() as u32, &entry);
@@ -118,11 +132,16 @@ proptest! {
                 Step::Fault(node, Some(fault)) => _ = rig.faults.insert(node, fault),
                 Step::Fault(node, None) => _ = rig.faults.remove(&node),
                 Step::Sealing(sealing) => rig.sealing = sealing,
+                Step::ClockStands(stands) => rig.clock_stands = stands,
                 Step::Wait(span_ms) => rig.run_ms(span_ms),
                 Step::Retry(_) | Step::Work(..) | Step::Run(_) => {}
             }
+            sent_us.resize(copies.len(), rig.now.mono_us);
+            for id in 0..sent_us.partition_point(|sent_us| sent_us + PROMPT_US <= rig.now.mono_us) as u32 {
+                let answers = |reply: &Reply| matches!(*reply, Reply::Copy { id: its, .. } if its == id);
+                prop_assert!(rig.replies.iter().any(|(_, reply)| answers(reply)), "copy {id} met silence");
+            }
         }
-        rig.run_ms(10_500);
         for (_, copy) in &rig.submissions {
             may_run.entry(copy.entry.key).or_default().insert(copy.ticket);
         }

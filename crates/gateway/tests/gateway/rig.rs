@@ -62,6 +62,8 @@ pub enum Fault {
     Unfit,
     /// An executor's height stands still.
     StuckAt(Height),
+    /// It is heard, but nothing reaches it.
+    Deaf,
 }
 
 pub struct Rig {
@@ -70,6 +72,8 @@ pub struct Rig {
     pub sealing: bool,
     /// How far the executors trail the venue's clock.
     pub backlog_ms: u64,
+    /// Blocks go on, but their time stands still.
+    pub clock_stands: bool,
     /// How many blocks the next view of an account trails the newest.
     pub view_lag: u64,
     pub faults: BTreeMap<NodeId, Fault>,
@@ -118,6 +122,7 @@ impl Rig {
             now: Now { mono_us: 0, wall_ms: 5 },
             sealing: true,
             backlog_ms: 0,
+            clock_stands: false,
             view_lag: 0,
             faults: BTreeMap::new(),
             dialled: BTreeSet::new(),
@@ -255,6 +260,7 @@ impl Rig {
     }
 
     fn beat(&mut self) {
+        self.backlog_ms += if self.clock_stands { 10 } else { 0 };
         let time = self.venue_ms() - self.backlog_ms;
         let sealed = self.sealing.then(|| {
             let header = BlockHeader { height: Height(self.height().0 + 1), time, ..BlockHeader::default() };
@@ -307,6 +313,7 @@ impl Rig {
                     Command::Dial(node) => _ = self.dialled.insert(node),
                     Command::HangUp(node) => _ = self.dialled.remove(&node),
                     Command::Send(node, _) if !self.linked.contains(&node) => {}
+                    Command::Send(node, _) if self.faults.get(&node) == Some(&Fault::Deaf) => {}
                     Command::Send(node, message) => self.serve(node, message),
                     Command::Multicast(..) => panic!("a gateway has nothing to say to several"),
                 }
