@@ -75,3 +75,12 @@ the edge alone.
 My runs on real processes were all at a load average of 45 to 140 on 32 cores, and give no timing. In them
 `signal-overload` throttled the forty and nobody else, and `cheat-reconnect` passed with equal shares.
 `flood` and `cheat-keys` broke `unfair`, with stalls of hundreds of milliseconds in the processes.
+
+## A stall was made up twice
+
+The audit once saw 110 to 112% of a capacity of 1,000 in a 2 s window. A later record showed more than the capacity admitted
+just after copies had stalled for 200 ms. In virtual time a stall of 150 ms gave 110.8%.
+
+Deficits save 150 ms, so they make a stall up when its copies arrive. The trim had meanwhile counted the first 120 ms as an error
+and raised the level. It then took the gap for the end of the overload, and ignored the clump that followed as an onset. Now a
+shortfall counts only at the next refusal, and not at all after a gap. The same stall gives 105.2%. One of 500 ms gives 108%, and one of 700 ms 114%.

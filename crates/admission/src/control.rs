@@ -85,6 +85,8 @@ pub struct Controller {
     /// How long copies have been refused without a break, and how long since the last.
     refusing_s: f64,
     since_refusal_s: f64,
+    /// How far admissions have fallen short of the capacity since the last refusal, as time at capacity.
+    shortfall_s: f64,
     limits: Limits,
     pub load: Load,
 }
@@ -100,6 +102,7 @@ impl Controller {
             class_gates: Default::default(),
             refusing_s: 0.0,
             since_refusal_s: f64::INFINITY,
+            shortfall_s: 0.0,
             limits: Limits::default(),
             load: Load::default(),
         };
@@ -183,9 +186,14 @@ impl Controller {
         let blend = 1.0 - (-span_s / TRIM_S).exp();
         if self.refusing_s == 0.0 {
             trim -= blend * trim;
+            self.shortfall_s = 0.0;
         } else if self.refusing_s > REFUSAL_GAP_S + 2.0 * self.delay_s {
             // By now the excess of the onset has been reported, and is not mistaken for an error.
-            trim += (span_s - admitted / self.load.capacity_per_s) / TRIM_S;
+            self.shortfall_s += span_s - admitted / self.load.capacity_per_s;
+            // Until the next refusal it may be a stall on the way in, which the deficits make up by themselves.
+            if refused {
+                trim += std::mem::take(&mut self.shortfall_s) / TRIM_S;
+            }
         }
         // Replicas that drifted apart would give their holders different shares for ever.
         let pull: f64 = peers.map(|peer| peer.trim - trim).sum();

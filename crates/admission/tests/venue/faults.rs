@@ -89,3 +89,19 @@ fn a_very_slow_cluster_still_bounds_its_backlog() {
     let longest_s = run_behind(&mut cluster, &mut queued, 30_000.0, 6_000);
     assert!(longest_s < 1.2, "the backlog reached {longest_s} s");
 }
+
+#[test]
+fn what_a_stall_in_an_overload_left_unused_is_made_up_only_once() {
+    let flood = |holders, route| Load::new(holders, 800.0, CANCELS).route(route);
+    let loads = [flood(2..3, Route::Everywhere), flood(3..4, Route::Home), flood(4..5, Route::Home)];
+    for length_ms in [100, 150, 200, 300, 500] {
+        let mut cluster = Cluster::new(CONTINENTAL, 1_000, &loads);
+        cluster.stall_ms = 3_000..3_000 + length_ms;
+        cluster.run_until(6_000);
+        let admitted_per_s = |from_ms| cluster.record.venue_admitted_per_s(from_ms..from_ms + 2_000);
+        for rate_per_s in (1_000..4_000).step_by(10).map(admitted_per_s) {
+            assert!((900.0..=1_100.0).contains(&rate_per_s), "{rate_per_s} around a stall of {length_ms} ms");
+        }
+        assert!(admitted_per_s(3_000) < 1_050.0);
+    }
+}
