@@ -51,7 +51,10 @@ impl Site {
             address: self.file.gateway(gateway).clients.to_string(),
             server_name: tls::GATEWAY_NAME.into(),
         };
-        Options::new(gateways.into_iter().map(endpoint).collect(), self.tls.clone())
+        Options {
+            preferred: usize::MAX,
+            ..Options::new(gateways.into_iter().map(endpoint).collect(), self.tls.clone())
+        }
     }
 
     pub(crate) fn operator_key(&self) -> Result<SigningKey> {

@@ -42,7 +42,9 @@ async fn main() -> Result<()> {
 /// Quotes until `stop`, and returns the position in lots.
 pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
     let (folder, account) = (Folder::new(args.dir), AccountId(args.account));
-    let client = Client::connect(Options::from_cluster(&ClusterFile::load(&folder.cluster_file())?)?).await?;
+    let options = Options::from_cluster(&ClusterFile::load(&folder.cluster_file())?)?;
+    // A maker wants the nearest gateways, which here are the first two.
+    let client = Client::connect(Options { preferred: 2, ..options }).await?;
     let sender = client.login(keys::read(&folder.sender_key(&args.name))?).await?;
     let market = look_up(&sender, &args.market).await?.id;
     let cancel_all = Action::CancelAll { account: None, market: Some(market), agent: None };

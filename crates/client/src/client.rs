@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
 use futures_util::{StreamExt, stream};
+use rand::seq::SliceRandom;
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, login_message};
 use tidewater_types::{Class, Height, Key, SenderId, UnixMillis};
 use tokio::sync::{RwLock, Semaphore, watch};
@@ -142,9 +143,10 @@ impl Shared {
     }
 
     async fn keep_connected(self: Arc<Self>) {
-        let mut backoff = Backoff::new();
+        let (mut backoff, mut gateways) = (Backoff::new(), self.options.gateways.clone());
+        gateways.get_mut(self.options.preferred..).unwrap_or_default().shuffle(&mut rand::rng());
         loop {
-            for gateway in &self.options.gateways {
+            for gateway in &gateways {
                 let began = Instant::now();
                 let Err(error) = self.use_gateway(gateway).await;
                 tracing::debug!(gateway = gateway.address, %error, "left a gateway");

@@ -16,8 +16,10 @@ pub struct Endpoint {
 
 #[derive(Clone, Debug)]
 pub struct Options {
-    /// Tried in turn, so put the nearest first.
     pub gateways: Vec<Endpoint>,
+    /// This many are tried first, in the order given. The others follow in an order that each client draws
+    /// for itself, so that a lost gateway's clients do not all land on the next.
+    pub preferred: usize,
     pub tls: Arc<rustls::ClientConfig>,
     /// How long connecting, a login, a query, or a look-up after a key's deadline may take.
     pub patience: Duration,
@@ -33,6 +35,7 @@ impl Options {
     pub fn new(gateways: Vec<Endpoint>, tls: Arc<rustls::ClientConfig>) -> Self {
         Self {
             gateways,
+            preferred: 0,
             tls,
             patience: Duration::from_secs(10),
             retry_for: Duration::from_millis(KEY_LIFETIME_MS),

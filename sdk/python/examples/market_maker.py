@@ -7,6 +7,7 @@ It prints a line for each fill, and for each round of quotes. It stops at Ctrl-C
 
 import argparse
 import asyncio
+import dataclasses
 import contextlib
 from decimal import Decimal
 from pathlib import Path
@@ -73,7 +74,8 @@ async def main() -> None:
     parser.add_argument("--market", default="BTC-PERP")
     parser.add_argument("--rounds", type=int, default=10**12)
     args = parser.parse_args()
-    async with Client(Options.from_folder(args.dir)) as client:
+    # A maker wants the nearest gateways, which here are the first two.
+    async with Client(dataclasses.replace(Options.from_folder(args.dir), preferred=2)) as client:
         sender = await client.login(SigningKey.read(args.dir / "secrets" / f"{args.name}.key"))
         await Maker(client, sender, args.account, args.market).run(args.rounds)
 

@@ -81,8 +81,11 @@ impl Venue {
             "{} does not exist: start a venue with `tidewater up`, or pass --dir",
             path.display()
         );
-        let mut options =
-            Options { patience: PATIENCE, ..Options::from_cluster(&ClusterFile::load(&path)?)? };
+        let mut options = Options {
+            patience: PATIENCE,
+            preferred: 1,
+            ..Options::from_cluster(&ClusterFile::load(&path)?)?
+        };
         ensure!(self.gateway < options.gateways.len(), "the venue has no gateway {}", self.gateway);
         options.gateways.rotate_left(self.gateway);
         let key = keys::read(&self.dir.key_file(self.signer.as_deref().unwrap_or(default_signer)))?;

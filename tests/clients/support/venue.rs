@@ -95,6 +95,7 @@ async fn login(cluster: &LocalCluster, name: &str, gateway: usize) -> Sender {
     let mut options =
         Options { patience: Duration::from_secs(60), ..Options::from_cluster(cluster.file()).unwrap() };
     options.gateways.rotate_left(gateway);
+    options.preferred = options.gateways.len();
     let key = keys::read(&cluster.file().folder.sender_key(name)).unwrap();
     Client::connect(options).await.unwrap().login(key).await.unwrap()
 }

@@ -73,7 +73,10 @@ impl Venue {
         }
         // Long enough that the client leaves a gateway only when the script gives it cause.
         let silence = Duration::from_secs(60);
-        Self { options: Options { silence, ..Options::new(gateways, Arc::new(tls)) }, connections }
+        Self {
+            options: Options { silence, preferred: 1, ..Options::new(gateways, Arc::new(tls)) },
+            connections,
+        }
     }
 
     pub async fn login(&mut self) -> (Sender, Peer) {

@@ -243,3 +243,15 @@ async fn a_book_behind_the_kept_history_starts_again_from_a_snapshot() {
     };
     assert_eq!(tokio::join!(book.next(), script).0, Ok((HEIGHT, snapshot.clone())));
 }
+
+#[tokio::test]
+async fn clients_with_the_same_list_spread_over_it() {
+    let mut venue = Venue::new(0).await;
+    venue.options.preferred = 0;
+    let mut clients = [const { Vec::new() }; 2];
+    for _ in 0..40 {
+        let (sender, peer) = venue.login().await;
+        clients[peer.gateway].push((sender, peer));
+    }
+    assert!(clients.iter().all(|there| !there.is_empty()));
+}

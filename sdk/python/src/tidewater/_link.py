@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 import time
 from collections.abc import AsyncIterator
 from contextlib import asynccontextmanager
@@ -71,9 +72,13 @@ class Link:
 
     async def keep_connected(self) -> NoReturn:
         backoff = Backoff()
+        first = self.options.gateways[: self.options.preferred]
+        others = self.options.gateways[self.options.preferred :]
+        # Not the shared generator, which programs seed, and which forked processes may have in common.
+        gateways = [*first, *random.SystemRandom().sample(others, len(others))]
         try:
             while True:
-                for gateway in self.options.gateways:
+                for gateway in gateways:
                     began = time.monotonic()
                     try:
                         await self._use(gateway)

@@ -12,7 +12,7 @@ class Options:
     """Where a client connects, and how long it keeps trying."""
 
     gateways: Sequence[str]
-    """The `host:port` of each gateway's JSON API. They are tried in turn, so put the nearest first."""
+    """The `host:port` of each gateway's JSON API."""
     ca_file: str | os.PathLike[str] | None = None
     """The venue's `ca.pem`. Without it, the system's authorities are trusted."""
     patience_s: float = 10
@@ -23,10 +23,15 @@ class Options:
     """A gateway that is silent, or shows no new block, for this long is left for the next."""
     window: int = 1024
     """Messages of one class that may be without a fate. Submitting more waits."""
+    preferred: int = 0
+    """This many gateways are tried first, in the order given. The others follow in an order that each
+    client draws for itself, so that a lost gateway's clients do not all land on the next."""
 
     def __post_init__(self) -> None:
         if isinstance(self.gateways, str) or not self.gateways:
             raise ValueError('gateways must be a list such as ["127.0.0.1:7400"]')
+        if self.preferred < 0:
+            raise ValueError("preferred must not be negative")
         if self.window < 1:
             raise ValueError("window must be at least 1")
 

@@ -113,5 +113,5 @@ async def two_gateways(folder: Path) -> AsyncIterator[Venue]:
         ]
         addresses = [f"127.0.0.1:{next(iter(server.sockets)).getsockname()[1]}" for server in servers]
         # Long enough that the client leaves a gateway only when the script gives it cause.
-        venue = Venue(stack, Options(addresses, certificate, silence_s=60))
+        venue = Venue(stack, Options(addresses, certificate, silence_s=60, preferred=1))
         yield venue

@@ -217,3 +217,7 @@ def test_a_key_file_is_private_and_never_overwritten(tmp_path: Path) -> None:
     with pytest.raises(FileExistsError):
         tw.SigningKey.generate().write(path)
     assert (path.stat().st_mode & 0o777, tw.SigningKey.read(path).public_key) == (0o600, key.public_key)
+
+
+async def test_clients_with_the_same_list_spread_over_it(venue: Venue) -> None:
+    assert {(await venue.login(preferred=0))[1].gateway for _ in range(40)} == {0, 1}
