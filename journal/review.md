@@ -116,7 +116,6 @@ and that is charged to the venue. It now takes a feed's height as a block that i
   longest one-way delay, and may be filled meanwhile.
 - **Sweeps in one block add up**, and nothing paces them. See [bounded-sweeps.md](bounded-sweeps.md).
 - **A retry of a key that ran can be throttled** during its sender's ban, if the key is no older than the one that began
-  the ban. A later retry gets the outcome.
-- **A mint meets admission only after its proof is checked.** It shares that queue with logins, so a flood of mints
-  from many connections slows logins, and its `arrived` height is taken after the wait.
-- **Senders that share a connection share its place in the queue.** One that is throttled puts the others last.
+  the ban. Only a worker could tell, and the ban is there to spare it. A later retry gets the outcome.
+- **Senders that share a connection share its place in the queue.** One that is throttled puts the others last. TCP delivers
+  their bytes in one order, so the gateway cannot read one without the other.

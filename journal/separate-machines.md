@@ -117,7 +117,7 @@ a follower tries its parent again, and a deep one falls back on its grandparent.
 5,201 copies had no reply when the drain ended, and the examples were all at the first gateway after the lost region. The
 generator went round the list from a random place, so that gateway got over a third of the 20,000 connections. It stayed full,
 and took 300 logins a second. I did not find out whether those replies would ever have come. With the list shuffled (`c2d58ce`)
-none was unanswered. The SDKs are unchanged, so a venue's clients should not all list the gateways in one order.
+none was unanswered. [swamped-gateways.md](swamped-gateways.md) has the cause and the fix.
 
 ### Full workers collapse
 

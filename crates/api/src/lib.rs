@@ -25,6 +25,9 @@ use std::sync::Arc;
 use tidewater_bridge::Bridge;
 use tidewater_types::client::CertificateHash;
 use tokio::runtime::Runtime;
+use tokio::sync::mpsc::Receiver;
+
+pub use listener::Caller;
 
 /// What all requests share.
 struct Api {
@@ -46,9 +49,9 @@ impl Drop for Server {
     }
 }
 
-/// Serves the API on `listener`. `certificate` is the one that `tls` shows.
+/// Serves the API to `callers`, whose sessions are made from `tls`. `certificate` is the one that it shows.
 pub fn serve(
-    listener: std::net::TcpListener,
+    callers: Receiver<Caller>,
     tls: Arc<rustls::ServerConfig>,
     certificate: CertificateHash,
     bridge: Bridge,
@@ -59,17 +62,12 @@ pub fn serve(
         .thread_name("api")
         .enable_all()
         .build()?;
-    listener.set_nonblocking(true)?;
-    let listener = {
-        let _context = runtime.enter();
-        tokio::net::TcpListener::from_std(listener)?
-    };
     let api = Api {
         directory: directory::Directory::new(bridge.clone()),
         bulletins: bulletins::Bulletins::default(),
         bridge,
         notary: auth::Notary::new(certificate),
     };
-    runtime.spawn(listener::accept(listener, tls, http::router(Arc::new(api))));
+    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api))));
     Ok(Server(Some(runtime)))
 }

@@ -9,13 +9,13 @@ pub const BATCH: usize = 1024;
 /// The longest request line and headers.
 pub const HEAD_BYTES: usize = 16 << 10;
 /// Connections at once, HTTP and WebSocket together. When all are taken, the oldest that has not logged
-/// in gives way to a newcomer. If there is none, newcomers wait in the kernel's queue.
+/// in gives way to a newcomer. If there is none, newcomers are turned away.
 pub const CONNECTIONS: usize = 8192;
 /// Subscriptions on one WebSocket. The gateway has its own limit for each holder.
 pub const SUBSCRIPTIONS: usize = 4096;
 pub const THREADS: usize = 4;
 
-/// For a TLS handshake, and for an HTTP body.
+/// For an HTTP body.
 pub const READ_TIME: Duration = Duration::from_secs(10);
 /// How long an HTTP connection may wait between requests.
 pub const IDLE_TIME: Duration = Duration::from_secs(30);

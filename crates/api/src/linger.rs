@@ -17,21 +17,25 @@ use crate::places::Place;
 
 type Stream = Box<TlsStream<TcpStream>>;
 
-pub struct Lingering(Option<(Stream, Arc<Place>)>);
+pub struct Lingering {
+    /// It is read before the stream.
+    received: Vec<u8>,
+    open: Option<(Stream, Arc<Place>)>,
+}
 
 impl Lingering {
-    pub fn new(stream: TlsStream<TcpStream>, place: Arc<Place>) -> Self {
-        Self(Some((Box::new(stream), place)))
+    pub fn new(received: Vec<u8>, stream: TlsStream<TcpStream>, place: Arc<Place>) -> Self {
+        Self { received, open: Some((Box::new(stream), place)) }
     }
 
     fn stream(&mut self) -> Pin<&mut Stream> {
-        Pin::new(&mut self.0.as_mut().expect("only dropping takes it").0)
+        Pin::new(&mut self.open.as_mut().expect("only dropping takes it").0)
     }
 }
 
 impl Drop for Lingering {
     fn drop(&mut self) {
-        if let (Some((stream, place)), Ok(runtime)) = (self.0.take(), Handle::try_current()) {
+        if let (Some((stream, place)), Ok(runtime)) = (self.open.take(), Handle::try_current()) {
             runtime.spawn(async move { place.while_held(timeout(LINGER_TIME, close(stream))).await });
         }
     }
@@ -44,7 +48,13 @@ async fn close(mut stream: Stream) -> io::Result<u64> {
 
 impl AsyncRead for Lingering {
     fn poll_read(mut self: Pin<&mut Self>, cx: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
-        self.stream().poll_read(cx, buffer)
+        if self.received.is_empty() {
+            return self.stream().poll_read(cx, buffer);
+        }
+        let length = self.received.len().min(buffer.remaining());
+        buffer.put_slice(&self.received[..length]);
+        self.received = self.received.split_off(length);
+        Poll::Ready(Ok(()))
     }
 }
 

@@ -1,16 +1,16 @@
-//! Accepts connections, and makes sure that none can hold its place for ever without using it.
+//! Takes connections in, and makes sure that none can hold its place for ever without using it.
 
 use std::pin::pin;
 use std::sync::Arc;
-use std::time::Duration;
 
 use axum::Router;
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
-use tokio::net::{TcpListener, TcpStream};
-use tokio::time::{sleep, timeout};
+use tokio::net::TcpStream;
+use tokio::sync::mpsc::Receiver;
+use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
 use crate::limits;
@@ -18,38 +18,40 @@ use crate::linger::Lingering;
 use crate::places::{Place, Places};
 use crate::session::Spare;
 
-/// After an error such as having no file descriptor left.
-const ACCEPT_PAUSE: Duration = Duration::from_millis(50);
+/// The library's default, which is what makes a client that does not read block its writer.
+const TLS_BUFFER_BYTES: usize = 64 << 10;
 
-pub async fn accept(listener: TcpListener, tls: Arc<rustls::ServerConfig>, router: Router) {
+/// A connection whose TLS handshake was made elsewhere, so that a crowd of newcomers takes no time from
+/// the threads that serve clients.
+pub struct Caller {
+    /// It must not block.
+    pub socket: std::net::TcpStream,
+    pub tls: rustls::ServerConnection,
+    /// Plaintext that came with the end of the handshake.
+    pub received: Vec<u8>,
+}
+
+pub async fn accept(mut callers: Receiver<Caller>, tls: Arc<rustls::ServerConfig>, router: Router) {
     let (mut places, acceptor) = (Places::new(limits::CONNECTIONS), TlsAcceptor::from(tls));
-    loop {
-        match listener.accept().await {
-            Ok((socket, _)) => {
-                let place = places.take().await;
-                let serving = serve(socket, acceptor.clone(), router.clone(), place.clone());
-                tokio::spawn(async move {
-                    if let Some(Err(error)) = place.while_held(serving).await {
-                        tracing::debug!(%error, "an API connection failed");
-                    }
-                });
+    while let Some(caller) = callers.recv().await {
+        let place = places.take().await;
+        let serving = serve(caller, acceptor.clone(), router.clone(), place.clone());
+        tokio::spawn(async move {
+            if let Some(Err(error)) = place.while_held(serving).await {
+                tracing::debug!(%error, "an API connection failed");
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept an API connection");
-                sleep(ACCEPT_PAUSE).await;
-            }
-        }
+        });
     }
 }
 
 async fn serve(
-    socket: TcpStream,
+    Caller { socket, mut tls, received }: Caller,
     acceptor: TlsAcceptor,
     router: Router,
     place: Arc<Place>,
 ) -> Result<(), axum::BoxError> {
-    socket.set_nodelay(true)?;
-    let stream = timeout(limits::READ_TIME, acceptor.accept(socket)).await??;
+    tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
+    let stream = acceptor.accept_with(TcpStream::from_std(socket)?, |fresh| *fresh = tls).await?;
     let (router, spare) = (TowerToHyperService::new(router), Spare::default());
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(place.clone());
@@ -60,7 +62,7 @@ async fn serve(
         .timer(TokioTimer::new())
         .header_read_timeout(limits::IDLE_TIME)
         .max_buf_size(limits::HEAD_BYTES)
-        .serve_connection(TokioIo::new(Lingering::new(stream, place.clone())), service)
+        .serve_connection(TokioIo::new(Lingering::new(received, stream, place.clone())), service)
         .with_upgrades();
     let mut connection = pin!(connection);
     if let Ok(ended) = timeout(limits::HTTP_LIFETIME, &mut connection).await {

@@ -3,8 +3,10 @@
 use std::sync::Arc;
 
 use futures_util::{SinkExt, StreamExt};
+use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rustls::pki_types::PrivateKeyDer;
 use serde_json::{Value, json};
+use tidewater_api::{Caller, limits};
 use tidewater_bridge::{Event, Port};
 use tidewater_types::client::{Reply, Request, Update};
 use tidewater_types::query::{Answer, MarketView, QueryError};
@@ -21,7 +23,36 @@ struct Rig {
     socket: WebSocketStream<TlsStream<TcpStream>>,
     replies: mpsc::Sender<Reply>,
     gateway: Gateway,
+    door: Door,
     _server: tidewater_api::Server,
+}
+
+/// Hands the API connections whose handshakes are still to be made.
+struct Door {
+    listener: std::net::TcpListener,
+    server: Arc<rustls::ServerConfig>,
+    client: TlsConnector,
+    callers: mpsc::Sender<Caller>,
+}
+
+impl Door {
+    async fn pass(&self, socket: std::net::TcpStream) {
+        socket.set_nonblocking(true).unwrap();
+        let tls = rustls::ServerConnection::new(self.server.clone()).unwrap();
+        self.callers.send(Caller { socket, tls, received: Vec::new() }).await.unwrap();
+    }
+
+    async fn dial(&self) -> (TcpStream, std::net::TcpStream) {
+        let near = TcpStream::connect(self.listener.local_addr().unwrap()).await.unwrap();
+        (near, self.listener.accept().unwrap().0)
+    }
+
+    async fn websocket(&self) -> WebSocketStream<TlsStream<TcpStream>> {
+        let (near, far) = self.dial().await;
+        self.pass(far).await;
+        let stream = self.client.connect("gateway".try_into().unwrap(), near).await.unwrap();
+        tokio_tungstenite::client_async("wss://gateway/v1/ws", stream).await.unwrap().0
+    }
 }
 
 struct Gateway {
@@ -116,15 +147,14 @@ impl Rig {
 
         let (listener, woken) =
             (std::net::TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Notify::new()));
-        let (address, wake) = (listener.local_addr().unwrap(), woken.clone());
+        let wake = woken.clone();
         let (bridge, port) = tidewater_bridge::new(move || wake.notify_one());
-        let _server = tidewater_api::serve(listener, Arc::new(server), Default::default(), bridge).unwrap();
-        let stream =
-            client.connect("gateway".try_into().unwrap(), TcpStream::connect(address).await.unwrap());
-        let (socket, _) =
-            tokio_tungstenite::client_async("wss://gateway/v1/ws", stream.await.unwrap()).await.unwrap();
+        let ((callers, arrivals), server) = (mpsc::channel(1), Arc::new(server));
+        let _server = tidewater_api::serve(arrivals, server.clone(), Default::default(), bridge).unwrap();
+        let door = Door { listener, server, client, callers };
+        let socket = door.websocket().await;
         let mut gateway = Gateway { port, woken };
-        let mut rig = Self { socket, replies: gateway.opened().await, gateway, _server };
+        let mut rig = Self { socket, replies: gateway.opened().await, gateway, door, _server };
         assert_eq!(rig.receive().await["type"], "logged_in");
         rig
     }
@@ -200,4 +230,20 @@ async fn a_client_that_is_still_sending_gets_its_goodbye() {
         rig.socket.send(" ".repeat(30_000).into()).await.unwrap();
     }
     assert_eq!(rig.receive().await["reason"], "busy: for now");
+}
+
+#[tokio::test]
+async fn strangers_that_hold_every_place_give_way_oldest_first() {
+    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
+    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    let mut rig = Rig::new().await;
+    let mut oldest = rig.door.websocket().await;
+    let (_near, stranger) = rig.door.dial().await;
+    for _ in 0..limits::CONNECTIONS {
+        rig.door.pass(stranger.try_clone().unwrap()).await;
+    }
+    rig.door.websocket().await;
+    assert!(!matches!(oldest.next().await, Some(Ok(_))));
+    rig.replies.send(logged_in()).await.unwrap();
+    assert_eq!(rig.receive().await["type"], "logged_in");
 }

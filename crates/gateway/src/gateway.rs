@@ -100,6 +100,11 @@ impl Gateway {
         self.sessions.dismiss(connection, reason);
     }
 
+    /// Sends a quarter of the connections away, for a driver that cannot keep up with them all.
+    pub fn shed_connections(&mut self) {
+        self.sessions.shed();
+    }
+
     /// Handles every whole frame in `bytes`, and returns how many bytes it used.
     pub fn handle_bytes(&mut self, now: Now, connection: ConnectionId, bytes: &[u8]) -> usize {
         let mut rest = bytes;
@@ -125,7 +130,11 @@ impl Gateway {
                 if let Action::MintAgent { public_key, proof } = &entry.action =>
             {
                 let (public_key, signature, message) = (*public_key, **proof, mint_message(entry.sender));
-                let purpose = Purpose::Mint { id, entry: Box::new(entry.clone()) };
+                let Some(&holder) = session.senders.get(&entry.sender) else {
+                    return self.refuse(now, connection, id, Refusal::NotLoggedIn);
+                };
+                let purpose =
+                    Purpose::Mint { id, entry: Box::new(entry.clone()), holder, since_us: now.mono_us };
                 let claim = Claim { connection, purpose, public_key, message, signature };
                 self.signatures.push(claim, &mut self.sessions);
             }
@@ -233,19 +242,23 @@ impl Gateway {
                 let reason = "the signature does not match the challenge and this gateway's certificate";
                 logins::finish(connection, public_key, Err(reason), sessions);
             }
-            Purpose::Mint { id, entry } if holds => {
+            Purpose::Mint { id, entry, .. } if holds => {
                 let (copies, mut cx) = self.copies(now);
                 copies.submit(connection, id, *entry, &mut cx);
             }
             Purpose::Mint { id, .. } => {
                 let reason = "the proof is not the new key's signature for this minter".to_owned();
-                let (copies, mut cx) = self.copies(now);
-                copies.refuse(connection, id, Refusal::Invalid(reason), &mut cx);
+                self.refuse(now, connection, id, Refusal::Invalid(reason));
             }
         }
         if !holds {
             self.sessions.count_bad_signature(connection);
         }
+    }
+
+    fn refuse(&mut self, now: Now, connection: ConnectionId, id: u32, refusal: Refusal) {
+        let (copies, mut cx) = self.copies(now);
+        copies.refuse(connection, id, refusal, &mut cx);
     }
 
     /// The time to tell clients. The local clock stands in only until an executor has been heard.

@@ -2,7 +2,7 @@
 
 use ed25519_dalek::{Signature, VerifyingKey, verify_batch};
 use tidewater_types::block::Block;
-use tidewater_types::{Entry, Height, PublicKey};
+use tidewater_types::{Entry, Height, HolderId, Micros, PublicKey};
 
 use crate::ConnectionId;
 use crate::feeds::Index;
@@ -38,6 +38,8 @@ pub(crate) enum Purpose {
     Mint {
         id: u32,
         entry: Box<Entry>,
+        holder: HolderId,
+        since_us: Micros,
     },
 }
 

@@ -1,5 +1,6 @@
 //! Open connections, who has logged in on each, and the replies on their way out.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_types::client::Reply;
@@ -29,6 +30,7 @@ pub struct Session {
     bad_logins: u32,
     /// The holder that logged in first, against whose limit the connection counts.
     holder: Option<HolderId>,
+    opened_us: Micros,
     /// The client has much left to read, so it is sent only what it must have.
     pub congested: bool,
     pub heard_us: Micros,
@@ -61,6 +63,7 @@ impl Sessions {
             logins: 0,
             bad_logins: 0,
             holder: None,
+            opened_us: now_us,
             congested: false,
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
@@ -127,6 +130,25 @@ impl Sessions {
             self.replies.push((connection, Reply::Goodbye { reason: reason.to_string() }));
             self.dismissed_total += 1;
             self.close(connection);
+        }
+    }
+
+    /// Dismisses a quarter of the connections. Those with no login go first, and a holder's second
+    /// before anyone's only one, so that a crowd of one holder's cannot push others out. Then the newest go.
+    pub fn shed(&mut self) {
+        let mut oldest_first: Vec<_> =
+            self.open.iter().map(|(&id, it)| (it.opened_us, id, it.holder)).collect();
+        oldest_first.sort_unstable();
+        let mut counts = Map::<HolderId, u32>::default();
+        let rank = |(opened_us, id, holder): (_, _, Option<HolderId>)| {
+            let nth =
+                holder.map_or(u32::MAX, |holder| *counts.entry(holder).and_modify(|n| *n += 1).or_default());
+            Reverse((nth, opened_us, id))
+        };
+        let mut ranked: Vec<_> = oldest_first.into_iter().map(rank).collect();
+        ranked.sort_unstable();
+        for &Reverse((_, _, id)) in &ranked[..ranked.len() / 4] {
+            self.dismiss(id, "busy: this gateway has more connections than it can serve");
         }
     }
 

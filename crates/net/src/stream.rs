@@ -60,6 +60,16 @@ impl TlsStream {
         })
     }
 
+    /// Gives up the socket, the session and the plaintext that has not been consumed. Any backlog is lost.
+    pub fn into_parts(self) -> (TcpStream, Connection, Vec<u8>) {
+        (self.socket, *self.tls, self.inbound.pending().to_vec())
+    }
+
+    /// How much waits in the kernel to be read.
+    pub fn unread_bytes(&self) -> usize {
+        rustix::io::ioctl_fionread(&self.socket).unwrap_or(0) as usize
+    }
+
     /// Takes note of an event for this stream's token.
     pub fn notice(&mut self, readiness: Readiness) {
         self.closing |= readiness.closed;

@@ -4,12 +4,12 @@
 
 mod bridged;
 mod doorman;
+mod houses;
 mod pool;
+mod pressure;
 mod sockets;
 #[cfg(test)]
 mod tests;
-
-use std::net::TcpListener;
 
 use tidewater_config::{ClusterFile, tls};
 use tidewater_gateway::Gateway;
@@ -32,13 +32,14 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
 
     let wake = driver.net.waker();
-    let arrivals = doorman::spawn(listen(config.clients.resolve()?)?, tls.clone(), wake.clone())?;
-    let mut sockets = Sockets::new(arrivals);
+    let mut sockets = Sockets::open(listen(config.clients.resolve()?)?, tls.clone(), wake.clone())?;
     let pool = Pool::spawn(&wake)?;
     let (bridge, port) = tidewater_bridge::new(move || wake());
     let mut bridged = Bridged::new(port);
-    let _api =
-        tidewater_api::serve(TcpListener::from(listen(config.http.resolve()?)?), tls, certificate, bridge)?;
+    let (arrivals, callers) = tokio::sync::mpsc::channel(houses::MAX_ARRIVALS);
+    let house = houses::Json { arrivals, behind: sockets.behind() };
+    doorman::spawn(listen(config.http.resolve()?)?, tls.clone(), house)?;
+    let _api = tidewater_api::serve(callers, tls, certificate, bridge)?;
 
     let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);
     loop {

@@ -7,8 +7,8 @@ It prints a line for each fill, and for each round of quotes. It stops at Ctrl-C
 
 import argparse
 import asyncio
-import dataclasses
 import contextlib
+import dataclasses
 from decimal import Decimal
 from pathlib import Path
 

@@ -30,6 +30,8 @@ pub(super) struct Line {
     pub feeds: Vec<Feed>,
     /// Where it is connected, or last was.
     pub gateway: GatewayId,
+    /// That gateway has said that it is busy, so another is tried first.
+    pub turned_away: bool,
     pub session: Option<Session>,
     /// Copies that have not gone to the socket yet, with their due times.
     pub waiting: VecDeque<(Slot, Micros)>,
@@ -94,6 +96,7 @@ impl Line {
             partner: None,
             feeds: Vec::new(),
             gateway: home,
+            turned_away: false,
             session: None,
             waiting: VecDeque::new(),
             queued_to_write: false,

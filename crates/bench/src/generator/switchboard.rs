@@ -58,7 +58,7 @@ impl Switchboard {
         gateways: Arc<Gateways>,
         recorder: Recorder,
     ) -> Result<Self> {
-        let board = Self {
+        let mut board = Self {
             ledger,
             progress: Progress::default(),
             measuring: false,
@@ -215,9 +215,11 @@ impl Switchboard {
         Ok(())
     }
 
-    fn connect(&self, index: u32) {
+    fn connect(&mut self, index: u32) {
+        let turned_away = std::mem::take(&mut self.lines[index as usize].turned_away);
         let line = self.line(index);
-        let shunned = line.partner.map(|partner| self.line(partner).gateway);
+        let partners = line.partner.map(|partner| self.line(partner).gateway);
+        let shunned = turned_away.then_some(line.gateway).or(partners);
         let connecting =
             self.gateways.clone().connect(line.route.clone(), line.home, shunned, self.measuring);
         let (connected, wake) = (self.connected.0.clone(), self.poller.waker());
@@ -315,7 +317,10 @@ impl Switchboard {
                     feed.subscribed = false;
                 }
                 Reply::Pong { .. } => {}
-                Reply::Goodbye { .. } => open = false,
+                Reply::Goodbye { reason } => {
+                    open = false;
+                    line.turned_away = reason.starts_with("busy:");
+                }
                 other => bail!("gateway {} sent an unexpected reply: {other:?}", line.gateway),
             }
         }

@@ -5,7 +5,7 @@ use tidewater_types::client::Reply;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{Fate, Height, Micros, NodeId};
+use tidewater_types::{Fate, Height, Micros, NodeId, Refusal};
 
 use super::Gateway;
 use crate::pending::Ticket;
@@ -163,6 +163,9 @@ impl Machine for Gateway {
 
         while let Some(id) = self.queries.overdue(now_us, self.venue.outage_us) {
             self.answer(now, id, Answer::Error(QueryError::Unavailable));
+        }
+        for (connection, id) in self.signatures.overdue_mints(now_us) {
+            self.refuse(now, connection, id, Refusal::Unavailable);
         }
         self.signatures.poll(&mut self.sessions, &mut self.jobs);
         let reader = self.routes.reader();

@@ -48,7 +48,8 @@ fn step() -> impl Strategy<Value = Step> {
     let decline =
         prop::option::of(prop::sample::select(&[THROTTLED, Decline::Duplicate, Decline::Unavailable]));
     let node = prop_oneof![(0..4u8).prop_map(worker), (0..4u8).prop_map(executor)];
-    let fault = prop::option::of(prop::sample::select(&[Fault::Down, Fault::Silent, Fault::Unfit, Fault::Deaf]));
+    let fault =
+        prop::option::of(prop::sample::select(&[Fault::Down, Fault::Silent, Fault::Unfit, Fault::Deaf]));
     prop_oneof![
         4 => Just(Step::Submit),
         1 => Just(Step::SubmitOld),

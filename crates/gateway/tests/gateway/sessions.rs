@@ -4,6 +4,8 @@ use ed25519_dalek::Signer;
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
 use tidewater_types::client::*;
+use tidewater_types::machine::{Command, Machine, Outbox};
+use tidewater_types::peer::{Message, ToExecutor};
 use tidewater_types::venue::Identity;
 use tidewater_types::*;
 
@@ -108,6 +110,71 @@ fn a_key_is_minted_only_with_its_own_consent_to_that_minter() {
         assert_eq!(matches!(rig.verdicts()[..], [(1, Verdict::Refused(Refusal::Invalid(_)))]), !passes);
     }
     assert_eq!(rig.metric("gateway_copies_total"), 3.0);
+}
+
+/// Sends one of Alice's on each of many new connections, and runs no job.
+fn flood_with_mints(rig: &mut Rig, connections: u64) {
+    let proof = Box::new(secret(NEWCOMER).sign(&mint_message(ALICE)).to_bytes());
+    let action = Action::MintAgent { public_key: public(NEWCOMER), proof };
+    let connections = (100..100 + connections).map(ConnectionId);
+    for connection in connections.clone() {
+        rig.gateway.open(rig.now, connection);
+        rig.gateway.vouch(rig.now, connection, public(ALICE));
+    }
+    rig.settle();
+    rig.replies.clear();
+    for connection in connections {
+        let entry = Entry { action: action.clone(), ..rig.cancel() };
+        rig.gateway.handle_request(rig.now, connection, Request::Submit { id: 1, entry });
+    }
+}
+
+#[test]
+fn one_holders_mints_delay_no_login_however_many_connections_they_use() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    flood_with_mints(&mut rig, 1_000);
+    let signature = secret(BOB).sign(&login_message(&challenge, CERTIFICATE)).to_bytes();
+    rig.gateway.handle_request(
+        rig.now,
+        OTHER,
+        Request::Login { version: 1, public_key: public(BOB), signature },
+    );
+    rig.gateway.poll(rig.now, &mut Outbox::default()).unwrap();
+    let first = rig.gateway.jobs().next().unwrap();
+    rig.gateway.handle_done(rig.now, first.run());
+    let mut out = Outbox::default();
+    rig.gateway.poll(rig.now, &mut out).unwrap();
+    assert!(
+        out.0.iter().any(|it| matches!(it, Command::Send(_, Message::Executor(ToExecutor::Identify(_)))))
+    );
+}
+
+#[test]
+fn a_mint_whose_proof_cannot_be_checked_in_time_is_unavailable() {
+    let mut rig = Rig::new();
+    flood_with_mints(&mut rig, 1_000);
+    rig.gateway.poll(rig.now, &mut Outbox::default()).unwrap();
+    let stuck = rig.gateway.jobs().count();
+    rig.run_ms(1_100);
+    assert_eq!(rig.verdicts(), vec![(1, Verdict::Refused(Refusal::Unavailable)); 1_000 - 32 * stuck]);
+}
+
+#[test]
+fn shedding_takes_strangers_then_a_holders_further_connections_then_the_newest() {
+    let mut rig = Rig::new();
+    let (stranger, second) = (ConnectionId(2), ConnectionId(3));
+    rig.open(stranger);
+    rig.connect(second, &[ALICE]);
+    for number in 3..8 {
+        rig.run_ms(1);
+        rig.connect(ConnectionId(100 - u64::from(number)), &[SenderId(number)]);
+    }
+    for gone in [vec![stranger, second], vec![ConnectionId(93)], vec![ConnectionId(94)]] {
+        rig.gateway.shed_connections();
+        rig.settle();
+        assert_eq!(Vec::from_iter(rig.replies.drain(..).map(|(connection, _)| connection)), gone);
+    }
 }
 
 #[test]

@@ -2,15 +2,22 @@
 //! so that no noisy connection, crowd of feeds or flood over many sockets keeps a quiet sender waiting.
 
 use std::collections::VecDeque;
+use std::io;
+use std::sync::Arc;
 
 use crossbeam_channel::Receiver;
 use foldhash::{HashMap, HashSet};
+use mio::net::TcpListener;
 use mio::{Interest, Registry, Token};
+use rustls::ServerConfig;
 use tidewater_gateway::{ConnectionId, Gateway};
-use tidewater_net::{Readiness, TlsStream};
+use tidewater_net::{Readiness, TlsStream, Wake};
 use tidewater_types::client::{Reply, Update, Verdict, append_frame};
 use tidewater_types::machine::Now;
 use tidewater_types::{Micros, Refusal};
+
+use super::pressure::{Behind, Pressure};
+use super::{doorman, houses};
 
 /// One read: about 350 cancels.
 pub const READ_BYTES: usize = 16 * 1024;
@@ -21,13 +28,20 @@ const SECOND: usize = 1;
 /// The queue of connections that have had a copy throttled in the last [`THROTTLED_US`].
 const THROTTLED: usize = 2;
 const THROTTLED_US: Micros = 200_000;
+/// The queue of connections that either side has ended. Closing one costs as much as several replies.
+const ENDING: usize = 3;
 /// The queue of connections that were in the first with more than [`BULKY_BYTES`] to write.
-const BULKY: usize = 3;
+const BULKY: usize = 4;
 const BULKY_BYTES: usize = 2048;
 /// The budgets of one turn, by queue.
-const READ_BUDGET_BYTES: [usize; 3] = [96 * 1024, 32 * 1024, 64 * 1024];
-const WRITE_BUDGET_BYTES: [(usize, usize); 4] =
-    [(FIRST, 128 * 1024), (BULKY, 128 * 1024), (SECOND, 16 * 1024), (THROTTLED, 64 * 1024)];
+const READ_BUDGET_BYTES: [usize; 4] = [96 * 1024, 32 * 1024, 64 * 1024, 16 * 1024];
+const WRITE_BUDGET_BYTES: [(usize, usize); 5] = [
+    (FIRST, 128 * 1024),
+    (BULKY, 128 * 1024),
+    (SECOND, 16 * 1024),
+    (THROTTLED, 64 * 1024),
+    (ENDING, 32 * 1024),
+];
 const ARRIVALS_PER_TURN: usize = 16;
 
 /// With this much unsent, a connection's feeds pause.
@@ -41,15 +55,22 @@ const STUCK_US: Micros = 15_000_000;
 /// How long a client has to read its `Goodbye`. Closing with its input unread would destroy that.
 const LINGER_US: Micros = 3_000_000;
 const REVIEW_EVERY_US: Micros = 100_000;
+const CLOSES_PER_REVIEW: usize = 128;
+/// A connection is closed once some of its input has waited through this many reviews. They are counted
+/// because a pause of this process says nothing of the client.
+const UNREAD_REVIEWS: u32 = 40;
 
-/// Queues of connections. They are served in order, and none is ever starved.
-type Turns = [VecDeque<ConnectionId>; 4];
+/// Queues of connections, each with the time when it joined. They are served in order, and none is ever starved.
+type Turns = [VecDeque<(ConnectionId, Micros)>; 5];
 
 struct Client {
     stream: TlsStream,
     awaits_read: bool,
-    awaits_write: [bool; 4],
+    /// What is left of the input that a review found waiting, and how many reviews have found it since.
+    unread: Option<(usize, u32)>,
+    awaits_write: [bool; 5],
     throttled_until_us: Micros,
+    ending: bool,
     congested: bool,
     /// The longest reply since the backlog was last empty.
     largest_bytes: usize,
@@ -60,15 +81,21 @@ struct Client {
 }
 
 impl Client {
-    /// `usual`, unless the connection is being throttled.
+    /// `usual`, unless the connection is ending or being throttled.
     fn queue(&self, now_us: Micros, usual: usize) -> usize {
-        if now_us < self.throttled_until_us { THROTTLED } else { usual }
+        if self.ending {
+            ENDING
+        } else if now_us < self.throttled_until_us {
+            THROTTLED
+        } else {
+            usual
+        }
     }
 
     fn queue_write(&mut self, now_us: Micros, id: ConnectionId, usual: usize, writers: &mut Turns) {
         let queue = self.queue(now_us, usual);
         if !std::mem::replace(&mut self.awaits_write[queue], true) {
-            writers[queue].push_back(id);
+            writers[queue].push_back((id, now_us));
         }
     }
 }
@@ -84,11 +111,19 @@ pub struct Sockets {
     /// Those with a full socket, or that are closing.
     watched: HashSet<ConnectionId>,
     review_at_us: Micros,
+    pressure: Pressure,
 }
 
 impl Sockets {
-    pub fn new(arrivals: Receiver<TlsStream>) -> Self {
-        Self {
+    pub fn open(listener: TcpListener, tls: Arc<ServerConfig>, wake: Wake) -> io::Result<Self> {
+        let (pressure, (door, arrivals)) =
+            (Pressure::default(), crossbeam_channel::bounded(houses::MAX_ARRIVALS));
+        doorman::spawn(
+            listener,
+            tls,
+            houses::Binary { arrivals: door, wake, behind: pressure.behind.clone() },
+        )?;
+        Ok(Self {
             arrivals,
             admitted: 0,
             clients: HashMap::default(),
@@ -96,7 +131,12 @@ impl Sockets {
             writers: Turns::default(),
             watched: HashSet::default(),
             review_at_us: 0,
-        }
+            pressure,
+        })
+    }
+
+    pub fn behind(&self) -> Behind {
+        self.pressure.behind.clone()
     }
 
     pub fn admit(&mut self, now: Now, registry: &Registry, gateway: &mut Gateway) {
@@ -111,8 +151,10 @@ impl Sockets {
             let client = Client {
                 stream,
                 awaits_read: true,
-                awaits_write: [false; 4],
+                unread: None,
+                awaits_write: [false; 5],
                 throttled_until_us: 0,
+                ending: false,
                 congested: false,
                 largest_bytes: 0,
                 wrote_us: now.mono_us,
@@ -120,7 +162,7 @@ impl Sockets {
             };
             self.clients.insert(id, client);
             // Requests may have come in with the end of the handshake.
-            self.readers[FIRST].push_back(id);
+            self.readers[FIRST].push_back((id, now.mono_us));
             gateway.open(now, id);
         }
     }
@@ -131,8 +173,9 @@ impl Sockets {
             let Some(client) = self.clients.get_mut(&id) else { continue };
             let was_blocked = !client.stream.can_flush();
             client.stream.notice(readiness);
+            client.ending |= readiness.closed;
             if client.stream.is_readable() && !std::mem::replace(&mut client.awaits_read, true) {
-                self.readers[client.queue(now.mono_us, FIRST)].push_back(id);
+                self.readers[client.queue(now.mono_us, FIRST)].push_back((id, now.mono_us));
             }
             if was_blocked && client.stream.can_flush() {
                 client.queue_write(now.mono_us, id, SECOND, &mut self.writers);
@@ -144,8 +187,12 @@ impl Sockets {
     pub fn read(&mut self, now: Now, gateway: &mut Gateway) -> bool {
         for (queue, mut budget_bytes) in READ_BUDGET_BYTES.into_iter().enumerate() {
             while budget_bytes > 0
-                && let Some(id) = self.readers[queue].pop_front()
+                && let Some((id, _)) = self.readers[queue].pop_front()
             {
+                if queue == FIRST && self.clients.get(&id).is_some_and(|client| client.ending) {
+                    self.readers[ENDING].push_back((id, now.mono_us));
+                    continue;
+                }
                 budget_bytes = budget_bytes.saturating_sub(CALL_BYTES + self.read_one(now, id, gateway));
             }
         }
@@ -159,7 +206,7 @@ impl Sockets {
 
     /// Whether a connection whose many copies are all being admitted has input left.
     pub fn has_busy_input(&self, gateway: &mut Gateway) -> bool {
-        self.readers[SECOND].iter().any(|&id| gateway.is_busy(id))
+        self.readers[SECOND].iter().any(|&(id, _)| gateway.is_busy(id))
     }
 
     fn read_one(&mut self, now: Now, id: ConnectionId, gateway: &mut Gateway) -> usize {
@@ -172,6 +219,8 @@ impl Sockets {
         };
         client.stream.consume(used);
         client.awaits_read = client.stream.is_readable();
+        let left = |(bytes, reviews): (usize, u32)| Some((bytes.checked_sub(READ_BYTES)?, reviews));
+        client.unread = client.unread.filter(|_| client.awaits_read).and_then(left);
         if result.is_err() {
             if client.stream.backlog_bytes() == 0 {
                 client.stream.end_output();
@@ -180,7 +229,7 @@ impl Sockets {
             }
             self.close(id, gateway);
         } else if client.awaits_read {
-            self.readers[client.queue(now.mono_us, SECOND)].push_back(id);
+            self.readers[client.queue(now.mono_us, SECOND)].push_back((id, now.mono_us));
         }
         used
     }
@@ -196,7 +245,7 @@ impl Sockets {
         append_frame(client.stream.outbound(), reply);
         client.largest_bytes = client.largest_bytes.max(client.stream.backlog_bytes() - before_bytes);
         if let Reply::Goodbye { .. } = reply {
-            client.close_at_us = Some(now.mono_us + LINGER_US);
+            (client.close_at_us, client.ending) = (Some(now.mono_us + LINGER_US), true);
             self.watched.insert(id);
         }
         if let Reply::Copy { verdict: Verdict::Refused(Refusal::Throttled { .. }), .. } = reply {
@@ -214,12 +263,12 @@ impl Sockets {
         let mut more = !self.arrivals.is_empty();
         for (queue, mut budget_bytes) in WRITE_BUDGET_BYTES {
             while budget_bytes > 0
-                && let Some(id) = self.writers[queue].pop_front()
+                && let Some((id, _)) = self.writers[queue].pop_front()
             {
                 let Some(client) = self.clients.get_mut(&id) else { continue };
                 client.awaits_write[queue] = false;
                 let (before_bytes, was_congested) = (client.stream.backlog_bytes(), client.congested);
-                if queue == FIRST && before_bytes > BULKY_BYTES {
+                if queue == FIRST && (before_bytes > BULKY_BYTES || client.ending) {
                     client.queue_write(now.mono_us, id, BULKY, &mut self.writers);
                     continue;
                 }
@@ -231,6 +280,12 @@ impl Sockets {
         }
         if now.mono_us >= self.review_at_us {
             self.review(now.mono_us, gateway);
+            self.review_input(gateway);
+        }
+        let wait_us = |turns: &Turns| turns[FIRST].front().map_or(0, |(_, since_us)| now.mono_us - since_us);
+        if self.pressure.note(now.mono_us, wait_us(&self.readers) + wait_us(&self.writers)) {
+            gateway.shed_connections();
+            more = true;
         }
         more || self.writers.iter().any(|queue| !queue.is_empty())
     }
@@ -272,16 +327,32 @@ impl Sockets {
         backlog_bytes
     }
 
+    /// Dismisses those that send faster than they are read. Their copies would wait in the kernel, where
+    /// no deadline reaches them, while replies to earlier ones made the connection look well.
+    fn review_input(&mut self, gateway: &mut Gateway) {
+        for &(id, _) in self.readers[SECOND].iter().chain(&self.readers[THROTTLED]) {
+            let Some(Client { stream, unread, .. }) = self.clients.get_mut(&id) else { continue };
+            let (_, reviews) = unread.get_or_insert_with(|| (stream.unread_bytes(), 0));
+            *reviews += 1;
+            if *reviews > UNREAD_REVIEWS {
+                gateway.dismiss(id, "busy: this connection sends faster than the gateway can read it");
+            }
+        }
+    }
+
     /// Closes the connections that have lingered long enough, and dismisses those that do not read.
     fn review(&mut self, now_us: Micros, gateway: &mut Gateway) {
         self.review_at_us = now_us + REVIEW_EVERY_US;
         let watched = self.watched.iter().filter_map(|id| self.clients.get(id));
         let crowded =
             watched.map(|client| client.stream.backlog_bytes()).sum::<usize>() > MAX_TOTAL_BACKLOG_BYTES;
+        let mut closes = 0..CLOSES_PER_REVIEW;
         self.watched.retain(|&id| {
             let Some(client) = self.clients.get(&id) else { return false };
             match client.close_at_us {
-                Some(at_us) if now_us >= at_us || crowded => drop(self.clients.remove(&id)),
+                Some(at_us) if now_us >= at_us && closes.next().is_some() || crowded => {
+                    drop(self.clients.remove(&id))
+                }
                 Some(_) => {}
                 None if client.stream.backlog_bytes() == 0 => return false,
                 None if crowded && client.congested => {

@@ -49,7 +49,7 @@ impl Server {
         let trust = Arc::new(builder.with_root_certificates(roots).with_no_client_auth());
         let (poller, listener) = (Poller::new().unwrap(), listen("127.0.0.1:0".parse().unwrap()).unwrap());
         let address = listener.local_addr().unwrap();
-        let sockets = Sockets::new(doorman::spawn(listener, Arc::new(tls.unwrap()), poller.waker()).unwrap());
+        let sockets = Sockets::open(listener, Arc::new(tls.unwrap()), poller.waker()).unwrap();
         Self { gateway: gateway(), sockets, poller, now: Now::default(), address, trust }
     }
 
@@ -69,11 +69,20 @@ impl Server {
         replies
     }
 
-    fn connect(&mut self) -> Client {
+    fn dial(&self) -> Client {
         let socket = TcpStream::connect(self.address).unwrap();
         let name = "localhost".try_into().unwrap();
-        let mut client =
-            Client { stream: TlsStream::connect(socket, self.trust.clone(), name).unwrap(), pings: 0 };
+        Client { stream: TlsStream::connect(socket, self.trust.clone(), name).unwrap(), pings: 0 }
+    }
+
+    /// A turn of a machine that is short of time. Returns how many goodbyes it made.
+    fn slow_turn(&mut self, length_us: Micros) -> usize {
+        self.now.mono_us += length_us;
+        self.turn().iter().filter(|reply| matches!(reply, Reply::Goodbye { .. })).count()
+    }
+
+    fn connect(&mut self) -> Client {
+        let mut client = self.dial();
         while client.read().unwrap().is_empty() {
             client.ping(0);
             self.turn();
@@ -160,6 +169,72 @@ fn a_quiet_connection_is_answered_ahead_of_many_throttled_ones() {
     assert!(matches!(replies[0], Reply::Pong { id: 7, .. }));
     while replies.len() <= crowd.len() {
         replies.extend(server.turn());
+    }
+}
+
+#[test]
+fn a_gateway_that_stays_swamped_sends_its_newest_clients_away_until_it_keeps_up() {
+    let mut server = Server::new();
+    let mut crowd: Vec<(usize, Client)> = (0..400).map(|number| (number, server.connect())).collect();
+    let is_goodbye =
+        |reply: &Reply| matches!(reply, Reply::Goodbye { reason } if reason.starts_with("busy:"));
+    let mut goodbyes = Vec::new();
+    for _ in 0..60 {
+        crowd.iter_mut().for_each(|(_, client)| client.ping(1));
+        goodbyes.push(server.slow_turn(200_000));
+        crowd.retain_mut(|(_, client)| !client.read().unwrap().iter().any(is_goodbye));
+    }
+    assert!((100..=300).contains(&crowd.len()), "{goodbyes:?}");
+    assert_eq!(goodbyes[30..], [0; 30]);
+    assert!(crowd.iter().map(|&(number, _)| number).eq(0..crowd.len()));
+}
+
+#[test]
+fn neither_a_pause_nor_a_crowd_that_hangs_up_costs_anyone_a_connection() {
+    let mut server = Server::new();
+    let mut crowd: Vec<Client> = (0..400).map(|_| server.connect()).collect();
+    crowd.iter_mut().for_each(|client| client.ping(1));
+    let lengths_us = [1_000, 5_000_000].into_iter().chain([1_000; 10]);
+    assert_eq!(lengths_us.map(|length_us| server.slow_turn(length_us)).sum::<usize>(), 0);
+
+    crowd.truncate(8);
+    crowd[0].ping(1);
+    assert!(matches!(server.turn()[..], [Reply::Pong { .. }]));
+    assert_eq!((0..30).map(|_| server.slow_turn(400_000)).sum::<usize>(), 0);
+}
+
+#[test]
+fn a_caller_is_closed_with_no_handshake_while_the_gateway_stays_behind() {
+    let mut server = Server::new();
+    server.turn();
+    server.slow_turn(100_000);
+    let mut caller = server.dial();
+    caller.ping(0);
+    while caller.read().is_ok() {
+        assert!(caller.stream.is_handshaking());
+        caller.ping(0);
+    }
+    server.slow_turn(1_000);
+    server.connect();
+}
+
+#[test]
+fn input_that_waits_in_the_kernel_for_seconds_ends_its_connection() {
+    for (turn_us, ends) in [(100_000, true), (1_000, false)] {
+        let mut server = Server::new();
+        let mut crowd: Vec<Client> = (0..32).map(|_| server.connect()).collect();
+        let mut goodbyes = 0;
+        for _ in 0..100 {
+            for client in &mut crowd {
+                client.ping(if client.stream.backlog_bytes() == 0 { 20_000 } else { 0 });
+                client.read().ok();
+            }
+            goodbyes += server.slow_turn(turn_us);
+            if goodbyes > 0 {
+                break;
+            }
+        }
+        assert_eq!(goodbyes > 0, ends);
     }
 }
 

@@ -1,0 +1,55 @@
+//! Where the doormen send clients: to the gateway's own thread, or to the JSON API. Neither has room while
+//! the gateway is behind, or while those sent before still wait to be taken in.
+
+use std::io;
+
+use tidewater_api::Caller;
+use tidewater_net::{TlsStream, Wake};
+use tokio::sync::mpsc::Sender;
+
+use super::doorman::House;
+use super::pressure::Behind;
+
+/// Handshakes that were under way when the room ran out still arrive, so each queue is longer than that.
+pub const MAX_ARRIVALS: usize = 4096;
+const ROOM: usize = 64;
+
+pub struct Binary {
+    pub arrivals: crossbeam_channel::Sender<TlsStream>,
+    pub wake: Wake,
+    pub behind: Behind,
+}
+
+pub struct Json {
+    pub arrivals: Sender<Caller>,
+    pub behind: Behind,
+}
+
+fn not_taken<E>(_: E) -> io::Error {
+    io::Error::other("the gateway takes no more")
+}
+
+impl House for Binary {
+    fn has_room(&self) -> bool {
+        self.arrivals.len() < ROOM && !self.behind.get()
+    }
+
+    fn receive(&self, stream: TlsStream) -> io::Result<()> {
+        self.arrivals.try_send(stream).map_err(not_taken)?;
+        (self.wake)();
+        Ok(())
+    }
+}
+
+impl House for Json {
+    fn has_room(&self) -> bool {
+        MAX_ARRIVALS - self.arrivals.capacity() < ROOM && !self.behind.get()
+    }
+
+    fn receive(&self, stream: TlsStream) -> io::Result<()> {
+        let (socket, rustls::Connection::Server(tls), received) = stream.into_parts() else {
+            unreachable!("a doorman only accepts")
+        };
+        self.arrivals.try_send(Caller { socket: socket.into(), tls, received }).map_err(not_taken)
+    }
+}
