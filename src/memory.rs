@@ -42,8 +42,11 @@ pub fn reserve(megabytes: usize, delay: Duration) -> io::Result<()> {
 
 /// For a heap that grows: keeps this much free memory touched.
 pub fn stay_ahead_of_the_heap(megabytes: usize, delay: Duration) -> io::Result<()> {
-    let (mut touched, mut short_since) = (BTreeSet::new(), None);
+    // By the end of the delay the heap has left its first chunks, with parts of them still untouched.
+    let start = next_address(64) / CHUNK_BYTES;
+    let (mut touched, mut short_since) = (BTreeSet::from([start]), None);
     spawn(delay, move || {
+        touch(start * CHUNK_BYTES, CHUNK_BYTES);
         loop {
             let far = next_address(megabytes << 20) + (megabytes << 20) - 1;
             let short = !touched.contains(&(far / CHUNK_BYTES));
