@@ -24,10 +24,34 @@ loss of a region would cause.
 | 10,000 | 3.2 |
 | 100,000 | 29 |
 
-Revocations cost the same. Two costs are not bounded. Many sweeps in one block add up: forty makers with 8,000 orders
-each would take about 90 ms, and unlike their single cancels the leader does not pace them. And a cancel-all that is older
+Revocations cost the same. One cost is not bounded: a cancel-all that is older
 than all of its sender's orders still reads each stake, 13 µs for a maker of the workloads. Rosters in order of least key
 would end that, but each of five kinds of scope would need its own.
+
+## Sweeps that add up
+
+Forty makers with 8,000 orders each can all send a cancel-all on one signal. That is 90 ms of an executor's time or more, in forty
+messages that the leader named at once, and every quiet cancel waited behind them.
+
+| option | |
+|---|---|
+| A budget for each block, with the rest in the next | Breaks `late` for a cancel-all that is within its share |
+| The engine spreads them, and the leader holds the seal back | The leader learns of it a round trip later, when the seal is on its way |
+| Workers count each sender's orders and cancels | The count drifts with every fill, and a restart loses it |
+| Executors tell their workers who rests 1,024 orders or more | Kept. Such a cancel-all goes in the heavy lane, and each worker's receipt counts it by its orders. Nothing stored changes |
+
+`signal-burst` for 11 s, with forty cancel-alls in 10 ms in place of the makers' cancels, and the quiet burst in 100 ms. One run each:
+
+| bytes counted for an order | quiet cancel p50 / p99 in the burst, ms | longest gap between blocks |
+|---|---|---|
+| Not paced | 53 / 119 | 73 |
+| **24** | 33 / 66 | 138 |
+| 39, as for a cancel | 30 / 82 | 140 |
+
+What is left is that a worker's sweeps of one sync are named together, and that the seal stops waiting after 100 ms.
+A large cancel-all now waits behind heavy cancels, and one that removes nothing is still counted in full, once in 100 ms, which
+can hold orders back for eight paces. Revocations are not paced, since in the heavy lane one would wait behind the
+agent that it revokes.
 
 ## Whose timer goes first
 

@@ -114,7 +114,7 @@ and that is charged to the venue. It now takes a feed's height as a block that i
 - **One client can make others' cancels wait between continents.** One duplicate makes a worker hold every key that is
   over 10 ms old, for the next 10 s. A sender that is far away, or has a slow clock, so waits once for up to the
   longest one-way delay, and may be filled meanwhile.
-- **Sweeps in one block add up**, and nothing paces them. See [bounded-sweeps.md](bounded-sweeps.md).
+- **Revocations in one block add up**, and so do cancel-alls of under 1,024 orders. Only larger cancel-alls are paced. See [bounded-sweeps.md](bounded-sweeps.md).
 - **A retry of a key that ran can be throttled** during its sender's ban, if the key is no older than the one that began
   the ban. Only a worker could tell, and the ban is there to spare it. A later retry gets the outcome.
 - **Senders that share a connection share its place in the queue.** One that is throttled puts the others last. TCP delivers

@@ -16,6 +16,7 @@ use tidewater_types::{
 use crate::book::Books;
 use crate::fences::Fences;
 use crate::grants::Grants;
+use crate::hoards::Hoards;
 use crate::idle::Hands;
 use crate::keys::{Keys, RetiredKeys};
 use crate::ledger::Ledger;
@@ -72,6 +73,7 @@ pub struct Engine {
     pub(crate) stakes: Stakes,
     pub(crate) piles: Piles,
     pub(crate) hands: Hands,
+    pub(crate) hoards: Hoards,
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
     /// The hash of the policy, and the version that it was taken at.
@@ -109,6 +111,7 @@ impl Engine {
             stakes: Stakes::default(),
             piles: Piles::default(),
             hands: Hands::default(),
+            hoards: Hoards::default(),
             block: OpenBlock::default(),
             plan: Plan::default(),
             policy_sum: None,

@@ -16,6 +16,7 @@ mod engine;
 mod fences;
 mod grants;
 mod held;
+mod hoards;
 mod idle;
 mod key_index;
 mod key_row;

@@ -22,6 +22,7 @@ impl Engine {
         self.books.add(self.orders.derived_mut(slot), slot);
         self.stakes.add(&mut self.orders, slot);
         self.piles.count_new_order(&order);
+        self.note_hoards(&order);
         self.expose(&order, order.remaining.0.into());
     }
 

@@ -209,7 +209,7 @@ impl Executor {
         self.snapshots.settle(&mut *self.disk, completed, &self.history.replays.shelf, now_us);
         let context = &mut Context { now_us, links: &self.links, out };
         let snapshot = self.snapshots.newest().map_or(0, |(name, _)| name.index);
-        let feed_us = self.feed.poll(&self.runner, snapshot, context);
+        let feed_us = self.feed.poll(&mut self.runner, snapshot, context);
         let Some(covering) = self.feed.needs_snapshot() else {
             self.download = None;
             return Ok(feed_us);

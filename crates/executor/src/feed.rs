@@ -41,7 +41,7 @@ pub trait Feed: Send {
 
     /// Asks for what is missing and reports progress. `snapshot` is the anchor index of the newest
     /// snapshot on disk. Returns when to call again.
-    fn poll(&mut self, runner: &Runner, snapshot: u64, context: &mut Context) -> Micros;
+    fn poll(&mut self, runner: &mut Runner, snapshot: u64, context: &mut Context) -> Micros;
 
     /// The anchor index that a snapshot must cover, when there is no other way forward.
     fn needs_snapshot(&self) -> Option<u64>;

@@ -137,7 +137,7 @@ impl Feed for FollowerFeed {
         self.replays.pop_front().map(Job::from)
     }
 
-    fn poll(&mut self, runner: &Runner, _snapshot: u64, context: &mut Context) -> Micros {
+    fn poll(&mut self, runner: &mut Runner, _snapshot: u64, context: &mut Context) -> Micros {
         self.executed_index = runner.anchor.id.index;
         if runner.anchor.height > self.acknowledged {
             (self.acknowledged, self.heard_us) = (runner.anchor.height, context.now_us);

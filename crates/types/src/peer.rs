@@ -11,8 +11,8 @@ use crate::dag::{Anchor, Vertex};
 use crate::query::{Answer, Query, QueryError};
 use crate::venue::{Identity, Policy};
 use crate::{
-    Class, Digest, Entry, Fate, Height, HolderId, Incarnation, Key, Micros, PublicKey, REPLICAS, SenderId,
-    Shard, UnixMillis,
+    AccountId, Class, Digest, Entry, Fate, Height, HolderId, Incarnation, Key, Micros, PublicKey, REPLICAS,
+    SenderId, Shard, UnixMillis,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -101,7 +101,7 @@ pub struct Receipt {
     pub lane: LaneId,
     pub tip: Tip,
     pub mark: Option<Height>,
-    /// The size of the batches that this receipt adds to the last.
+    /// The size of the batches that this receipt adds to the last, with a large cancel-all counted by its orders.
     pub bytes: u32,
 }
 
@@ -130,6 +130,16 @@ pub enum ToWorker {
     Progress(Box<Progress>),
     /// From its primary: another shard's [`ToPrimary::Demand`].
     Demand(Shard, Bytes),
+    /// From its executor, about ten times a second while there are any.
+    Hoards(Vec<Hoard>),
+}
+
+/// Many resting orders that one cancel-all by `sender` could remove: its own, or those on an account that it owns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hoard {
+    pub sender: SenderId,
+    pub account: Option<AccountId>,
+    pub orders: u32,
 }
 
 /// One copy on its way to admission. A worker answers it only if it does not enter a batch.

@@ -12,6 +12,7 @@ use crate::author::Author;
 use crate::heavy::Heavy;
 use crate::hedges::Hedges;
 use crate::seen::Seen;
+use crate::sweeps::Sweeps;
 
 /// An encoded [`Routed`] starts with its gateway, which is no part of the message.
 const GATEWAY_BYTES: usize = size_of::<GatewayId>();
@@ -23,6 +24,7 @@ pub struct Intake {
     pub seen: Seen,
     pub duplicates: u64,
     pub hedges: Hedges,
+    pub sweeps: Sweeps,
     heavy: Heavy,
     scratch: Vec<u8>,
 }
@@ -43,6 +45,7 @@ impl Intake {
             seen: Seen::new(incarnation.0),
             duplicates: 0,
             hedges: Hedges::new(layout, replica),
+            sweeps: Sweeps::default(),
             heavy: Heavy::new(layout.shards),
             scratch: Vec::new(),
         }
@@ -75,7 +78,8 @@ impl Intake {
                 .map_err(|throttle| Decline::Throttled(class, throttle))?;
         }
         self.seen.insert(entry.key, print);
-        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder);
+        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder)
+            || self.sweeps.is_large(entry);
         let kind = if heavy { LaneKind::HeavyCancels } else { LaneKind::of(class) };
         self.authors[kind as usize].push(&self.scratch);
         Ok(())

@@ -13,6 +13,7 @@ mod intake;
 mod repair;
 mod seen;
 mod shelf;
+mod sweeps;
 mod worker;
 
 pub use worker::Worker;

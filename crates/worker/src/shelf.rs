@@ -61,7 +61,8 @@ impl Lane {
 pub struct Shelf {
     log: Log,
     lanes: BTreeMap<LaneId, Lane>,
-    unsynced: VecDeque<(Position, Batch)>,
+    /// Each with the bytes that its receipt will count.
+    unsynced: VecDeque<(Position, Batch, u32)>,
     /// Lanes whose receipts the primary has not had, and the bytes that those add.
     changed: BTreeMap<LaneId, u32>,
     early_bytes: usize,
@@ -129,6 +130,15 @@ impl Shelf {
         self.extend(batch.lane).map(|()| true)
     }
 
+    /// Adds to what the receipt counts for a batch that has just been stored, unless a gap lay next to it.
+    pub fn surcharge(&mut self, batch: &Batch, extra_bytes: u32) {
+        if let Some((_, last, bytes)) = self.unsynced.back_mut()
+            && (last.lane, last.tip) == (batch.lane, batch.tip)
+        {
+            *bytes = bytes.saturating_add(extra_bytes);
+        }
+    }
+
     /// Moves waiting batches into the log, as far as they follow on.
     fn extend(&mut self, id: LaneId) -> Result<(), Halt> {
         let Some(lane) = self.lanes.get_mut(&id) else { return Ok(()) };
@@ -148,7 +158,8 @@ impl Shelf {
             }
             let position = self.log.append(&Record::BatchV1(batch.clone()));
             lane.slots.push_back(Slot { position, digest: batch.tip.digest, mark: batch.mark });
-            self.unsynced.push_back((position, batch));
+            let bytes = batch.body.len() as u32;
+            self.unsynced.push_back((position, batch, bytes));
         }
         Ok(())
     }
@@ -158,7 +169,7 @@ impl Shelf {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let Some(lane) = self.lanes.get(&id) else { return Ok(batches) };
         for slot in (from..=to).map_while(|seq| lane.slot(seq)).take(READ_BATCHES) {
-            let batch = match self.unsynced.binary_search_by_key(&slot.position, |(position, _)| *position) {
+            let batch = match self.unsynced.binary_search_by_key(&slot.position, |(position, ..)| *position) {
                 Ok(index) => self.unsynced[index].1.clone(),
                 Err(_) => match self.log.read(slot.position)? {
                     Some(Record::BatchV1(batch)) => batch,
@@ -232,13 +243,14 @@ impl Shelf {
     /// The receipts that have changed. A batch counts only once its sync has completed.
     pub fn take_receipts(&mut self) -> io::Result<Vec<Receipt>> {
         let durable = self.log.poll()?;
-        while let Some((_, batch)) = self.unsynced.pop_front_if(|(position, _)| *position <= durable) {
+        while let Some((_, batch, added)) = self.unsynced.pop_front_if(|(position, ..)| *position <= durable)
+        {
             if let Some(lane) =
                 self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
             {
                 lane.synced = (batch.tip, batch.mark);
                 let bytes = self.changed.entry(batch.lane).or_default();
-                *bytes = bytes.saturating_add(batch.body.len() as u32);
+                *bytes = bytes.saturating_add(added);
             }
         }
         if let Some((_, keep)) = self.trim.take_if(|(record, _)| *record <= durable) {

@@ -165,6 +165,7 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
             (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
             (NodeId::Executor(_), ToWorker::Policy(policy)) => self.intake.admission.set_policy(&policy),
+            (NodeId::Executor(_), ToWorker::Hoards(hoards)) => self.intake.sweeps.set_hoards(&hoards),
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 self.follow(now_us, *progress)?;
                 self.repair.set_lateness(self.intake.admission.late_us());
@@ -211,6 +212,7 @@ impl Worker {
             tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch of another shard");
         } else if self.shelf.store(&batch)? && current {
             self.intake.observe(now_us, &batch);
+            self.shelf.surcharge(&batch, self.intake.sweeps.charge(&batch));
             self.arrived.push(batch);
         }
         Ok(())
@@ -253,6 +255,7 @@ impl Worker {
             if author.is_full() || round && author.due_us(mark) <= now_us {
                 let batch = author.cut(now_us, since, mark);
                 self.shelf.store(&batch)?;
+                self.shelf.surcharge(&batch, self.intake.sweeps.charge(&batch));
                 self.arrived.push(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
                 if round {

@@ -4,8 +4,10 @@ mod lanes;
 mod source;
 
 use std::collections::VecDeque;
+use std::mem;
 use std::sync::Arc;
 
+use tidewater_engine::Engine;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Outbox, Status};
@@ -26,6 +28,7 @@ const FAR_ANCHORS: u64 = 1_500;
 const RETRY_US: Micros = 2_000;
 /// Batches of this size take about a tenth of a millisecond to run.
 const WAIT_BYTES: usize = 8 << 10;
+const HOARDS_EVERY_US: Micros = 100_000;
 
 pub struct ReplicaFeed {
     replica: ReplicaId,
@@ -48,6 +51,9 @@ pub struct ReplicaFeed {
     reported: Option<(u64, u64)>,
     /// The version of the policy that the workers have been sent.
     policy_sent: Option<u64>,
+    hoards_due_us: Micros,
+    /// The last list was not empty.
+    sent_hoards: bool,
 }
 
 impl ReplicaFeed {
@@ -65,6 +71,8 @@ impl ReplicaFeed {
             impassable: 0,
             reported: None,
             policy_sent: None,
+            hoards_due_us: 0,
+            sent_hoards: false,
             layout,
         }
     }
@@ -110,6 +118,22 @@ impl ReplicaFeed {
             let patience_us = 500_000 + 12 * self.layout.longest_round_trip_us();
             if context.now_us >= *self.blocked_us.get_or_insert(context.now_us) + patience_us {
                 self.impassable = self.impassable.max(next.id.index);
+            }
+        }
+    }
+
+    fn inform_workers(&mut self, engine: &mut Engine, context: &mut Context) {
+        let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
+        let version = Some(engine.policy_version());
+        let is_news = mem::replace(&mut self.policy_sent, version) != version;
+        if is_news {
+            context.out.multicast(workers.clone(), ToWorker::Policy(engine.policy().clone()));
+        }
+        if is_news || context.now_us >= self.hoards_due_us {
+            self.hoards_due_us = context.now_us + HOARDS_EVERY_US;
+            let hoards = engine.hoards();
+            if mem::replace(&mut self.sent_hoards, !hoards.is_empty()) || self.sent_hoards || is_news {
+                context.out.multicast(workers, ToWorker::Hoards(hoards));
             }
         }
     }
@@ -241,17 +265,14 @@ impl Feed for ReplicaFeed {
         Some(Job { steps, quiet, urgent, anchor, expected: None })
     }
 
-    fn poll(&mut self, runner: &Runner, snapshot: u64, context: &mut Context) -> Micros {
+    fn poll(&mut self, runner: &mut Runner, snapshot: u64, context: &mut Context) -> Micros {
         self.caught_up = self.active && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };
         self.lanes.drop_ended(&self.taken.cut, context.now_us);
         self.fetch(context);
         self.report(runner, snapshot, context.out);
-        // A policy from the past would be worse than the one that the workers have.
-        let version = Some(runner.engine.policy_version());
-        if self.caught_up && self.policy_sent != version {
-            let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
-            context.out.multicast(workers, ToWorker::Policy(runner.engine.policy().clone()));
-            self.policy_sent = version;
+        // News from the past would be worse than what the workers have.
+        if self.caught_up {
+            self.inform_workers(&mut runner.engine, context);
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }
     }
