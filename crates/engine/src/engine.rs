@@ -158,7 +158,7 @@ impl Engine {
         else {
             return tell(self.skip(gateway, entry.sender, entry.key));
         };
-        let mut claim = Claim { gateway, content, ticket, veto: None };
+        let mut claim = Claim { gateway, content, ticket, veto: None, is_doomed: is_cancelled };
         if let Action::Cancel { order } = entry.action
             && let Some(order) = self.unrest(order_id(entry.sender, order))
         {
@@ -172,6 +172,7 @@ impl Engine {
         let Some(phase) = Phase::of(&entry.action) else { return tell(self.run(entry, claim)) };
         if let Action::Replace { old, .. } = entry.action {
             claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
+            claim.is_doomed |= claim.veto.is_some();
         }
         if phase != Phase::Makes || is_cancelled || !self.hold(entry, claim) {
             self.block.queue(phase, entry, claim);
@@ -312,6 +313,7 @@ impl Engine {
     /// Call after adding a sender or an account.
     pub(crate) fn fit_piles(&mut self) {
         self.piles.grow(self.senders.table.len(), self.ledger.accounts.len());
+        self.stakes.rosters.grow(self.senders.table.len(), self.ledger.accounts.len());
     }
 
     /// The newest sealed block's header. Before block 1 its height is 0.

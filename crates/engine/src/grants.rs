@@ -1,6 +1,7 @@
 //! Which agent may trade which account.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::query::GrantView;
@@ -66,8 +67,8 @@ impl Grants {
 
     /// Changes whenever an agent may have lost authority.
     #[inline]
-    pub fn version(&self) -> u64 {
-        self.version
+    pub fn version(&self) -> NonZeroU64 {
+        NonZeroU64::MIN.saturating_add(self.version)
     }
 
     /// Of the grant in force.

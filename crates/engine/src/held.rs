@@ -67,7 +67,7 @@ impl Engine {
     pub(crate) fn release(&mut self, order: &Resting) -> bool {
         let Some(place) = self.place_if_held(order) else { return false };
         let held = self.block.held[place].take().expect("an order leaves the book once");
-        self.block.queue(Phase::Makes, &held.entry(), held.claim);
+        self.block.queue(Phase::Makes, &held.entry(), Claim { is_doomed: true, ..held.claim });
         true
     }
 

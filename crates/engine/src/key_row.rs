@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
-use tidewater_types::{AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size, codec};
+use tidewater_types::{AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size};
 
 use crate::keys::BUCKET_MS;
 use crate::limits::MAX_MARKETS;
@@ -129,7 +129,7 @@ fn pack(effect: Effect) -> (u16, u64) {
         Effect::Opened { account } => (4, account.0.into()),
         Effect::Listed { market } => (5, market.0.into()),
         Effect::Done => (6, 0),
-        Effect::Rejected(rejection) => (0, codec::with_encoding(&rejection, |tag| tag[0].into())),
+        Effect::Rejected(rejection) => (0, rejection as u64),
     }
 }
 

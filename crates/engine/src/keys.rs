@@ -249,13 +249,12 @@ impl Keys {
         }
     }
 
-    /// For a key whose cell of the index is on its way.
-    pub fn prefetch_row(&self, sender: SenderId, key: Key) {
-        if let Some(bucket) = self.bucket(key)
-            && let Ok(slot) = bucket.index.find(bucket.hasher.hash_one(Name::new(sender, key)), |_| true)
-        {
-            bucket.rows.prefetch(slot);
-        }
+    /// For a key whose cell of the index is on its way. Says whether it seems to have a row.
+    #[inline(always)]
+    pub fn prefetch_row(&self, sender: SenderId, key: Key) -> bool {
+        let Some(bucket) = self.bucket(key) else { return false };
+        let slot = bucket.index.find(bucket.hasher.hash_one(Name::new(sender, key)), |_| true);
+        slot.map(|slot| bucket.rows.prefetch(slot)).is_ok()
     }
 
     #[inline(always)]

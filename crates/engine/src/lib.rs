@@ -34,6 +34,7 @@ mod place;
 mod prefetch;
 mod query;
 mod queue;
+mod rosters;
 mod senders;
 mod snapshot;
 mod spent;

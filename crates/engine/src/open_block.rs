@@ -1,13 +1,14 @@
 //! The block that is being built: its records so far, and the messages that wait for its seal.
 
 use tidewater_types::action::{Fingerprint, Operation};
-use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::quick::RAN_TAG;
 use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce};
 
 use crate::body::Body;
 use crate::held::Held;
 use crate::keys::Ticket;
+use crate::order::Resting;
 use crate::store::prefetch_beyond;
 
 /// The parts of a seal in which messages run, in order.
@@ -52,6 +53,8 @@ pub struct Claim {
     pub ticket: Ticket,
     /// How the cancel half of a replace failed.
     pub veto: Option<Rejection>,
+    /// It will most likely be rejected before its price is looked at. This only spares prefetching.
+    pub is_doomed: bool,
 }
 
 #[derive(Default)]
@@ -75,6 +78,14 @@ impl OpenBlock {
     #[inline]
     pub fn record(&mut self, record: &Record) {
         self.body.append(record);
+    }
+
+    #[inline(always)]
+    pub fn removed(&mut self, order: &Resting, cause: Removal) {
+        let (name, Resting { account, market, remaining: size, .. }) = (order.name(), *order);
+        if !self.body.try_append(|cursor| cursor.removed(name, account, market, size, cause)) {
+            self.record(&Record::Removed { order: name, account, market, size, cause });
+        }
     }
 
     /// Writes a [`Record::Ran`] without cloning the entry.

@@ -1,6 +1,6 @@
 //! The only ways onto and off the books, which keep the levels, the stakes and the margins in step.
 
-use tidewater_types::block::{Record, Removal};
+use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, MarketId, SenderId, Size};
 
 use crate::Engine;
@@ -52,8 +52,7 @@ impl Engine {
     #[inline]
     pub(crate) fn remove(&mut self, id: OrderId, cause: Removal) -> bool {
         let Some(order) = self.unrest(id) else { return false };
-        let Resting { account, market, remaining: size, .. } = order;
-        self.block.record(&Record::Removed { order: order.name(), account, market, size, cause });
+        self.block.removed(&order, cause);
         true
     }
 

@@ -11,7 +11,7 @@ use crate::Engine;
 use crate::book::level_id;
 use crate::open_block::Claim;
 use crate::order::{Resting, order_id};
-use crate::store::{Keyed, NONE, Slab, Slot, prefetch};
+use crate::store::{Keyed, NONE, Slab, Slot, prefetch, some};
 
 const STAGES: usize = 4;
 /// Messages from one stage to the next.
@@ -20,8 +20,11 @@ const GAP: usize = 8;
 /// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
 const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
 
+/// Orders of each stake that are loaded before a sweep. Most stakes have fewer.
+const LISTED_AHEAD: usize = 16;
+
 /// What one stage leaves for the next: mostly hashes at first, and then slots.
-type Notes = [u32; 5];
+type Notes = [u32; 7];
 
 pub trait Prefetch {
     fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes);
@@ -31,7 +34,7 @@ impl Engine {
     /// Calls `run` with each item and its place, in turn.
     #[inline(always)]
     pub(crate) fn pipeline<T: Prefetch>(&mut self, items: &[T], mut run: impl FnMut(&mut Self, usize, &T)) {
-        let mut notes = [[NONE; 5]; STAGES * GAP];
+        let mut notes = [[NONE; 7]; STAGES * GAP];
         let gap = GAP.min(items.len());
         for step in 0..items.len() + STAGES * gap {
             self.stage::<0, T>(items, step, &mut notes);
@@ -52,11 +55,20 @@ impl Engine {
         }
     }
 
-    /// Most stakes hold a few orders, so their two ends are much of them.
+    /// Walks the start of these stakes' lists side by side, so that their misses overlap.
     pub(crate) fn prefetch_stakes(&self, stakes: &[Slot]) {
-        for &stake in stakes {
-            let list = self.stakes.slab[stake].orders;
-            list.first().into_iter().chain(list.last()).for_each(|slot| self.orders.prefetch_row(slot));
+        let mut rows: Vec<Slot> =
+            stakes.iter().filter_map(|&stake| self.stakes.slab[stake].orders.first()).collect();
+        for _ in 0..LISTED_AHEAD {
+            rows.iter().for_each(|&row| self.orders.prefetch_row(row));
+            rows.retain_mut(|row| some(self.orders[*row].link.next).map(|next| *row = next).is_some());
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_last_order(&self, stake: Slot) {
+        if let Some(last) = self.stakes.slab.get(stake).and_then(|stake| stake.orders.last()) {
+            self.orders.prefetch_row(last);
         }
     }
 
@@ -98,7 +110,7 @@ impl Engine {
                 *order = NONE;
                 self.keys.prefetch(sender, old);
             }
-            _ if *order == NONE => self.keys.prefetch_row(sender, old),
+            _ if *order == NONE => _ = self.keys.prefetch_row(sender, old),
             _ => {}
         }
     }
@@ -109,7 +121,7 @@ impl Engine {
         entry: &Entry,
         order: &Order,
         stage: usize,
-        [_, stake, level, spent, stale]: &mut Notes,
+        [replaced, stake, level, spent, stale, is_new, _]: &mut Notes,
     ) {
         if stage == 1 {
             *stale = self.ledger.is_stale(&self.markets, order.account).into();
@@ -126,14 +138,16 @@ impl Engine {
             }
             1 => {
                 (*stake, *level) = (guess(&self.stakes.slab, *stake), guess(&self.books.slab, *level));
-                *spent = self.piles.top(order.account).unwrap_or(NONE);
+                // A replace reclaims the order that it has just cancelled.
+                let replaced = some(*replaced).filter(|_| matches!(entry.action, Action::Replace { .. }));
+                *spent = replaced.or_else(|| self.piles.top(order.account)).unwrap_or(NONE);
                 self.orders.prefetch_row(*spent);
             }
             2 => {
                 self.prefetch_position(*stake);
-                if let Some(last) = self.stakes.slab.get(*stake).and_then(|stake| stake.orders.last()) {
-                    self.orders.prefetch_row(last);
-                }
+                let authorised_at = self.stakes.slab.get(*stake).and_then(|stake| stake.authorised_at);
+                *is_new = (authorised_at != Some(self.grants.version())).into();
+                self.prefetch_last_order(*stake);
                 if *spent == NONE {
                     self.orders.prefetch_free(2 * GAP);
                 }
@@ -146,6 +160,35 @@ impl Engine {
                     self.books.queues.prefetch_end(level.orders);
                 }
             }
+        }
+        if stage >= 2 && *is_new != 0 {
+            self.prefetch_grant(entry.sender, *order, stage);
+        }
+    }
+
+    /// Loads what is read for a stake that is new, or whose authority must be checked again.
+    #[inline(never)]
+    fn prefetch_grant(&self, sender: SenderId, Order { account, market, .. }: Order, stage: usize) {
+        let (grants, positions) = (&self.grants.table, &self.ledger.positions);
+        let hashes = (look_up(grants, (account, sender)), look_up(positions, (account, market)));
+        self.stakes.rosters.prefetch(account, sender, stage == 3);
+        if stage == 2 {
+            self.ledger.prefetch_account(account);
+        } else if self.ledger.owner(account).is_ok() {
+            guess(grants, hashes.0);
+            guess(positions, hashes.1);
+            self.ledger.prefetch_appraisal(account, 2);
+        }
+    }
+
+    /// All that an order reads if it was cancelled first.
+    #[inline(always)]
+    fn prefetch_authority(&self, sender: SenderId, order: &Order, stage: usize, [stake, ..]: &mut Notes) {
+        match stage {
+            0 => *stake = look_up(&self.stakes.slab, (order.account, sender, order.market)),
+            1 => *stake = guess(&self.stakes.slab, *stake),
+            2 => self.prefetch_position(*stake),
+            _ => {}
         }
     }
 
@@ -191,9 +234,13 @@ impl Prefetch for Routed {
         if let Action::Replace { old, .. } = *action {
             engine.prefetch_cancel(sender, old, stage, notes);
         }
-        if let Action::Place(order) | Action::Replace { order, .. } = action
-            && order.time_in_force == TimeInForce::PostOnly
-        {
+        let (Action::Place(order) | Action::Replace { order, .. }) = action else { return };
+        let [.., is_known] = notes;
+        if stage < 2 {
+            // Its cancel has most likely overtaken it, so it will not be held.
+            *is_known = (stage == 1 && engine.keys.prefetch_row(sender, key)).into();
+        }
+        if order.time_in_force == TimeInForce::PostOnly && *is_known == 0 {
             engine.prefetch_order(&self.entry, order, stage, notes);
         }
     }
@@ -207,6 +254,9 @@ impl Prefetch for (Entry, Claim) {
         let (Action::Place(order) | Action::Replace { order, .. }) = &entry.action else { return };
         if stage == 0 {
             engine.keys.prefetch_ticket(claim.ticket);
+        }
+        if claim.is_doomed {
+            return engine.prefetch_authority(entry.sender, order, stage, notes);
         }
         engine.prefetch_order(entry, order, stage, notes);
         if order.time_in_force != TimeInForce::PostOnly {
@@ -231,7 +281,7 @@ impl Prefetch for Resting {
                 guess(&engine.ledger.positions, *position);
                 (*stake, *level) = (guess(&engine.stakes.slab, *stake), guess(&engine.books.slab, *level));
             }
-            2 => engine.prefetch_stakes(engine.stakes.slab.get(*stake).map(|_| *stake).as_slice()),
+            2 => engine.prefetch_last_order(*stake),
             _ => {
                 engine.orders.prefetch_insertion(self.id());
                 if let Some(level) = engine.books.slab.get(*level) {

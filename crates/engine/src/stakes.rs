@@ -5,13 +5,14 @@
 //! long list are *signposts* in a tree, which makes it a skip list of two levels.
 
 use std::collections::BTreeMap;
-use std::mem;
+use std::num::NonZeroU64;
 
 use tidewater_types::{AccountId, Key, MarketId, SenderId};
 
 use crate::fences::Scope;
 use crate::order::{Resting, StakeList};
-use crate::store::{Keyed, NONE, Slab, Slot, Table};
+use crate::rosters::Rosters;
+use crate::store::{Keyed, NONE, Slab, Slot, Table, pair};
 
 /// The mean number of orders from one signpost to the next.
 const SIGNPOST_GAP: u32 = 32;
@@ -25,13 +26,15 @@ pub struct Stake {
     /// The account's position in this market. That of an empty stake may since have been dropped.
     pub position: Slot,
     /// The version of the grants at which the sender was last seen to have authority here.
-    pub authorised_at: Option<u64>,
+    pub authorised_at: Option<NonZeroU64>,
     pub orders: StakeList,
     /// No listed order has a smaller key. With it, a cancel-all passes by without reading any.
     floor: Key,
     len: u32,
     signposts: u32,
-    is_enrolled: bool,
+    pub is_enrolled: bool,
+    /// Where it is in its account's roster and in its sender's, if it is enrolled.
+    pub places: [u32; 2],
 }
 
 const _: () = assert!(size_of::<Option<Stake>>() == 64);
@@ -45,48 +48,10 @@ impl Keyed for Stake {
     }
 }
 
-/// Stakes that may hold orders. Empty ones leave at the next sweep, so that a cancel never touches these.
-#[derive(Default)]
-struct Rosters {
-    by_account: BTreeMap<(AccountId, SenderId, MarketId), Slot>,
-    by_sender: BTreeMap<(SenderId, MarketId, AccountId), Slot>,
-}
-
-impl Rosters {
-    #[cold]
-    fn enrol(&mut self, stake: &Stake, slot: Slot) {
-        self.by_account.insert(stake.id(), slot);
-        self.by_sender.insert((stake.sender, stake.market, stake.account), slot);
-    }
-
-    fn strike(&mut self, stake: &mut Stake) {
-        if mem::take(&mut stake.is_enrolled) {
-            self.by_account.remove(&stake.id());
-            self.by_sender.remove(&(stake.sender, stake.market, stake.account));
-        }
-    }
-
-    fn in_scope(&self, Scope { sender, account, market }: Scope) -> Vec<Slot> {
-        let senders = sender.map_or([SenderId(0), SenderId(u32::MAX)], |sender| [sender; 2]);
-        let markets = market.map_or([MarketId(0), MarketId(u16::MAX)], |market| [market; 2]);
-        match account {
-            Some(account) => (self.by_account)
-                .range((account, senders[0], markets[0])..=(account, senders[1], markets[1]))
-                .filter(|((.., its), _)| market.is_none_or(|market| market == *its))
-                .map(|(_, &slot)| slot)
-                .collect(),
-            None => (self.by_sender)
-                .range((senders[0], markets[0], AccountId(0))..=(senders[1], markets[1], AccountId(u32::MAX)))
-                .map(|(_, &slot)| slot)
-                .collect(),
-        }
-    }
-}
-
 #[derive(Default)]
 pub struct Stakes {
     pub slab: Slab<Stake>,
-    rosters: Rosters,
+    pub rosters: Rosters,
     signposts: BTreeMap<(Slot, Key), Slot>,
 }
 
@@ -103,13 +68,15 @@ impl Stakes {
             len: 0,
             signposts: 0,
             is_enrolled: false,
+            places: [0; 2],
         })
     }
 
     /// Drops the stake in this slot, if it has no rows.
     pub fn drop_if_idle(&mut self, slot: Slot) {
         if self.slab.get(slot).is_some_and(|stake| stake.len == 0) {
-            self.rosters.strike(&mut self.slab.remove(slot));
+            self.rosters.strike(&mut self.slab, slot);
+            self.slab.remove(slot);
         }
     }
 
@@ -127,7 +94,7 @@ impl Stakes {
             stake.signposts += 1;
             self.signposts.insert((order.stake, order.key), slot);
         }
-        if !mem::replace(&mut stake.is_enrolled, true) {
+        if !stake.is_enrolled {
             self.rosters.enrol(stake, order.stake);
         }
     }
@@ -179,15 +146,18 @@ impl Stakes {
         listed.iter().for_each(|&slot| self.slab.prefetch_row(slot));
         let mut found = Vec::new();
         for slot in listed {
-            let stake = &mut self.slab[slot];
+            let stake = &self.slab[slot];
             if stake.len == 0 {
-                self.rosters.strike(stake);
+                self.rosters.strike(&mut self.slab, slot);
             } else if below.is_none_or(|below| stake.floor.as_u128() < below.as_u128()) {
-                found.push((stake.id(), slot));
+                // One number sorts faster than three.
+                let name =
+                    u128::from(pair(stake.account.0, stake.sender.0)) << 16 | u128::from(stake.market.0);
+                found.push(name << 32 | u128::from(slot));
             }
         }
         found.sort_unstable();
-        found.into_iter().map(|(_, slot)| slot).collect()
+        found.into_iter().map(|found| found as Slot).collect()
     }
 
     /// Every stake of the account that holds orders, and perhaps others.

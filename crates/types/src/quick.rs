@@ -10,6 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::action::SelfTrade;
 use crate::batch::Routed;
+use crate::block::{OrderRef, Removal};
 use crate::{
     AccountId, Action, Effect, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size,
     TimeInForce,
@@ -21,6 +22,8 @@ const ORDER_BYTES: usize = 18;
 pub const RAN_TAG: u8 = 0;
 const PLACED_TAG: u8 = 0;
 const CANCELLED_TAG: u8 = 1;
+const REJECTED_TAG: u8 = 7;
+const REMOVED_TAG: u8 = 4;
 const PLACE_TAG: u8 = 0;
 const CANCEL_TAG: u8 = 1;
 const REPLACE_TAG: u8 = 2;
@@ -117,12 +120,15 @@ impl<'a> Cursor<'a> {
         )
     }
 
-    /// Writes the [`Record::Ran`](crate::block::Record::Ran) of an order or a cancel that succeeded on an
-    /// account, and returns its length.
+    /// Writes the [`Record::Ran`](crate::block::Record::Ran) of an order or a cancel, and returns its length.
     #[inline(always)]
     pub fn ran(self, entry: &Entry, account: Option<AccountId>, effect: Effect) -> Option<usize> {
         let head = self.put([RAN_TAG]).put(entry.sender.0.to_le_bytes()).put(entry.key.0);
-        let cursor = head.action(&entry.action, |cursor| cursor)?.put([1]).put(account?.0.to_le_bytes());
+        let cursor = head.action(&entry.action, |cursor| cursor)?;
+        let cursor = match account {
+            Some(account) => cursor.put([1]).put(account.0.to_le_bytes()),
+            None => cursor.put([0]),
+        };
         let cursor = match effect {
             Effect::Placed { market, filled, resting } => cursor
                 .put([PLACED_TAG])
@@ -132,6 +138,31 @@ impl<'a> Cursor<'a> {
             Effect::Cancelled { market: Some(market), size } => {
                 cursor.put([CANCELLED_TAG, 1]).put(market.0.to_le_bytes()).put(size.0.to_le_bytes())
             }
+            Effect::Cancelled { market: None, size } => {
+                cursor.put([CANCELLED_TAG, 0]).put(size.0.to_le_bytes())
+            }
+            Effect::Rejected(rejection) => cursor.put([REJECTED_TAG, rejection as u8]),
+            _ => return None,
+        };
+        Some(cursor.len)
+    }
+
+    /// Writes a [`Record::Removed`](crate::block::Record::Removed) whose cause is a message, and returns its length.
+    #[inline(always)]
+    pub fn removed(
+        self,
+        order: OrderRef,
+        account: AccountId,
+        market: MarketId,
+        size: Size,
+        cause: Removal,
+    ) -> Option<usize> {
+        let head = self.put([REMOVED_TAG]).put(order.sender.0.to_le_bytes()).put(order.key.0);
+        let cursor = head.put(account.0.to_le_bytes()).put(market.0.to_le_bytes()).put(size.0.to_le_bytes());
+        let cursor = match cause {
+            Removal::Replaced { by } => cursor.put([0]).put(by.0),
+            Removal::CancelAll => cursor.put([1]),
+            Removal::Revoked => cursor.put([3]),
             _ => return None,
         };
         Some(cursor.len)

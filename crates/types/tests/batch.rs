@@ -44,7 +44,9 @@ fn the_quick_encoder_agrees_with_the_derived_one() {
     let effects = [
         (Effect::Placed { market, filled: size, resting: Size(13) }, true),
         (Effect::Cancelled { market: Some(market), size }, true),
-        (Effect::Cancelled { market: None, size }, false),
+        (Effect::Cancelled { market: None, size }, true),
+        (Effect::Rejected(Rejection::CancelledFirst), true),
+        (Effect::Rejected(Rejection::Superseded), true),
         (Effect::Done, false),
     ];
     for Routed { entry, .. } in codec::sequence(&encodings().concat()).map(Result::unwrap) {
@@ -54,11 +56,24 @@ fn the_quick_encoder_agrees_with_the_derived_one() {
                 let mut bytes = [0; MOST_BYTES];
                 let written =
                     Cursor::new(&mut bytes).ran(&entry, account, effect).map(|end| bytes[..end].to_vec());
-                let is_quick = is_common && account.is_some() && entry.action.class().is_some();
+                let is_quick = is_common && entry.action.class().is_some();
                 let record = Record::Ran { entry: entry.clone(), account, effect };
                 assert_eq!(written, is_quick.then(|| codec::encode(&record)));
             }
         }
+    }
+}
+
+#[test]
+fn quick_removals_agree_with_derived_ones() {
+    let order = block::OrderRef { sender: SenderId(7), key: Key::new(8, 9) };
+    let (account, market, size) = (AccountId(14), MarketId(11), Size(12));
+    for cause in
+        [block::Removal::Replaced { by: Key::new(5, 6) }, block::Removal::CancelAll, block::Removal::Revoked]
+    {
+        let mut bytes = [0; MOST_BYTES];
+        let end = Cursor::new(&mut bytes).removed(order, account, market, size, cause).unwrap();
+        assert_eq!(bytes[..end], codec::encode(&Record::Removed { order, account, market, size, cause }));
     }
 }
 
