@@ -74,7 +74,7 @@ impl Gateway {
             signatures: Signatures::default(),
             logins: Logins::default(),
             copies: Copies::new(layout.shards, Pending::new(hash_seed, ticket_seed)),
-            marks: Marks::default(),
+            marks: Marks::new(layout.pace_us),
             queries: Queries::new(query_seed),
             feeds: Feeds::default(),
             jobs: Vec::new(),

@@ -6,7 +6,8 @@ use std::collections::VecDeque;
 use tidewater_types::{Height, Micros};
 
 /// A client that has not heard of a block yet counts from the one before. This is the time allowed for
-/// the news to reach it, and for what it sent just before to reach the gateway.
+/// the news to reach it, and for what it sent just before to reach the gateway. Where the pace is long,
+/// machines are slow and look at their sockets seldom, so it is at least a pace and a half.
 const IN_TRANSIT_US: Micros = 3_000;
 /// How much longer a mark waits for the unread input of a burst that is being admitted. It is less than
 /// any worker's patience.
@@ -22,6 +23,7 @@ const CROWD: usize = 32;
 
 #[derive(Default)]
 pub struct Marks {
+    transit_us: Micros,
     released: Height,
     /// The newest block that clients have not been sent word of yet.
     unannounced: Option<Height>,
@@ -35,6 +37,10 @@ pub struct Marks {
 }
 
 impl Marks {
+    pub fn new(pace_us: Micros) -> Self {
+        Self { transit_us: IN_TRANSIT_US.max(pace_us * 3 / 2), ..Self::default() }
+    }
+
     pub fn input_read(&mut self, at_us: Micros, left: bool) {
         (self.read_at_us, self.unread_input) = (Some(at_us), left);
     }
@@ -52,7 +58,7 @@ impl Marks {
 
     /// The replies so far have gone out, so what was published is on its way to the clients.
     pub fn announced(&mut self, now_us: Micros) {
-        let transit_us = if now_us < self.returning_until_us { RETURNING_US } else { IN_TRANSIT_US };
+        let transit_us = self.transit_us.max(if now_us < self.returning_until_us { RETURNING_US } else { 0 });
         self.waiting.extend(self.unannounced.take().map(|height| (height, now_us + transit_us)));
     }
 

@@ -256,6 +256,17 @@ fn a_mark_counts_from_when_its_block_was_written_to_clients() {
 }
 
 #[test]
+fn a_mark_gives_clients_longer_where_the_pace_is_long() {
+    for (pace_us, transit_us) in [(1_000, 3_000), (2_000, 3_000), (8_000, 12_000)] {
+        let mut rig = Rig::with(None, pace_us);
+        rig.run_ms(25);
+        rig.gateway.set_input_read(rig.now.mono_us + 20_000, false);
+        rig.run_ms(10);
+        assert_eq!(rig.gateway.set_output_written(rig.now.mono_us), Some(rig.now.mono_us + transit_us));
+    }
+}
+
+#[test]
 fn a_mark_trails_its_block_and_waits_50_ms_for_unread_input() {
     let mut rig = Rig::new();
     let marked = |rig: &Rig| rig.marks[&worker(0)].unwrap().0;

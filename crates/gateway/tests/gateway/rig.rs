@@ -109,11 +109,15 @@ impl Rig {
     }
 
     pub fn with_follower(follower: Option<FollowerId>) -> Self {
+        Self::with(follower, 1_000)
+    }
+
+    pub fn with(follower: Option<FollowerId>, pace_us: u64) -> Self {
         let layout = Layout {
             shards: 2,
             regions: [0, 0, 0, 1, 1, 2, 2],
             round_trips_us: vec![vec![0, 16_000, 20_000], vec![16_000, 0, 24_000], vec![20_000, 24_000, 0]],
-            pace_us: 1_000,
+            pace_us,
         };
         let identity = |n| (public(SenderId(n)), Identity { sender: SenderId(n), holder: HolderId(n) });
         let mut rig = Self {
