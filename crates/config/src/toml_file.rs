@@ -28,6 +28,11 @@ pub fn read_toml<T: DeserializeOwned>(
     check: impl FnOnce(&T) -> Result<(), Mistake>,
 ) -> Result<T, Error> {
     let text = read_text(path).map_err(Error::at(path))?;
+    if text.trim().is_empty() {
+        return Err(Error::at(path)(
+            "the file is empty, as a copy may be if the power failed before it was synced",
+        ));
+    }
     let blame = |offset: usize, key: &str, problem: &str| Error::Line {
         path: path.to_owned(),
         line: 1 + text.bytes().take(offset).filter(|&byte| byte == b'\n').count(),

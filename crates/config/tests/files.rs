@@ -120,6 +120,11 @@ fn a_mistake_in_a_host_list_names_its_line_and_key() {
 }
 
 #[test]
+fn an_empty_file_is_not_taken_for_another_version() {
+    assert!(load_hosts(&tempdir().unwrap(), "").unwrap_err().contains("hosts.toml: the file is empty"));
+}
+
+#[test]
 fn a_mistake_in_a_cluster_file_names_its_line_and_key() {
     let dir = tempdir().unwrap();
     let path = provision(&dir, EXAMPLE).folder.cluster_file();
