@@ -6,7 +6,7 @@ use std::thread::available_parallelism;
 
 use anyhow::{Context, Result};
 use tidewater_bench::generator::{self, Job};
-use tidewater_bench::{Meter, Roster, Site, Slice, conductor, local, setup};
+use tidewater_bench::{Meter, Roster, Site, Slice, conductor, local, parts, setup};
 use tidewater_check::{History, Report};
 use tidewater_workload::{Population, Workload};
 
@@ -84,7 +84,11 @@ pub fn run(args: Args) -> Result<ExitCode> {
             let run = local::Run { workload, history: args.history.as_deref(), keep: args.keep.as_deref() };
             return conclude(&args, &local::run(run)?.report);
         }
-        Some(Step::Check) => return conclude(&args, &tidewater_check::check(&History::open(history()?)?)?),
+        Some(Step::Check) => {
+            let history = History::open(history()?)?;
+            parts::require_all(&history)?;
+            return conclude(&args, &tidewater_check::check(&history)?);
+        }
         Some(Step::Setup) => {
             let site = site()?;
             setup::run(&site, &Population::new(workload))?;

@@ -16,6 +16,7 @@ pub mod generator;
 mod headers;
 pub mod local;
 mod meter;
+pub mod parts;
 mod roster;
 pub mod setup;
 mod site;

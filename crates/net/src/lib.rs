@@ -18,7 +18,7 @@ mod stream;
 
 pub use clock::{mono_us, now};
 pub use emulation::Faults;
-pub use net::{Event, Net};
+pub use net::{Event, Net, TURNS_PER_PACE};
 pub use poller::{Poller, Readiness, Wake};
 pub use priority::give_way;
 pub use socket::listen;

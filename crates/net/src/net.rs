@@ -19,7 +19,7 @@ use crate::poller::{BOTH_WAYS, Owner, Poller};
 use crate::{Faults, Readiness, TlsStream, Wake, mono_us};
 
 /// A wake-up costs far more than a message does, so a busy loop takes its input this many times a pace.
-const TURNS_PER_PACE: u64 = 4;
+pub const TURNS_PER_PACE: u64 = 4;
 
 #[derive(Debug, PartialEq, Eq)]
 pub enum Event {

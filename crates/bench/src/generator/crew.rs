@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use tidewater_config::ClusterFile;
+use tidewater_net::TURNS_PER_PACE;
 use tidewater_types::client::Topic;
 use tidewater_types::{Action, Micros, SenderId};
 use tidewater_workload::{Api, Happening, Member, Population, Role};
@@ -49,6 +51,7 @@ pub(super) fn crews(
     roster: &Roster,
     bundles: Vec<Bundle>,
     cores: usize,
+    cluster: &ClusterFile,
 ) -> Vec<Crew> {
     let peak =
         |bundle: &Bundle| bundle.members.iter().map(|&member| population.peak_rate_per_s(member)).sum();
@@ -67,9 +70,11 @@ pub(super) fn crews(
     let for_heavy =
         (total(&heavy) / HEAVY_PER_THREAD_PER_S).max(connections as f64 / HEAVY_CONNECTIONS_PER_THREAD);
     let for_light = total(&light) / LIGHT_PER_THREAD_PER_S;
+    // Between machines a write is a packet, and a gateway would not read more frequent ones any sooner.
+    let heavy_turn_us = HEAVY_TURN_US.max(if cluster.emulate { 0 } else { cluster.pace_us / TURNS_PER_PACE });
     let mut all = Vec::new();
     for (mut bundles, wanted, most, turn_us) in [
-        (heavy, for_heavy, cores / 5, HEAVY_TURN_US),
+        (heavy, for_heavy, cores / 5, heavy_turn_us),
         (light, for_light, cores / 8, LIGHT_TURN_US),
         (watching, for_watching, cores / 8, LIGHT_TURN_US),
     ] {

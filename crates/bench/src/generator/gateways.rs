@@ -13,7 +13,6 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail, ensure};
 use ed25519_dalek::{Signer, SigningKey};
 use mio::Token;
-use rand::seq::SliceRandom;
 use tidewater_config::{keys, tls};
 use tidewater_net::{Readiness, TlsStream};
 use tidewater_types::block::BlockHeader;
@@ -27,9 +26,10 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use super::fallbacks::Fallbacks;
 use super::link::Link;
 use crate::roster::Roster;
-use crate::{Site, headers};
+use crate::{Site, Slice, headers};
 
 const DIALS_PER_GATEWAY: usize = 64;
 const SILENCE: Duration = Duration::from_secs(5);
@@ -56,6 +56,7 @@ pub(super) struct Gateways {
     roster: Arc<Roster>,
     catalog: Arc<Catalog>,
     gateways: Vec<Gateway>,
+    fallbacks: Fallbacks,
     pub dialling: Handle,
     following: Handle,
     last_error: Mutex<String>,
@@ -64,6 +65,7 @@ pub(super) struct Gateways {
 impl Gateways {
     pub fn new(
         site: Arc<Site>,
+        slice: Slice,
         roster: Arc<Roster>,
         catalog: Catalog,
         dialling: &Runtime,
@@ -80,6 +82,7 @@ impl Gateways {
         });
         let gateways = gateways.collect::<Result<_>>()?;
         Ok(Self {
+            fallbacks: Fallbacks::new(site.gateways().collect(), slice.count),
             site,
             roster,
             catalog: Arc::new(catalog),
@@ -116,10 +119,8 @@ impl Gateways {
         may_move: bool,
     ) -> (GatewayId, Link) {
         loop {
-            let others = self.site.gateways().filter(|&it| may_move && it != home);
+            let others = self.fallbacks.draw().into_iter().filter(|&it| may_move && it != home);
             let mut candidates: Vec<GatewayId> = [home].into_iter().chain(others).collect();
-            // Going round in order would send all of a lost region's connections to the gateway after it.
-            candidates[1..].shuffle(&mut rand::rng());
             candidates.sort_by_key(|&gateway| may_move && Some(gateway) == shunned);
             for gateway in candidates {
                 match self.dial(&route, gateway).await {

@@ -5,6 +5,7 @@
 
 mod crew;
 mod driver;
+mod fallbacks;
 mod gateways;
 mod ledger;
 mod line;
@@ -30,7 +31,7 @@ use tidewater_workload::Population;
 use self::driver::Driver;
 use self::gateways::Gateways;
 use crate::site::log_in;
-use crate::{Roster, Site, Slice, clock, headers, wiring};
+use crate::{Roster, Site, Slice, clock, headers, parts, wiring};
 
 /// How long after the measured time a generator waits for replies: past the last key's deadline.
 pub const DRAIN_US: Micros = KEY_LIFETIME_MS * 1000 + 10_000_000;
@@ -83,8 +84,8 @@ pub struct Job<'a> {
 pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<()> {
     let Job { site, population, slice, history, start_us, cores } = job;
     let roster = Arc::new(Roster::load(&site, &population.workload)?);
-    let crews =
-        crew::crews(&population, &roster, wiring::bundles(&population.workload, &site, slice)?, cores);
+    let bundles = wiring::bundles(&population.workload, &site, slice)?;
+    let crews = crew::crews(&population, &roster, bundles, cores, &site.file);
     let (connections, files) = (crews.iter().map(|crew| crew.lines.len()).sum::<usize>(), most_open_files()?);
     ensure!(
         connections + SPARE_FILES <= files,
@@ -99,17 +100,22 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
     let dialling = dialling.enable_all().build()?;
     let following = headers::runtime()?;
     let catalog = dialling.block_on(open_markets(&site, &roster))?;
-    let gateways = Gateways::new(site, roster.clone(), catalog, &dialling, &following)?;
+    let gateways = Gateways::new(site, slice, roster.clone(), catalog, &dialling, &following)?;
     let shared = Arc::new(Shared { population, roster, gateways: Arc::new(gateways), start_us });
 
     let (mut threads, mut published) = (Vec::<JoinHandle<Result<()>>>::new(), Vec::new());
+    let count = crews.len();
     for (crew, number) in crews.into_iter().zip(0..) {
-        let recorder = Recorder::create(history, &format!("slice-{}-thread-{number}", slice.index))?;
+        let recorder =
+            Recorder::create(history, &parts::name(slice, Slice { index: number as usize, count }))?;
         let (shared, progress) = (shared.clone(), Arc::new(Mutex::new(Progress::default())));
         published.push(progress.clone());
         let drive =
             move || Driver::new(shared, crew, (slice.index as u32) << 8 | number, recorder, progress)?.run();
         threads.push(thread::Builder::new().name(format!("generator-{number}")).spawn(drive)?);
+    }
+    if threads.is_empty() {
+        Recorder::create(history, &parts::name(slice, Slice { index: 0, count: 1 }))?.finish()?;
     }
     let began = Instant::now();
     while !threads.is_empty() {
