@@ -26,6 +26,8 @@ pub struct Args {
     force_start: bool,
     #[arg(long, hide = true)]
     launched: bool,
+    #[arg(long, hide = true)]
+    core: Option<usize>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
@@ -42,7 +44,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             _ => memory::stay_ahead_of_the_heap(90, Duration::ZERO)?,
         }
     }
-    let options = Options { launched: args.launched, force_start: args.force_start };
+    let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
     if let Err(error) = tidewater_node::run(&cluster, args.name.0, options) {
         tracing::error!("{error:#}");
     }

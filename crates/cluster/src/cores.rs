@@ -1,25 +1,63 @@
-//! Keeps a local cluster off the core that serves the disk's interrupts.
+//! Where a local cluster's threads run. A failure here costs only time.
 //!
 //! Twenty-one logs sync some ten thousand times a second. Where one core takes all of those
 //! interrupts, a thread that lands on it stands still for tens of milliseconds at a time.
+//!
+//! In a burst, executors and gateways hardly sleep. The kernel now and then puts two of them on one core,
+//! and one waits for milliseconds while other cores idle. So each gets a core that no other of them uses.
 
+use std::collections::BTreeMap;
 use std::fs;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity};
 use nix::unistd::Pid;
+use tidewater_node::confine;
+use tidewater_types::NodeId;
 
 /// A smaller machine cannot spare one.
 const LEAST_CORES: usize = 16;
 
-/// Applies to this thread and to all that it starts from now on. A failure costs only time.
-pub(crate) fn avoid_interrupts() -> Option<()> {
-    let core = swamped_core(&fs::read_to_string("/proc/interrupts").ok()?)?;
-    let mut allowed = sched_getaffinity(Pid::from_raw(0)).ok()?;
-    if (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).count() < LEAST_CORES {
-        return None;
+#[derive(Default)]
+pub(crate) struct Cores {
+    /// By process.
+    pub reserved: BTreeMap<NodeId, usize>,
+    pub others: Vec<usize>,
+    /// A second cluster on the machine would choose the same cores, so it reserves none.
+    _claim: Option<UnixDatagram>,
+}
+
+impl Cores {
+    /// Also keeps this thread, and all that it starts from now on, off the interrupts' core.
+    pub(crate) fn plan(processes: impl Iterator<Item = NodeId>) -> Option<Self> {
+        let allowed = sched_getaffinity(Pid::from_raw(0)).ok()?;
+        let mut cores: Vec<usize> =
+            (0..CpuSet::count()).filter(|&it| allowed.is_set(it) == Ok(true)).collect();
+        // A quota can be far below the number of cores in sight.
+        let usable = std::thread::available_parallelism().ok()?.get();
+        if usable < LEAST_CORES {
+            return None;
+        }
+        let swamped = swamped_core(&fs::read_to_string("/proc/interrupts").unwrap_or_default());
+        cores.retain(|&core| Some(core) != swamped);
+        confine(&cores).ok()?;
+
+        let claim = UnixDatagram::bind_addr(&SocketAddr::from_abstract_name("tidewater-cores").ok()?).ok()?;
+        let busy = busiest(processes, usable / 2);
+        let others = cores.split_off(busy.len());
+        Some(Self { reserved: busy.into_iter().zip(cores).collect(), others, _claim: Some(claim) })
     }
-    allowed.unset(core).ok()?;
-    sched_setaffinity(Pid::from_raw(0), &allowed).ok()
+}
+
+/// The processes with an executor, and the gateways too if all fit in `most` cores.
+pub(crate) fn busiest(processes: impl Iterator<Item = NodeId>, most: usize) -> Vec<NodeId> {
+    let mut busy: Vec<_> =
+        processes.filter(|it| matches!(it, NodeId::Primary(_) | NodeId::Gateway(_))).collect();
+    if busy.len() > most {
+        busy.retain(|it| matches!(it, NodeId::Primary(_)));
+    }
+    busy
 }
 
 /// The core that has taken more than half of all devices' interrupts, if there is one.

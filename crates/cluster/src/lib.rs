@@ -18,4 +18,4 @@ pub use faults::{Direction, FaultId};
 pub use local::LocalCluster;
 pub use setup::Options;
 pub use target::Target;
-pub use tidewater_node::{Report, Usage, raise_open_file_limit};
+pub use tidewater_node::{Report, Usage, confine, raise_open_file_limit};

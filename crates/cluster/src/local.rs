@@ -10,6 +10,7 @@ use tidewater_config::{ClusterFile, Folder};
 use tidewater_node::{Report, Usage};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
+use crate::cores::Cores;
 use crate::faults::{Harm, Weather};
 use crate::ports::Ports;
 use crate::process::{Process, Spawner};
@@ -21,6 +22,7 @@ const PATIENCE: Duration = Duration::from_millis(2500);
 /// A running venue. Dropping it kills every process. All calls block, and any thread may make them.
 pub struct LocalCluster {
     file: ClusterFile,
+    cores: Cores,
     state: Mutex<State>,
     _ports: Ports,
     _folder_lock: File,
@@ -35,26 +37,32 @@ struct State {
 impl LocalCluster {
     /// Starts every node, with the keys and data in `dir` if there are any. It does not wait for them.
     pub fn start(dir: &Path, options: &Options) -> Result<Self> {
-        crate::cores::avoid_interrupts();
         let opened = fs::create_dir_all(dir).and_then(|()| File::open(dir));
         let lock = opened.with_context(|| format!("cannot use {}", dir.display()))?;
         lock.try_lock().ok().with_context(|| format!("a venue is already running in {}", dir.display()))?;
 
         let mut ports = Ports::new(options.steady_ports);
         let file = setup::prepare(&Folder::new(dir), options, &mut ports)?;
-        let spawner = Spawner::new(&options.executable.clone().map_or_else(env::current_exe, Ok)?)?;
+        let cores = Cores::plan(file.processes()).unwrap_or_default();
+        let executable = options.executable.clone().map_or_else(env::current_exe, Ok)?;
+        let spawner = Spawner::new(&executable, cores.reserved.clone())?;
         let state = State {
             spawner,
             processes: file.processes().map(Process::new).collect(),
             weather: Weather::default(),
         };
-        let cluster = Self { file, state: Mutex::new(state), _ports: ports, _folder_lock: lock };
+        let cluster = Self { file, cores, state: Mutex::new(state), _ports: ports, _folder_lock: lock };
         cluster.restart(Target::All, Disk::Kept)?;
         Ok(cluster)
     }
 
     pub fn file(&self) -> &ClusterFile {
         &self.file
+    }
+
+    /// The cores for other busy threads on this machine, or none if any will do.
+    pub fn spare_cores(&self) -> &[usize] {
+        &self.cores.others
     }
 
     /// Waits until every node that is neither killed nor paused is ready.

@@ -1,5 +1,6 @@
 //! One node's operating-system process, across its restarts.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
 use std::os::unix::process::CommandExt;
@@ -18,16 +19,17 @@ use tidewater_types::{NodeId, codec};
 /// The kernel kills a child when the *thread* that started it ends, so one thread starts them all.
 pub(crate) struct Spawner {
     executable: PathBuf,
+    cores: BTreeMap<NodeId, usize>,
     commands: Sender<Command>,
     children: Receiver<io::Result<Child>>,
 }
 
 impl Spawner {
-    pub(crate) fn new(executable: &Path) -> io::Result<Self> {
+    pub(crate) fn new(executable: &Path, cores: BTreeMap<NodeId, usize>) -> io::Result<Self> {
         let ((commands, asked), (spawned, children)) = (bounded::<Command>(0), bounded(0));
         let serve = move || asked.iter().try_for_each(|mut command| spawned.send(command.spawn()));
         thread::Builder::new().name("spawner".to_owned()).spawn(serve)?;
-        Ok(Self { executable: executable.to_owned(), commands, children })
+        Ok(Self { executable: executable.to_owned(), cores, commands, children })
     }
 
     fn spawn(&mut self, folder: &Folder, node: NodeId) -> Result<Child> {
@@ -35,6 +37,7 @@ impl Spawner {
         fs::create_dir_all(log.parent().expect("a log is in a folder"))?;
         let mut command = Command::new(&self.executable);
         command.args(["node", &node.to_string(), "--launched", "--dir"]).arg(folder.path());
+        command.args(self.cores.get(&node).map(|core| format!("--core={core}")));
         command
             .stdin(Stdio::piped())
             .stdout(Stdio::null())

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_config::{ClusterFile, Folder, NodeName};
+use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard};
 
 use crate::faults::{Harm, Weather};
 use crate::ports::Ports;
@@ -89,4 +90,16 @@ fn only_a_core_that_takes_most_device_interrupts_is_avoided() {
     };
     assert_eq!(crate::cores::swamped_core(&table(100)), Some(2));
     assert_eq!(crate::cores::swamped_core(&table(1)), None);
+}
+
+#[test]
+fn gateways_get_cores_only_if_all_of_them_fit() {
+    let primaries = || ReplicaId::all().map(NodeId::Primary);
+    let others = || {
+        (0..8)
+            .map(|number| NodeId::Gateway(GatewayId(number)))
+            .chain([NodeId::Worker(ReplicaId(0), Shard(0))])
+    };
+    assert_eq!(crate::cores::busiest(primaries().chain(others()), 15).len(), 15);
+    assert_eq!(crate::cores::busiest(primaries().chain(others()), 14), primaries().collect::<Vec<_>>());
 }

@@ -46,6 +46,8 @@ pub(crate) struct Driver {
     pub out: Outbox,
     requests: Receiver<Request>,
     turns: Turns,
+    /// The thread moves there at its first wait, once it has started all of its own.
+    core: Option<usize>,
 }
 
 /// How hard the thread works. A turn runs from the end of one sleep to the start of the next.
@@ -68,11 +70,11 @@ impl Turns {
 }
 
 impl Driver {
-    pub(crate) fn open(cluster: &ClusterFile, node: NodeId) -> Result<(Self, Remote)> {
+    pub(crate) fn open(cluster: &ClusterFile, node: NodeId, core: Option<usize>) -> Result<(Self, Remote)> {
         let net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
         let (sender, requests) = bounded(MAX_REQUESTS);
         let remote = Remote { node, requests: sender, wake: net.waker() };
-        Ok((Self { net, out: Outbox::default(), requests, turns: Turns::default() }, remote))
+        Ok((Self { net, out: Outbox::default(), requests, turns: Turns::default(), core }, remote))
     }
 
     /// The whole loop, for a machine with no sockets of its own.
@@ -99,6 +101,11 @@ impl Driver {
 
     /// Sleeps until `deadline_us` at the latest, and hands the machine what its peers have sent.
     pub(crate) fn wait(&mut self, machine: &mut impl Machine, deadline_us: Micros) -> io::Result<Now> {
+        if let Some(core) = self.core.take()
+            && let Err(error) = crate::confine(&[core])
+        {
+            tracing::warn!(core, %error, "cannot move to its core");
+        }
         self.turns.record(mono_us() - self.net.woke_us());
         let events = self.net.wait(deadline_us)?;
         let now = now();

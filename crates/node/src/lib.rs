@@ -13,7 +13,9 @@ mod usage;
 use std::thread;
 
 use anyhow::{Context, Result, anyhow, ensure};
+use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use nix::unistd::Pid;
 use tidewater_config::ClusterFile;
 use tidewater_types::{Incarnation, NodeId};
 use tokio::sync::oneshot;
@@ -31,6 +33,8 @@ pub struct Options {
     pub launched: bool,
     /// For a primary: the operator vouches for a cold start with too few replicas.
     pub force_start: bool,
+    /// The core for the process's busiest thread, which in a primary is its executor's.
+    pub core: Option<usize>,
 }
 
 /// Runs `node` until it cannot go on, and returns why.
@@ -46,7 +50,9 @@ pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> 
     raise_open_file_limit()?;
     let _locks = nodes.iter().map(|&node| data::claim(cluster, node)).collect::<Result<Vec<_>>>()?;
 
-    let opened = nodes.iter().map(|&node| Driver::open(cluster, node)).collect::<Result<Vec<_>>>()?;
+    let core = |node| options.core.filter(|_| !matches!(node, NodeId::Primary(_)));
+    let opened =
+        nodes.iter().map(|&node| Driver::open(cluster, node, core(node))).collect::<Result<Vec<_>>>()?;
     let (drivers, remotes): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
     if options.launched {
         launcher::obey(remotes.clone())?;
@@ -73,6 +79,13 @@ pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> 
 pub fn raise_open_file_limit() -> Result<()> {
     let (_, hard) = getrlimit(Resource::RLIMIT_NOFILE)?;
     setrlimit(Resource::RLIMIT_NOFILE, hard, hard).context("cannot raise the limit on open files")
+}
+
+/// Keeps this thread, and all that it starts from now on, to `cores`.
+pub fn confine(cores: &[usize]) -> nix::Result<()> {
+    let mut set = CpuSet::new();
+    cores.iter().try_for_each(|&core| set.set(core))?;
+    sched_setaffinity(Pid::from_raw(0), &set)
 }
 
 /// Never read from disk or clock, since either may have gone back.

@@ -28,6 +28,8 @@ pub(super) struct Briefing {
     pub cluster: PathBuf,
     pub history: PathBuf,
     pub cores: usize,
+    /// Where its threads may run, or none for anywhere.
+    pub spare_cores: Vec<usize>,
 }
 
 struct Generator {
@@ -109,6 +111,9 @@ fn spawn(executable: &Path) -> Result<Generator> {
 pub fn serve_as_generator() -> Result<()> {
     let line = io::stdin().lines().next().context("this command is started by `tidewater bench`")??;
     let (briefing, index, count): (Briefing, _, _) = serde_json::from_str(&line)?;
+    if !briefing.spare_cores.is_empty() {
+        tidewater_cluster::confine(&briefing.spare_cores)?;
+    }
     let workload = Workload { seed: briefing.seed, ..Workload::parse("the workload", &briefing.text)? };
     let start_us = Arc::new(OnceLock::new());
     let told = start_us.clone();

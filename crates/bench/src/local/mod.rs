@@ -103,6 +103,7 @@ fn play(
         cluster: scratch.cluster.clone(),
         history: scratch.history.clone(),
         cores: thread::available_parallelism()?.get().div_ceil(slices.div_ceil(2)),
+        spare_cores: cluster.spare_cores().to_vec(),
     };
     let mut children = Children::spawn(&briefing, slices)?;
     while !children.have_finished()? && !children.progress().ready {
