@@ -19,7 +19,8 @@ Only the last was built.
 | **Hold old keys once duplicates have been seen, except for senders that waited in vain, and hold the mark with them** | One client can make blocks longer, by up to the one-way delay |
 
 Learning each sender separately would cost one duplicate for each of 40,000 senders, which is over 2% of the
-run. So the evidence is the worker's, and innocence is the sender's.
+run. So the evidence is the worker's, and innocence is the sender's. At first one duplicate was evidence enough, so any
+client could delay others' cancels. Now it takes duplicates from eight holders, and fewer hold back only their own keys.
 
 ## Result
 

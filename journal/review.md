@@ -111,7 +111,7 @@ and that is charged to the venue. It now takes a feed's height as a block that i
 - **The venue's clock never goes back.** Three wrong clocks can no longer put it ahead, but four can, and it then
   stands still until true time catches up. A leap that mends most clocks is also ignored while one in reach
   keeps the old time. [ordering.md](../docs/ordering.md#the-venues-clock) has the rules.
-- **One client can make others' cancels wait between continents.** One duplicate makes a worker hold every key that is
+- **Eight holders that retry early can make others' cancels wait between continents.** A worker then holds every key that is
   over 10 ms old, for the next 10 s. A sender that is far away, or has a slow clock, so waits once for up to the
   longest one-way delay, and may be filled meanwhile.
 - **Revocations in one block add up**, and so do cancel-alls of under 1,024 orders. Only larger cancel-alls are paced. See [bounded-sweeps.md](bounded-sweeps.md).

@@ -2,7 +2,8 @@
 //!
 //! The duplicate filter knows an entry only once its batch has arrived. A key that is neither new nor
 //! old enough for that is a *suspect*. Suspects are only watched until one proves to be a duplicate.
-//! From then on they wait, except those of senders that have waited in vain.
+//! From then on that holder's wait. Once several holders have sent duplicates, everyone's do, except those
+//! of senders that have waited in vain.
 
 use std::collections::VecDeque;
 
@@ -11,7 +12,7 @@ use hashbrown::{HashMap, HashSet};
 use tidewater_types::machine::Now;
 use tidewater_types::peer::Submission;
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Height, Micros, ReplicaId, SenderId};
+use tidewater_types::{GatewayId, Height, HolderId, Micros, ReplicaId, SenderId};
 
 /// A key that is younger than this is taken to be on its first copy.
 const NEW_US: Micros = 10_000;
@@ -19,6 +20,8 @@ const NEW_US: Micros = 10_000;
 const FAR_US: Micros = 20_000;
 /// How long suspects go on waiting after the last duplicate.
 const STORM_US: Micros = 10_000_000;
+/// With duplicates from this many holders it is a storm. Fewer cannot make anyone else wait.
+const STORM_HOLDERS: usize = 8;
 /// Further suspects are taken to be originals.
 const MAX_SUSPECTS: usize = 1 << 16;
 
@@ -36,10 +39,11 @@ pub struct Hedges {
     /// By this age of a key, a batch with its original has arrived from any replica.
     horizon_us: Micros,
     /// The suspects that no other replica's batch has held yet.
-    watched: HashMap<u64, SenderId, FixedState>,
+    watched: HashMap<u64, (HolderId, SenderId), FixedState>,
     expiries: VecDeque<(Micros, u64)>,
     waiting: VecDeque<Waiting>,
-    storm_until_us: Micros,
+    /// The last holders to send a duplicate, oldest first, and until when that counts.
+    retrying: VecDeque<(HolderId, Micros)>,
     /// Their keys are old for another reason, such as distance or a slow clock.
     innocent: HashSet<SenderId, FixedState>,
     mark: Option<Height>,
@@ -59,9 +63,12 @@ impl Hedges {
         if !(NEW_US..self.horizon_us).contains(&age_us) || self.expiries.len() >= MAX_SUSPECTS {
             return false;
         }
-        self.watched.insert(print, copy.entry.sender);
+        self.watched.insert(print, (copy.holder, copy.entry.sender));
         self.expiries.push_back((now.mono_us + self.horizon_us, print));
-        let waits = now.mono_us < self.storm_until_us && !self.innocent.contains(&copy.entry.sender);
+        while self.retrying.pop_front_if(|(_, until_us)| *until_us <= now.mono_us).is_some() {}
+        let suspected =
+            self.retrying.len() == STORM_HOLDERS || self.retrying.iter().any(|&(it, _)| it == copy.holder);
+        let waits = suspected && !self.innocent.contains(&copy.entry.sender);
         if waits {
             let due_us = now.mono_us + self.horizon_us - age_us;
             self.waiting.push_back(Waiting { gateway, copy: copy.clone(), print, due_us, mark: self.mark });
@@ -73,9 +80,11 @@ impl Hedges {
     #[inline]
     pub fn observe(&mut self, now_us: Micros, print: u64) {
         if !self.watched.is_empty()
-            && let Some(sender) = self.watched.remove(&print)
+            && let Some((holder, sender)) = self.watched.remove(&print)
         {
-            self.storm_until_us = now_us + STORM_US;
+            self.retrying.retain(|&(other, _)| other != holder);
+            self.retrying.push_back((holder, now_us + STORM_US));
+            self.retrying.drain(..self.retrying.len().saturating_sub(STORM_HOLDERS));
             self.innocent.remove(&sender);
         }
     }

@@ -25,24 +25,38 @@ fn ready(hedges: &mut Hedges, now_ms: u64) -> Vec<u64> {
     std::iter::from_fn(|| hedges.next_ready(now_ms * 1000)).map(|(_, copy)| copy.ticket).collect()
 }
 
-fn after_one_duplicate(round_trip_us: Micros) -> Hedges {
+/// Each of `senders` is a holder, and has sent one duplicate.
+fn after_duplicates(round_trip_us: Micros, senders: impl IntoIterator<Item = SenderId>) -> Hedges {
     let mut hedges = hedges(round_trip_us);
-    assert!(!offer(&mut hedges, 0, ALICE, 12));
-    hedges.observe(1_000, 0);
+    for sender in senders {
+        offer(&mut hedges, 0, sender, 12);
+        hedges.observe(1_000, 0);
+        ready(&mut hedges, 1);
+    }
     hedges
+}
+
+fn in_a_storm(round_trip_us: Micros) -> Hedges {
+    after_duplicates(round_trip_us, (10..18).map(SenderId))
+}
+
+#[test]
+fn a_few_holders_make_only_their_own_suspects_wait() {
+    let mut hedges = after_duplicates(200_000, (10..16).map(SenderId).chain([ALICE; 20]));
+    assert_eq!([ALICE, BOB].map(|sender| offer(&mut hedges, 2, sender, 30)), [true, false]);
 }
 
 #[test]
 fn only_suspects_wait_and_only_in_a_storm_between_distant_replicas() {
-    let mut far = after_one_duplicate(200_000);
+    let mut far = in_a_storm(200_000);
     assert_eq!([9, 10, 113, 114].map(|age_ms| offer(&mut far, 2, BOB, age_ms)), [false, true, true, false]);
     assert!(!offer(&mut far, 10_001, BOB, 30));
-    assert!(!offer(&mut after_one_duplicate(24_000), 2, BOB, 12));
+    assert!(!offer(&mut in_a_storm(24_000), 2, BOB, 12));
 }
 
 #[test]
 fn a_suspect_holds_the_mark_until_its_original_comes() {
-    let mut hedges = after_one_duplicate(200_000);
+    let mut hedges = in_a_storm(200_000);
     hedges.hold_back(Some(Height(5)));
     assert!(offer(&mut hedges, 2, ALICE, 30));
     assert_eq!((ready(&mut hedges, 40), hedges.hold_back(Some(Height(6)))), (vec![], Some(Height(5))));
@@ -53,7 +67,7 @@ fn a_suspect_holds_the_mark_until_its_original_comes() {
 
 #[test]
 fn a_sender_waits_in_vain_only_once_unless_it_then_sends_a_duplicate() {
-    let mut hedges = after_one_duplicate(200_000);
+    let mut hedges = in_a_storm(200_000);
     assert!(offer(&mut hedges, 2, BOB, 30));
     assert_eq!([85, 86].map(|now_ms| ready(&mut hedges, now_ms)), [vec![], vec![2]]);
     assert!(!offer(&mut hedges, 100, BOB, 30));
