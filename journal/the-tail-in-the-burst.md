@@ -51,6 +51,29 @@ is 1 KiB.
 Switching an option within one run, and splitting the samples by time, was the only comparison that saw half a
 millisecond through the noise. I should have started with it.
 
+## A second look
+
+The p99 of three bursts is the p99 of the worst one, and that was nearly always the first: 41.6 from gateway to gateway,
+beside 33.2 and 35.4. This time each long turn also recorded its thread's CPU time, page faults and preemptions.
+
+- **One more hole.** Turns of 9 to 10 ms had exactly one fault, at the same address in every gateway: 34 MB into the heap. The
+  reserve began where the heap stood after its delay of 3 s. Since `1d71807` it begins where the heap does, and those turns are gone.
+- **Busy threads shared a core while nine cores idled.** Most other long turns had lost 4 ms to one preemption, by another
+  executor, gateway or generator thread. One slow executor also slows the pacer, so blocks grow, and so does the seal after them.
+
+| placement, whole runs in turn on a slow host | quiet p99 | gateway turns over 4 ms | makers' p99 |
+|---|---|---|---|
+| Left to the kernel | 53.9, 64.2, 51.9 | 25, 12, 23 | 92, 157, 106 |
+| **A core for each executor and gateway, with only the generators kept off them** (6cf97d8) | 43.8, 44.7, 44.9 | 6, 14, 7 | 91, 94, 86 |
+| All other threads kept off them too | 47.4, 71.9 | 1, not recorded | 135, not recorded |
+
+The last starves the generators, whose lag reached 78 ms. Pinning only the executors, tried earlier, had shown nothing.
+This helps only where all replicas share a machine.
+
+With that done, the slowest 2% lose most at the disk: 9 to 12 ms in two syncs, against 4.5 at the median. The one device is
+bound by operations, not bytes. In a throw-away program with 21 writers, 8 KiB took 0.43 ms and 72 KiB took 0.70, and `O_DIRECT`,
+with or without `O_DSYNC`, was within 0.15 ms of that.
+
 ## What is left
 
 Beyond the 16 to 20 ms on the wire, a cancel spends about 8 ms at the median: three waits of half a pace, two
