@@ -21,6 +21,8 @@ Times are from `cargo bench -p tidewater-engine`, with the versions run side by 
 
 A quote still takes about 2,900 instructions and a cancel 1,400, with no line above 7% and 14% of them.
 
+[real-traffic.md](real-traffic.md) has what came after.
+
 ## One thread or two
 
 Decoding, notices and the network are a fifth of the executor's thread. I did not move them to a second one. In

@@ -42,8 +42,13 @@ measure alone.
 Lateness is the signal because a busy share says little: a worker batches more as it gets busier, and is 100% busy long
 before it is full. It is taken over four of seven, so that three slow hosts throttle nobody.
 
+On separate machines, with one one-core worker a replica and 1.0 to 1.5 million a second offered, 8ab0da1 executed 7,000 to 35,000
+and the fix 172,000 to 328,000. With 600,000 offered it held 423,000.
+
 ## What is left
 
+- Those machines throttle sooner than they did: 70,000 a second at an offer of 400,000, where none was before, and their capacity
+  swings between 115,000 and 490,000. The target may be too tight at a pace of 8 ms. I did not try another.
 - For its first 200 ms an overload cannot be told from a burst that must be absorbed, so quiet messages wait in that queue
   too. Those runs break `late`.
 - Each worker keeps its own estimate of the capacity. They differed by up to 30%, which breaks `unfair`.
