@@ -37,11 +37,14 @@ Quiet connections waited for tens of turns. Nothing made the load smaller.
 | A lower limit on connections | The right number depends on the machine and on what clients send |
 | Refuse newcomers at once while behind | If every gateway is behind, callers go round the list as fast as they are refused. A wait of 1 s bounds that. Not measured |
 | **Put newcomers off, and close them after 1 s** | Chosen. The JSON port's handshakes ran on the threads that serve its clients, and now go through the same kind of door |
-| **Send the newest quarter away while the wait stays over 500 ms** | Chosen. With it the run above had nothing unanswered, though most keys still expired |
-| **End a connection whose input has waited 4 s** | Chosen, for a few heavy senders that no crowd explains |
+| **Send the newest quarter away while the wait stays over 500 ms** | Chosen |
+| **End a connection whose input has waited 4 s** | Chosen, for heavy senders, whose queue is another |
 
 The first version sent too many away. Goodbyes and closes shared the quiet queue, so the wait stayed high, and 7,000 clients hanging up
 cost others their connections. Ending connections now have a small budget of their own, and a wait that is falling is left alone.
+
+The 4 s were first counted in turns, against what the gateway's own kernel held. That left 12,869 copies unanswered: turns were long, and
+the client's kernel holds more. With time counted, against 8 MiB, the run had none, though most keys still expired on so small a part of a core.
 
 With an eighth of a core for each thread and 2,200 clients, a region was killed, and a quarter of its 12,000 connections tried that gateway.
 One run each; the load generator's limit of 64 dials at a time was lifted, as it is no limit of real clients.

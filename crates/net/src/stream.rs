@@ -65,11 +65,6 @@ impl TlsStream {
         (self.socket, *self.tls, self.inbound.pending().to_vec())
     }
 
-    /// How much waits in the kernel to be read.
-    pub fn unread_bytes(&self) -> usize {
-        rustix::io::ioctl_fionread(&self.socket).unwrap_or(0) as usize
-    }
-
     /// Takes note of an event for this stream's token.
     pub fn notice(&mut self, readiness: Readiness) {
         self.closing |= readiness.closed;

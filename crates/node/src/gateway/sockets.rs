@@ -56,9 +56,12 @@ const STUCK_US: Micros = 15_000_000;
 const LINGER_US: Micros = 3_000_000;
 const REVIEW_EVERY_US: Micros = 100_000;
 const CLOSES_PER_REVIEW: usize = 128;
-/// A connection is closed once some of its input has waited through this many reviews. They are counted
-/// because a pause of this process says nothing of the client.
-const UNREAD_REVIEWS: u32 = 40;
+/// A connection is closed if this time passes before it is read to its end, or for as much as both ends'
+/// kernels may hold. Asking this one how much waits would miss all that waits at the client.
+const UNREAD_US: Micros = 4_000_000;
+const BUFFERED_BYTES: usize = 8 << 20;
+/// More time than this between reviews was a pause of this process, which says nothing of the client.
+const LONGEST_TURN_US: Micros = 1_000_000;
 
 /// Queues of connections, each with the time when it joined. They are served in order, and none is ever starved.
 type Turns = [VecDeque<(ConnectionId, Micros)>; 5];
@@ -66,8 +69,8 @@ type Turns = [VecDeque<(ConnectionId, Micros)>; 5];
 struct Client {
     stream: TlsStream,
     awaits_read: bool,
-    /// What is left of the input that a review found waiting, and how many reviews have found it since.
-    unread: Option<(usize, u32)>,
+    /// What may be left of the input that a review found waiting, and how long it has waited since.
+    unread: Option<(usize, Micros)>,
     awaits_write: [bool; 5],
     throttled_until_us: Micros,
     ending: bool,
@@ -219,7 +222,7 @@ impl Sockets {
         };
         client.stream.consume(used);
         client.awaits_read = client.stream.is_readable();
-        let left = |(bytes, reviews): (usize, u32)| Some((bytes.checked_sub(READ_BYTES)?, reviews));
+        let left = |(bytes, span_us): (usize, Micros)| Some((bytes.checked_sub(READ_BYTES)?, span_us));
         client.unread = client.unread.filter(|_| client.awaits_read).and_then(left);
         if result.is_err() {
             if client.stream.backlog_bytes() == 0 {
@@ -279,8 +282,11 @@ impl Sockets {
             }
         }
         if now.mono_us >= self.review_at_us {
+            self.review_input(
+                LONGEST_TURN_US.min(now.mono_us - self.review_at_us + REVIEW_EVERY_US),
+                gateway,
+            );
             self.review(now.mono_us, gateway);
-            self.review_input(gateway);
         }
         let wait_us = |turns: &Turns| turns[FIRST].front().map_or(0, |(_, since_us)| now.mono_us - since_us);
         if self.pressure.note(now.mono_us, wait_us(&self.readers) + wait_us(&self.writers)) {
@@ -329,12 +335,12 @@ impl Sockets {
 
     /// Dismisses those that send faster than they are read. Their copies would wait in the kernel, where
     /// no deadline reaches them, while replies to earlier ones made the connection look well.
-    fn review_input(&mut self, gateway: &mut Gateway) {
+    fn review_input(&mut self, passed_us: Micros, gateway: &mut Gateway) {
         for &(id, _) in self.readers[SECOND].iter().chain(&self.readers[THROTTLED]) {
-            let Some(Client { stream, unread, .. }) = self.clients.get_mut(&id) else { continue };
-            let (_, reviews) = unread.get_or_insert_with(|| (stream.unread_bytes(), 0));
-            *reviews += 1;
-            if *reviews > UNREAD_REVIEWS {
+            let Some(client) = self.clients.get_mut(&id) else { continue };
+            let (_, waited_us) = client.unread.get_or_insert((BUFFERED_BYTES, 0));
+            *waited_us += passed_us;
+            if *waited_us > UNREAD_US {
                 gateway.dismiss(id, "busy: this connection sends faster than the gateway can read it");
             }
         }

@@ -220,11 +220,11 @@ fn a_caller_is_closed_with_no_handshake_while_the_gateway_stays_behind() {
 
 #[test]
 fn input_that_waits_in_the_kernel_for_seconds_ends_its_connection() {
-    for (turn_us, ends) in [(100_000, true), (1_000, false)] {
+    for (turn_us, ends) in [(100_000, true), (500_000, true), (1_000, false)] {
         let mut server = Server::new();
         let mut crowd: Vec<Client> = (0..32).map(|_| server.connect()).collect();
         let mut goodbyes = 0;
-        for _ in 0..100 {
+        for _ in 0..(6_000_000 / turn_us).min(100) {
             for client in &mut crowd {
                 client.ping(if client.stream.backlog_bytes() == 0 { 20_000 } else { 0 });
                 client.read().ok();
@@ -234,7 +234,7 @@ fn input_that_waits_in_the_kernel_for_seconds_ends_its_connection() {
                 break;
             }
         }
-        assert_eq!(goodbyes > 0, ends);
+        assert_eq!(goodbyes > 0, ends, "turns of {turn_us} us");
     }
 }
 
