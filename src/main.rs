@@ -1,5 +1,8 @@
 //! The one binary: every role of a venue, and the tools to trade on it, operate it and test it.
 
+// These macros panic when the reader has gone.
+#![deny(clippy::print_stdout, clippy::print_stderr)]
+
 mod commands;
 mod memory;
 
@@ -17,7 +20,7 @@ struct Cli {
 /// Exits with 2 if the command could not run, which leaves 1 for a verdict of "no".
 fn main() -> ExitCode {
     Cli::parse().command.run().unwrap_or_else(|error| {
-        eprintln!("error: {error:#}");
+        commands::table::remark(format_args!("error: {error:#}"));
         ExitCode::from(2)
     })
 }

@@ -10,6 +10,7 @@ use tidewater_bench::{Meter, Roster, Site, Slice, conductor, local, parts, setup
 use tidewater_check::{History, Report};
 use tidewater_workload::{Population, Workload};
 
+use super::table::print;
 use crate::memory;
 
 #[derive(clap::Args)]
@@ -92,7 +93,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
         Some(Step::Setup) => {
             let site = site()?;
             setup::run(&site, &Population::new(workload))?;
-            println!("Copy {} to every generator's cluster folder.", Roster::path(&site).display());
+            print(format_args!(
+                "Copy {} to every generator's cluster folder.",
+                Roster::path(&site).display()
+            ))?;
         }
         Some(Step::Conduct) => {
             conductor::run(&site()?, &Population::new(workload), made(history()?)?, start_us)?
@@ -142,7 +146,7 @@ fn conclude(args: &Args, report: &Report) -> Result<ExitCode> {
     if let Some(path) = &args.html {
         write(path, &report.html())?;
     }
-    println!("\n{report}");
+    print(format_args!("\n{report}"))?;
     Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

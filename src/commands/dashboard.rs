@@ -4,6 +4,8 @@ use std::process::ExitCode;
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_monitor::Dashboard;
 
+use super::table::print;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The folder with the venue's cluster.toml, ca.pem and secrets/operator.key
@@ -19,7 +21,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let (cluster, key) = (ClusterFile::load(&folder.cluster_file())?, keys::read(&folder.operator_key())?);
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(async {
         let dashboard = Dashboard::bind(cluster, key, args.port).await?;
-        println!("The operator's page is at http://{}", dashboard.address()?);
+        print(format_args!("The operator's page is at http://{}", dashboard.address()?))?;
         dashboard.serve().await?;
         Ok(ExitCode::SUCCESS)
     })

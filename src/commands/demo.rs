@@ -9,26 +9,28 @@ use tidewater_bench::local::{self, Ending, Run};
 use tidewater_types::REPLICAS;
 use tidewater_workload::Workload;
 
+use super::table::{print, remark};
+
 pub fn run() -> Result<ExitCode> {
     let scale = available_parallelism()?.get().clamp(2, 32) / 2;
     let workload = Workload::parse("the demo", &workload(scale))?;
-    eprintln!(
+    remark(format_args!(
         "Forty market makers and {} quiet agents trade on seven replicas in three regions.\n\
          After 3 s the price jumps, and the makers cancel at over four times the venue's capacity.\n",
         workload.groups[1].senders
-    );
+    ));
     let Ending { report, hashes } = local::run(Run { workload, history: None, keep: None })?;
-    println!("\n{report}\n");
+    print(format_args!("\n{report}\n"))?;
     for (name, group) in &report.groups {
         let [sent, served, throttled] = [group.sent, group.executed, group.throttled].map(HumanCount);
-        println!("{name}: {served} of {sent} messages served, {throttled} throttled");
+        print(format_args!("{name}: {served} of {sent} messages served, {throttled} throttled"))?;
     }
-    println!();
+    print("")?;
     for (replica, height, hash) in &hashes {
-        println!("replica {replica}, block {height}: {hash}");
+        print(format_args!("replica {replica}, block {height}: {hash}"))?;
     }
     let agree = hashes.len() == REPLICAS && hashes.iter().all(|(_, _, hash)| *hash == hashes[0].2);
-    println!("{}", if agree { "All seven state hashes agree." } else { "There are not seven equal hashes." });
+    print(if agree { "All seven state hashes agree." } else { "There are not seven equal hashes." })?;
     Ok(if report.ok && agree { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 

@@ -4,6 +4,8 @@ use std::process::ExitCode;
 use tidewater_config::{Folder, HostList};
 use tidewater_types::NodeId;
 
+use super::table::print;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The host list, a TOML file like deploy/hosts.toml
@@ -16,15 +18,13 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = Folder::new(args.dir);
     let cluster = HostList::load(&args.hosts)?.provision(&folder)?;
-    println!(
-        "Copy each folder to its host, and there run `tidewater node NAME --dir FOLDER` for each name:\n"
-    );
+    print("Copy each folder to its host, and there run `tidewater node NAME --dir FOLDER` for each name:\n")?;
     for (host, nodes) in cluster.nodes_by_host() {
         let processes = nodes.iter().filter(|node| !matches!(node, NodeId::Executor(_)));
         let names: Vec<String> = processes.map(NodeId::to_string).collect();
-        println!("  {}  {}", folder.host(host).path().display(), names.join(" "));
+        print(format_args!("  {}  {}", folder.host(host).path().display(), names.join(" ")))?;
     }
-    println!("\nClients need {} and the gateways' addresses.", folder.ca_certificate().display());
-    println!("Keep {} off the hosts: it controls the venue.", folder.secrets().display());
+    print(format_args!("\nClients need {} and the gateways' addresses.", folder.ca_certificate().display()))?;
+    print(format_args!("Keep {} off the hosts: it controls the venue.", folder.secrets().display()))?;
     Ok(ExitCode::SUCCESS)
 }

@@ -7,7 +7,7 @@ mod init;
 mod node;
 mod sim;
 mod status;
-mod table;
+pub mod table;
 mod trade;
 mod up;
 mod verify;

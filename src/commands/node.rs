@@ -56,6 +56,7 @@ fn start_logging() {
     let filter =
         EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("TIDEWATER_LOG");
     let logs = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(io::stderr);
-    let logs = logs.with_target(false).with_thread_names(true);
+    // The library would report a failed write with `eprintln!`, which then panics.
+    let logs = logs.with_target(false).with_thread_names(true).log_internal_errors(false);
     if io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
 }

@@ -8,6 +8,8 @@ use indicatif::ProgressBar;
 use tidewater_sim::Coverage;
 use tracing_subscriber::EnvFilter;
 
+use super::table::announce;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// How many seeds to run, on all cores
@@ -39,8 +41,10 @@ fn replay(seed: u64, trace: Option<&str>) -> anyhow::Result<bool> {
     let filter = EnvFilter::try_new(trace.unwrap_or("off"))?;
     let logs =
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).with_ansi(false);
-    let outcome = tracing::subscriber::with_default(logs.finish(), || tidewater_sim::run(seed));
-    println!("{outcome}");
+    let outcome = tracing::subscriber::with_default(logs.log_internal_errors(false).finish(), || {
+        tidewater_sim::run(seed)
+    });
+    announce(&outcome);
     Ok(outcome.failure.is_none())
 }
 
@@ -51,20 +55,20 @@ fn sweep(args: &Args) -> bool {
         progress.inc(1);
         coverage.merge(&outcome.coverage);
         if let Some(failure) = &outcome.failure {
-            progress.suspend(|| println!("seed {} failed: {failure}", outcome.seed));
+            progress.suspend(|| announce(format_args!("seed {} failed: {failure}", outcome.seed)));
             failures.insert(outcome.seed);
         }
         failures.len() < args.max_failures.max(1)
     });
     progress.finish_and_clear();
-    coverage.0.iter().for_each(|(name, count)| println!("{count:>12} {name}"));
+    coverage.0.iter().for_each(|(name, count)| announce(format_args!("{count:>12} {name}")));
     let (ran, seconds) = (progress.position(), started.elapsed().as_secs_f64());
     match failures.first() {
-        None => println!("all {ran} seeds passed in {seconds:.1} s"),
-        Some(seed) => println!(
+        None => announce(format_args!("all {ran} seeds passed in {seconds:.1} s")),
+        Some(seed) => announce(format_args!(
             "{} of {ran} seeds failed; replay one with `tidewater sim --seed {seed}`",
             failures.len()
-        ),
+        )),
     }
     failures.is_empty()
 }

@@ -3,12 +3,27 @@
 use std::fmt::Display;
 use std::io::{self, Write};
 
-/// Prints one line. When the reader has gone, as `head` does, the command has nothing left to do.
+/// Prints one line. A reader that has gone, as `head` does, changes neither what a command does nor its exit code.
 pub fn print(line: impl Display) -> io::Result<()> {
+    print_while_read(line).map(drop)
+}
+
+/// Prints one line, and says whether there is still a reader.
+pub fn print_while_read(line: impl Display) -> io::Result<bool> {
     match writeln!(io::stdout(), "{line}") {
-        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => std::process::exit(0),
-        written => written,
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(false),
+        written => written.map(|()| true),
     }
+}
+
+/// Prints one line, for a command that must go on even if that fails.
+pub fn announce(line: impl Display) {
+    print(&line).unwrap_or_else(|error| remark(format_args!("cannot print ({error}): {line}")));
+}
+
+/// Writes one line to standard error. There is nowhere to report that this failed.
+pub fn remark(line: impl Display) {
+    writeln!(io::stderr(), "{line}").ok();
 }
 
 /// Prints rows in aligned columns.

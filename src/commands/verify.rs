@@ -10,6 +10,8 @@ use tidewater_store::RealDisk;
 use tidewater_types::Height;
 use tidewater_types::block::BlockHeader;
 
+use super::table::print;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The data folder of an executor or follower that keeps replays. The node may be running
@@ -33,11 +35,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     });
     bar.finish_and_clear();
     if let Err(VerifyError::Mismatch(reason)) = result {
-        println!("MISMATCH: {reason}");
+        print(format_args!("MISMATCH: {reason}"))?;
         return Ok(ExitCode::FAILURE);
     }
     let heights = result.with_context(|| format!("cannot verify {}", args.folder.display()))?;
-    println!("blocks {} to {} match: {executed} messages ran again", heights.start(), heights.end());
-    println!("header {}\nstate  {}", last.digest(), last.state);
+    print(format_args!(
+        "blocks {} to {} match: {executed} messages ran again",
+        heights.start(),
+        heights.end()
+    ))?;
+    print(format_args!("header {}\nstate  {}", last.digest(), last.state))?;
     Ok(ExitCode::SUCCESS)
 }

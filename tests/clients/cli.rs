@@ -1,4 +1,5 @@
-use std::process::Command;
+use std::fs::File;
+use std::process::{Command, Stdio};
 
 use serde_json::Value;
 
@@ -56,6 +57,29 @@ async fn a_trader_and_an_agent() {
     }
     let markets: Value = serde_json::from_str(&ok("markets --json --gateway 3")).unwrap();
     assert_eq!(markets["markets"][0]["spec"]["symbol"], "BTC-PERP");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_message_is_seen_through_although_its_output_cannot_be_written() {
+    let venue = Venue::start().await;
+    let code = |line: &str, output: Stdio| {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        command
+            .args(line.split(' '))
+            .env("TIDEWATER_DIR", venue.path())
+            .stdout(output)
+            .status()
+            .unwrap()
+            .code()
+    };
+    let unread = || Stdio::from(std::io::pipe().unwrap().1);
+    let full = || Stdio::from(File::options().write(true).open("/dev/full").unwrap());
+    for (price, output) in [(49_001, unread as fn() -> Stdio), (49_002, full)] {
+        assert_eq!(code("place buy 0.1 BTC-PERP 49000 --as agent", output()), Some(1));
+        assert_eq!(code(&format!("place buy 0.1 BTC-PERP {price}"), output()), Some(0));
+        assert_says(run(venue.path(), "orders", 0), &price.to_string());
+    }
+    assert_eq!(code("watch book BTC-PERP", unread()), Some(0));
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -1,7 +1,8 @@
 //! The runbook's steps, with each host on a loopback address of its own and only its own folder.
 
 use std::collections::BTreeMap;
-use std::fs;
+use std::fs::{self, File};
+use std::io::{self, PipeWriter};
 use std::path::Path;
 use std::process::Stdio;
 
@@ -253,4 +254,43 @@ fn a_node_refuses_a_folder_that_is_in_use_or_not_its_own() {
     fs::remove_dir_all(folder.data(first)).unwrap();
     fs::rename(folder.data(second), folder.data(first)).unwrap();
     assert!(fail(folder.path(), "node worker-0-0").contains("belongs to another node or venue"));
+}
+
+fn pipe_with_no_reader() -> PipeWriter {
+    io::pipe().unwrap().1
+}
+
+#[test]
+fn output_that_nobody_reads_changes_no_exit_code() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    init(dir.path(), [0, 1, 2, 3, 4, 5, 6]);
+    for (words, code) in [
+        ("sim --seed 3 --trace", 0),
+        ("sim --seeds 1", 0),
+        ("init hosts.toml --dir .", 0),
+        ("keygen carol", 0),
+        ("status", 1),
+        ("verify nowhere", 2),
+    ] {
+        let mut command = command(dir.path(), words);
+        let status = command.stdout(pipe_with_no_reader()).stderr(pipe_with_no_reader()).status().unwrap();
+        assert_eq!(status.code(), Some(code), "{words}");
+    }
+}
+
+#[test]
+fn a_node_outlives_a_log_that_cannot_be_written() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let cluster = init(dir.path(), [0, 1, 2, 3, 4, 5, 6]);
+    let mut venue = Deployment { nodes: BTreeMap::new(), cluster, dir };
+    let full_disk = || File::options().write(true).open("/dev/full").unwrap();
+    for (number, node) in venue.cluster.processes().enumerate() {
+        let log = if number % 2 == 0 { Stdio::from(pipe_with_no_reader()) } else { full_disk().into() };
+        let mut command = command(venue.folder_of(node).path(), &format!("node {node}"));
+        venue.nodes.insert(node, Running(command.stderr(log).spawn().unwrap()));
+    }
+    await_status(venue.dir.path(), |status| {
+        venue.nodes.values_mut().for_each(|node| assert_eq!(node.0.try_wait().unwrap(), None));
+        all_agree(status)
+    });
 }

@@ -36,7 +36,7 @@ pub fn fail(dir: &Path, words: &str) -> String {
 }
 
 /// Waits until `tidewater status` shows something, and checks the hashes every time that it looks.
-pub fn await_status(dir: &Path, wanted: impl Fn(&Value) -> bool) -> Value {
+pub fn await_status(dir: &Path, mut wanted: impl FnMut(&Value) -> bool) -> Value {
     let start = Instant::now();
     loop {
         let status: Value =

@@ -1,5 +1,6 @@
 //! Shows how a run is going, on standard error.
 
+use std::io::{self, Write};
 use std::time::Instant;
 
 use indicatif::HumanCount;
@@ -21,7 +22,8 @@ impl Meter {
     }
 
     pub fn step(&self, what: &str) {
-        eprintln!("[{:5.1} s] {what}", self.began.elapsed().as_secs_f64());
+        // A run goes on although nobody watches.
+        writeln!(io::stderr(), "[{:5.1} s] {what}", self.began.elapsed().as_secs_f64()).ok();
     }
 
     /// Prints a line for each second of the measured time, or fewer in a long run.

@@ -43,7 +43,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Keygen { name, dir } => {
                 let (key, path) = (keys::generate(), dir.key_file(&name));
                 keys::write(&path, &key)?;
-                eprintln!("wrote {}", path.display());
+                super::table::remark(format_args!("wrote {}", path.display()));
                 super::table::print(hex::encode(keys::public(&key).0))?;
                 Ok(ExitCode::SUCCESS)
             }

@@ -12,7 +12,7 @@ use tidewater_json as json;
 use tidewater_types::units::Catalog;
 use tidewater_types::{Effect, Key, Outcome, PublicKey};
 
-use crate::commands::table::print;
+use crate::commands::table::{announce, remark};
 
 /// The first demo key that `tidewater up` makes.
 pub const DEFAULT_TRADER: &str = "alice";
@@ -130,13 +130,15 @@ impl Session {
         let key = json::Key(pending.key());
         if !self.venue.json {
             // Before the wait, so that a user who gives up can still look the key up.
-            print(format_args!("key {}", key.0))?;
+            announce(format_args!("key {}", key.0));
         }
         let fate = pending.await;
         match &fate {
-            Ok(outcome) => self.print_outcome(key, *outcome).await?,
-            Err(failure) if self.venue.json => print(json!({ "key": key, "failure": failure.to_string() }))?,
-            Err(failure) => print(failure)?,
+            Ok(outcome) => self.print_outcome(key, *outcome).await,
+            Err(failure) if self.venue.json => {
+                announce(json!({ "key": key, "failure": failure.to_string() }))
+            }
+            Err(failure) => announce(failure),
         }
         Ok(match fate {
             Ok(outcome) if !matches!(outcome.effect, Effect::Rejected(_)) => ExitCode::SUCCESS,
@@ -145,16 +147,16 @@ impl Session {
         })
     }
 
-    async fn print_outcome(&self, key: json::Key, outcome: Outcome) -> anyhow::Result<()> {
+    async fn print_outcome(&self, key: json::Key, outcome: Outcome) {
         match self.translate(|catalog| json::Outcome::describe(outcome, catalog)).await {
-            Ok(outcome) if self.venue.json => print(json!({ "key": key, "outcome": outcome }))?,
-            Ok(outcome) => print(format_args!("block {}: {}", outcome.height, explain(&outcome.effect)))?,
+            Ok(outcome) if self.venue.json => announce(json!({ "key": key, "outcome": outcome })),
+            Ok(outcome) => announce(format_args!("block {}: {}", outcome.height, explain(&outcome.effect))),
             // Not an error, whose exit code would say that nothing was sent.
-            Err(error) => {
-                eprintln!("{} ran in block {}, and its sizes cannot be shown: {error}", key.0, outcome.height)
-            }
+            Err(error) => remark(format_args!(
+                "{} ran in block {}, and its sizes cannot be shown: {error}",
+                key.0, outcome.height
+            )),
         }
-        Ok(())
     }
 }
 

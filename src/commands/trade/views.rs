@@ -7,7 +7,7 @@ use tidewater_types::{AccountId, Height, Key, query};
 use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, Session, Venue};
 use super::show::show;
-use crate::commands::table::{facts, print};
+use crate::commands::table::{facts, print, print_while_read};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -172,6 +172,8 @@ async fn watch(session: Session, watched: Watched, from: Option<u64>) -> anyhow:
             catalog = session.catalog().await?;
             described = describe(&catalog);
         }
-        print(json!({ "height": height, "update": described? }))?;
+        if !print_while_read(json!({ "height": height, "update": described? }))? {
+            return Ok(());
+        }
     }
 }

@@ -11,6 +11,8 @@ use tidewater_types::query::QueryError;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{AccountId, Action, Effect, Money, Order, Price, Rejection, Side, Size, TimeInForce};
 
+use crate::commands::table::remark;
+
 pub const MARKETS: usize = 150;
 /// Each owns the account with its place as number. The last rests the first quotes.
 pub const OWNERS: [&str; 3] = ["alice", "bob", "maker"];
@@ -57,7 +59,7 @@ pub async fn keep_prices_fresh(oracle: &Sender) {
     loop {
         tokio::time::sleep(Duration::from_secs(5)).await;
         if let Err(error) = post_prices(oracle).await {
-            eprintln!("The demo oracle could not post prices: {error}");
+            remark(format_args!("The demo oracle could not post prices: {error}"));
         }
     }
 }

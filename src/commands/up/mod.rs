@@ -13,6 +13,7 @@ use tidewater_monitor::Dashboard;
 use tokio::signal::unix::{SignalKind, signal};
 
 use super::DEFAULT_DIR;
+use super::table::{announce, remark};
 
 const PATIENCE: Duration = Duration::from_secs(120);
 
@@ -36,12 +37,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
         steady_ports: true,
         ..Options::default()
     };
-    println!("Starting seven replicas in {} (topology: {})", args.dir.display(), args.topology);
+    announce(format_args!("Starting seven replicas in {} (topology: {})", args.dir.display(), args.topology));
     let cluster = LocalCluster::start(&args.dir, &options)?;
     cluster.wait_ready(PATIENCE)?;
     tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&cluster))?;
     drop(cluster);
-    println!("\nStopped. The next `tidewater up` carries on from {}", args.dir.display());
+    announce(format_args!("\nStopped. The next `tidewater up` carries on from {}", args.dir.display()));
     Ok(ExitCode::SUCCESS)
 }
 
@@ -72,7 +73,7 @@ async fn report_deaths(cluster: &LocalCluster) -> Result<()> {
         tokio::time::sleep(Duration::from_millis(500)).await;
         for (node, words) in cluster.exited() {
             if !reported.contains(&node) {
-                eprintln!("{node} ended with {words}");
+                remark(format_args!("{node} ended with {words}"));
                 reported.push(node);
             }
         }
@@ -84,7 +85,7 @@ fn print_guide(file: &ClusterFile, page: SocketAddr) {
     let (gateway, dir) = (&file.gateways[0], file.folder.path());
     let [alice, bob, _] = demo::OWNERS;
     let export = format!("  export TIDEWATER_DIR='{}'\n", dir.display().to_string().replace('\'', r"'\''"));
-    println!(
+    announce(format_args!(
         "
 The venue is up, with {markets} markets. {alice} owns account 0 and {bob} account 1. In another terminal:
 
@@ -104,5 +105,5 @@ Ctrl-C stops it.",
         http = gateway.http,
         ca = file.folder.ca_certificate().display(),
         clients = gateway.clients,
-    );
+    ));
 }
