@@ -1,8 +1,7 @@
 //! Bad input gets an error that names its cause, and a bystander on the same gateway trades on.
 
 use ed25519_dalek::Signer;
-use futures_util::SinkExt;
-use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use futures_util::{SinkExt, StreamExt, stream};
 use rand::{Rng, RngCore, SeedableRng};
 use serde_json::{Value, json};
 use tidewater_client::{Error, Failure};
@@ -254,9 +253,27 @@ async fn from_connections_that_never_finish_a_handshake_or_a_request() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn from_strangers_that_hold_every_place_of_the_api() {
+    tidewater_cluster::raise_open_file_limit().unwrap();
+    let venue = Venue::start().await;
+    let (mut early, mut http) = (WebSocket::login(&venue, "alice").await, Http::login(&venue, "bob").await);
+    assert_eq!(http.get("/v1/markets").await.0, 200);
+    let (mut oldest, _) = WebSocket::connect(&venue).await;
+    let dials = stream::iter(0..8_192).map(|_| dial(&venue, &venue.cluster.file().gateways[0].http));
+    let _strangers: Vec<_> = dials.buffer_unordered(16).collect().await;
+    let ping = json!({ "type": "ping", "id": 9 });
+    assert_eq!(WebSocket::login(&venue, "bob").await.call(&ping).await["type"], "pong");
+    assert!(
+        !matches!(oldest.stream.next().await, Some(Ok(_))),
+        "it ended with a timeout, not for a newcomer"
+    );
+    assert_eq!(early.call(&ping).await["type"], "pong");
+    assert_eq!(http.get("/v1/markets").await.0, 200);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn from_strangers_that_crowd_the_door_of_the_api() {
-    let (_, most_files) = getrlimit(Resource::RLIMIT_NOFILE).unwrap();
-    setrlimit(Resource::RLIMIT_NOFILE, most_files, most_files).unwrap();
+    tidewater_cluster::raise_open_file_limit().unwrap();
     let venue = Venue::start().await;
     let (mut early, mut http) = (WebSocket::login(&venue, "alice").await, Http::login(&venue, "bob").await);
     assert_eq!(http.get("/v1/markets").await.0, 200);
@@ -266,7 +283,9 @@ async fn from_strangers_that_crowd_the_door_of_the_api() {
     }
     let ping = json!({ "type": "ping", "id": 9 });
     assert_eq!(WebSocket::login(&venue, "bob").await.call(&ping).await["type"], "pong");
-    assert_eq!(strangers[0].read(&mut [0]).await.unwrap(), 0);
+    // It has given way by now. A read that waited would also be ended by the handshake's timeout.
+    let oldest = strangers.swap_remove(0).into_std().unwrap();
+    assert_eq!(oldest.peek(&mut [0]).unwrap(), 0);
     assert_eq!(early.call(&ping).await["type"], "pong");
     assert_eq!(http.get("/v1/markets").await.0, 200);
 }
