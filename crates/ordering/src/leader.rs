@@ -71,8 +71,7 @@ impl Leader {
 
     /// Whether a successor would take office before the open block must be sealed. If not, that comes first.
     pub fn can_leave(&self, now_us: Micros, view: &View) -> bool {
-        let Timing { round_trip_us, heartbeat_us, longest_block_us, .. } = view.timing;
-        now_us - self.sealed_us + round_trip_us + 2 * heartbeat_us < longest_block_us
+        now_us - self.sealed_us < view.timing.leaving_us()
     }
 
     /// The next anchor, if it is time for one and there is anything to say.

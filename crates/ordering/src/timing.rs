@@ -52,4 +52,27 @@ impl Timing {
             order_margin_us: 2_000 + pace_us,
         }
     }
+
+    /// For this long after a seal, a leader may hand over. At a long pace no successor would be in time
+    /// for the next, but it must still be able to.
+    pub fn leaving_us(&self) -> Micros {
+        let handover_us = self.round_trip_us + 2 * self.heartbeat_us;
+        self.longest_block_us.saturating_sub(handover_us).max(2 * self.pace_us)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn at_every_pace_a_leader_has_a_turn_in_which_it_may_leave() {
+        for pace_us in (100..=50_000).step_by(100) {
+            for round_trip_us in [0, 24_000, 66_000, 220_000] {
+                let round_trips_us = vec![vec![round_trip_us]];
+                let timing = Timing::new(&Layout { shards: 2, regions: [0; 7], round_trips_us, pace_us });
+                assert!(timing.leaving_us() > pace_us, "{timing:?}");
+            }
+        }
+    }
 }
