@@ -72,4 +72,4 @@ against its own. When none waits, that is two tests of an empty set.
 
 A row stayed for every account, sender and market that ever met. Dropping one with its last order would make most of
 a quiet trader's orders rebuild it. So past 524,288 rows, each order that may add one looks at four others in turn and
-drops the idle ones. The rosters became trees so that a stake can leave them.
+drops the idle ones. A stake knows its place in each roster, so that it can leave them.

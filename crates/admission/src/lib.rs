@@ -74,7 +74,6 @@ impl Admission {
             ledger: Ledger::new(layout.shards, delay_us, u64::from(replica.0)),
             controller: Controller::new(delay_us),
             backlog_us: 0,
-
             lateness: Lateness::new(layout.pace_us, step_us),
             shard_flow: Flow::default(),
             sibling_flow: Flow::default(),
