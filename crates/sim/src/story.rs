@@ -125,6 +125,9 @@ impl Story<'_> {
             Profile::Mild => {
                 self.faults.push(self.nemesis.mild(world)?);
                 self.faults.extend(self.nemesis.strike_workers(world)?);
+                if world.random.random() {
+                    self.faults.push(self.nemesis.lag_a_home(world)?);
+                }
             }
             Profile::Storm => {
                 let beats = world.random.random_range(3..12);

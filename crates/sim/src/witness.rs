@@ -7,9 +7,9 @@ use std::sync::Arc;
 
 use tidewater_check::history::{BlockRecorder, Event, Recorder, Stream};
 use tidewater_types::block::BlockHeader;
-use tidewater_types::dag::{Anchor, Start, Term};
+use tidewater_types::dag::{Anchor, Standing, Start, Term, Vertex};
 use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToPrimary, ToWorker};
-use tidewater_types::{GatewayId, Height, Micros, NodeId, ReplicaId};
+use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId};
 
 use crate::MS;
 use crate::node::EPOCH_MS;
@@ -24,6 +24,8 @@ const ROUNDING_MS: u64 = 2;
 pub struct Witness {
     /// By index, with the primary that first committed each.
     anchors: BTreeMap<u64, (NodeId, Arc<Anchor>)>,
+    /// The run and term of each primary whose last vertex said that it had not caught up.
+    recovering: BTreeMap<ReplicaId, (Incarnation, Term)>,
     headers: BTreeMap<Height, BlockHeader>,
     /// Each executor's and follower's newest block.
     pub heights: BTreeMap<NodeId, Height>,
@@ -42,6 +44,7 @@ impl Witness {
     pub fn new() -> Self {
         Self {
             anchors: BTreeMap::new(),
+            recovering: BTreeMap::new(),
             headers: BTreeMap::new(),
             heights: BTreeMap::new(),
             proposing: Term::default(),
@@ -110,6 +113,33 @@ impl Witness {
                 coverage.add("batches repaired", batches.len() as u64)
             }
             _ => {}
+        }
+    }
+
+    /// Takes every vertex, heard or not. A replica that says that it has caught up must hold the batches
+    /// that were committed before it joined. Lacking them seldom does harm, since snapshots stand in.
+    pub fn check_standing(&mut self, replica: ReplicaId, vertex: &Vertex) {
+        let run = (vertex.incarnation, vertex.term);
+        if vertex.standing != Standing::Active {
+            self.recovering.insert(replica, run);
+            return;
+        }
+        // A leader, or a primary with a new promise, may speak later, when a worker has lost its disk again.
+        if self.recovering.remove(&replica) != Some(run) || vertex.term.leader == replica {
+            return;
+        }
+        let names_it = |anchor: &Anchor| anchor.members[replica.index()] == vertex.incarnation;
+        let mut pairs = self.anchors.values().zip(self.anchors.values().skip(1));
+        let found = pairs.find(|((_, before), (_, anchor))| !names_it(before) && names_it(anchor));
+        let Some(((_, before), _)) = found else { return };
+        for (lane, tip) in before.cut.lanes() {
+            let running = vertex.workers[usize::from(lane.shard.0)].0 != 0;
+            if running && vertex.receipts.tip(lane).is_some_and(|held| held.seq < tip.seq) {
+                self.failure.get_or_insert(format!(
+                    "replica {replica} says that it has caught up, and lacks batches of anchor {}",
+                    before.id.index
+                ));
+            }
         }
     }
 

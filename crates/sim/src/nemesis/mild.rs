@@ -72,6 +72,17 @@ impl Nemesis {
         Ok(faults)
     }
 
+    /// Delays what a gateway's replica sends, by too little for anyone to leave it. Only the marks then
+    /// keep its clients' messages from being late.
+    pub fn lag_a_home(&mut self, world: &mut World) -> Result<Fault, Failure> {
+        world.run_for(EXCUSED_US)?;
+        let home = pick(&mut world.random, &world.scenario.homes);
+        let target = Target::replicas(world, &[home]);
+        let fault = describe(world, &target, SPAN_US);
+        self.lag(world, &target, &target.elsewhere(world), 60 * MS, SPAN_US);
+        self.wait_until_clear(world).map(|()| fault)
+    }
+
     /// Kills, pauses, cuts off or delays `target`.
     fn afflict(&mut self, world: &mut World, target: Target, span_us: Micros) -> Fault {
         let mut fault = describe(world, &target, span_us);
