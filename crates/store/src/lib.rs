@@ -5,6 +5,7 @@ mod format;
 mod log;
 mod real;
 mod recover;
+mod rush;
 
 pub use fake::FakeDisk;
 pub use log::{Log, Position};
