@@ -148,9 +148,6 @@ impl Executor {
             }
         };
         self.notices.flush(self.runner.anchor.time, sealed, out);
-        if work >= ENTRIES_PER_POLL / 2 && self.feed.is_caught_up() {
-            self.disk.note_burst();
-        }
         Ok(more)
     }
 

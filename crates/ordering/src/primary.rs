@@ -363,7 +363,6 @@ impl Primary {
                 time: view.chain.committed().time,
                 idle_us: now_us - self.committed.1,
                 backlog_us: backlogs_us.get(QUORUM - 1).copied().unwrap_or(0),
-                leader_us: view.layout.round_trip_us(view.me, view.chain.term().leader),
                 active: view.standing == Standing::Active,
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
             };

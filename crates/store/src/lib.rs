@@ -5,7 +5,6 @@ mod format;
 mod log;
 mod real;
 mod recover;
-mod rush;
 
 pub use fake::FakeDisk;
 pub use log::{Log, Position};

@@ -165,9 +165,6 @@ impl Log {
         }
         format::pad(&mut self.group);
         self.typical_group_bytes = (7 * self.typical_group_bytes + self.group.len()) / 8;
-        if self.typical_group_bytes > BUSY_GROUP_BYTES {
-            self.disk.note_burst();
-        }
         let offset = self.group_offset;
         self.group_offset += self.group.len() as u64;
         let name = file_name(self.last_segment().1);

@@ -14,8 +14,6 @@ use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
 use nix::fcntl::posix_fadvise;
 use tidewater_types::disk::{Disk, Producer, Ticket};
 
-use crate::rush;
-
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
 const PIECE_BYTES: usize = 128 << 10;
@@ -167,10 +165,6 @@ impl Disk for RealDisk {
         SEGMENT_BYTES
     }
 
-    fn note_burst(&self) {
-        rush::note();
-    }
-
     fn second_queue(&self) -> Box<dyn Disk> {
         Box::new(Self::start(self.folder.clone(), self.wake.clone()))
     }
@@ -241,7 +235,6 @@ impl Writer {
         let file = OpenOptions::new().write(true).open(&partial)?;
         while length > 0 {
             length = length.saturating_sub(FREE_BYTES);
-            rush::wait_out();
             file.set_len(length)?;
             file.sync_data()?;
         }
@@ -266,7 +259,6 @@ impl Write for SyncedPieces {
         self.unsynced_bytes += written;
         if self.unsynced_bytes >= PIECE_BYTES {
             self.unsynced_bytes = 0;
-            rush::wait_out();
             let started = Instant::now();
             self.file.sync_data()?;
             // Many processes may be doing this on one disk. The busier it is, the longer each rests.

@@ -40,9 +40,6 @@ pub trait Disk: Send {
     /// How long to make the files of a log.
     fn segment_bytes(&self) -> u64;
 
-    /// Traffic is bursting just now, so large files may wait a little.
-    fn note_burst(&self) {}
-
     /// A second queue on the same folder, for slow work that must not hold up this one.
     fn second_queue(&self) -> Box<dyn Disk>;
 }

@@ -172,8 +172,6 @@ pub struct Progress {
     pub idle_us: Micros,
     /// How far execution trails commits on most replicas.
     pub backlog_us: Micros,
-    /// The round trip to the leader.
-    pub leader_us: Micros,
     /// The replica has caught up.
     pub active: bool,
     pub lanes: Vec<LaneProgress>,

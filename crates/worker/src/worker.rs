@@ -39,7 +39,6 @@ pub struct Worker {
     shard: Shard,
     incarnation: Incarnation,
     pace_us: Micros,
-    sync_every_us: Micros,
     intake: Intake,
     shelf: Shelf,
     repair: Repair,
@@ -89,7 +88,6 @@ impl Worker {
             shard,
             incarnation,
             pace_us: layout.pace_us,
-            sync_every_us: layout.pace_us,
             intake: Intake::new(replica, shard, &layout, incarnation),
             shelf: Shelf::open(disk)?,
             repair: Repair::new(replica, &layout),
@@ -222,8 +220,6 @@ impl Worker {
 
     fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
         self.health.record(now_us, &progress);
-        // Far from the leader, most batches come long before the anchors that name them.
-        self.sync_every_us = self.pace_us * if progress.leader_us >= 4 * self.pace_us { 2 } else { 1 };
         self.intake.seen.advance(progress.time);
         self.shelf.prune(&progress)?;
         if self.since.is_none() {
@@ -365,7 +361,7 @@ impl Machine for Worker {
         }
         self.take_hedges(now, out);
         let batch_due_us = self.cut_batches(now_us, out)?;
-        let sync_due_us = self.shelf.sync(now_us, self.sync_every_us);
+        let sync_due_us = self.shelf.sync(now_us, self.pace_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
             self.stream_due_us = now_us + self.pace_us;
             out.multicast(

@@ -44,7 +44,6 @@ impl Rig {
             time: START_MS,
             idle_us: 0,
             backlog_us: 0,
-            leader_us: 0,
             active: true,
             lanes,
         };

@@ -14,7 +14,7 @@ fn progress(base: u64) -> Progress {
     };
     let floor = Tip { seq: base, digest: 0 };
     let lanes = vec![LaneProgress { lane, floor, committed: Some(base), named: base, held: [0; 7] }];
-    Progress { base, committed: base, time: 0, idle_us: 0, backlog_us: 0, leader_us: 0, active: true, lanes }
+    Progress { base, committed: base, time: 0, idle_us: 0, backlog_us: 0, active: true, lanes }
 }
 
 #[test]
