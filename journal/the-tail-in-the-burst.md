@@ -72,7 +72,17 @@ This helps only where all replicas share a machine.
 
 With that done, the slowest 2% lose most at the disk: 9 to 12 ms in two syncs, against 4.5 at the median. The one device is
 bound by operations, not bytes. In a throw-away program with 21 writers, 8 KiB took 0.43 ms and 72 KiB took 0.70, and `O_DIRECT`,
-with or without `O_DSYNC`, was within 0.15 ms of that.
+with or without `O_DSYNC`, was within 0.15 ms of that. So I built two ways to spare it, and ran them in turn on an idle machine.
+
+| design | quiet p99 in the burst | p50 of the whole run |
+|---|---|---|
+| As it was | 50.3, 39.9, 39.0, 42.7, 37.6 | 25.5 to 26.1 |
+| Spare log files, history tables and snapshots wait out a burst (e8fbe40) | 41.5, 39.7, 39.7, 41.6, 39.4 | 25.5 to 26.2 |
+| That, and workers far from the leader sync half as often (7469a83) | 39.5, 37.6, 41.2, 39.4, 39.2 | 26.1 to 26.6 |
+
+The medians are within 0.5 ms, so 43b2fca removed both. I had been sure of the first, since bursts that met several such files
+had syncs half as slow again. On a slower disk it may yet pay. Syncing a vote beside its batches, instead of after them, would by
+these timestamps save 1.5 to 3 ms. It changes what a vote on a disk means, and I did not build it.
 
 ## What is left
 

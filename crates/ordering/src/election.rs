@@ -46,7 +46,7 @@ impl Election {
     }
 
     pub fn note_win(&mut self, now_us: Micros) {
-        (self.progress_us, self.won) = (now_us, true);
+        (self.progress_us, self.won, self.resigned) = (now_us, true, false);
     }
 
     pub fn note_commit(&mut self, now_us: Micros) {
@@ -223,3 +223,6 @@ impl Election {
         }
     }
 }
+
+#[cfg(test)]
+mod tests;

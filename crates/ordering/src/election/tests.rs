@@ -1,0 +1,42 @@
+use tidewater_store::FakeDisk;
+use tidewater_types::venue::Layout;
+
+use super::*;
+use crate::chain::Chain;
+use crate::holdings::Holdings;
+use crate::peers::Peers;
+use crate::timing::Timing;
+
+/// A replica that stands in term 1, and hears nobody.
+fn candidate() -> View {
+    let (me, incarnation, disk) = (ReplicaId(0), Incarnation(1), FakeDisk::default());
+    let layout = Layout { shards: 1, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
+    let (mut chain, _) = Chain::open(disk.handle(), 1).unwrap();
+    chain.promise(Term { number: 1, leader: me, incarnation });
+    chain.sync();
+    disk.settle();
+    chain.collect_syncs().unwrap();
+    let timing = Timing::new(&layout);
+    let (peers, holdings) = (Peers::new(me, incarnation, timing), Holdings::new(1));
+    View {
+        me,
+        incarnation,
+        standing: Standing::Active,
+        layout,
+        timing,
+        chain,
+        peers,
+        holdings,
+        backlog_us: 0,
+    }
+}
+
+#[test]
+fn a_candidate_without_support_gives_up_but_leads_if_it_wins_after_all() {
+    let (view, mut election) = (candidate(), Election::default());
+    assert!(!election.is_leaderless(1, &view));
+    assert_eq!(election.count(1, &view), None);
+    assert!(election.is_leaderless(1, &view));
+    election.note_win(2);
+    assert!(!election.is_leaderless(2, &view));
+}
