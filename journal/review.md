@@ -1,6 +1,6 @@
 # Independent reviews
 
-There have been two. [Left as it is](#left-as-it-is) lists what is open after both.
+There have been three. [Left as it is](#left-as-it-is) lists what is open after all of them.
 
 ## The first review
 
@@ -106,6 +106,61 @@ The load generator does not flatter latency, which still counts from due times. 
 and that is charged to the venue. It now takes a feed's height as a block that it has seen, which eases the client's count of
 `late` for subscribers, and is what the promise says.
 
+## The third review
+
+A third model read what changed after `5301777`: elections for a starved worker, deadlines for copies, swamped
+gateways, full workers, timers, paced sweeps, the engine's speed-ups and reserved cores. It ran the simulator, the planted
+bugs and a few tests on real processes, and timed nothing. It found no way to break a safety promise. It passed a
+candidate that gave up, won after all and stepped down at once, which the audit then found (`1f1c466`). These hold:
+
+| suspicion | why it holds |
+|---|---|
+| Starvation elects a second leader | It only makes a replica say sooner that it is leaderless. Promises and votes are counted as before |
+| A deadline refuses a copy that may run | One that a worker has, or had, ends in doubt |
+| A ration refuses a copy within its share | It opens when the ban would have ended, and then passes more than the share |
+| A made-up sender or account indexes past the new rosters, and stops every executor | Each sweep checks both first |
+| Timers that wait differ after a snapshot | They are due by the last seal's time, which a restore sets again, and the turns are in the state |
+| A disk's or a signature's thread inherits a reserved core | All are started before the first wait, at which the busy thread moves |
+| Bytes are lost as a connection passes from the door to the API | rustls keeps what is partial or unsent, and the plaintext goes along |
+
+### Fixed
+
+| finding | what was done | test |
+|---|---|---|
+| A node aborted at its first log line that met a full disk or a closed pipe. The logging library reports that with `eprintln!`, which panics | The line is dropped | `a_node_outlives_a_log_that_cannot_be_written` |
+| On a closed pipe some commands panicked, `up` with its whole venue. The others exited 0 at once: `status` with nodes down, and `place` before it knew the order's fate | Only `watch` ends. Clippy now refuses the macros that panic | `output_that_nobody_reads_changes_no_exit_code`, `a_message_is_seen_through_although_its_output_cannot_be_written` |
+| At a pace of about 40 ms or more, a leader could never hand over | It always may for two paces after a seal | `at_every_pace_a_leader_has_a_turn_in_which_it_may_leave`, on the arithmetic alone |
+| The planted bug `receipt-before-sync` went in by line number, and so into the wrong place | The same bug, tied to its line | `each_hunk_of_a_planted_bug_fits_in_exactly_one_place` |
+| The tests' seeds no longer caught `rejoin-without-batches` or `seal-without-marks`. Both had been caught by luck | The patches are unchanged. The witness checks each claim to have caught up, and half of the mild seeds end with a slight lag | They now fail 38 of 100 seeds, and 28 of 72 mild ones where it was 10 of 360. All 17 bugs are caught, and seeds 0 to 5,999 pass, on `9df6783` |
+| The links changed twice under version 3, and the manual said 2 | Version 4 | |
+
+The tests of the first, second and fourth rows were seen to fail before their fixes. A search for repeated code found eight
+new pairs, which only share a shape, and a search by name no unused public function. No source file has over 450 lines.
+
+| format | changed after `5301777` | version | since |
+|---|---|---|---|
+| Log, history table, bench history | No | 2 | `08bb4d8` |
+| The engine's state in a snapshot | Two turns, and each grant's holder | 3 | `73041ef` |
+| The snapshot file around it | No | 1 | `d44bac5` |
+| Cluster file and host list | No | 1 | `210eaef` |
+| Bench roster | No | 1 | `040085b` |
+| Links between nodes | Lateness, rations, starvation and hoards | 4 | `2a044dd` |
+| The client protocol | No | 1 | `a7d74ba` |
+
+### Changes to tests
+
+No workload, and nothing in the checker, changed.
+
+| change | verdict |
+|---|---|
+| `fca910b`: two tests replace `from_strangers_that_hold_every_place_of_the_api` | Loosened. No logged-in HTTP connection met a full house, and the handshake's timeout passed for giving way. The old test is back, with strangers that finish their handshakes, and the door's test no longer waits |
+| `1e84b85`: the tests of hedges start a storm with eight holders, not one | A changed rule, pinned at seven and at eight. The other figures are as they were |
+| `39944fa`: mild seeds go on to strike several workers | Stricter. The first fault is drawn as before, and what the later ones excuse begins after its run has ended |
+| `84299ef`: the gateway's property test | Stricter: three more kinds of step, and a deadline |
+| `73041ef`: the reference model's order of timers, and the pinned state hash | A changed rule, with a new version. The model has no budget, so only `timers.rs` tests timers that wait |
+| `8ee4a83`: scripted clients prefer the first gateway | It keeps what they tested. A new test has the new default |
+| `7e6ee30`, `c7e352b` and the rest | They follow new types, or add cases |
+
 ## Left as it is
 
 - **The venue's clock never goes back.** Three wrong clocks can no longer put it ahead, but four can, and it then
@@ -115,7 +170,12 @@ and that is charged to the venue. It now takes a feed's height as a block that i
   over 10 ms old, for the next 10 s. A sender that is far away, or has a slow clock, so waits once for up to the
   longest one-way delay, and may be filled meanwhile.
 - **Revocations in one block add up**, and so do cancel-alls of under 1,024 orders. Only larger cancel-alls are paced. See [bounded-sweeps.md](bounded-sweeps.md).
-- **A retry of a key that ran can be throttled** during its sender's ban, if the key is no older than the one that began
+- **A retry of a key that ran can be throttled** during its sender's ban or ration, if the key is no older than the one that began
   the ban. Only a worker could tell, and the ban is there to spare it. A later retry gets the outcome.
 - **Senders that share a connection share its place in the queue.** One that is throttled puts the others last. TCP delivers
   their bytes in one order, so the gateway cannot read one without the other.
+- **Newcomers can be kept out of a gateway.** Strangers that begin handshakes and never finish them hold the door's 2,048 places
+  for 2 s each, so a few thousand sockets make a caller wait longer than the SDKs do. And a holder whose connections keep the quiet
+  wait between 50 and 500 ms stops all handshakes, and is not sent away. Clients that are in go on trading. Both were found by
+  reading, and not tried.
+- **A large cancel-all that removes nothing is paced as if it did**, and can hold everyone's orders back for eight paces in each 100 ms.
