@@ -38,22 +38,20 @@ def _judge(record: Path, checks: list[Check]) -> bool:
     verdicts = (vars(copy.verdict).get("value", copy.verdict) for copy in history.copies)
     print("copies:", dict(Counter(verdict.kind for verdict in verdicts)))
     print("look-ups:", dict(Counter(fate.kind for _, _, fate in history.fates())))
-    is_clean = True
-    for check in checks:
-        violations = list(check(history))
+    found = {check: list(check(history)) for check in checks}
+    for check, violations in found.items():
         print(f"{check.__name__:22}{len(violations)}", *violations[:EXAMPLES], sep="\n    ")
-        is_clean &= not violations
-    missed = list(plants.missed(history, checks))
+    missed = list(plants.missed(history, found))
     print(f"planted violations that were missed: {missed or 'none'}")
-    return is_clean and not missed
+    return not any(found.values()) and not missed
 
 
 def main() -> int:
     arguments = _arguments()
-    checks = SAFETY + SERVICE if arguments.long else SAFETY
+    plan = LONG if arguments.long else SHORT
+    checks = SAFETY + SERVICE if plan.judges_service else SAFETY
     if arguments.record:
         return 0 if _judge(arguments.record, checks) else 1
-    plan = LONG if arguments.long else SHORT
     if arguments.faults is not None:
         plan = dataclasses.replace(plan, faults=arguments.faults)
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)

@@ -16,8 +16,12 @@ Name = tuple[int, bytes]
 @dataclass
 class Session:
     gateway: int
-    broken: bool = False
+    broken_s: float | None = None
     senders: set[int] = field(default_factory=set)
+
+    @property
+    def broken(self) -> bool:
+        return self.broken_s is not None
 
 
 @dataclass
@@ -70,7 +74,7 @@ class History:
         if event.kind == "opened":
             self._sessions[event.connection] = Session(event.gateway)
         elif event.kind == "broken":
-            self._sessions[event.connection].broken = True
+            self._sessions[event.connection].broken_s = event.at_s
         elif event.kind in ("sent", "received"):
             frame = decode(
                 "Request" if event.kind == "sent" else "Reply", bytes.fromhex(event.frame)

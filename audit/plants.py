@@ -7,8 +7,8 @@ import os
 from collections.abc import Callable, Iterator
 from random import Random
 
-from audit.checks import Check, chain, money, readers, replay, replies, service
-from audit.client.keys import DEADLINE_MS, OPERATOR
+from audit.checks import Check, chain, money, readers, replay, replies, service, timers
+from audit.client.keys import DEADLINE_MS, OPERATOR, created_ms, new_key
 from audit.client.wire import Value, variant
 from audit.history import Exchange, History, name_of
 
@@ -174,6 +174,23 @@ def an_order_outlives_a_dead_man_switch(history: History) -> None:
     records.append(records.pop(0))
 
 
+@_breaks(replay.cancel_missed)
+def an_order_fills_while_its_switch_waits(history: History) -> None:
+    height, fill = next(
+        (height, record.value)
+        for height, record in history.records("Fill")
+        if record.value.maker.order
+        and created_ms(record.value.maker.order.key) < history.blocks[height].header.time - 1
+    )
+    sender, at = fill.maker.order.sender, history.blocks[height].header.time - 1
+    # The switch is due only for that one fill, so nothing but the fill can be objected to.
+    records = history.blocks[height].records
+    index = next(i for i, r in enumerate(records) if r.kind == "Fill" and r.value is fill)
+    for offset, time in ((1, None), (0, at)):
+        entry = Value(sender=sender, key=new_key(), action=variant("DeadMan", at=time))
+        records.insert(index + offset, variant("Ran", entry=entry, effect=variant("Done")))
+
+
 @_breaks(replay.revocation)
 def a_grant_outlasts_its_expiry(history: History) -> None:
     for _, record in history.records("Ran"):
@@ -261,18 +278,43 @@ def blocks_stop_for_a_second(history: History) -> None:
 @_breaks(service.silent)
 def a_gateway_says_nothing_for_long(history: History) -> None:
     history.notes.clear()
-    _served(history).request.at_s -= 2 * service.SILENCE_S
+    _served(history).request.at_s -= service.FIRST_VERDICT_S
 
 
-def missed(history: History, checks: list[Check]) -> Iterator[str]:
+@_breaks(service.silent)
+def nothing_follows_an_ack_for_long(history: History) -> None:
+    history.notes.clear()
+    copy = next(copy for copy in history.copies if len(copy.replies) == 2)
+    copy.replies[1].at_s += service.AFTER_ACK_S + 0.001
+
+
+@_breaks(service.silent)
+def a_gateway_says_nothing_and_then_hangs_up(history: History) -> None:
+    history.notes.clear()
+    copy = _served(history)
+    copy.replies.clear()
+    copy.session.broken_s = copy.request.at_s + service.FIRST_VERDICT_S + 0.001
+
+
+@_breaks(timers.fair_timers)
+def a_switch_waits_for_all_of_a_hoarders(history: History) -> None:
+    fired = [(h, r) for h, r in history.records("Removed") if r.cause.kind == "DeadMan"]
+    newest = max(record.account for _, record in fired)
+    for height, record in fired:
+        if record.account == newest:
+            history.blocks[height].records.remove(record)
+            history.blocks[len(history.blocks)].records.append(record)
+
+
+def missed(history: History, found: dict[Check, list[str]]) -> Iterator[str]:
     """The plants that their checks let through. Each spoils a forked copy of the history."""
     for check, plant in _PLANTS:
-        if check not in checks:
+        if check not in found:
             continue
         if (child := os.fork()) == 0:
             caught = False
             try:
-                before = set(check(history))
+                before = set(found[check])
                 plant(history)
                 caught = any(how not in before for how in check(history))
             finally:

@@ -16,6 +16,7 @@ from audit.client.record import Recorder
 from audit.client.wire import variant
 from audit.load import cast, readers
 from audit.load.flood import flood
+from audit.load.hoard import hoard
 from audit.load.probes import probe_guards
 from audit.load.traffic import Traffic
 from audit.rig.faults import Faults
@@ -33,10 +34,11 @@ class Plan:
     faults: int
     longest_fault_s: float
     between_faults_s: float
+    judges_service: bool
 
 
-SHORT = Plan(20_000, 2, 60, 2, 1, 5, 1.5, 1)
-LONG = Plan(10_000, 7, 120, 8, 10, 22, 12, 2.5)
+SHORT = Plan(20_000, 2, 60, 2, 1, 5, 1.5, 1, judges_service=False)
+LONG = Plan(10_000, 7, 120, 8, 10, 22, 12, 2.5, judges_service=True)
 
 
 def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None:
@@ -90,6 +92,9 @@ class _Run:
                 await flood(self._traders, self._cast, self._plan.flood_s)
             await asyncio.sleep(self._plan.between_faults_s)
             await self._inflict_faults()
+            if self._plan.judges_service:
+                async with asyncio.timeout(PATIENCE_S):
+                    await hoard(self._traders, self._cast)
             for task in load:
                 task.cancel()
             async with asyncio.timeout(PATIENCE_S):
@@ -123,6 +128,8 @@ class _Run:
         for fault in itertools.islice(itertools.cycle(faults.every_kind()), plan.faults):
             await fault()
             await asyncio.sleep(plan.between_faults_s)
+        if plan.judges_service:
+            await faults.strike_workers()
 
     async def _drain(self) -> None:
         """Lets every key pass its deadline, and asks again about a sample of them."""

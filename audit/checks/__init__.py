@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterator
 
-from audit.checks import chain, money, readers, replay, replies, service
+from audit.checks import chain, money, readers, replay, replies, service, timers
 from audit.history import History
 
 Check = Callable[[History], Iterator[str]]
@@ -33,4 +33,5 @@ SERVICE: list[Check] = [
     service.unfair,
     service.stalled,
     service.silent,
+    timers.fair_timers,
 ]

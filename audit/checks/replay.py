@@ -8,8 +8,10 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from audit.checks.chain import order_of
+from audit.client.keys import created_ms
 from audit.client.wire import Value
 from audit.history import History, Name, name_of, show
+from audit.load.hoard import TIMER_BUDGET
 
 Finding = tuple[str, str]
 """The promise, and how it was broken."""
@@ -69,6 +71,7 @@ class Replay:
         for self._height, block in history.blocks.items():
             self._time = block.header.time
             self._fresh: set[tuple[int, int]] = set()
+            self._timed_out = 0
             for record in block.records:
                 self._follow(record)
             self._expect_timers()
@@ -88,6 +91,7 @@ class Replay:
             name = name_of(record.order)
             resting = self._book.pop(name, None)
             self._swept += record.cause.kind in ("CancelAll", "Revoked")
+            self._timed_out += record.cause.kind == "DeadMan"
             if not resting or resting.size != record.size:
                 self._object("matching", name, f"lost {record.size} lots, but was {resting}")
         elif record.kind == "Level":
@@ -115,6 +119,10 @@ class Replay:
     def _is_past(self, time: int | None) -> bool:
         return time is not None and time < self._time
 
+    def _is_switched_off(self, name: Name) -> bool:
+        at = self._dead_men.get(name[0])
+        return at is not None and self._is_past(at) and created_ms(name[1]) < at
+
     def _order(self, name: Name, action: Value, order: Value, effect: Value) -> None:
         rejection = effect.value.kind if effect.kind == "Rejected" else None
         if action.kind == "Replace" and rejection not in BEFORE_CANCEL_HALF:
@@ -136,8 +144,10 @@ class Replay:
             return
         if not allowed or pair in self._fresh:
             self._object("revocation", name, f"traded account {order.account} with no grant")
-        if name in self._dead or any(
-            sweep.covers(name, order.account, order.market) for sweep in self._sweeps
+        if (
+            name in self._dead
+            or self._is_switched_off(name)
+            or any(sweep.covers(name, order.account, order.market) for sweep in self._sweeps)
         ):
             self._object("cancel_missed", name, "was placed after it was cancelled")
         kind = order.time_in_force.kind
@@ -211,6 +221,9 @@ class Replay:
         for name, resting in self._book.items():
             if not self._may_trade(name[0], resting.account, resting.market):
                 self._object("revocation", name, "outlived its grant")
+        if self._timed_out >= TIMER_BUDGET:
+            # The other switches may wait for the next block. Their orders still may not trade.
+            return
         for sender, at in list(self._dead_men.items()):
             if at is not None and self._is_past(at):
                 self._sweeps.append(sweep := _Sweep(at.to_bytes(6), sender, None, None))
@@ -230,6 +243,8 @@ class Replay:
         name = name_of(fill.maker.order)
         if name in self._dead:
             self._object("cancel_missed", name, "filled after it was cancelled")
+        if self._is_switched_off(name):
+            self._object("cancel_missed", name, "filled after its dead-man switch was due")
         if not self._may_trade(name[0], fill.maker.account, fill.market):
             self._object("revocation", name, "filled with no grant")
         sign = 1 if fill.taker_side.kind == "Buy" else -1

@@ -12,7 +12,7 @@ from audit.history import Exchange, History, show
 from audit.load.flood import FULL_CAPACITY
 
 BUDGETS = {"Exit": 0.05, "Cancel": 0.45, "Make": 0.25, "Take": 0.25}
-SILENCE_S = 3
+FIRST_VERDICT_S, AFTER_ACK_S = 2, 6
 
 
 def class_of(copy: Exchange) -> str:
@@ -146,9 +146,14 @@ def stalled(history: History) -> Iterator[str]:
 
 
 def silent(history: History) -> Iterator[str]:
-    """A gateway that runs says within about a second that it cannot serve."""
+    """Whatever the other nodes do, a gateway that runs keeps both deadlines of every copy."""
     pauses = [fault for fault in faults_of(history) if fault.what == "pause"]
     for copy in history.copies:
-        waited_s = copy.replies[0].at_s - copy.request.at_s if copy.replies else 0
-        if waited_s > SILENCE_S and not any(fault.hits_gateway(copy) for fault in pauses):
-            yield f"{show(copy.name)} at gateway {copy.session.gateway} waited {waited_s:.1f} s"
+        times = [copy.request.at_s, *(reply.at_s for reply in copy.replies)]
+        if copy.verdict.kind in ("Silence", "Ack") and copy.session.broken_s:
+            times.append(copy.session.broken_s)
+        limits = {"a first verdict": FIRST_VERDICT_S, "what follows its ack": AFTER_ACK_S}
+        for (from_s, to_s), (what, most_s) in zip(pairwise(times), limits.items(), strict=False):
+            if to_s - from_s > most_s and not any(fault.hits_gateway(copy) for fault in pauses):
+                where = f"{show(copy.name)} at gateway {copy.session.gateway}"
+                yield f"{where} waited {to_s - from_s:.1f} s for {what}"

@@ -8,7 +8,7 @@ from random import Random
 
 from audit.client.record import Recorder
 from audit.rig import disks
-from audit.rig.layout import REPLICAS, Node
+from audit.rig.layout import REPLICAS, SHARDS, Node
 from audit.rig.relay import Link
 from audit.rig.venue import Venue
 
@@ -77,9 +77,7 @@ class Faults:
         nodes = self._venue.of(await self._replicas(self._random.choice([1, 2, 3, 4, 7])))
         nodes += self._random.sample(self._venue.nodes, 2)
         async with self._fault("pause", nodes):
-            self._venue.signal(nodes, signal.SIGSTOP)
-            await asyncio.sleep(self._duration_s())
-            self._venue.signal(nodes, signal.SIGCONT)
+            await self._freeze(nodes)
 
     async def cut_replicas(self) -> None:
         replicas = await self._replicas(self._random.randint(1, 4), self._venue.relayed)
@@ -103,6 +101,19 @@ class Faults:
         """One worker of each of two replicas. No primary fails, so blocks get no extra time."""
         replicas = await self._replicas(2, self._venue.relayed)
         await self._isolate([self._random.choice(self._venue.of([r])[1:]) for r in replicas])
+
+    async def strike_workers(self) -> None:
+        """Two or three workers of one shard fail together: in each way, one after another."""
+        for way in ("pause", "kill", "cut"):
+            shard = self._random.randrange(SHARDS)
+            replicas = await self._replicas(self._random.randint(2, 3), self._venue.relayed)
+            nodes = [self._venue.of([replica])[1 + shard] for replica in replicas]
+            if way == "cut":
+                await self._isolate(nodes)
+            else:
+                async with self._fault(way, nodes):
+                    await (self._freeze(nodes) if way == "pause" else self._restart(nodes, bad=[]))
+            await asyncio.sleep(2)
 
     async def cut_then_kill_all(self) -> None:
         """Four commit alone. Then all die, and two of those four come back on bad disks."""
@@ -203,6 +214,11 @@ class Faults:
                 await asyncio.to_thread(disks.spoil, node, how.get(node.replica, "kept"), seeded)
         await asyncio.sleep(self._duration_s() if down_s is None else down_s)
         self._venue.start(self._random.sample(nodes, len(nodes)))
+
+    async def _freeze(self, nodes: list[Node]) -> None:
+        self._venue.signal(nodes, signal.SIGSTOP)
+        await asyncio.sleep(self._duration_s())
+        self._venue.signal(nodes, signal.SIGCONT)
 
     async def _isolate(self, nodes: list[Node]) -> None:
         mode = self._random.choice(["both", "out", "in", "reset"])
