@@ -170,7 +170,7 @@ impl HostList {
     }
 
     /// A region's followers form two trees, each fed by one executor. Each follower can fall back on
-    /// its parent's neighbour, and then on its parent's parent, so an executor has links to only a few.
+    /// its parent's neighbour, and then on its parent's cousin, so no node is ever asked by more than twelve.
     fn upstreams(&self, follower: usize) -> Vec<NodeName> {
         let region = self.followers[follower].region;
         let earlier: Vec<usize> =
@@ -184,9 +184,9 @@ impl HostList {
         replicas.rotate_left(place % REPLICAS);
         replicas.sort_by(|a, b| distance_ms(a).total_cmp(&distance_ms(b)));
 
-        let above = |place: usize| place.checked_sub(2).map(|child| child / FAN_OUT);
-        let parent = above(place);
-        let parents = [parent, parent.map(|parent| parent ^ 1), parent.and_then(above)];
+        let parent = place.checked_sub(2).map(|child| child / FAN_OUT);
+        let cousin = parent.and_then(|parent| parent.checked_sub(2)).map(|child| (child ^ FAN_OUT) + 2);
+        let parents = [parent, parent.map(|parent| parent ^ 1), cousin];
         let parents =
             parents.into_iter().flatten().map(|parent| NodeId::Follower(FollowerId(earlier[parent] as u16)));
         parents.chain(replicas.into_iter().map(NodeId::Executor)).take(3).map(NodeName).collect()

@@ -91,6 +91,9 @@ fn a_hundred_followers_cost_the_replicas_two_streams() {
     );
     assert_eq!(executors.map(|(_, fed)| fed).sum::<usize>(), 2);
     assert!(cluster.nodes().all(|node| fed_by(node) <= 4));
+    let may_feed =
+        |node| cluster.followers.iter().filter(|it| it.upstreams.iter().any(|up| up.0 == node)).count();
+    assert!(cluster.nodes().all(|node| may_feed(node) <= 12));
     let on_executors = cluster.followers.iter().filter(|it| matches!(it.upstreams[2].0, NodeId::Executor(_)));
     assert_eq!(on_executors.count(), 10);
 }

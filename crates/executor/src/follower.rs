@@ -13,8 +13,11 @@ use crate::runner::{Job, Runner};
 /// Serving starts within the first of these many blocks of the upstream's newest, and stops beyond the second.
 const NEAR_BLOCKS: u64 = 5;
 const FAR_BLOCKS: u64 = 100;
-/// Blocks come even when the venue is idle, so an upstream that is quiet for this long is of no use.
+/// Blocks come even when the venue is idle, so an executor that is quiet for this long is of no use.
 const PATIENCE_US: Micros = 300_000;
+/// A follower that is quiet is most likely busy with a burst, as all the others are. A move has the same blocks
+/// sent again, so if everyone below it moved, the tree would never catch up.
+const FOLLOWER_PATIENCE_US: Micros = 5_000_000;
 /// The wait before going back to the first upstream. A try that fails costs the patience above, so each
 /// doubles the next wait.
 const FIRST_RETURN_US: Micros = 1_000_000;
@@ -143,7 +146,9 @@ impl Feed for FollowerFeed {
             (self.acknowledged, self.heard_us) = (runner.anchor.height, context.now_us);
             context.out.send(self.upstream(), ToExecutor::BlocksTaken(self.acknowledged));
         }
-        let silent = context.now_us >= self.heard_us + self.patience_us;
+        let is_follower = matches!(self.upstream(), NodeId::Follower(_));
+        let patience_us = if is_follower { FOLLOWER_PATIENCE_US } else { self.patience_us };
+        let silent = context.now_us >= self.heard_us + patience_us;
         let moves = silent || !self.streaming && self.lacking < self.upstreams.len();
         if moves && self.replays.is_empty() {
             self.newest = self.newest.filter(|_| !silent && self.lacking == 0);

@@ -52,6 +52,21 @@ fn a_follower_leaves_an_upstream_that_is_dead_or_silent() {
 }
 
 #[test]
+fn a_follower_waits_out_a_busy_follower_above_it_and_leaves_a_frozen_one() {
+    let mut world = World::with_venue(1, frequent());
+    follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
+    follow(&mut world, SECOND, &[FIRST, executor(0)], frequent(), FakeDisk::default());
+    world.trade_ms(1_500, 1);
+    world.assert_agreed();
+    world.silent.insert(FIRST);
+    let before = world.header(SECOND);
+    world.trade_ms(3_000, 1);
+    assert_eq!(world.header(SECOND), before, "it crowded onto the next upstream");
+    world.trade_ms(2_500, 1);
+    assert_eq!(world.header(SECOND), world.header(executor(0)));
+}
+
+#[test]
 fn a_follower_goes_back_to_its_first_upstream_after_a_pause_in_the_blocks() {
     let mut world = World::with_venue(2, frequent());
     follow(&mut world, FIRST, &[0, 1].map(executor), frequent(), FakeDisk::default());
