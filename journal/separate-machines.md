@@ -2,7 +2,7 @@
 
 Until now everything had run on loopback. The plan was 30 virtual machines, then 150, then 1,000. I got 33,
 and later 50: requests for 55, for 35 and for 131 more were refused for lack of machines, and the two
-additions that went through each came two short. So there is no run at 150 or 1,000, and no figure for 8
+additions that went through each came two short. So this first attempt had no run at 150 or 1,000, and no figure for 8
 or 16 workers. Current figures are in docs/scale.md.
 
 A rehearsal with 21 hosts on loopback addresses passed. One with 244, on eight busy cores at the lowest
@@ -74,7 +74,7 @@ venue's clock, which never goes back, had leapt ahead. The endless cold start di
 ## A second attempt, on 101 machines
 
 The first three requests, for 14, 7 and 2 machines, were refused for lack of machines. So were later ones for 134, 72 and
-40 more. Four additions went through, each short, the last by 11 of 36. That made 114, of which 13 ran the soak. There is
+40 more. Four additions went through, each short, the last by 11 of 36. That made 114, of which 13 ran the soak. There was
 still no run at 150 or 1,000, and 16 workers ran only two to a machine.
 
 ### Where the burst's 416 ms came from
@@ -138,3 +138,96 @@ The unit ran under systemd on two machines, from the release archive, with syste
 Deploying, the operator's commands, the restart after a kill, restarting a replica, a follower and a gateway, the backup and
 the restore all worked. `systemd-analyze security` scored it 8.3, and 3.2 after the lines that confine it. `promtool` accepts
 the alert rules.
+
+## The third attempt: 33, 150, then 1,000
+
+Every request was granted this time. The 1,000 took nine minutes to start and were held for 16 more, for nine runs.
+All 720 nodes were ready 18 s after the first was started, and 5 s after on the next run.
+
+### Small load machines were a large part of the tail
+
+On 150 machines the quiet p99 in the burst stayed near 130 whatever I changed. All rows have eight workers a replica and a pace of
+8 ms unless they say otherwise, and each is one run.
+
+| `connections`, 150 machines | quiet p99 in the burst | late at the client |
+|---|---|---|
+| 45 gateways, 27 load machines | 133 | 0.109% |
+| A pace of 5 ms | 150 | 0.541% |
+| Four workers, 48 gateways, 48 load machines, a pace of 5 ms | 213 | 0.480% |
+| Marks that wait 12 ms, not 3 | 132 | 0.147%, with some also late at the gateway |
+| Busy connections written every 2 ms, not 0.3 | 169 | 0.073% |
+| Both | 128 | 0.009% |
+| Both, 27 gateways, 45 load machines, CUBIC | 186 | 0.200% |
+| Both, 27 gateways, a pace of 6 ms, two turns a pace | 175 | 0.195% |
+
+I kept both (`68216d3`, `9095eff`). The table is too noisy to prove either. What does hold is that every run with both
+and 45 gateways, and without a lost region, had 0.013% or less, and that the load machines went from 61% to 48% busy. The second change makes the load
+cheaper in packets, not smaller, and the wait counts as latency.
+
+With 288 load machines the generator's own lag at p99 fell from 24 ms to 2, and the quiet p99 to 86. That step also had more gateways and larger primaries.
+
+A one-core worker is half busy with about 4,000 packets a second of its own, of which a quarter are health reports to gateways and their
+acknowledgements. With 78 gateways and no traffic it is 34% busy. Reporting less often to gateways that only keep the link warm is the next
+thing to try.
+
+### The checker passed a run with no load
+
+Three generators refused to start, for too many connections each, and the check said that every promise held. Any one missing
+slice would have gone unseen in the same way. A record's name now says how many slices and threads there are, and the check wants them all.
+
+### Followers collapsed in the burst
+
+No promise covers followers, so the verdicts hid this; their readiness showed it. A burst is about 20 MB, and a one-core parent needs over a
+second to run it and send it four times. Its children took 400 ms of quiet for a failure, and moved to its neighbour and then its parent.
+Each move asks for up to 8 MiB again. Roots ended with 24 readers, sent over 100 MB/s, and ran one block a second. Two were killed at 3.6 GB
+of their machines' 4 GiB; I did not read the kernel's log.
+
+| option | for | against |
+|---|---|---|
+| A heartbeat to followers | Tells busy from frozen at once | A new message, late in the day |
+| A cap on readers | Bounds memory | The refused have nowhere better to go |
+| **5 s of patience with a follower, and a cousin in place of the grandparent** | No new message; at most 12 readers | A frozen parent holds its subtree for 5 s. A dead one still closes its links |
+
+The most lag fell from 331 blocks to 31. A restart of the whole tree got slower, from 25 s to 34, in one run each.
+
+### The two open findings
+
+**`unanswered` after a lost region** did not recur in four runs, two of them after `84299ef` gave every copy a deadline. The 10 s tail on 150
+machines was not the gateways', which were 55 to 70% busy. Each one-core load machine had 2,200 handshakes to make, and was full for 10 s. With 208 each it
+took 2 s. A slice also followed the blocks of every gateway that any of its connections had moved to, so it now prefers a few.
+
+**Full workers**, with one a replica, on the same machines:
+
+| offered, thousands a second | 400 | 600 | 800 | 1,000 | 1,250 | 1,500 |
+|---|---|---|---|---|---|---|
+| Executed on `8ab0da1` | 400 | 545 | 371 | 15 | 7 | 35 |
+| After `24c1234` | 330 | 267 | 333 | 172 | 318 | 328 |
+
+The collapse is gone, at the price of throttling sooner. I did not try a looser target.
+
+### Power cuts
+
+The first cut emptied every host's `cluster.toml`, which I had copied without a sync, and the nodes complained of its version. The runbook now says
+`sync`, and the error says that the file is empty.
+
+| all seven cut, twice | `stalled` | `wrongly_throttled` | `late` |
+|---|---|---|---|
+| `8ab0da1`, 12 gateways, a pace of 5 ms | 1 | 86,941 | 508,565 |
+| After `1d71807`, 21 gateways, most workers on machines of their own | 1 | 2,136 | 37,773 |
+| After `d63c4a0`, workers beside their primaries | 2 | 171,195 | 131,822 |
+| The same with a snapshot every 4 s | 1 | 78,717 | 81,621 |
+
+From the start of the processes, a leader takes 0.3 to 0.7 s and the primaries are caught up after about 1 s. Executors serve only then, and each has a
+snapshot to load from a cold disk. I blamed the replay of up to 20 s of trading, but the last row rules that out as the main cause.
+The counts swing so widely because each 0.1 s past the allowed second is 37,000 refused copies.
+
+Under packet loss a few hundred messages are late in each run. My guess is that a lost packet at the tail of a link waits for TCP's
+timer, which outlasts the patience for marks. Not confirmed.
+
+### The soak, and installing
+
+No worker passed 149 MB in either soak, so the jump to 354 MB did not recur, and is still not explained. Neither soak logged a change of leader or
+of readiness.
+
+On `73041ef`, `cargo install --git file://…` and the release archive each ran the demo outside the checkout, and the market maker traded from the
+SDK's wheel in a fresh environment.
