@@ -9,7 +9,7 @@ mod index;
 mod shelf;
 mod subscription;
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 pub use index::Index;
@@ -54,6 +54,7 @@ pub struct Feeds {
     /// Subscriptions by their [`Need`].
     needing: [usize; 3],
     following_accounts: usize,
+    reading_whole: BTreeSet<SubscriptionId>,
     issued: u64,
     /// Each comes with a block before which it is known to have nothing to read.
     ready: VecDeque<(SubscriptionId, Height)>,
@@ -94,6 +95,9 @@ impl Feeds {
         let subscription = Subscription::new(interest, cx.venue.published());
         self.needing[subscription.need() as usize] += 1;
         self.following_accounts += usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
+        if subscription.interest.topic == Topic::Blocks {
+            self.reading_whole.insert(id);
+        }
         if !check(id, &subscription, cx) {
             self.ready.push_back((id, Height(0)));
         }
@@ -106,6 +110,7 @@ impl Feeds {
         let subscription = self.subscriptions.remove(&id).expect("both maps hold the same subscriptions");
         self.needing[subscription.need() as usize] -= 1;
         self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
+        self.reading_whole.remove(&id);
         *self.per_holder.entry(subscription.interest.holder).or_default() -= 1;
     }
 
@@ -157,6 +162,7 @@ impl Feeds {
             self.paused.remove(&connection);
         }
         let needs_bodies = self.needing[Need::Body as usize..].iter().any(|&count| count > 0);
+        self.shelf.pinned = self.reading_whole.iter().map(|id| self.subscriptions[id].next).min();
         self.shelf.follow(reader, needs_bodies, cx, out);
         self.tidy(cx);
         self.sweep(cx);

@@ -1,5 +1,8 @@
-//! The blocks that feeds are made from. New ones are streamed while someone needs them; older ones,
-//! and any that a change of executor skipped, are fetched one by one and at a bounded rate.
+//! The blocks that feeds are made from. New ones are streamed while someone needs them; older ones are
+//! fetched one by one and at a bounded rate.
+//!
+//! A busy venue makes blocks faster than they can be fetched, and executors then keep only a few seconds
+//! of them. So a reader that must see every block is served from the stream wherever that is possible.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
@@ -16,6 +19,10 @@ use crate::queries::{Question, Waiter};
 
 const MAX_BLOCKS: usize = 4096;
 const MAX_BYTES: usize = 32 << 20;
+/// In place of [`MAX_BYTES`], while a reader of whole blocks has yet to read the oldest.
+const PINNED_BYTES: usize = 512 << 20;
+/// A stream starts at most this many blocks back, since the newest wait behind them.
+const REACH_BLOCKS: u64 = 512;
 const MAX_FETCHES: usize = 16;
 const MAX_INDEX_JOBS: usize = 4;
 /// Blocks after the one that a reader waits for, which are asked for with it.
@@ -62,12 +69,16 @@ pub struct Shelf {
     reader: Option<NodeId>,
     /// The block that the reader's stream brings next.
     stream: Option<Height>,
+    /// Where the stream had got to when its reader was left.
+    broken_off: Option<Height>,
+    /// The lowest cursor of those who read whole blocks.
+    pub pinned: Option<Height>,
     fetching: BTreeSet<Height>,
     indexing: BTreeSet<Height>,
     /// Nothing is asked for before this time.
     rest_until_us: Micros,
-    /// The reader keeps no block below this one.
-    floor: Height,
+    /// Blocks that the reader has said it lacks. Its history may have gaps, so it may have earlier ones.
+    missing: BTreeSet<Height>,
 }
 
 impl Shelf {
@@ -76,7 +87,14 @@ impl Shelf {
     }
 
     pub fn is_too_old(&self, height: Height) -> bool {
-        height < self.floor
+        self.missing.contains(&height)
+    }
+
+    fn note_missing(&mut self, height: Height) {
+        if self.missing.len() >= MAX_BLOCKS {
+            self.missing.clear();
+        }
+        self.missing.insert(height);
     }
 
     pub fn put(&mut self, source: NodeId, header: BlockHeader, body: Option<Bytes>) {
@@ -89,10 +107,16 @@ impl Shelf {
             // The header is replaced too, so that what is served is all from the source that it names.
             *block = Shelved { source, header, body: Some(body), index: None };
         }
-        while self.arrivals.len() > MAX_BLOCKS || self.size_bytes > MAX_BYTES && self.arrivals.len() > 16 {
+        while self.arrivals.len() > MAX_BLOCKS
+            || self.arrivals.len() > 16 && self.size_bytes > self.room_bytes()
+        {
             let oldest = self.arrivals.pop_front().expect("there are several");
             self.size_bytes -= self.blocks.remove(&oldest).expect("every arrival is shelved").size_bytes();
         }
+    }
+
+    fn room_bytes(&self) -> usize {
+        if self.pinned.is_some_and(|pinned| pinned <= self.arrivals[0]) { PINNED_BYTES } else { MAX_BYTES }
     }
 
     pub fn indexed(&mut self, height: Height, index: Index) {
@@ -112,8 +136,9 @@ impl Shelf {
         self.put(source, block.header, Some(block.body));
     }
 
-    pub fn stream_ended(&mut self, now_us: Micros, source: NodeId) {
+    pub fn stream_ended(&mut self, now_us: Micros, source: NodeId, lacking: Height) {
         if self.reader == Some(source) {
+            self.note_missing(lacking);
             (self.stream, self.rest_until_us) = (None, now_us + RETRY_US);
         }
     }
@@ -127,7 +152,7 @@ impl Shelf {
                     self.rest_until_us.max(now_us) + (body.len() / FETCH_BYTES_PER_US) as u64;
                 self.put(source, header, Some(body));
             }
-            (_, Answer::Error(QueryError::TooOld)) => self.floor = self.floor.max(Height(height.0 + 1)),
+            (_, Answer::Error(QueryError::TooOld)) => self.note_missing(height),
             _ => self.rest_until_us = now_us + RETRY_US,
         }
     }
@@ -135,21 +160,36 @@ impl Shelf {
     /// Moves, starts or stops the stream of new blocks.
     pub fn follow(&mut self, reader: Option<NodeId>, wanted: bool, cx: &Context, out: &mut Outbox) {
         if (reader != self.reader || !wanted)
-            && let (Some(old), Some(_)) = (self.reader, self.stream.take())
+            && let (Some(old), Some(next)) = (self.reader, self.stream.take())
         {
             out.send(old, ToExecutor::StreamBlocks(None));
+            self.broken_off = Some(next);
         }
+        self.broken_off.take_if(|_| !wanted);
         if reader != self.reader {
-            (self.reader, self.floor) = (reader, Height(0));
+            self.reader = reader;
+            self.missing.clear();
         }
         if let Some(reader) = reader
             && wanted
             && self.stream.is_none()
             && cx.now.mono_us >= self.rest_until_us
         {
-            self.stream = Some(Height(cx.venue.published().0 + 1));
+            self.stream = Some(self.stream_start(cx.venue.published()));
+            self.broken_off = None;
             out.send(reader, ToExecutor::StreamBlocks(self.stream));
         }
+    }
+
+    /// The first recent block that someone is still to read and that is not here, or else the next new one.
+    fn stream_start(&self, published: Height) -> Height {
+        let recent = |from: &Height| from.0 + REACH_BLOCKS > published.0;
+        let first_lacking = |from: Height| {
+            (from.0..=published.0).map(Height).find(|&height| self.get(height, Need::Body).is_none())
+        };
+        let cursors = [self.pinned, self.broken_off].into_iter().flatten().filter(recent);
+        let start = cursors.filter_map(first_lacking).filter(|&height| !self.is_too_old(height)).min();
+        start.unwrap_or(Height(published.0 + 1))
     }
 
     /// Sets about getting a published block that someone waits for, and a few after it.

@@ -137,7 +137,7 @@ impl Machine for Gateway {
             }
             ToGateway::Answer { id, answer } => self.answer(now, id, answer),
             ToGateway::Block(block) => self.feeds.shelf.streamed(from, block, out),
-            ToGateway::BlocksEnded { .. } => self.feeds.shelf.stream_ended(now.mono_us, from),
+            ToGateway::BlocksEnded { next, .. } => self.feeds.shelf.stream_ended(now.mono_us, from, next),
         }
     }
 

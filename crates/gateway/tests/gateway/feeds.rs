@@ -4,7 +4,7 @@ use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
 use tidewater_types::block::{Fill, OrderRef, Party, Record};
 use tidewater_types::client::{Reply, Request, Topic, Update};
-use tidewater_types::query::{GrantView, QueryError};
+use tidewater_types::query::{GrantView, Query, QueryError};
 use tidewater_types::*;
 
 use crate::rig::*;
@@ -61,6 +61,12 @@ fn heights(rig: &mut Rig) -> Vec<u64> {
     rig.take_replies().into_iter().map(height).collect()
 }
 
+fn read_blocks(rig: &mut Rig, from: Height) {
+    rig.connect(AGENT, &[SenderId::OPERATOR]);
+    let (asker, from) = (SenderId::OPERATOR, Some(from));
+    rig.send(AGENT, Request::Subscribe { id: 1, asker, topic: Topic::Blocks, from });
+}
+
 #[test]
 fn headers_have_no_gap_from_an_old_cursor_or_across_a_change_of_executor() {
     let mut rig = Rig::new();
@@ -78,9 +84,7 @@ fn whole_blocks_are_for_the_operator_and_are_pulled_only_while_wanted() {
     assert_eq!(received(&mut rig).1, Some((Height(0), QueryError::Forbidden)));
     assert!(rig.streams.is_empty());
 
-    rig.connect(AGENT, &[SenderId::OPERATOR]);
-    let from = Some(Height(3));
-    rig.send(AGENT, Request::Subscribe { id: 1, asker: SenderId::OPERATOR, topic: Topic::Blocks, from });
+    read_blocks(&mut rig, Height(3));
     trade(&mut rig, 1..5);
     let block = |reply| {
         if let Reply::Feed { update: Update::Block { block, .. }, .. } = reply { Some(block) } else { None }
@@ -89,6 +93,62 @@ fn whole_blocks_are_for_the_operator_and_are_pulled_only_while_wanted() {
     rig.gateway.close(AGENT);
     rig.settle();
     assert!(rig.streams.is_empty());
+}
+
+#[test]
+fn whole_blocks_wait_for_a_reader_that_lags_while_history_cannot_keep_up() {
+    let mut rig = Rig::new();
+    let first = rig.height().0 + 1;
+    read_blocks(&mut rig, Height(first));
+    rig.gateway.set_congested(AGENT, true);
+    // Over 100 MB in all.
+    for _ in 0..100 {
+        rig.records = vec![Record::Fill(fill(1)); 15_000];
+        rig.run_ms(10);
+    }
+    rig.gap = Height(1)..rig.height();
+    rig.gateway.set_congested(AGENT, false);
+    rig.settle();
+    assert_eq!(heights(&mut rig), Vec::from_iter(first..=rig.height().0));
+}
+
+#[test]
+fn whole_blocks_are_streamed_from_a_recent_cursor_and_across_a_change_of_executor() {
+    let mut rig = Rig::new();
+    read_blocks(&mut rig, Height(3));
+    rig.run_ms(50);
+    rig.faults.insert(executor(0), Fault::Silent);
+    rig.run_ms(300);
+    assert_eq!(heights(&mut rig), Vec::from_iter(3..=rig.height().0));
+    // An executor answers these more slowly than a busy venue makes blocks.
+    assert!(!rig.queried.iter().any(|(_, query)| matches!(query, Query::Block { .. })));
+}
+
+#[test]
+fn a_reader_of_whole_blocks_ends_at_a_gap_and_holds_up_no_other_feed() {
+    let mut rig = Rig::new();
+    rig.gap = Height(5)..Height(18);
+    read_blocks(&mut rig, Height(3));
+    rig.gateway.set_congested(AGENT, true);
+    rig.take_replies();
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    trade(&mut rig, 1..6);
+    assert_eq!(received(&mut rig), (Vec::from_iter(1..6), None));
+    rig.gateway.set_congested(AGENT, false);
+    rig.settle();
+    let ended = Reply::FeedEnded { id: 1, next: Height(5), reason: QueryError::TooOld };
+    assert_eq!(rig.take_replies().last(), Some(&ended));
+}
+
+#[test]
+fn a_gap_hides_no_block_before_it() {
+    let mut rig = Rig::new();
+    rig.gap = Height(15)..Height(17);
+    subscribe(&mut rig, Topic::Trades(MARKET), Some(Height(15)));
+    assert_eq!(received(&mut rig).1, Some((Height(15), QueryError::TooOld)));
+    subscribe(&mut rig, Topic::Trades(MARKET), Some(Height(2)));
+    rig.run_ms(10);
+    assert_eq!(received(&mut rig).1, Some((Height(15), QueryError::TooOld)));
 }
 
 #[test]
@@ -137,7 +197,7 @@ fn a_quiet_topic_still_moves_its_cursor() {
 #[test]
 fn a_cursor_before_the_kept_history_is_too_old() {
     let mut rig = Rig::new();
-    rig.oldest_kept = Height(10);
+    rig.gap = Height(1)..Height(10);
     subscribe(&mut rig, Topic::Trades(MARKET), Some(Height(4)));
     assert_eq!(received(&mut rig).1, Some((Height(4), QueryError::TooOld)));
 }

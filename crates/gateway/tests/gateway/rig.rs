@@ -3,6 +3,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::Range;
 
 use ed25519_dalek::{Signer, SigningKey};
 use tidewater_gateway::{ConnectionId, Gateway};
@@ -83,7 +84,8 @@ pub struct Rig {
     /// The block that each stream sends next.
     pub streams: BTreeMap<NodeId, Height>,
     pub blocks: Vec<Block>,
-    pub oldest_kept: Height,
+    /// Blocks that no executor keeps.
+    pub gap: Range<Height>,
     /// What goes into the next block.
     pub records: Vec<Record>,
     /// Alice owns every account, and these are its agents.
@@ -134,7 +136,7 @@ impl Rig {
             shadowing: BTreeSet::new(),
             streams: BTreeMap::new(),
             blocks: Vec::new(),
-            oldest_kept: Height(1),
+            gap: Height(0)..Height(0),
             records: Vec::new(),
             grants: Vec::new(),
             fates: BTreeMap::new(),
@@ -286,8 +288,14 @@ impl Rig {
                 while let Some(next) = self.streams.get_mut(&node)
                     && let Some(block) = self.blocks.get(next.0 as usize - 1)
                 {
-                    next.0 += 1;
-                    self.hear(node, ToGateway::Block(block.clone()));
+                    if self.gap.contains(next) {
+                        let ended = ToGateway::BlocksEnded { next: *next, reason: QueryError::TooOld };
+                        self.streams.remove(&node);
+                        self.hear(node, ended);
+                    } else {
+                        next.0 += 1;
+                        self.hear(node, ToGateway::Block(block.clone()));
+                    }
                 }
                 self.hear(node, ToGateway::Heartbeat { serving: fit, height: self.height(), time });
             }
@@ -369,7 +377,7 @@ impl Rig {
 
     fn answer(&mut self, node: NodeId, asker: SenderId, query: &Query) -> Result<Answer, QueryError> {
         let block = |height: Height| match self.blocks.get(height.0 as usize - 1) {
-            _ if height < self.oldest_kept => Err(QueryError::TooOld),
+            _ if self.gap.contains(&height) => Err(QueryError::TooOld),
             block => block.cloned().ok_or(QueryError::NotFound),
         };
         let height = self.height();
