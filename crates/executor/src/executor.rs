@@ -272,7 +272,11 @@ impl Machine for Executor {
                 self.requests.queries.push(now.mono_us, Question { gateway: from, id, asker, query }, out);
             }
             ToExecutor::StreamBlocks(height) => self.block_streams.set(from, height),
-            ToExecutor::StreamReplays(height) => self.replay_streams.set(from, height),
+            ToExecutor::StreamReplays(height) => {
+                // A follower acknowledges nothing from an upstream that it has left.
+                self.replay_streams.forget(from);
+                self.replay_streams.set(from, height);
+            }
             ToExecutor::BlocksTaken(height) => {
                 self.block_streams.acknowledge(from, height);
                 self.replay_streams.acknowledge(from, height);
@@ -302,8 +306,8 @@ impl Machine for Executor {
         } else {
             self.links.remove(&peer);
             self.requests.forget(peer);
-            self.block_streams.set(peer, None);
-            self.replay_streams.set(peer, None);
+            self.block_streams.forget(peer);
+            self.replay_streams.forget(peer);
             if let NodeId::Gateway(gateway) = peer {
                 self.notices.attach(gateway, false);
                 self.notices.shadow(gateway, false);

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, anyhow};
+use anyhow::{Result, ensure};
 use tidewater_check::history::BlockRecorder;
-use tidewater_client::Options;
+use tidewater_client::{Client, Options, Subscription};
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::{GatewayId, Height};
 use tokio::sync::watch;
@@ -13,8 +13,11 @@ use tokio::time::{sleep, timeout};
 
 use crate::site::{Site, log_in};
 
-/// A gateway that sends no block for this long is left for the next.
-const SILENCE: Duration = Duration::from_secs(3);
+/// A gateway that sends no block is asked for its height this often.
+const SUSPECT: Duration = Duration::from_millis(1500);
+const ANSWERING: Duration = Duration::from_secs(1);
+/// How long a block may take to come from a gateway whose height still rises.
+const LONGEST_WAIT: Duration = Duration::from_secs(15);
 
 pub(super) struct BlockReader {
     pub site: Arc<Site>,
@@ -48,17 +51,32 @@ impl BlockReader {
     }
 
     async fn read_from(&mut self, gateway: GatewayId, next: &mut Height) -> Result<()> {
-        let options = Options { patience: SILENCE / 3, ..self.site.options([gateway]) };
+        let options = Options { patience: ANSWERING, ..self.site.options([gateway]) };
         let operator = log_in(options, self.site.operator_key()?).await?;
         let mut blocks = operator.subscribe(Topic::Blocks, Some(*next)).await?;
         while self.last.borrow().is_none_or(|last| *next <= last) {
-            let (_, update) =
-                timeout(SILENCE, blocks.next()).await.map_err(|_| anyhow!("it is silent"))??;
-            if let Update::Block { block, .. } = update {
+            if let Update::Block { block, .. } = next_update(operator.client(), &mut blocks).await? {
                 self.recorder.record(&block);
                 *next = Height(block.header.height.0 + 1);
             }
         }
         Ok(())
+    }
+}
+
+/// In a flood one block can take seconds to come. Those after it are held for this reader only where it
+/// is now, so it leaves a gateway that stands still, and not one that is merely slow.
+async fn next_update(client: &Client, blocks: &mut Subscription) -> Result<Update> {
+    let (began, mut seen) = (Instant::now(), None);
+    loop {
+        if let Ok(update) = timeout(SUSPECT, blocks.next()).await {
+            return Ok(update?.1);
+        }
+        let height = tokio::select! {
+            update = blocks.next() => return Ok(update?.1),
+            height = client.height() => Some(height?),
+        };
+        ensure!(height > seen && began.elapsed() < LONGEST_WAIT, "it is silent");
+        seen = height;
     }
 }

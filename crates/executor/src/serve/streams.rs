@@ -13,8 +13,10 @@ use crate::history::{Item, Series};
 /// Nothing more is sent to a reader that has not acknowledged this much.
 const WINDOW_BYTES: usize = 8 << 20;
 
+#[derive(Default)]
 struct Stream {
-    next: Height,
+    /// `None` once it has ended.
+    next: Option<Height>,
     /// The height and size of each item that is not acknowledged.
     sent: VecDeque<(Height, usize)>,
     sent_bytes: usize,
@@ -28,28 +30,30 @@ pub struct Streams {
 }
 
 impl Streams {
-    /// Starts, restarts or ends a reader's stream.
+    /// Starts, restarts or ends a reader's stream. What it was sent counts against its window until it is
+    /// acknowledged, since it may still be waiting in the link.
     pub fn set(&mut self, reader: NodeId, from: Option<Height>) {
-        match from {
-            Some(from) => {
-                let stream = Stream { next: from.max(Height(1)), sent: VecDeque::new(), sent_bytes: 0 };
-                self.streams.insert(reader, stream)
-            }
-            None => self.streams.remove(&reader),
-        };
+        self.streams.entry(reader).or_default().next = from.map(|from| from.max(Height(1)));
+    }
+
+    /// Ends a reader's stream, and expects no acknowledgement of what it was sent.
+    pub fn forget(&mut self, reader: NodeId) {
+        self.streams.remove(&reader);
     }
 
     pub fn acknowledge(&mut self, reader: NodeId, height: Height) {
         if let Some(stream) = self.streams.get_mut(&reader) {
-            while let Some((_, bytes)) = stream.sent.pop_front_if(|(sent, _)| *sent <= height) {
+            while let Some((sent, bytes)) = stream.sent.pop_front_if(|(sent, _)| *sent <= height) {
                 stream.sent_bytes -= bytes;
+                // A restart may have asked for it again while it was on its way.
+                stream.next = stream.next.map(|next| if next == sent { Height(sent.0 + 1) } else { next });
             }
         }
     }
 
     /// The lowest height that some reader has yet to be sent.
     pub fn pinned(&self) -> Option<Height> {
-        self.streams.values().map(|stream| stream.next).min()
+        self.streams.values().filter_map(|stream| stream.next).min()
     }
 
     /// Sends each reader its next item up to `newest`, and returns when to call again. `message` is
@@ -62,11 +66,14 @@ impl Streams {
         context: &mut Context,
         message: impl Fn(Height, Option<T>) -> Message,
     ) -> Micros {
-        let is_ready = |stream: &Stream| stream.next <= newest && stream.sent_bytes < WINDOW_BYTES;
+        let due =
+            |stream: &Stream| stream.next.filter(|&next| next <= newest && stream.sent_bytes < WINDOW_BYTES);
         // Readers at the same height share one encoding.
         let mut groups: BTreeMap<Height, Vec<NodeId>> = BTreeMap::new();
-        for (&reader, stream) in self.streams.iter().filter(|(_, stream)| is_ready(stream)) {
-            groups.entry(stream.next).or_default().push(reader);
+        for (&reader, stream) in &self.streams {
+            if let Some(next) = due(stream) {
+                groups.entry(next).or_default().push(reader);
+            }
         }
         let mut again_us = Micros::MAX;
         for (height, readers) in groups.into_iter().rev() {
@@ -82,13 +89,13 @@ impl Streams {
             }
             for reader in &readers {
                 let (Some(bytes), Some(stream)) = (bytes, self.streams.get_mut(reader)) else {
-                    self.streams.remove(reader);
+                    self.set(*reader, None);
                     continue;
                 };
                 stream.sent.push_back((height, bytes));
                 stream.sent_bytes += bytes;
-                stream.next.0 += 1;
-                if is_ready(stream) {
+                stream.next = Some(Height(height.0 + 1));
+                if due(stream).is_some() {
                     again_us = context.now_us;
                 }
             }

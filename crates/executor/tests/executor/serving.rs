@@ -142,3 +142,21 @@ fn one_holders_pile_of_costly_queries_delays_no_other_holder() {
     let costly = world.metric(NODE, "queries_total") - 101.0;
     assert!((2.0..10.0).contains(&costly), "{costly} whole blocks were served in 200 ms");
 }
+
+#[test]
+fn restarting_a_stream_does_not_open_its_window_again() {
+    let mut world = World::with_venue(1, Retention { blocks_mb: 0, ..Retention::default() });
+    world.send(NODE, ToExecutor::StreamBlocks(Some(Height(1))));
+    world.trade_ms(1_200, 5_000);
+    let heights = |messages: Vec<ToGateway>| -> Vec<Height> {
+        let height = |message| if let ToGateway::Block(it) = message { Some(it.header.height) } else { None };
+        messages.into_iter().filter_map(height).collect()
+    };
+    let last = *heights(world.take_inbox()).last().unwrap();
+    assert!(last < world.header(NODE).height);
+
+    // A gateway that wavers between executors would pile up blocks until its link was dropped.
+    world.send(NODE, ToExecutor::StreamBlocks(None));
+    assert_eq!(heights(world.ask(NODE, ToExecutor::StreamBlocks(Some(last)))), []);
+    assert_eq!(heights(world.ask(NODE, ToExecutor::BlocksTaken(last)))[0], Height(last.0 + 1));
+}

@@ -131,8 +131,9 @@ impl Shelf {
         let height = block.header.height;
         if let Some(next) = self.stream.as_mut().filter(|_| self.reader == Some(source)) {
             *next = Height(height.0 + 1).max(*next);
-            out.send(source, ToExecutor::BlocksTaken(height));
         }
+        // Also to a reader that was left, whose window outlasts the stream.
+        out.send(source, ToExecutor::BlocksTaken(height));
         self.put(source, block.header, Some(block.body));
     }
 
@@ -202,7 +203,7 @@ impl Shelf {
                         cx.jobs.push(Job(Work::Index(Block { header, body: body.clone() })));
                     }
                 }
-                _ if self.stream.is_some_and(|next| height >= next) => {}
+                _ if self.stream.or(self.broken_off).is_some_and(|next| height >= next) => {}
                 _ => self.fetch(height, need, cx),
             }
         }
