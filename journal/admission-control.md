@@ -84,3 +84,19 @@ just after copies had stalled for 200 ms. In virtual time a stall of 150 ms gave
 Deficits save 150 ms, so they make a stall up when its copies arrive. The trim had meanwhile counted the first 120 ms as an error
 and raised the level. It then took the gap for the end of the overload, and ignored the clump that followed as an onset. Now a
 shortfall counts only at the next refusal, and not at all after a gap. The same stall gives 105.2%. One of 500 ms gives 108%, and one of 700 ms 114%.
+
+## A stall paid a holder that used every replica
+
+The audit's holder with six keys and eight gateways got up to 15% over its part, always just after its client had stalled. The
+stalled copies reached seven replicas at once. Each had heard nothing recent of the others, took the holder for its own, and spent
+all of its savings and all of its keys' relief.
+
+| in virtual time, on `metro` | worst error after one stall of 150 ms | of 300 ms |
+|---|---|---|
+| Before | 11% | 28% |
+| Half as much relief; or none while in debt | 10%; 11% | 28%; 28% |
+| Each replica saves only its part, once the holder is hot in the short window | 11% | 23% |
+| The same, also when it is over its share in the long one | 8%, but pulses through every replica fall short of theirs | 12% |
+| **That, with a quarter more savings** | 9% | 13% |
+
+I first blamed the relief alone, since it overdraws the deficit. Stalls of 100 ms every 700 ms went from 14% to 8%.

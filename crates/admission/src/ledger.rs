@@ -289,6 +289,12 @@ impl Holder {
         self.slow.old != self.slow_here.old
     }
 
+    /// The part of its recent copies that came through this replica.
+    #[inline]
+    fn part_here(&self) -> f64 {
+        f64::from(self.slow_here.old) / f64::from(self.slow.old.max(1))
+    }
+
     /// Drops the windows that closed since the holder was last seen.
     fn catch_up(&mut self, fast: &mut Windows, slow: &mut Windows, weight: impl FnOnce() -> u32) {
         let halves = fast.epoch.wrapping_sub(std::mem::replace(&mut self.fast_epoch, fast.epoch));

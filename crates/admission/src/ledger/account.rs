@@ -1,8 +1,8 @@
 //! The verdict on one copy while its class is limited.
 
 use rand::Rng;
-use tidewater_types::Micros;
 use tidewater_types::peer::Throttle;
+use tidewater_types::{Micros, REPLICAS};
 
 use super::deficit::{Refill, Share};
 use super::{Holder, Sender};
@@ -55,10 +55,12 @@ impl Account<'_> {
 
         // Seven replicas that each spent the whole deficit before hearing of the others would admit
         // in surges, so each spends about the part that matches its part of the holder's copies.
-        let local = (hot && holder.is_spread()).then(|| {
+        // After a stall it has heard nothing recent of them, so savings go by the long window alone.
+        let over = || share.allows(self.slow.age_s(now_us)) < f64::from(holder.slow.old);
+        let local = (holder.is_spread() && (hot || over())).then(|| {
             let spread = |all: Pair<u32>, here: Pair<u32>| f64::from(all.old) / f64::from(here.old);
             let spread = spread(holder.fast, holder.fast_here).min(spread(holder.slow, holder.slow_here));
-            held.part(LOCAL_LEEWAY / spread)
+            held.part(LOCAL_LEEWAY / spread).saving((LOCAL_LEEWAY * spread * holder.part_here()).min(1.0))
         });
         let credit = held.credit(holder.deficit);
         let credit = local.map_or(credit, |local| credit.min(local.credit(holder.local)));
@@ -116,7 +118,7 @@ impl Account<'_> {
         } else if self.is_owner {
             Some(Grant::Plain)
         } else {
-            (share.part(RESERVED_PART).credit(self.holder.relief) >= 1.0).then_some(Grant::Relief)
+            (self.relief_share(share).credit(self.holder.relief) >= 1.0).then_some(Grant::Relief)
         }
     }
 
@@ -124,8 +126,14 @@ impl Account<'_> {
     fn charge_sender(&mut self, share: Share, admitted: u32, relieved: u32) {
         if let Some(own) = self.sender_share(share) {
             own.charge(&mut self.sender.deficit, f64::from(admitted));
-            share.part(RESERVED_PART).charge(&mut self.holder.relief, f64::from(relieved));
+            self.relief_share(share).charge(&mut self.holder.relief, f64::from(relieved));
         }
+    }
+
+    /// Every replica may draw on it at once, so each saves up only its own part.
+    #[inline]
+    fn relief_share(&self, share: Share) -> Share {
+        share.part(RESERVED_PART).saving(self.holder.part_here().max(1.0 / REPLICAS as f64))
     }
 
     /// The sender's part of its holder's share, if it has to split it.

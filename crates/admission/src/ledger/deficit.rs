@@ -82,6 +82,12 @@ impl Share {
         Self { rate_per_s: self.rate_per_s * part, units: self.units * part, ..self }
     }
 
+    /// At the same rate, but with only a part of the savings.
+    #[inline]
+    pub fn saving(self, part: f64) -> Self {
+        Self { saved_s: self.saved_s * part, ..self }
+    }
+
     /// Without savings from before the overload, for a holder that has had its burst in causing it.
     #[inline]
     pub fn since_onset(self) -> Self {

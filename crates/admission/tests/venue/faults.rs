@@ -2,7 +2,7 @@
 
 use tidewater_types::{Class, ReplicaId, Shard};
 
-use crate::cluster::{CONTINENTAL, Cluster, TOPOLOGIES};
+use crate::cluster::{CONTINENTAL, Cluster, METRO, TOPOLOGIES};
 use crate::load::*;
 
 #[test]
@@ -104,4 +104,30 @@ fn what_a_stall_in_an_overload_left_unused_is_made_up_only_once() {
         }
         assert!(admitted_per_s(3_000) < 1_050.0);
     }
+}
+
+#[test]
+fn a_stall_buys_nothing_for_a_holder_with_many_keys_at_every_replica() {
+    // Its owner's key is the first of six, and offers about half of its share.
+    let spread = Load::new(2..3, 800.0, CANCELS).keys(2..8).route(Route::Everywhere);
+    let loads = [spread, Load::new(10..13, 2_400.0, CANCELS)];
+    let mut most = Vec::new();
+    for topology in [METRO, CONTINENTAL] {
+        for (length_ms, every_ms) in [(65, 8_000), (150, 8_000), (65, 400), (100, 700)] {
+            let mut cluster = Cluster::new(topology, 1_000, &loads);
+            for start_ms in (4_000..7_500).step_by(every_ms) {
+                cluster.stall_ms = start_ms..start_ms + length_ms;
+                cluster.run_until(start_ms + length_ms + 1);
+            }
+            cluster.run_until(8_000);
+            let part = |from_ms: u32| {
+                let admitted_per_s =
+                    |holders| cluster.record.admitted_per_s(holders, Class::Cancel, from_ms..from_ms + 2_000);
+                admitted_per_s(2..3) / (cluster.record.venue_admitted_per_s(from_ms..from_ms + 2_000) / 4.0)
+            };
+            let parts = (2_000..6_000).step_by(100).map(part);
+            most.push(parts.map(|part| (part - 1.0).abs()).fold(0.0, f64::max));
+        }
+    }
+    assert!(most.iter().all(|&error| error <= 0.1), "{most:.2?}");
 }
