@@ -108,7 +108,7 @@ and that is charged to the venue. It now takes a feed's height as a block that i
 
 ## The third review
 
-A third model read what changed after `5301777`: elections for a starved worker, deadlines for copies, swamped
+A third model read what changed from `5301777` to `6bf3b06`: elections for a starved worker, deadlines for copies, swamped
 gateways, full workers, timers, paced sweeps, the engine's speed-ups and reserved cores. It ran the simulator, the planted
 bugs and a few tests on real processes, and timed nothing. It found no way to break a safety promise. It passed a
 candidate that gave up, won after all and stepped down at once, which the audit then found (`1f1c466`). These hold:
@@ -149,7 +149,7 @@ new pairs, which only share a shape, and a search by name no unused public funct
 
 ### Changes to tests
 
-No workload, and nothing in the checker, changed.
+No workload, and nothing in `crates/check`, changed.
 
 | change | verdict |
 |---|---|
@@ -159,6 +159,8 @@ No workload, and nothing in the checker, changed.
 | `84299ef`: the gateway's property test | Stricter: three more kinds of step, and a deadline |
 | `73041ef`: the reference model's order of timers, and the pinned state hash | A changed rule, with a new version. The model has no budget, so only `timers.rs` tests timers that wait |
 | `8ee4a83`: scripted clients prefer the first gateway | It keeps what they tested. A new test has the new default |
+| `fae3e95`: the audit lets switches wait once a block has removed 4,096 orders for them | Eased only as the manual says, and their orders may not trade meanwhile. The rest is stricter: 2 s of silence, not 3, and new faults and checks |
+| `b6a502b`: the bench's reader waits up to 15 s for a block from a gateway whose height rises | No verdict rests on that wait. The record must still be whole |
 | `7e6ee30`, `c7e352b` and the rest | They follow new types, or add cases |
 
 ## Left as it is
