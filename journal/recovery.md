@@ -138,3 +138,20 @@ being printed:
 So the promise still breaks, in 10 of 48 cuts against 9 before, but by the length of one election and not of the cut.
 At the usual pace on `continental`, one of the five pairs of cuts in `fault-two-workers` left 380 ms, which I have not
 explained. Closing it needs the leader to notice sooner, or to name only what a third replica holds, which costs every cancel.
+
+## A cold start is close to its limit
+
+`fault-kill-all` exited 0 in four of six runs of 6bf3b06. One of the others left 1,100 ms without a block, against 1,000, and one broke
+`late` at the client while every sender logged in again. Two runs of 24426a2 stalled likewise, and two of c7e352b did not. Reserved cores
+are not the cause: one of two runs without them failed.
+
+| from the start of the processes, in one run | seconds |
+|---|---|
+| The primaries are linked | 0.13 |
+| A leader is elected | 0.29 |
+| All seven are caught up | 0.39 |
+| The executors have loaded their snapshots | 0.08 to 0.39 |
+| The first block reaches a client | 0.9 |
+
+So the last half second is the best-placed executor's replay, of up to 3 s of trading, while six others replay beside it. It already begins
+before the election. On separate machines, snapshots every 4 s instead of 20 made it shorter, and not short enough.
