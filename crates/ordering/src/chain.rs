@@ -12,15 +12,24 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_store::{Condition, Log, Position};
-use tidewater_types::batch::LaneId;
+use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 
-/// An anchor replaces any at or after its index. One that follows no earlier record starts the chain anew.
 #[derive(BorshSerialize, BorshDeserialize)]
 enum Record {
+    /// An anchor replaces any at or after its index. One that follows no earlier record starts the chain anew.
     V1 { term: Term, committed: u64, anchor: Option<Arc<Anchor>>, on_trust: Vec<LaneId> },
+    /// The next vote rests on these, which the workers had not synced.
+    BatchesV1(Vec<Batch>),
+}
+
+/// What a vote rests on, besides the workers' receipts.
+pub struct Grounds {
+    /// The lanes whose new batches this replica lacks, and four others hold.
+    pub on_trust: Vec<LaneId>,
+    pub unsynced: Vec<Batch>,
 }
 
 struct Accepted {
@@ -46,19 +55,22 @@ pub struct Chain {
 }
 
 impl Chain {
-    /// Returns the chain on `disk`, and whether the disk looks whole.
-    pub fn open(disk: Box<dyn Disk>, shards: u8) -> io::Result<(Self, bool)> {
+    /// Returns the chain on `disk`, and whether the disk looks whole. `recall` gets the batches that were
+    /// logged with votes.
+    pub fn open(disk: Box<dyn Disk>, shards: u8, mut recall: impl FnMut(Batch)) -> io::Result<(Self, bool)> {
         let genesis = || {
             let anchor = Arc::new(Anchor::genesis(shards));
             VecDeque::from([Accepted { anchor, position: Position::default(), on_trust: Vec::new() }])
         };
         let (mut accepted, mut term, mut committed) = (genesis(), Term::default(), 0);
-        let (log, condition) = Log::open(disk, |position, record| {
-            let Record::V1 { term: promised, committed: known, anchor, on_trust } = record;
-            (term, committed) = (promised, known);
-            if let Some(anchor) = anchor {
-                splice(&mut accepted, Accepted { anchor, position, on_trust });
+        let (log, condition) = Log::open(disk, |position, record| match record {
+            Record::V1 { term: promised, committed: known, anchor, on_trust } => {
+                (term, committed) = (promised, known);
+                if let Some(anchor) = anchor {
+                    splice(&mut accepted, Accepted { anchor, position, on_trust });
+                }
             }
+            Record::BatchesV1(batches) => batches.into_iter().for_each(&mut recall),
         })?;
         if accepted[0].anchor.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
             return Err(io::Error::other(format!(
@@ -176,13 +188,15 @@ impl Chain {
         self.write(Some(base), Vec::new());
     }
 
-    /// Votes for the offered anchors, in order, while `vote(before, anchor)` allows it. That returns
-    /// the lanes that it takes on trust.
-    pub fn accept_while(&mut self, mut vote: impl FnMut(&Anchor, &Anchor) -> Option<Vec<LaneId>>) {
+    /// Votes for the offered anchors, in order, while `vote(before, anchor)` finds grounds.
+    pub fn accept_while(&mut self, mut vote: impl FnMut(&Anchor, &Anchor) -> Option<Grounds>) {
         while let Some(next) = self.offered.front()
-            && let Some(on_trust) =
+            && let Some(Grounds { on_trust, unsynced }) =
                 vote(self.get(next.id.index - 1).expect("an offered anchor has its parent"), next)
         {
+            if !unsynced.is_empty() {
+                self.log.append(&Record::BatchesV1(unsynced));
+            }
             let anchor = self.offered.pop_front();
             self.write(anchor, on_trust);
         }

@@ -71,9 +71,14 @@ impl Cutter {
     pub fn note_receipts(&mut self, now_us: Micros, receipts: &[Receipt]) {
         for receipt in receipts {
             let lane = self.lanes.entry(receipt.lane).or_default();
-            lane.waiting.truncate(MAX_WAITING_RECEIPTS - 1);
-            lane.waiting.push_back((now_us, *receipt));
             lane.heard_us = now_us;
+            // A cancel batch is noted when it arrives, and comes up again when it is synced.
+            let newest = lane.waiting.back().map(|(_, newest)| newest).or(lane.named.as_ref());
+            if receipt.lane.kind != LaneKind::Cancels || newest.is_none_or(|it| it.tip.seq < receipt.tip.seq)
+            {
+                lane.waiting.truncate(MAX_WAITING_RECEIPTS - 1);
+                lane.waiting.push_back((now_us, *receipt));
+            }
         }
     }
 

@@ -1,13 +1,15 @@
-//! What this replica's workers have synced, and what they need to hear in return.
+//! What this replica holds of each lane, and what its workers need to hear in return.
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
-use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut};
 use tidewater_types::peer::{LaneProgress, Receipt};
 use tidewater_types::{Incarnation, Micros, ReplicaId, Shard};
 
-use crate::chain::Chain;
+use crate::chain::{Chain, Grounds};
+use crate::custody::Custody;
 use crate::peers::Peers;
 use crate::quorum::quorum_reaches;
 
@@ -25,6 +27,7 @@ struct Worker {
 
 pub struct Holdings {
     workers: Vec<Worker>,
+    custody: Custody,
     /// The last run of each worker to be heard from, and the runs that it has displaced.
     runs: Vec<Vec<Incarnation>>,
     /// Lanes that have ended since the base: the last anchor that names each, and its tip there.
@@ -36,9 +39,10 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(shards: u8) -> Self {
+    pub fn new(shards: u8, custody: Custody) -> Self {
         Self {
             workers: (0..shards).map(|_| Worker::default()).collect(),
+            custody,
             runs: vec![Vec::new(); usize::from(shards)],
             ended: Vec::new(),
             searched: 0,
@@ -49,8 +53,10 @@ impl Holdings {
     /// A worker whose link has changed may come back with another disk, so its receipts are void.
     pub fn forget(&mut self, shard: Shard) {
         self.workers[usize::from(shard.0)] = Worker::default();
+        self.custody.doubt(shard);
     }
 
+    /// Returns the batches that the worker must be given back.
     pub fn record(
         &mut self,
         now_us: Micros,
@@ -58,7 +64,7 @@ impl Holdings {
         incarnation: Incarnation,
         opened: bool,
         receipts: &[Receipt],
-    ) {
+    ) -> Vec<Batch> {
         let runs = &mut self.runs[usize::from(shard.0)];
         if !runs.contains(&incarnation) {
             runs.drain(..runs.len().saturating_sub(REMEMBERED_RUNS));
@@ -72,6 +78,16 @@ impl Holdings {
                 _ => _ = worker.receipts.insert(receipt.lane, *receipt),
             }
         }
+        self.custody.settle(shard, |lane| worker.receipts.get(&lane).map_or(0, |receipt| receipt.tip.seq))
+    }
+
+    /// Keeps a batch that its worker has yet to sync, unless the worker's disk is far behind. Returns
+    /// what its receipt will be.
+    pub fn note_arrival(&mut self, batch: Batch) -> Option<Receipt> {
+        let Batch { lane, tip, mark, .. } = batch;
+        let (receipt, synced) =
+            (Receipt { lane, tip, mark, bytes: batch.body.len() as u32 }, self.tip(lane).seq);
+        self.custody.take(batch, synced).then_some(receipt)
     }
 
     pub fn note_starved(&mut self, shard: Shard, starved: bool) {
@@ -141,14 +157,29 @@ impl Holdings {
         quorum_reaches(tips).map_or_else(Tip::default, |(seq, digest)| Tip { seq, digest })
     }
 
-    /// Whether each batch that `anchor` adds is on this replica's disks, or is certified without them.
-    /// If four replicas vote on these terms, four hold every batch.
-    pub fn allow_vote(&self, peers: &Peers, before: &Anchor, anchor: &Anchor) -> bool {
-        anchor.cut.lanes().all(|(lane, tip)| {
-            tip.seq <= before.cut.tip(lane).unwrap_or_default().seq
-                || tip.seq <= self.tip(lane).seq
-                || tip.seq <= self.certified(peers, lane, &anchor.cut).seq
-        })
+    /// The batches of `lane` up to `tip` that `before` does not name and the worker has not synced.
+    fn unsynced(&self, before: &Anchor, lane: LaneId, tip: Tip) -> RangeInclusive<u64> {
+        before.cut.tip(lane).unwrap_or_default().seq.max(self.tip(lane).seq) + 1..=tip.seq
+    }
+
+    /// The lanes to which `anchor` adds batches that this replica lacks.
+    pub fn lacking<'a>(
+        &'a self,
+        before: &'a Anchor,
+        anchor: &'a Anchor,
+    ) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
+        anchor.cut.lanes().filter(|&(lane, tip)| !self.custody.holds(lane, self.unsynced(before, lane, tip)))
+    }
+
+    /// Allows a vote if each batch that `anchor` adds is on a worker's disk, can be logged with the vote, or
+    /// is certified without this replica. If four replicas vote on these terms, four hold every batch.
+    pub fn grounds_to_vote(&self, peers: &Peers, before: &Anchor, anchor: &Anchor) -> Option<Grounds> {
+        let trust = |(lane, tip): (LaneId, Tip)| {
+            (tip.seq <= self.certified(peers, lane, &anchor.cut).seq).then_some(lane)
+        };
+        let on_trust = self.lacking(before, anchor).map(trust).collect::<Option<_>>()?;
+        let kept = |(lane, tip)| self.custody.batches(lane, self.unsynced(before, lane, tip));
+        Some(Grounds { on_trust, unsynced: anchor.cut.lanes().flat_map(kept).cloned().collect() })
     }
 
     /// How many batches up to `anchor` the running workers have yet to sync.
@@ -160,6 +191,10 @@ impl Holdings {
             .filter(|(lane, _)| self.workers[usize::from(lane.shard.0)].incarnation.0 != 0)
             .map(|(lane, tip)| tip.seq.saturating_sub(self.tip(lane).seq))
             .sum()
+    }
+
+    pub fn prune(&mut self, base: &Anchor) {
+        self.custody.prune(base);
     }
 
     /// Keeps the list of ended lanes in step with the chain.

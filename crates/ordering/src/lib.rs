@@ -1,4 +1,4 @@
-//! The primary: it orders batch digests, and never sees a batch.
+//! The primary: it orders batch digests, and sends other primaries nothing else.
 //!
 //! Each primary sends a stream of vertices, without waiting for anyone's round. One of them, the
 //! leader, puts an anchor in each of its vertices: a cut of every lane. A primary votes for an anchor
@@ -12,6 +12,7 @@ mod catch_up;
 mod caution;
 mod chain;
 mod clock;
+mod custody;
 mod cutter;
 mod divergence;
 mod election;

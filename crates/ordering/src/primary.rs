@@ -15,6 +15,7 @@ use tidewater_types::{Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId, Sh
 use crate::catch_up::{self, CatchUp};
 use crate::chain::Chain;
 use crate::clock::Clock;
+use crate::custody::Custody;
 use crate::divergence::Divergence;
 use crate::election::Election;
 use crate::feed::Feed;
@@ -72,7 +73,8 @@ impl Primary {
         incarnation: Incarnation,
         disk: Box<dyn Disk>,
     ) -> io::Result<Self> {
-        let (chain, whole) = Chain::open(disk, layout.shards)?;
+        let mut custody = Custody::default();
+        let (chain, whole) = Chain::open(disk, layout.shards, |batch| custody.recall(batch))?;
         let timing = Timing::new(&layout);
         Ok(Self {
             committed: (chain.committed().id.index, 0),
@@ -81,7 +83,7 @@ impl Primary {
                 incarnation,
                 standing: if whole { Standing::Recovering } else { Standing::Blank },
                 peers: Peers::new(me, incarnation, timing),
-                holdings: Holdings::new(layout.shards),
+                holdings: Holdings::new(layout.shards, custody),
                 backlog_us: 0,
                 layout,
                 timing,
@@ -145,12 +147,22 @@ impl Primary {
                 NodeId::Worker(replica, shard),
                 ToPrimary::Receipts { incarnation, opened, pruned, starved, lanes },
             ) if replica == self.view.me => {
-                self.view.holdings.record(now_us, shard, incarnation, opened, &lanes);
+                for batch in self.view.holdings.record(now_us, shard, incarnation, opened, &lanes) {
+                    out.send(from, ToWorker::Returned(batch));
+                }
                 self.view.holdings.note_pruned(pruned);
                 self.view.holdings.note_starved(shard, starved);
                 self.fresh_receipts |= !lanes.is_empty();
                 if let Role::Leading(leader) = &mut self.role {
                     leader.note_receipts(now_us, &lanes);
+                }
+            }
+            (NodeId::Worker(replica, _), ToPrimary::Arrived(batches)) if replica == self.view.me => {
+                for receipt in batches.into_iter().filter_map(|batch| self.view.holdings.note_arrival(batch))
+                {
+                    if let Role::Leading(leader) = &mut self.role {
+                        leader.note_receipts(now_us, &[receipt]);
+                    }
                 }
             }
             (NodeId::Worker(replica, shard), ToPrimary::Demand(demand)) if replica == self.view.me => {
@@ -183,10 +195,7 @@ impl Primary {
 
     fn vote_and_commit(&mut self, now_us: Micros) {
         let View { chain, peers, holdings, .. } = &mut self.view;
-        chain.accept_while(|before, anchor| {
-            let on_trust = || stranded::lacking(holdings, before, anchor).map(|(lane, _)| lane).collect();
-            holdings.allow_vote(peers, before, anchor).then(on_trust)
-        });
+        chain.accept_while(|before, anchor| holdings.grounds_to_vote(peers, before, anchor));
         let committed = self.view.newest_committed();
         self.view.chain.commit(committed);
         self.view.holdings.follow(&self.view.chain);
@@ -345,6 +354,7 @@ impl Primary {
         let lacking = chain.get(gone).is_some_and(|anchor| holdings.missing(anchor) > 0);
         chain.prune(if lacking { gone } else { covered.min(own) });
         holdings.follow(chain);
+        holdings.prune(chain.base());
         if lacking {
             self.election.note_skip(now_us, &self.view);
         }

@@ -6,22 +6,9 @@
 //! one that has forgotten everything. If the anchor was committed after all, a good replica has it.
 
 use tidewater_types::Micros;
-use tidewater_types::batch::{LaneId, Tip};
-use tidewater_types::dag::Anchor;
+use tidewater_types::batch::Tip;
 
-use crate::holdings::Holdings;
 use crate::view::View;
-
-/// The lanes to which `anchor` adds batches that this replica's workers lack.
-pub fn lacking<'a>(
-    holdings: &'a Holdings,
-    before: &'a Anchor,
-    anchor: &'a Anchor,
-) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
-    anchor.cut.lanes().filter(|&(lane, tip)| {
-        tip.seq > before.cut.tip(lane).unwrap_or_default().seq && tip.seq > holdings.tip(lane).seq
-    })
-}
 
 /// The index of the first uncommitted anchor that names batches which this replica once held, and
 /// which nobody in reach holds now.
@@ -33,7 +20,9 @@ pub fn first(now_us: Micros, view: &View) -> Option<u64> {
         receipts.any(|held| held.seq >= tip.seq)
     };
     view.chain.uncommitted_votes().find_map(|(before, anchor, on_trust)| {
-        let mut lost = lacking(&view.holdings, before, anchor)
+        let mut lost = view
+            .holdings
+            .lacking(before, anchor)
             .filter(|(lane, _)| running.contains(&lane.shard) && !on_trust.contains(lane));
         lost.any(|(lane, tip)| !held_elsewhere(lane, tip)).then_some(anchor.id.index)
     })

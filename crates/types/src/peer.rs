@@ -80,6 +80,8 @@ pub enum ToPrimary {
         starved: bool,
         lanes: Vec<Receipt>,
     },
+    /// From a worker: small batches of cancel lanes that have entered its log, and are not synced yet.
+    Arrived(Vec<Batch>),
     /// From a worker, to pass on to the replica's other workers.
     Demand(Bytes),
     /// From the executor: send [`ToExecutor::Committed`] for every anchor after this index.
@@ -116,6 +118,8 @@ pub enum ToWorker {
     AskShare { id: u64, holder: HolderId },
     /// From the batch's author, as it is made.
     Batch { batch: Batch },
+    /// From its primary: a batch that an earlier [`ToPrimary::Arrived`] held, and that a crash may have lost.
+    Returned(Batch),
     /// From the same shard on another replica: what its holders were admitted and refused.
     Usage(Bytes),
     /// From a worker or an executor: send the batches of `lane` in `from..=to`.

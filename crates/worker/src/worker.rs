@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
-use tidewater_types::batch::{Batch, LaneId};
+use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
@@ -26,6 +26,9 @@ const FETCH_GAP_US: Micros = 400;
 /// The longest that a peer pauses between two dials.
 const LINKING_US: Micros = 200_000;
 const MAX_FETCHES: usize = 1_024;
+/// A cancel batch up to this size is shown to the primary, which can log it with its vote. A larger one
+/// would slow that sync.
+const SHOWN_BYTES: usize = 8 << 10;
 
 struct Fetch {
     asker: NodeId,
@@ -54,6 +57,8 @@ pub struct Worker {
     /// The executors that want each batch as it arrives, and the batches that they are owed.
     streams: BTreeSet<NodeId>,
     arrived: Vec<Batch>,
+    /// Cancel batches for the primary.
+    to_show: Vec<Batch>,
     fetches: VecDeque<Fetch>,
     /// Lanes are cut together, at most once a pace, so that their batches share a packet.
     cut_due_us: Micros,
@@ -99,6 +104,7 @@ impl Worker {
             gateways: BTreeSet::new(),
             streams: BTreeSet::new(),
             arrived: Vec::new(),
+            to_show: Vec::new(),
             fetches: VecDeque::new(),
             cut_due_us: 0,
             stream_due_us: 0,
@@ -171,6 +177,7 @@ impl Worker {
                 self.repair.set_lateness(self.intake.admission.late_us());
                 self.repair.ask(now_us, &self.lanes, &self.shelf, out);
             }
+            (NodeId::Primary(_), ToWorker::Returned(batch)) => self.receive(now_us, batch, false)?,
             (NodeId::Primary(_), ToWorker::Demand(shard, demand)) => {
                 self.intake.admission.apply_demand(now_us, shard, &demand)
             }
@@ -212,10 +219,19 @@ impl Worker {
             tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch of another shard");
         } else if self.shelf.store(&batch)? && current {
             self.intake.observe(now_us, &batch);
-            self.shelf.surcharge(&batch, self.intake.sweeps.charge(&batch));
-            self.arrived.push(batch);
+            self.pass_on(batch);
         }
         Ok(())
+    }
+
+    /// For a batch that has just been stored, and is not committed.
+    fn pass_on(&mut self, batch: Batch) {
+        self.shelf.surcharge(&batch, self.intake.sweeps.charge(&batch));
+        let is_in_log = self.shelf.tip(batch.lane) >= batch.tip.seq;
+        if batch.lane.kind == LaneKind::Cancels && batch.body.len() <= SHOWN_BYTES && is_in_log {
+            self.to_show.push(batch.clone());
+        }
+        self.arrived.push(batch);
     }
 
     fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
@@ -255,8 +271,7 @@ impl Worker {
             if author.is_full() || round && author.due_us(mark) <= now_us {
                 let batch = author.cut(now_us, since, mark);
                 self.shelf.store(&batch)?;
-                self.shelf.surcharge(&batch, self.intake.sweeps.charge(&batch));
-                self.arrived.push(batch.clone());
+                self.pass_on(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
                 if round {
                     self.cut_due_us = now_us + self.pace_us;
@@ -361,6 +376,9 @@ impl Machine for Worker {
         }
         self.take_hedges(now, out);
         let batch_due_us = self.cut_batches(now_us, out)?;
+        if !self.to_show.is_empty() {
+            out.send(primary, ToPrimary::Arrived(std::mem::take(&mut self.to_show)));
+        }
         let sync_due_us = self.shelf.sync(now_us, self.pace_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
             self.stream_due_us = now_us + self.pace_us;

@@ -11,13 +11,13 @@ use crate::timing::Timing;
 fn candidate() -> View {
     let (me, incarnation, disk) = (ReplicaId(0), Incarnation(1), FakeDisk::default());
     let layout = Layout { shards: 1, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
-    let (mut chain, _) = Chain::open(disk.handle(), 1).unwrap();
+    let (mut chain, _) = Chain::open(disk.handle(), 1, drop).unwrap();
     chain.promise(Term { number: 1, leader: me, incarnation });
     chain.sync();
     disk.settle();
     chain.collect_syncs().unwrap();
     let timing = Timing::new(&layout);
-    let (peers, holdings) = (Peers::new(me, incarnation, timing), Holdings::new(1));
+    let (peers, holdings) = (Peers::new(me, incarnation, timing), Holdings::new(1, Default::default()));
     View {
         me,
         incarnation,
