@@ -10,7 +10,10 @@ use tidewater_types::{Micros, NodeId, ReplicaId};
 use crate::chain::Chain;
 use crate::view::View;
 
+/// While the venue trades, an answer must not hold up a vote.
 const ANSWER_BYTES: usize = 512 << 10;
+/// While it does not, it may be waiting for the asker's vote, and each answer costs a round trip.
+const STOPPED_ANSWER_BYTES: usize = 8 << 20;
 
 #[derive(Default)]
 pub struct CatchUp {
@@ -84,9 +87,10 @@ impl CatchUp {
 }
 
 /// Answers a request. Only the leader's uncommitted anchors may be voted for, so others send none.
-pub fn answer(chain: &Chain, leading: bool, after: u64) -> ToPrimary {
+pub fn answer(chain: &Chain, leading: bool, trading: bool, after: u64) -> ToPrimary {
     let committed = chain.committed().id.index;
-    let most = ANSWER_BYTES / borsh::object_length(chain.base()).expect("an anchor fits in memory") + 2;
+    let bytes = if trading { ANSWER_BYTES } else { STOPPED_ANSWER_BYTES };
+    let most = bytes / borsh::object_length(chain.base()).expect("an anchor fits in memory") + 2;
     let anchors = chain.from(after.max(chain.base().id.index)).take(most);
     let anchors = anchors.take_while(|anchor| leading || anchor.id.index <= committed).cloned().collect();
     ToPrimary::Anchors { term: chain.term(), committed, anchors }

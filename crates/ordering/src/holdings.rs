@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
-use tidewater_types::dag::{Anchor, Cut};
+use tidewater_types::dag::{Anchor, Cut, Term};
 use tidewater_types::peer::{LaneProgress, Receipt};
 use tidewater_types::{Incarnation, Micros, ReplicaId, Shard};
 
@@ -173,9 +173,19 @@ impl Holdings {
 
     /// Allows a vote if each batch that `anchor` adds is on a worker's disk, can be logged with the vote, or
     /// is certified without this replica. If four replicas vote on these terms, four hold every batch.
-    pub fn grounds_to_vote(&self, peers: &Peers, before: &Anchor, anchor: &Anchor) -> Option<Grounds> {
+    ///
+    /// Four votes of the current `term` certify as well as four receipts. A cold start has no receipts that
+    /// count, and would otherwise wait for a wiped replica to fetch every lane from its beginning.
+    pub fn grounds_to_vote(
+        &self,
+        peers: &Peers,
+        term: Term,
+        before: &Anchor,
+        anchor: &Anchor,
+    ) -> Option<Grounds> {
+        let is_seconded = || anchor.id.index <= peers.seconded(term);
         let trust = |(lane, tip): (LaneId, Tip)| {
-            (tip.seq <= self.certified(peers, lane, &anchor.cut).seq).then_some(lane)
+            (tip.seq <= self.certified(peers, lane, &anchor.cut).seq || is_seconded()).then_some(lane)
         };
         let on_trust = self.lacking(before, anchor).map(trust).collect::<Option<_>>()?;
         let kept = |(lane, tip)| self.custody.batches(lane, self.unsynced(before, lane, tip));

@@ -1,12 +1,12 @@
 //! The newest vertex of every replica, and what the DAG's edges say of the links between them.
 
 use tidewater_types::batch::{LaneId, Tip};
-use tidewater_types::dag::{Cut, Edge, Standing, Vertex};
+use tidewater_types::dag::{Cut, Edge, Standing, Term, Vertex};
 use tidewater_types::machine::Now;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis};
 
-use crate::quorum::Ballot;
+use crate::quorum::{Ballot, quorum_reaches};
 use crate::timing::Timing;
 
 /// A round trip is the shortest seen in this window and the one before, so queues do not inflate it.
@@ -110,6 +110,12 @@ impl Peers {
         let vertex = self.vertex(replica).filter(|vertex| vertex.standing == Standing::Active)?;
         let worker = cut.0[LaneId { replica, ..lane }.worker_index()].incarnation;
         vertex.receipts.tip(lane).filter(|_| vertex.workers[usize::from(lane.shard.0)] == worker)
+    }
+
+    /// The index up to which four other replicas, in any standing, have voted for the chain of `term`.
+    pub fn seconded(&self, term: Term) -> u64 {
+        let votes = self.peers.iter().filter_map(|peer| Some(peer.vertex.as_ref()?.vote));
+        quorum_reaches(votes.filter(|vote| vote.term == term).map(|vote| vote.index)).unwrap_or(0)
     }
 
     pub fn edges(&self, now_us: Micros) -> [Edge; REPLICAS] {

@@ -138,7 +138,8 @@ impl Primary {
             }
             (NodeId::Primary(_), ToPrimary::NeedAnchors { after }) => {
                 let leading = !matches!(self.role, Role::Following);
-                out.send(from, catch_up::answer(&self.view.chain, leading, after));
+                let trading = self.is_trading() && now_us < self.committed.1 + self.view.timing.silence_us;
+                out.send(from, catch_up::answer(&self.view.chain, leading, trading, after));
             }
             (NodeId::Primary(_), ToPrimary::Anchors { term, committed, anchors }) => {
                 self.catch_up.receive(&mut self.view.chain, term, committed, anchors)?;
@@ -186,6 +187,11 @@ impl Primary {
         (0..self.view.layout.shards).map(move |shard| NodeId::Worker(me, Shard(shard)))
     }
 
+    /// The blocks of a cold start hold nothing, and must not tell gateways that the venue trades.
+    fn is_trading(&self) -> bool {
+        self.view.standing == Standing::Active && self.view.chain.committed().start == Start::Warm
+    }
+
     fn promise(&mut self, now_us: Micros, term: Term) {
         self.view.chain.promise(term);
         self.role = Role::Following;
@@ -195,7 +201,8 @@ impl Primary {
 
     fn vote_and_commit(&mut self, now_us: Micros) {
         let View { chain, peers, holdings, .. } = &mut self.view;
-        chain.accept_while(|before, anchor| holdings.grounds_to_vote(peers, before, anchor));
+        let term = chain.term();
+        chain.accept_while(|before, anchor| holdings.grounds_to_vote(peers, term, before, anchor));
         let committed = self.view.newest_committed();
         self.view.chain.commit(committed);
         self.view.holdings.follow(&self.view.chain);
@@ -414,10 +421,8 @@ impl Machine for Primary {
         self.view.chain.collect_syncs()?;
         self.vote_and_commit(now_us);
         self.rejoin()?;
-        // The blocks of a cold start hold nothing, and must not tell gateways that the venue trades.
-        let trading =
-            self.view.standing == Standing::Active && self.view.chain.committed().start == Start::Warm;
         let floor = self.view.holdings.replay_floor(&self.view.chain);
+        let trading = self.is_trading();
         while let Some(message) = self.feed.next(now_us, &self.view.chain, floor, trading) {
             out.send(NodeId::Executor(self.view.me), message);
         }

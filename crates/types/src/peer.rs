@@ -26,6 +26,7 @@ pub enum Message {
 /// A batch up to this size rides in the cancel lane's packet. A larger one must not, since a burst of
 /// them would fill the connection's congestion window.
 const SMALL_BATCH_BYTES: usize = 1 << 10;
+const SHORT_RUN_ANCHORS: usize = 1_024;
 
 impl Message {
     /// Bulk messages travel on a link's second connection, so that nothing urgent waits behind them.
@@ -35,6 +36,8 @@ impl Message {
             Self::Worker(ToWorker::Batch { batch, .. }) => {
                 batch.lane.kind != LaneKind::Cancels && batch.body.len() > SMALL_BATCH_BYTES
             }
+            // The last, short run must not be overtaken by the vertices that follow on from it.
+            Self::Primary(ToPrimary::Anchors { anchors, .. }) => anchors.len() > SHORT_RUN_ANCHORS,
             Self::Worker(ToWorker::Fetched { .. })
             | Self::Executor(
                 ToExecutor::Fetched { .. }
