@@ -4,6 +4,7 @@
 //! is ahead of ours. So that answer counts only if it comes from a block sealed after the login began.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::mem;
 
 use tidewater_types::client::Reply;
 use tidewater_types::machine::{Now, Outbox};
@@ -33,6 +34,8 @@ pub struct Logins {
     waiting: BTreeMap<PublicKey, Vec<Login>>,
     reviews: VecDeque<(Micros, PublicKey)>,
     unasked: VecDeque<PublicKey>,
+    /// The executor in use at the last turn. Another has not been asked about any key.
+    asked: Option<NodeId>,
     under_way: usize,
     pub logins_total: u64,
 }
@@ -125,6 +128,10 @@ impl Logins {
         out: &mut Outbox,
     ) -> bool {
         self.review(now_us, sessions);
+        if mem::replace(&mut self.asked, executor) != executor {
+            self.unasked =
+                self.waiting.iter().filter(|(_, it)| !it.is_empty()).map(|(&key, _)| key).collect();
+        }
         let keys: Vec<_> = self.unasked.drain(..self.unasked.len().min(KEYS_PER_TURN)).collect();
         if let Some(executor) = executor.filter(|_| !keys.is_empty()) {
             out.send(executor, ToExecutor::Identify(keys));
@@ -132,7 +139,7 @@ impl Logins {
         !self.unasked.is_empty()
     }
 
-    /// Asks again about keys that have no final answer, which also covers a change of executor.
+    /// Asks again about keys that have no final answer.
     fn review(&mut self, now_us: Micros, sessions: &mut Sessions) {
         for _ in 0..KEYS_PER_TURN {
             let Some((_, key)) = self.reviews.pop_front_if(|(due_us, _)| *due_us <= now_us) else { return };

@@ -1,6 +1,7 @@
 //! Workers and executors fail, and the client does nothing.
 
-use tidewater_types::client::Verdict;
+use tidewater_gateway::ConnectionId;
+use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::machine::Machine;
 use tidewater_types::peer::Decline;
 use tidewater_types::*;
@@ -192,4 +193,18 @@ fn one_good_executor_shadows_the_one_in_use() {
     rig.run_ms(20);
     assert_eq!(Vec::from_iter(rig.attached.clone()), [executor(1)]);
     assert_eq!(Vec::from_iter(rig.shadowing.clone()), [executor(3)]);
+}
+
+#[test]
+fn a_login_that_waited_out_an_outage_is_answered_as_soon_as_an_executor_serves() {
+    let mut rig = Rig::new();
+    (0..7).for_each(|replica| _ = rig.faults.insert(executor(replica), Fault::Unfit));
+    rig.run_ms(50);
+    let challenge = rig.open(ConnectionId(2));
+    rig.log_in(ConnectionId(2), BOB, &challenge);
+    rig.run_ms(50);
+    assert_eq!(rig.take_replies(), []);
+    rig.faults.clear();
+    rig.run_ms(20);
+    assert!(matches!(rig.take_replies()[..], [Reply::LoggedIn { .. }]));
 }
