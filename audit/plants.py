@@ -159,6 +159,10 @@ def a_halted_market_takes_an_order(history: History) -> None:
     height, record = _ran(history, "Placed")
     halt = variant("Operate", variant("Halt", market=record.effect.market))
     _insert(history, height, OPERATOR, halt, variant("Done"))
+    # It goes just before the order, or a real resume in the same block would undo it.
+    records = history.blocks[height].records
+    planted = records.pop(0)
+    records.insert(records.index(record), planted)
 
 
 @_breaks(replay.cancel_missed)
