@@ -155,3 +155,31 @@ are not the cause: one of two runs without them failed.
 
 So the last half second is the best-placed executor's replay, of up to 3 s of trading, while six others replay beside it. It already begins
 before the election. On separate machines, snapshots every 4 s instead of 20 made it shorter, and not short enough.
+
+## Two waits that were not the replay
+
+The last section blamed the replay, and that was half wrong. On a host twice as fast the second kill of `fault-kill-all` still left
+about 2 s without a block, of which the processes were down for 1.25. The logs showed a leader that got nothing committed for 336 ms.
+
+| guess | change | gap at the second kill, ms |
+|---|---|---|
+| | None | 1,945, 2,029 |
+| The wiped replicas fetch 8,600 anchors, 512 KiB for each round trip | A venue that is stopped sends 8 MiB at once | 2,049, 2,060 |
+| They cannot vote for the last anchors until they hold those batches, and a lane is fetched from its beginning. Receipts would excuse them, but only those of replicas that are caught up count | Four votes certify an anchor too (cbc17ce) | 1,566, 1,821 |
+| The first kill's gaps came in steps of 250 ms, which is how often a gateway asks again about a login | It asks a new executor at once (e581242) | 1,651, 1,692, 1,552 |
+
+The first guess was hidden behind the second, and I kept it without timing it alone. From the election to five replicas caught up went from
+480 ms to 90. The old wait grew with the round trip and with the batches kept, so on `global` it would have been many seconds.
+
+Counting the receipts of replicas that are still recovering would also have worked, but a stale one can outlive its disk, and the guards
+for that needed a page of argument. A vote of the current term needs none: it vouches exactly as the votes of a commit do.
+
+On a slow host, five runs in turn with 9558089:
+
+| gap, ms | before | after |
+|---|---|---|
+| First kill | 1,927, 1,937, 1,916, 1,912, 1,938 | 1,826, 1,996, 1,752, 1,781, 1,894 |
+| Second kill | 2,422, 2,601, 2,595, 2,427, 2,397 | 1,908, 2,029, 2,066, 2,244, 1,986 |
+
+None of the ten stalled, but one run of the new code broke `late` at the client, 0.14%, while every sender logged in again. What is left there is
+loading a snapshot. On the fast host 62 MB take 190 ms, 60% of it in cache misses as orders go back on the books, which are prefetched already.

@@ -82,7 +82,7 @@ with or without `O_DSYNC`, was within 0.15 ms of that. So I built two ways to sp
 
 The medians are within 0.5 ms, so 43b2fca removed both. I had been sure of the first, since bursts that met several such files
 had syncs half as slow again. On a slower disk it may yet pay. Syncing a vote beside its batches, instead of after them, would by
-these timestamps save 1.5 to 3 ms. It changes what a vote on a disk means, and I did not build it.
+these timestamps save 1.5 to 3 ms. I built that later: see [one-sync.md](one-sync.md).
 
 ## What is left
 

@@ -33,7 +33,4 @@ Three smaller things each showed in the stalls:
 
 Pinning executors to cores of their own changed nothing that I could see through the noise.
 
-## Not built
-
-Syncing a batch and its vote side by side might save a millisecond or two, but a vote would no longer mean
-"I hold it", and recovery rests on that. [the-tail-in-the-burst.md](the-tail-in-the-burst.md) has the later tries.
+[the-tail-in-the-burst.md](the-tail-in-the-burst.md) and [one-sync.md](one-sync.md) have the later tries.

@@ -10,7 +10,7 @@ use tidewater_types::codec;
 use tidewater_types::disk::SECTOR_BYTES;
 
 /// Also raised with each change to what primaries and workers put in records, such as an action's encoding.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
 pub const FILE_PREFIX: &str = "log-";
 pub const FRAME_BYTES: usize = 8;
 
