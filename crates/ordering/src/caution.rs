@@ -40,7 +40,7 @@ impl Caution {
         lanes: impl Iterator<Item = Regard>,
         timing: &Timing,
     ) -> Micros {
-        if timing.cautious_block_us <= timing.shortest_block_us {
+        if !timing.spans_continents() {
             return timing.shortest_block_us;
         }
         for (place, regard) in lanes.enumerate() {

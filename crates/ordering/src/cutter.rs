@@ -91,6 +91,11 @@ impl Cutter {
         self.lanes.get(&lane).is_some_and(|lane| (1..since_us).contains(&lane.heard_us))
     }
 
+    /// Whether heavy cancels are waiting for the executors.
+    pub fn is_pacing(&self) -> bool {
+        self.held_us.is_some()
+    }
+
     /// The newest of this replica's receipts for `lane` that an anchor names.
     pub fn named(&self, lane: LaneId) -> Option<Receipt> {
         self.lanes.get(&lane)?.named

@@ -114,9 +114,18 @@ impl Leader {
         let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
         let mut lanes = view.chain.tip().cut.lanes().filter(|(id, _)| id.kind == LaneKind::Cancels);
         self.caution.is_on(now_us)
+            || self.is_behind(now_us, &view.timing)
             || lanes.any(|(id, _)| {
                 self.cutter.is_silent(id, since_us) && self.marks.waits_for(&(id.worker_index(), id.kind))
             })
+    }
+
+    /// Between continents that election takes three of the four round trips that a block may last. So a
+    /// block that has run long has no time for one, even once its cause is gone. A burst is no such cause.
+    fn is_behind(&self, now_us: Micros, timing: &Timing) -> bool {
+        timing.spans_continents()
+            && now_us - self.sealed_us > timing.shortest_block_us * 4 / 3
+            && !self.cutter.is_pacing()
     }
 
     /// Names each restarted primary's new incarnation, and ends a cold start once four are caught up.
@@ -192,3 +201,6 @@ impl Leader {
 fn mark_of(receipt: Option<Receipt>, named: Tip) -> Option<Height> {
     receipt.map_or((named.seq > 0).then_some(Height(0)), |receipt| receipt.mark)
 }
+
+#[cfg(test)]
+mod tests;

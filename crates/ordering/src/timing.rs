@@ -53,6 +53,11 @@ impl Timing {
         }
     }
 
+    /// Whether round trips are so long that they, and no timer, decide what a fault costs.
+    pub fn spans_continents(&self) -> bool {
+        self.cautious_block_us > self.shortest_block_us
+    }
+
     /// For this long after a seal, a leader may hand over. At a long pace no successor would be in time
     /// for the next, but it must still be able to.
     pub fn leaving_us(&self) -> Micros {
