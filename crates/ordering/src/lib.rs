@@ -24,6 +24,7 @@ mod peers;
 mod primary;
 pub mod quorum;
 mod report;
+mod reprieve;
 mod stranded;
 mod timing;
 mod view;

@@ -23,6 +23,7 @@ use crate::holdings::Holdings;
 use crate::leader::Leader;
 use crate::peers::Peers;
 use crate::quorum::{Ballot, quorum_reaches};
+use crate::reprieve::Reprieve;
 use crate::stranded;
 use crate::timing::Timing;
 use crate::view::View;
@@ -50,6 +51,7 @@ pub struct Primary {
     catch_up: CatchUp,
     clock: Clock,
     divergence: Divergence,
+    reprieve: Reprieve,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
     /// The newest commit that has been acted on, and when.
@@ -95,6 +97,7 @@ impl Primary {
             catch_up: CatchUp::default(),
             clock: Clock::default(),
             divergence: Divergence::new(me),
+            reprieve: Reprieve::default(),
             joined: None,
             sealed_us: BTreeMap::new(),
             told: None,
@@ -353,10 +356,12 @@ impl Primary {
     /// for its own as well, unless its workers lack batches that others have already let go.
     fn prune(&mut self, now_us: Micros) {
         let own = self.feed.snapshot();
-        let View { chain, peers, holdings, .. } = &mut self.view;
+        let View { chain, peers, holdings, timing, .. } = &mut self.view;
         // Replicas that are catching up count too: in a cold start they are all there is.
         let others = peers.heard(now_us).map(|(_, vertex)| vertex);
         let covered = quorum_reaches(others.clone().map(|vertex| vertex.snapshot).chain([own])).unwrap_or(0);
+        let running = peers.active(now_us).map(|(_, vertex)| vertex.snapshot);
+        let covered = self.reprieve.limit(now_us, covered, running, timing);
         let gone = others.map(|vertex| vertex.base).max().unwrap_or(0).min(chain.committed().id.index);
         let lacking = chain.get(gone).is_some_and(|anchor| holdings.missing(anchor) > 0);
         chain.prune(if lacking { gone } else { covered.min(own) });

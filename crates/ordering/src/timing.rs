@@ -29,6 +29,8 @@ pub struct Timing {
     pub longest_block_us: Micros,
     /// How long a cold start by six replicas waits for the seventh.
     pub seventh_us: Micros,
+    /// How long batches are kept for a replica that lacks them: it may ask three failed workers first.
+    pub reprieve_us: Micros,
     /// Orders are named this much later than the slowest region's cancels would arrive.
     pub order_margin_us: Micros,
 }
@@ -49,6 +51,7 @@ impl Timing {
             cautious_block_us: (3 * round_trip_us).saturating_sub(200_000),
             longest_block_us: (3 * round_trip_us).max(200_000),
             seventh_us: 500_000 + 2 * round_trip_us,
+            reprieve_us: 200_000 + 8 * round_trip_us,
             order_margin_us: 2_000 + pace_us,
         }
     }

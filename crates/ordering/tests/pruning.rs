@@ -1,0 +1,80 @@
+use std::sync::Arc;
+
+use tidewater_ordering::Primary;
+use tidewater_store::FakeDisk;
+use tidewater_types::dag::{Anchor, AnchorId, Edge, Standing, Start, Term, Vertex};
+use tidewater_types::machine::{Command, Machine, Now, Outbox};
+use tidewater_types::peer::{Message, ToPrimary, ToWorker};
+use tidewater_types::venue::Layout;
+use tidewater_types::{Incarnation, NodeId, ReplicaId};
+
+const ME: ReplicaId = ReplicaId(0);
+const RUN: Incarnation = Incarnation(1);
+const TERM: Term = Term { number: 1, leader: ReplicaId(1), incarnation: RUN };
+const LAGGARD: ReplicaId = ReplicaId(6);
+const ROUND_TRIP_MS: u64 = 200;
+
+/// A vertex of a replica that has committed the first anchor.
+fn vertex(now: Now, standing: Standing, snapshot: u64) -> ToPrimary {
+    let id = AnchorId { term: TERM, index: 1 };
+    let anchor = Anchor { id, start: Start::Warm, ..Anchor::genesis(1) };
+    ToPrimary::Vertex(Box::new(Vertex {
+        incarnation: RUN,
+        round: now.mono_us,
+        edges: [Edge { incarnation: RUN, round: now.mono_us, held_us: 0 }; 7],
+        standing,
+        term: TERM,
+        vote: id,
+        committed: 1,
+        leaderless: false,
+        cost: 0,
+        successor: None,
+        clock: now.wall_ms,
+        workers: vec![RUN],
+        receipts: anchor.cut.clone(),
+        snapshot,
+        base: 0,
+        backlog_us: 0,
+        checkpoint: Default::default(),
+        anchor: Some(Arc::new(anchor)),
+    }))
+}
+
+/// When a primary lets its workers drop an anchor that the snapshots of all but the laggard cover.
+fn pruned_after_ms(laggard: Option<(Standing, u64)>) -> u64 {
+    let round_trips_us = vec![vec![ROUND_TRIP_MS * 1_000]];
+    let layout = Layout { shards: 1, regions: [0; 7], round_trips_us, pace_us: 1_000 };
+    let disk = FakeDisk::default();
+    let mut primary = Primary::open(ME, layout, RUN, disk.handle()).unwrap();
+    let prunes = |&ms: &u64| {
+        let (now, mut out) = (Now { mono_us: ms * 1_000, wall_ms: ms }, Outbox::default());
+        for replica in ReplicaId::all().skip(1) {
+            let says = if replica == LAGGARD { laggard } else { Some((Standing::Active, 1)) };
+            let Some((standing, snapshot)) = says else { continue };
+            let from = NodeId::Primary(replica);
+            primary.handle_link(now, from, true, &mut out);
+            primary.handle_message(now, from, vertex(now, standing, snapshot).into(), &mut out);
+        }
+        let (height, header) = Default::default();
+        let executed = ToPrimary::Executed { index: 1, height, header, snapshot: 1 };
+        primary.handle_message(now, NodeId::Executor(ME), executed.into(), &mut out);
+        primary.poll(now, &mut out).unwrap();
+        disk.settle();
+        out.0.iter().any(|command| {
+            matches!(command, Command::Send(_, Message::Worker(ToWorker::Progress(it))) if it.base == 1)
+        })
+    };
+    (10..10_000).step_by(10).find(prunes).expect("nobody is waited for for ever")
+}
+
+#[test]
+fn a_running_replica_gets_time_to_ask_three_failed_workers_and_a_good_one() {
+    assert!(pruned_after_ms(Some((Standing::Active, 0))) > 4 * 2 * ROUND_TRIP_MS);
+}
+
+#[test]
+fn nothing_is_kept_for_a_replica_that_is_away_or_has_a_snapshot() {
+    for laggard in [None, Some((Standing::Recovering, 0)), Some((Standing::Active, 1))] {
+        assert!(pruned_after_ms(laggard) < 50, "{laggard:?}");
+    }
+}
