@@ -24,7 +24,7 @@ impl Nemesis {
         self.back_up(world);
         let lead_us = beats(world, 0.0, 0.5);
         world.run_for(lead_us)?;
-        match world.random.random_range(0..13) {
+        match world.random.random_range(0..14) {
             0..4 => self.forget_the_overlap(world, &cast)?,
             4 | 5 => self.lose_all_but_the_pivot(world, &cast)?,
             6 => self.lose_a_minority_that_ran_ahead(world, &order)?,
@@ -32,6 +32,7 @@ impl Nemesis {
             8 => self.strand_an_anchor(world, &order)?,
             9 => self.hide_the_only_good_disk(world, &cast)?,
             10 => self.mislead_the_clock(world, &order)?,
+            11 => self.vote_ahead_of_the_workers(world, &order)?,
             _ => self.hunt_leaders(world)?,
         }
         self.wait_until_clear(world)
@@ -103,6 +104,22 @@ impl Nemesis {
         self.slow_disks(world, &slow, delay_us, span_us);
         world.run_for(span_us)?;
         self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
+        Ok(())
+    }
+
+    /// One shard's disks are so slow that its newest cancels are only in the primaries' logs when all lose
+    /// power. Up to two replicas come back with bad disks.
+    fn vote_ahead_of_the_workers(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
+        let (delay_us, span_us) = (beats(world, 0.5, 1.5), beats(world, 0.3, 1.0));
+        self.slow_disks(world, &Target::workers(world, order, Shard(0)), delay_us, span_us);
+        world.run_for(span_us)?;
+        self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
+        let spoiled = world.random.random_range(0..3);
+        if spoiled > 0 {
+            let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old, Disk::Damaged]);
+            let part = part_of(world, &order[..spoiled]);
+            self.kill(world, &part, disk, true, 0);
+        }
         Ok(())
     }
 
