@@ -1,6 +1,6 @@
 //! When to stand for leader, and when to hand over. [`crate::quorum::elects`] decides who has won.
 
-use tidewater_types::dag::{Standing, Start, Term};
+use tidewater_types::dag::{Standing, Start, Term, Vertex};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
 use crate::peers::ballot;
@@ -139,8 +139,7 @@ impl Election {
         let mut supporters = [None; REPLICAS];
         supporters[view.me.index()] = Some(view.ballot());
         for (replica, vertex) in willing.clone() {
-            // One that has not heard this replica for a long while will not hear it stand.
-            if u64::from(vertex.edges[view.me.index()].held_us) < view.timing.silence_us {
+            if hears(vertex, view) {
                 supporters[replica.index()] = Some(ballot(vertex));
             }
         }
@@ -171,7 +170,10 @@ impl Election {
             return None;
         }
         // Votes can pass this one's while it stands. The others need not wait to find out that it has lost.
-        let behind = view.peers.heard(now_us).filter(|(_, vertex)| vertex.vote <= view.ballot().vote);
+        let behind = view
+            .peers
+            .heard(now_us)
+            .filter(|(_, vertex)| vertex.vote <= view.ballot().vote && hears(vertex, view));
         self.resigned |= behind.count() + 1 < QUORUM;
         let promises =
             view.peers.ballots(view.ballot()).map(|ballot| ballot.filter(|ballot| ballot.term == term));
@@ -222,6 +224,11 @@ impl Election {
             forced: self.forced,
         }
     }
+}
+
+/// A replica that has not heard this one for a long while will not hear it stand.
+fn hears(vertex: &Vertex, view: &View) -> bool {
+    u64::from(vertex.edges[view.me.index()].held_us) < view.timing.silence_us
 }
 
 #[cfg(test)]

@@ -1,4 +1,5 @@
 use tidewater_store::FakeDisk;
+use tidewater_types::dag::Edge;
 use tidewater_types::venue::Layout;
 
 use super::*;
@@ -39,4 +40,41 @@ fn a_candidate_without_support_gives_up_but_leads_if_it_wins_after_all() {
     assert!(election.is_leaderless(1, &view));
     election.note_win(2);
     assert!(!election.is_leaderless(2, &view));
+}
+
+/// Whether a candidate gives up, if three replicas could support it and one last heard it this long ago.
+fn gives_up(held_us: u32) -> bool {
+    let (mut view, mut election) = (candidate(), Election::default());
+    for (replica, held_us) in [(1, 0), (2, 0), (3, held_us)] {
+        let vertex = Vertex {
+            incarnation: Incarnation(2),
+            round: 1,
+            edges: [Edge { incarnation: view.incarnation, round: 0, held_us }; REPLICAS],
+            standing: Standing::Active,
+            term: Term::default(),
+            vote: view.ballot().vote,
+            committed: 0,
+            leaderless: true,
+            cost: 0,
+            successor: None,
+            clock: 0,
+            workers: Vec::new(),
+            receipts: view.chain.tip().cut.clone(),
+            snapshot: 0,
+            base: 0,
+            backlog_us: 0,
+            checkpoint: Default::default(),
+            anchor: None,
+        };
+        view.peers.set_link(ReplicaId(replica), true);
+        view.peers.record(1, ReplicaId(replica), Box::new(vertex));
+    }
+    assert_eq!(election.count(1, &view), None);
+    election.is_leaderless(1, &view)
+}
+
+#[test]
+fn a_candidate_does_not_wait_for_a_replica_that_cannot_hear_it() {
+    assert!(!gives_up(10_000));
+    assert!(gives_up(1_000_000));
 }
