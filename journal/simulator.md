@@ -131,3 +131,30 @@ On `ca59981` no mild seed of 0 to 99,999 fails. Three ambushes make no progress:
 `seal-without-marks` was missed on that commit: in the tests' few seeds that judge service, the shortest block alone kept
 the promise. For a while its patch halved that timer too. The patch is now as it was, and the tests run
 54 more mild seeds. With the bug planted on `b97b7d5`, seeds 953, 2203, 2453 and 2503 were `late`, and no other that judges service below 3,600.
+
+## Mild seeds on `global`
+
+On `9558089` one of seeds 0 to 29,999 failed. Only 3 seeds in 1,000 are mild and on `global`, and they fail most, so I also ran
+the 3,072 of them below a million. Each change reshuffles the seeds, so differences of a few are noise.
+
+| version | `stalled` | `late` or `wrongly_throttled` alone |
+|---|---|---|
+| `9558089` | 14 | 14 |
+| [Wary in an old block](stranded-batches.md#blocks-that-are-already-old) | 0 | 17 |
+| Covered batches are kept for a running replica | 0 | 2 |
+| Cancel batches are logged with the vote | 2 | 7 |
+| A candidate does not count a replica that cannot hear it | 0 | 5 |
+
+Most of the lateness was a race with pruning. A far replica missed a failed worker's last batches, and four snapshots covered
+them before its fetch came. Its executor then tried every worker for 3.1 s before it asked for a snapshot. I first blamed the order in which
+executors try workers, which does lose 650 ms to two dead ones, but that much is excused.
+
+Two kinds remain, of one to three messages each. I have not traced either.
+
+- The leader's whole region lags by 300 ms, and messages sent just after the excused second are late: 66252, 532003, 685254.
+- The far region restarts, and its gateway's messages are late about 1.3 s afterwards: 338454, 618554.
+
+**A probe that cannot succeed.** In 18937 on `9558089` four clocks were ahead at a cold start, and the venue's clock leapt by
+14.6 s, as it may. The venue went on sealing blocks. The simulator made its probes' keys before its clients had seen one of those, so
+the keys had expired, and it sent the same keys until it reported no progress. A real client would make a new key. This
+is not fixed.

@@ -34,3 +34,20 @@ so they won in turn, and each named the same batches again. The last step is for
 seal is waiting out a first: patience and an election do not both fit in the limit.
 
 On real processes `fault-two-workers` went from 254 ms between blocks to 178, in one run each.
+
+## Blocks that are already old
+
+On `9558089`, 14 of the 3,072 mild seeds on `global` below a million stalled, by 1 to 208 ms. Recovery from a stranded batch
+takes about 660 ms there, of the 880 allowed, so it fits only in a young block. In nine of them the block was 320 to 490 ms
+old. The leader stopped being wary when the cause of the delay ended, and named all that had waited in the very anchor that sealed it.
+
+Between continents it is now wary in any block that has lasted a third longer than the shortest. That is 160 to 192 ms, and
+the longest block of 15 seeds without a fault was 155. None of the 3,072 then stalled. A burst is exempt, and so are the other
+topologies, where blocks run long in every burst and quiet cancels would pay.
+
+Two rarer stalls remain, each with all three workers of the leader's region cut off:
+
+| seed | gap | what happens |
+|---|---|---|
+| 20254 on `b9a9d62`, `continental` | 274 ms of 250 | The leader's worker fails, and it hands over. Its successor's fails 29 ms after it takes office, with the block already 160 ms old |
+| 582402 before `b9a9d62`, `global` | 1,330 ms of 880 | A replica with stranded votes wins the election, and nothing commits until the cut ends |
