@@ -52,14 +52,20 @@ impl Story<'_> {
         what: &str,
         mut done: impl FnMut(&mut World, &mut Nemesis) -> bool,
     ) -> Result<(), Failure> {
-        let limit_us = PATIENCE_BEATS * self.world.scenario.beat_us();
+        let limit_us = self.deadline_us() - self.world.now_us();
         self.world.run_until(what, limit_us, |world| done(world, &mut self.nemesis))
+    }
+
+    /// When the patience for something that is demanded now runs out.
+    fn deadline_us(&self) -> Micros {
+        self.world.now_us() + PATIENCE_BEATS * self.world.scenario.beat_us()
     }
 
     /// Sends each action until it has succeeded.
     fn execute(
         &mut self,
         what: &str,
+        deadline_us: Micros,
         actions: impl IntoIterator<Item = (SenderId, Action, Option<GatewayId>)>,
     ) -> Result<(), Failure> {
         let (now_us, clients) = (self.world.now_us(), &mut self.world.clients);
@@ -67,7 +73,7 @@ impl Story<'_> {
             .into_iter()
             .map(|(sender, action, through)| clients.insist(now_us, sender, action, through))
             .collect();
-        self.wait_for(what, |world, _| {
+        self.world.run_until(what, deadline_us.saturating_sub(now_us), |world| {
             tickets.iter().all(|&ticket| world.clients.intents[ticket].effect.is_some())
         })?;
         let mut intents = tickets.iter().map(|&ticket| &self.world.clients.intents[ticket]);
@@ -80,7 +86,7 @@ impl Story<'_> {
     fn operate(&mut self, what: &str, operations: Vec<Operation>) -> Result<(), Failure> {
         let action =
             |operation| (SenderId::OPERATOR, Action::Operate(Box::new(operation)), Some(GatewayId(0)));
-        self.execute(what, operations.into_iter().map(action))
+        self.execute(what, self.deadline_us(), operations.into_iter().map(action))
     }
 
     fn wait_until_ready(&mut self) -> Result<(), Failure> {
@@ -151,7 +157,12 @@ impl Story<'_> {
                 (sender.id, Action::CancelAll { account: None, market: None, agent: None }, Some(gateway))
             })
         });
-        self.execute("a new message through each gateway", probes.collect::<Vec<_>>())
+        let probes: Vec<_> = probes.collect();
+        // The venue's clock may have leapt, and a key made from the time before would never run. The wait
+        // for a block comes out of the probes' own time.
+        let (deadline_us, new) = (self.deadline_us(), Height(self.world.witness.newest.height.0 + 1));
+        self.wait_for("a new block at each gateway", |world, _| world.clients.have_seen(new))?;
+        self.execute("a new message through each gateway", deadline_us, probes)
     }
 
     /// Moves every clock past every key's deadline. Then keys are looked up, and some sent again.
