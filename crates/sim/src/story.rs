@@ -8,7 +8,7 @@ use tidewater_check::{History, Report};
 use tidewater_types::action::Operation;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::venue::Policy;
-use tidewater_types::{Action, Effect, GatewayId, Height, Micros, ReplicaId, SenderId};
+use tidewater_types::{Action, Effect, GatewayId, Height, Micros, REPLICAS, ReplicaId, SenderId};
 
 use crate::clients::Traders;
 use crate::nemesis::Nemesis;
@@ -41,8 +41,8 @@ impl Story<'_> {
     fn play(&mut self) -> Result<(), Failure> {
         self.found()?;
         self.trade()?;
-        self.world.note("healed");
         self.demand_progress()?;
+        self.ambush_again()?;
         self.settle_old_keys()?;
         self.close_books()
     }
@@ -141,10 +141,31 @@ impl Story<'_> {
             }
             Profile::Ambush => self.nemesis.ambush(world)?,
         }
-        self.measured.end = world.now_us();
-        world.clients.traders = None;
-        world.clients.stop_retrying();
+        self.stop_trading();
         Ok(())
+    }
+
+    fn stop_trading(&mut self) {
+        self.measured.end = self.world.now_us();
+        self.world.clients.traders = None;
+        self.world.clients.stop_retrying();
+        self.world.note("healed");
+    }
+
+    /// Some ambushes are followed by one on the cold start. It comes after the first has been judged, so
+    /// that its restarts hide nothing.
+    fn ambush_again(&mut self) -> Result<(), Failure> {
+        let world = &mut self.world;
+        let whole =
+            world.scenario.profile == Profile::Ambush && self.nemesis.take_stock(world).len() == REPLICAS;
+        if !whole || !world.random.random_ratio(1, 3) {
+            return Ok(());
+        }
+        world.note("trading again");
+        world.clients.traders = Some(Traders::new(world.now_us(), world.scenario, &mut world.random));
+        self.nemesis.ambush_the_cold_start(world)?;
+        self.stop_trading();
+        self.demand_progress()
     }
 
     /// Every node must catch up, and every gateway must trade on every shard.

@@ -31,6 +31,10 @@ pub struct Witness {
     pub heights: BTreeMap<NodeId, Height>,
     /// The highest term whose leader has sent an anchor.
     pub proposing: Term,
+    /// Each primary's newest vertex, heard or not.
+    pub vertices: BTreeMap<ReplicaId, Vertex>,
+    /// The newest anchor that any leader has written.
+    pub proposal: Option<Arc<Anchor>>,
     /// The newest whole block recorded.
     pub newest: BlockHeader,
     /// Most replicas' clocks have been ahead, so the venue's may be.
@@ -48,6 +52,8 @@ impl Witness {
             headers: BTreeMap::new(),
             heights: BTreeMap::new(),
             proposing: Term::default(),
+            vertices: BTreeMap::new(),
+            proposal: None,
             newest: BlockHeader::default(),
             clock_may_lead: false,
             events: Recorder::in_memory(),
@@ -116,9 +122,18 @@ impl Witness {
         }
     }
 
-    /// Takes every vertex, heard or not. A replica that says that it has caught up must hold the batches
-    /// that were committed before it joined. Lacking them seldom does harm, since snapshots stand in.
-    pub fn check_standing(&mut self, replica: ReplicaId, vertex: &Vertex) {
+    /// Takes every vertex, heard or not.
+    pub fn vertex(&mut self, replica: ReplicaId, vertex: &Vertex) {
+        self.check_standing(replica, vertex);
+        self.vertices.insert(replica, vertex.clone());
+        if vertex.anchor.is_some() {
+            self.proposal.clone_from(&vertex.anchor);
+        }
+    }
+
+    /// A replica that says that it has caught up must hold the batches that were committed before it
+    /// joined. Lacking them seldom does harm, since snapshots stand in.
+    fn check_standing(&mut self, replica: ReplicaId, vertex: &Vertex) {
         let run = (vertex.incarnation, vertex.term);
         if vertex.standing != Standing::Active {
             self.recovering.insert(replica, run);

@@ -1,6 +1,8 @@
 //! Chains of faults aimed at the weak points of a quorum protocol. Chance alone seldom lines them up.
 
 use rand::Rng;
+use tidewater_types::batch::LaneKind;
+use tidewater_types::dag::Anchor;
 use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
 
 use super::storm::{replicas, set_clocks};
@@ -36,6 +38,71 @@ impl Nemesis {
             _ => self.hunt_leaders(world)?,
         }
         self.wait_until_clear(world)
+    }
+
+    /// Stops the whole venue with two bad disks, placed where they do most harm. Needs all seven caught up.
+    pub fn ambush_the_cold_start(&mut self, world: &mut World) -> Result<(), Failure> {
+        let order = replicas(world, REPLICAS);
+        self.back_up(world);
+        if world.random.random() {
+            self.start_the_good_disks_last(world, &order)?;
+        } else {
+            self.strand_an_order(world)?;
+        }
+        self.wait_until_clear(world)
+    }
+
+    /// Four replicas commit while three are in the dark, and all lose power. Two of the four come back with
+    /// old disks, and the other two only after the wait for a seventh. The five must not start.
+    fn start_the_good_disks_last(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
+        let (darkness_us, absence_us) = (beats(world, 2.0, 3.0), 600 * MS + beats(world, 3.0, 5.0));
+        let dark = Target::replicas(world, &order[4..]);
+        let rest = dark.elsewhere(world);
+        self.cut(world, &dark, &rest, true, darkness_us);
+        world.run_for(darkness_us - 1)?;
+        self.reset(world, &dark, &rest);
+        self.kill(world, &Target::sites(world, &order[2..]), Disk::Kept, true, 0);
+        self.kill(world, &Target::sites(world, &order[..2]), Disk::Kept, true, absence_us);
+        self.kill(world, &Target::replicas(world, &order[2..4]), Disk::Old, true, 0);
+        Ok(())
+    }
+
+    /// As [`Self::strand_an_anchor`], but it waits until both have voted for orders that nobody else holds.
+    /// Cancels will not do, since a primary's log gives them back.
+    fn strand_an_order(&mut self, world: &mut World) -> Result<(), Failure> {
+        for _ in 0..8 {
+            let leader = world.witness.leader();
+            let homes: Vec<_> = world.scenario.homes.iter().copied().filter(|&home| home != leader).collect();
+            let pair = [leader, pick(&mut world.random, &homes)];
+            let holders = Target::workers(world, &pair, Shard(0));
+            let (rest, darkness_us) = (holders.elsewhere(world), world.scenario.beat_us());
+            self.cut(world, &holders, &rest, false, darkness_us);
+            let mut bait = None;
+            while world.now_us() < self.clear_us {
+                let witness = &world.witness;
+                let mut anchors = [bait, witness.proposal.clone()].into_iter().flatten();
+                bait = anchors.find(|anchor| names_orders_of_only(world, anchor, &pair));
+                let votes = pair.map(|replica| witness.vertices[&replica].vote);
+                if bait.as_ref().is_some_and(|anchor| {
+                    votes.iter().all(|vote| vote.term == anchor.id.term && vote.index >= anchor.id.index)
+                }) {
+                    self.reset(world, &holders, &rest);
+                    let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old]);
+                    self.kill(world, &holders, disk, true, 0);
+                    self.kill(
+                        world,
+                        &Target::replicas(world, &Vec::from_iter(ReplicaId::all())),
+                        Disk::Kept,
+                        true,
+                        0,
+                    );
+                    return Ok(());
+                }
+                world.run_for(MS)?;
+            }
+            world.run_for(darkness_us)?;
+        }
+        Ok(())
     }
 
     /// Four replicas commit while three are in the dark. Then the pivot forgets, and the other three
@@ -213,6 +280,16 @@ impl Nemesis {
         self.reset(world, &doomed, &doomed.elsewhere(world));
         self.kill(world, &doomed, Disk::Destroyed, true, 0);
     }
+}
+
+/// Whether `anchor` names a batch of shard 0's orders for which no replica but these has a receipt.
+fn names_orders_of_only(world: &World, anchor: &Anchor, holders: &[ReplicaId]) -> bool {
+    let others = world.witness.vertices.iter().filter(|(replica, _)| !holders.contains(replica));
+    let mut orders =
+        anchor.cut.lanes().filter(|(lane, _)| lane.kind == LaneKind::Orders && lane.shard == Shard(0));
+    orders.any(|(lane, tip)| {
+        others.clone().all(|(_, vertex)| vertex.receipts.tip(lane).is_some_and(|held| held.seq < tip.seq))
+    })
 }
 
 /// A span between these numbers of beats.

@@ -80,7 +80,7 @@ impl World<'_> {
         if let (NodeId::Primary(replica), Message::Primary(ToPrimary::Vertex(vertex))) =
             (self.nodes[from].id, &message)
         {
-            self.witness.check_standing(replica, vertex);
+            self.witness.vertex(replica, vertex);
         }
         let peer = self.index(to);
         let Some(session) = self.network.path(from, peer).session else { return };
