@@ -156,5 +156,15 @@ Two kinds remain, of one to three messages each. I have not traced either.
 
 **A probe that cannot succeed.** In 18937 on `9558089` four clocks were ahead at a cold start, and the venue's clock leapt by
 14.6 s, as it may. The venue went on sealing blocks. The simulator made its probes' keys before its clients had seen one of those, so
-the keys had expired, and it sent the same keys until it reported no progress. A real client would make a new key. This
-is not fixed.
+the keys had expired, and it sent the same keys until it reported no progress. A real client would make a new key. The
+clients now see a new block first, and that wait comes out of the probes' own limit.
+
+## A second ambush
+
+`cold-start-with-five` had been caught by luck, and on `c9016ee` no seed of the tests caught it. One seed caught `keep-stranded-votes`.
+The ambush for the first needed four independent draws to fall right. The one for the second struck at a random time, whether or not
+an anchor was stranded, and a stranded cancel now comes back from a primary's log.
+
+More kinds of ambush would have shared the same 96 seeds. So a third of the ambushes that leave seven replicas are followed by
+another, once the first has healed and been probed. One has no draws that matter. The other watches the vertices, and strikes
+when two replicas have voted for an order that only they hold. Of seeds 0 to 299, 12 then caught the first bug and 13 the second.
