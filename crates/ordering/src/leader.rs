@@ -30,6 +30,9 @@ pub struct Leader {
     caution: Caution,
     proposed_us: Option<Micros>,
     sealed_us: Micros,
+    /// The open block was half way to its limit when this term began. A new leader has seen no lane fall
+    /// silent, so that is its only sign of a fault.
+    inherited_late: bool,
 }
 
 impl Leader {
@@ -49,6 +52,7 @@ impl Leader {
             caution: Caution::default(),
             proposed_us: None,
             sealed_us,
+            inherited_late: now_us - sealed_us > longest_block_us / 2,
         };
         if outage {
             leader.caution.begin(now_us, &view.timing);
@@ -93,7 +97,7 @@ impl Leader {
         }
         if self.may_seal(now_us, view, &anchor) {
             anchor.height.0 += 1;
-            self.sealed_us = now_us;
+            (self.sealed_us, self.inherited_late) = (now_us, false);
         }
         let overdue =
             self.proposed_us.is_none_or(|proposed_us| now_us >= proposed_us + 2 * timing.heartbeat_us);
@@ -114,6 +118,7 @@ impl Leader {
         let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
         let mut lanes = view.chain.tip().cut.lanes().filter(|(id, _)| id.kind == LaneKind::Cancels);
         self.caution.is_on(now_us)
+            || self.inherited_late
             || self.is_behind(now_us, &view.timing)
             || lanes.any(|(id, _)| {
                 self.cutter.is_silent(id, since_us) && self.marks.waits_for(&(id.worker_index(), id.kind))
