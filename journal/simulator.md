@@ -168,3 +168,13 @@ an anchor was stranded, and a stranded cancel now comes back from a primary's lo
 More kinds of ambush would have shared the same 96 seeds. So a third of the ambushes that leave seven replicas are followed by
 another, once the first has healed and been probed. One has no draws that matter. The other watches the vertices, and strikes
 when two replicas have voted for an order that only they hold. Of seeds 0 to 299, 12 then caught the first bug and 13 the second.
+
+## An old block across a handover
+
+Mild seed 20254 on `c9016ee` went 274 ms without a block. The leader's worker was cut off as a block began, and its successor took office with
+that block 135 ms old. It had seen no lane fall silent, so it named batches early. Two more workers were cut off 29 and 46 ms
+later, no anchor got four votes, and the seal waited for another election.
+
+A leader that takes over a block which is half way to its limit now names nothing early until it has sealed it. That changes the
+seed's later faults, so I also tried the rule from term 4 only. The same three workers then fail, the last 14 ms sooner, and the longest gap is 201 ms.
+With the rule, seeds 0 to 29,999 pass. I did not measure what it costs cancels on real processes.
