@@ -12,9 +12,15 @@ const LEAST_RATE: f64 = 4.0;
 const MOST_RATE: f64 = 400.0;
 /// The rate changes by a factor of e in no less than this, several times the delay of the feedback.
 const ADAPT_US: f64 = 400_000.0;
+/// Pacing smooths a burst, but cannot name less than keeps coming. So the rate stays this far above what
+/// was named in about the last second, whatever the executors say.
+const HEADROOM: f64 = 1.5;
+const USUAL_US: f64 = 1_000_000.0;
 
 pub struct Pacer {
     rate: f64,
+    /// A moving average of what was named.
+    usual_rate: f64,
     credit_bytes: f64,
     refilled_us: Micros,
     pace_us: Micros,
@@ -24,7 +30,14 @@ pub struct Pacer {
 
 impl Pacer {
     pub fn new(now_us: Micros, pace_us: Micros) -> Self {
-        Self { rate: FIRST_RATE, credit_bytes: 0.0, refilled_us: now_us, pace_us, target_us: 3_000 + pace_us }
+        Self {
+            rate: FIRST_RATE,
+            usual_rate: 0.0,
+            credit_bytes: 0.0,
+            refilled_us: now_us,
+            pace_us,
+            target_us: 3_000 + pace_us,
+        }
     }
 
     /// `backlog_us` is how long commits wait at the executors, and `holding` says that batches were
@@ -38,6 +51,8 @@ impl Pacer {
         }
         // Ease off at once as well, so that a queue which has already formed drains.
         let rate = self.rate * (self.target_us as f64 / backlog_us.max(1) as f64).sqrt().clamp(0.4, 1.0);
+        let rate = rate.max(HEADROOM * self.usual_rate);
+        self.usual_rate *= (-elapsed_us / USUAL_US).exp();
         let most_bytes = rate * 2.0 * self.pace_us as f64;
         self.credit_bytes = (self.credit_bytes + rate * elapsed_us).clamp(-4.0 * most_bytes, most_bytes);
     }
@@ -48,5 +63,40 @@ impl Pacer {
 
     pub fn spend(&mut self, bytes: u32) {
         self.credit_bytes -= f64::from(bytes);
+        self.usual_rate += f64::from(bytes) / USUAL_US;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const PACE_US: Micros = 2_000;
+
+    /// Offers `rate` for `span_us` while executors report long waits. What has waited 100 ms goes unpaced, as
+    /// the seal demands. Returns the bytes that are held at the end.
+    fn offer(pacer: &mut Pacer, rate: u64, span_us: Micros) -> u64 {
+        let (start_us, mut held) = (pacer.refilled_us, 0);
+        for turn in 1..=span_us / PACE_US {
+            held += rate * PACE_US;
+            pacer.refill(start_us + turn * PACE_US, 40_000, true);
+            while held > 0 && (pacer.has_credit() || held > rate * 100_000) {
+                pacer.spend(1_000);
+                held -= 1_000;
+            }
+        }
+        held
+    }
+
+    #[test]
+    fn a_burst_is_held_back_from_slow_executors() {
+        let mut pacer = Pacer::new(0, PACE_US);
+        assert_eq!(offer(&mut pacer, 4, 100_000), 0);
+        assert!(offer(&mut pacer, 60, 200_000) > 60 * 200_000 / 3);
+    }
+
+    #[test]
+    fn steady_load_is_not() {
+        assert_eq!(offer(&mut Pacer::new(0, PACE_US), 60, 5_000_000), 0);
     }
 }
