@@ -68,3 +68,21 @@ against 42.1 and 37.2, and the makers' 47.9 and 67.9 against 64.8 and 53.7: no d
   none after the fix.
 - Holding cancels makes blocks longer, since the seal waits for them. Long blocks have long seals, of 10 to
   20 ms, and those are now the largest part of the quiet tail.
+
+## The pacer could trap itself
+
+In `sustained` on a fast host the median block lasted 101 ms, although the executors carried half as much again in `sustained-3m`. That is the moment at which a
+seal stops waiting and names heavy cancels unpaced. A long block has a long seal, the seal looks like a queue, the pacer slows down, and
+the next block is long again. Nothing brought the rate back, since it only adapts while it holds cancels.
+
+The rate now stays above one and a half times the last second's. A burst of 200 ms hardly moves that average. Quiet cancels' p99 and the makers' over the
+whole run, in turn:
+
+| `sustained` for 12 s, at | without the floor | with it |
+|---|---|---|
+| 1,050,000 a second, fast host | 117 and 247; 103 and 226. Both break `late` | 66 and 88; 53 and 49. Both exit 0 |
+| 800,000, slow host | 215 and 362, which breaks `late`, while the host withheld cores; 42 and 45; 42 and 45 | 50 and 64; 45 and 47; 64 and 87 |
+| `signal-burst`, slow host, in the bursts | 62 and 154; 38 and 53; 44 and 53 | 37 and 98; 38 and 46; 40 and 50 |
+
+So it removes a bad state, and may cost a little in the good one; the host's noise hides that. My first try was at the full 1.5 million, when the host
+had slowed and was out of CPU. There the floor did nothing (287 without; 271 and 336 with it; 367 at two and a half times), and I nearly dropped it.
