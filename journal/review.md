@@ -1,6 +1,6 @@
 # Independent reviews
 
-There have been three. [Left as it is](#left-as-it-is) lists what is open after all of them.
+There have been four. [Left as it is](#left-as-it-is) lists what is open after all of them.
 
 ## The first review
 
@@ -163,8 +163,68 @@ No workload, and nothing in `crates/check`, changed.
 | `b6a502b`: the bench's reader waits up to 15 s for a block from a gateway whose height rises | No verdict rests on that wait. The record must still be whole |
 | `7e6ee30`, `c7e352b` and the rest | They follow new types, or add cases |
 
+## The fourth review
+
+A fourth model read what changed from `6bf3b06` to `5d20df5`: cancel batches in a primary's log, votes on four others' votes, the
+reprieve before pruning, long answers of anchors, the pacer's floor and logins. It only read, and ran no test. It found two remote ways
+for a good replica to lose a batch that it had vouched for. These hold:
+
+| suspicion | why it holds |
+|---|---|
+| A vote survives a power cut, and the batches before it do not | They come first in the same log. A restart stops at the first bad record, and a segment that ends short counts as damage |
+| Trimming the log drops batches that a kept vote rests on | It keeps all from the base's record on. Only the base's own batches lie before that, and snapshots cover them |
+| A logged batch lies behind a gap, and can never go back to the worker | Each batch in the gap has four holders of its own, so the lane mends from the bottom |
+| A good replica takes back a vote after a power cut | It is asked only for what the anchor added beyond the worker's receipt, which is what it logged. The first finding is the exception |
+| A lane that ends takes its logged batches along | They go only once the base is past the lane's end, by the same test as at the worker |
+| Votes on others' votes vouch for each other, and nobody holds the batch | The first four cannot rest on four votes. An anchor of the current term fixes the chain before it |
+| A vote is counted after its disk was replaced and called good | The anchor that readmits the replica comes after the one voted for, so it has fetched those batches |
+| The reprieve stops pruning, or lets it go too far | It only lowers the limit, and a timer raises it whatever the laggard does |
+| A link's second connection reorders something that matters | Shown batches, receipts and returned batches all use the first. A late answer of the same term repeats anchors, and one of another is ignored |
+| A backup misses cancels that only the primary has | The backup holds the primary's folder |
+| A login is answered twice after a change of executor | The first answer removes it |
+
+### Findings
+
+| finding | sequence |
+|---|---|
+| A start recalls only a lane's 64 highest logged batches. That is enough only if the worker's disk never went back | Three replicas log batches 101 to 200 for anchors that are then dropped. Their workers lose their disks, and catch up to 100. They log 101 to 164 again, a fourth votes, and the power fails before the workers sync. Each recalls 137 to 200, so one bad disk loses 101 to 136 |
+| A primary takes any committed anchor that starts an answer, and does not follow on, for the sender's base. This dates from `353021b` | It asks for what follows an uncommitted anchor. The request is delayed into the next term, and its promise drops the anchors that it had not voted for. The answer starts at that index, now committed. It skips there and drops batches that no snapshot covers |
+| A request for anchors is repeated after about half a second in one region, and an answer can now be 8 MiB | On a link too slow for that, copies of the answer queue up. Below about 20 Mbit/s they pass the link's limit of 64 MiB before the first arrives, and the link closes |
+| No unit test or planted bug aims at votes on four others' votes | The model check has no batches, so only the simulator's ordinary seeds cover the rule |
+| The manual said that a quiet cancel waits for one sync, and that a worker gets back all that it lost | Neither is always so. Rewritten |
+
+A search for repeated code found no new pair. No source file that changed has over 470 lines.
+
+| format | changed after `6bf3b06` | version | since |
+|---|---|---|---|
+| Log | A primary's records can hold batches | 3 | `bf5bfd7`; the records came in `7bf1063` |
+| Links between nodes | Shown and returned batches | 5 | `7bf1063` |
+| History table, bench history | No | 2 | `08bb4d8` |
+| The engine's state in a snapshot | No | 3 | `73041ef` |
+| The snapshot file around it | No | 1 | `d44bac5` |
+| Cluster file and host list | No | 1 | `210eaef` |
+| Bench roster | No | 1 | `040085b` |
+| The client protocol | No | 1 | `a7d74ba` |
+
+### Changes to tests
+
+No workload, and nothing in `crates/check`, changed.
+
+| change | verdict |
+|---|---|
+| `dfba94d`: the simulator's clients see a new block before they probe | Right. It no longer fails on a key that a permitted leap of the clock has expired. It demands a block at each gateway as well, within the same time |
+| `42b8885`: an ambush on cancels that only primaries have | Stricter. The others are drawn a fourteenth less often, and old seeds do something else |
+| `12e0be5`: a second ambush, on the cold start | Stricter. The first must still heal and be probed before it, and the checker sees both |
+| `vote-without-batches` and `vote-before-catch-up` are fitted to the source | The same bugs. Two more are planted |
+| `ba0c74b`: the audit plants a halt just before its order | Right. A real resume could undo the plant. No check changed |
+| `95f351e`: the log's error names version 3 | As exact as before |
+| The rest | They follow new types, or add cases |
+
 ## Left as it is
 
+- **The first four [findings of the fourth review](#findings) are open.** The first two bear on safety.
+- **Heavy cancels are held back only in a short burst.** The pacer's floor follows what was named, so a load that the executors
+  cannot carry reaches them within seconds, and quiet cancels then queue there until admission has cut it.
 - **The venue's clock never goes back.** Three wrong clocks can no longer put it ahead, but four can, and it then
   stands still until true time catches up. A leap that mends most clocks is also ignored while one in reach
   keeps the old time. [ordering.md](../docs/ordering.md#the-venues-clock) has the rules.
