@@ -80,6 +80,11 @@ impl Shelf {
             Record::BatchV1(batch) => {
                 let (lane, slots) = found.entry(batch.lane).or_default();
                 lane.since = batch.since;
+                // A run that found a gap wrote the lane again from there. Trimming relies on what lay beyond
+                // being given up, since it takes a lane's first batch for its oldest record.
+                if slots.last_key_value().is_some_and(|(&last, _)| last > batch.tip.seq) {
+                    slots.split_off(&batch.tip.seq);
+                }
                 slots.insert(batch.tip.seq, Slot { position, digest: batch.tip.digest, mark: batch.mark });
             }
             Record::FloorsV1 { pruned: index, floors } => {

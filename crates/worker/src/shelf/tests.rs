@@ -1,9 +1,9 @@
-use tidewater_store::FakeDisk;
-use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_store::{FakeDisk, Log};
+use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::peer::{LaneProgress, Progress};
 use tidewater_types::{Incarnation, ReplicaId, Shard};
 
-use super::Shelf;
+use super::{Record, Shelf};
 
 fn progress(base: u64) -> Progress {
     let lane = LaneId {
@@ -28,4 +28,21 @@ fn what_was_pruned_outlasts_a_restart_and_an_older_primary() {
     let mut shelf = Shelf::open(disk.handle()).unwrap();
     shelf.prune(&progress(20)).unwrap();
     assert_eq!(shelf.pruned(), 50);
+}
+
+#[test]
+fn batches_that_a_gap_cut_off_do_not_rejoin_a_lane_that_was_written_again() {
+    let lane = progress(0).lanes[0].lane;
+    let mut batches = vec![Batch::new(lane, 0, Tip::default(), None, Default::default())];
+    for last in 0..3 {
+        batches.push(Batch::new(lane, 0, batches[last].tip, None, Default::default()));
+    }
+    let disk = FakeDisk::default();
+    let (mut log, _) = Log::open(disk.handle(), |_, _: Record| {}).unwrap();
+    // The first two were lost, and have been fetched again.
+    [2, 3, 0, 1].into_iter().for_each(|place| _ = log.append(&Record::BatchV1(batches[place].clone())));
+    log.sync();
+    disk.settle();
+    disk.crash(0);
+    assert_eq!(Shelf::open(disk.handle()).unwrap().tip(lane), 2);
 }
