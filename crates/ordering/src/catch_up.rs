@@ -1,5 +1,6 @@
 //! Fetching the anchors that a primary has missed, and serving them to others.
 
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use tidewater_types::dag::{Anchor, Term};
@@ -14,12 +15,15 @@ use crate::view::View;
 const ANSWER_BYTES: usize = 512 << 10;
 /// While it does not, it may be waiting for the asker's vote, and each answer costs a round trip.
 const STOPPED_ANSWER_BYTES: usize = 8 << 20;
+const MOST_DOUBLINGS: u32 = 3;
 
 #[derive(Default)]
 pub struct CatchUp {
     /// The leader has sent an anchor that does not follow on from this replica's chain.
     gap: bool,
     asked: Option<(ReplicaId, Micros)>,
+    /// How often that replica has been asked again without answering.
+    repeats: u32,
 }
 
 impl CatchUp {
@@ -40,7 +44,8 @@ impl CatchUp {
 
     /// Asks the leader for what is missing or, with the leader out of reach, whoever is furthest ahead.
     pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
-        if self.asked.is_some_and(|(_, asked_us)| now_us < asked_us + 4 * view.timing.silence_us) {
+        let patience_us = 4 * view.timing.silence_us;
+        if self.asked.is_some_and(|(_, asked_us)| now_us < asked_us + patience_us) {
             return;
         }
         let (term, after) = (view.chain.term(), view.chain.matched());
@@ -55,18 +60,24 @@ impl CatchUp {
                 .max_by_key(|(_, vertex)| vertex.committed)
                 .and_then(|(replica, vertex)| (vertex.committed > after).then_some(replica)),
         };
-        if let Some(source) = source {
-            self.asked = Some((source, now_us));
-            out.send(NodeId::Primary(source), ToPrimary::NeedAnchors { after });
-        }
+        let Some(source) = source else { return };
+        // On a slow link the answer is still on its way, and each copy would queue behind it.
+        self.repeats = match self.asked.filter(|(asked, _)| *asked == source) {
+            Some((_, asked_us)) if now_us < asked_us + (patience_us << self.repeats) => return,
+            Some(_) => MOST_DOUBLINGS.min(self.repeats + 1),
+            None => 0,
+        };
+        self.asked = Some((source, now_us));
+        out.send(NodeId::Primary(source), ToPrimary::NeedAnchors { after });
     }
 
-    /// Takes an answer. Its first anchor is the one asked after, or else the sender's base.
+    /// Takes an answer from a replica that keeps the `committed` anchors. It starts with the one asked after,
+    /// or else with the first of those.
     pub fn receive(
         &mut self,
         chain: &mut Chain,
         term: Term,
-        committed: u64,
+        committed: RangeInclusive<u64>,
         anchors: Vec<Arc<Anchor>>,
     ) -> Result<(), Halt> {
         if term != chain.term() {
@@ -75,13 +86,15 @@ impl CatchUp {
         (self.gap, self.asked) = (false, None);
         for anchor in anchors {
             if !chain.offer(anchor.clone())? {
-                if anchor.id.index > committed {
+                // A new term may have dropped what led up to the request. Skipping would then give up
+                // batches that no snapshot covers.
+                if anchor.id.index != *committed.start() {
                     break;
                 }
                 chain.restart_from(anchor);
             }
         }
-        chain.commit(committed.min(chain.matched()));
+        chain.commit(chain.matched().min(*committed.end()));
         Ok(())
     }
 }
@@ -93,5 +106,8 @@ pub fn answer(chain: &Chain, leading: bool, trading: bool, after: u64) -> ToPrim
     let most = bytes / borsh::object_length(chain.base()).expect("an anchor fits in memory") + 2;
     let anchors = chain.from(after.max(chain.base().id.index)).take(most);
     let anchors = anchors.take_while(|anchor| leading || anchor.id.index <= committed).cloned().collect();
-    ToPrimary::Anchors { term: chain.term(), committed, anchors }
+    ToPrimary::Anchors { term: chain.term(), base: chain.base().id.index, committed, anchors }
 }
+
+#[cfg(test)]
+mod tests;

@@ -12,8 +12,7 @@ use tidewater_types::Shard;
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::Anchor;
 
-/// A batch is taken only this near to its lane's receipt. So of those that the log has, only the newest so
-/// many can be missing from the worker's disk.
+/// A batch is taken only this near to its lane's receipt, so that a worker's stuck disk does not fill memory.
 const WINDOW: u64 = 64;
 
 struct Kept {
@@ -38,13 +37,10 @@ impl Custody {
         is_near
     }
 
-    /// Takes a batch from the log, at a start.
+    /// Takes a batch from the log, at a start. Only the worker's receipts can tell which are still needed.
     pub fn recall(&mut self, batch: Batch) {
         let lane = self.lanes.entry(batch.lane).or_default();
         lane.insert(batch.tip.seq, Kept { batch, with_worker: false });
-        if lane.len() as u64 > WINDOW {
-            lane.pop_first();
-        }
     }
 
     pub fn holds(&self, lane: LaneId, seqs: RangeInclusive<u64>) -> bool {
@@ -69,7 +65,7 @@ impl Custody {
         let mut owed = Vec::new();
         for (&id, lane) in self.lanes.iter_mut().filter(|(id, _)| id.shard == shard) {
             let synced = synced(id);
-            lane.retain(|&seq, _| seq > synced);
+            drop_through(lane, synced);
             let run =
                 (synced + 1..).zip(lane.values_mut()).take_while(|(seq, kept)| kept.batch.tip.seq == *seq);
             for (_, kept) in run.filter(|(_, kept)| !kept.with_worker) {
@@ -84,10 +80,14 @@ impl Custody {
     pub fn prune(&mut self, base: &Anchor) {
         self.lanes.retain(|&id, lane| {
             let floor = base.cut.tip(id);
-            lane.retain(|&seq, kept| floor.map_or(kept.batch.since > base.id.index, |floor| seq > floor.seq));
-            !lane.is_empty()
+            drop_through(lane, floor.map_or(0, |floor| floor.seq));
+            lane.values().next().is_some_and(|kept| floor.is_some() || kept.batch.since > base.id.index)
         });
     }
+}
+
+fn drop_through(lane: &mut BTreeMap<u64, Kept>, seq: u64) {
+    *lane = lane.split_off(&(seq + 1));
 }
 
 #[cfg(test)]

@@ -144,8 +144,8 @@ impl Primary {
                 let trading = self.is_trading() && now_us < self.committed.1 + self.view.timing.silence_us;
                 out.send(from, catch_up::answer(&self.view.chain, leading, trading, after));
             }
-            (NodeId::Primary(_), ToPrimary::Anchors { term, committed, anchors }) => {
-                self.catch_up.receive(&mut self.view.chain, term, committed, anchors)?;
+            (NodeId::Primary(_), ToPrimary::Anchors { term, base, committed, anchors }) => {
+                self.catch_up.receive(&mut self.view.chain, term, base..=committed, anchors)?;
             }
             (
                 NodeId::Worker(replica, shard),

@@ -66,9 +66,10 @@ pub enum ToPrimary {
     NeedAnchors {
         after: u64,
     },
-    /// A run of the sender's chain, from the index asked for or from the oldest that it keeps.
+    /// A run of the sender's chain, from the index asked for or from `base`, the oldest that it keeps.
     Anchors {
         term: crate::dag::Term,
+        base: u64,
         committed: u64,
         anchors: Vec<Arc<Anchor>>,
     },

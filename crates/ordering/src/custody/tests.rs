@@ -43,10 +43,10 @@ fn a_start_recalls_all_that_could_have_been_unsynced() {
     let (mut before, mut after, synced) = (Custody::default(), Custody::default(), 100);
     let taken: Vec<u64> = (1..300).filter(|&seq| before.take(batch(seq), synced)).collect();
     assert_eq!(taken, Vec::from_iter(101..=164));
-    // A new term can log a batch again.
-    (1..=164).chain(90..=120).for_each(|seq| after.recall(batch(seq)));
+    // Before its worker's disk was replaced, this replica had voted for more of the lane.
+    (1..=200).chain(101..=164).for_each(|seq| after.recall(batch(seq)));
+    assert!(owed(&mut after, synced).starts_with(&taken));
     assert!(!after.holds(LANE, 100..=100));
-    assert_eq!(owed(&mut after, synced), taken);
 }
 
 #[test]
