@@ -231,3 +231,38 @@ of readiness.
 
 On `73041ef`, `cargo install --git file://…` and the release archive each ran the demo outside the checkout, and the market maker traded from the
 SDK's wheel in a fresh environment.
+
+## One sync for a cancel, on separate machines
+
+`7bf1063` lets a vote log cancel batches that the worker has not synced. The figures are in docs/scale.md.
+
+### Power cuts
+
+Eleven cuts of all seven on `3ee2f00`, seven of them on capped disks, broke no safety promise. A cut seldom catches a batch that is only in
+a primary's log. With a log line added, one cut in three did, at 400 operations a second. Nothing in the shipped build shows that a batch was given back, so
+I do not know about the other eight. A counter would tell.
+
+Cold starts now fit in the allowed second, but most of that is not the code's doing. `9558089` passed three cuts of four on the same machines, and was
+only about 0.1 s slower. These machines were faster than the last: its normal p99 was about 56, where I had seen up to 81. The checker was also told when
+each process really stopped and started, in place of a schedule.
+
+After one cut on slow disks, replica 3 asked for a snapshot although its disk was intact. Its workers were the last to start. My guess is that they lacked batches which the
+others had just dropped, and `d8b57b6` now keeps such batches for longer. I did not confirm the cause, or cut the power on that commit. The slow part was not the download, which took 2 s.
+It waited 11 to 12 s for the lender to offer a snapshot, and then about 9 s more, until the cap was lifted, apparently to store its own. A stored snapshot
+could have been lent at once.
+
+### Packets
+
+Three runs of each build left the makers' p99 in doubt, with one at 172, so I ran three more, and it came again. In both bad runs it grew from burst to burst:
+100, 126 and 185, and 104, 127 and 198. That suggests the pacer, whose rate carries over. With the floor of `4f43b99` five runs on other machines
+showed no such growth. Two in six against none in five does not prove that the floor cured it.
+
+I also tried showing batches to the primary at most once a pace, on `c9016ee`:
+
+| three runs | at every turn | once a pace |
+|---|---|---|
+| Segments that a primary's machine receives, thousands a second; 20 before the change | 25 | 21 |
+| Quiet cancel p50 over the whole run; 48 before the change | 43, 43, 44 | 46, 47, 47 |
+| Makers' p99 in the bursts | 99, 93, 172 | 135, 89, 112 |
+
+It saves most of the added packets and gives up most of the gain, and the makers' tail stays. Dropped. Half a pace was not tried.
