@@ -193,12 +193,16 @@ for a good replica to lose a batch that it had vouched for. These hold:
 | No unit test or planted bug aims at votes on four others' votes | The model check has no batches, so only the simulator's ordinary seeds cover the rule |
 | The manual said that a quiet cancel waits for one sync, and that a worker gets back all that it lost | Neither is always so. Rewritten |
 
+`8df20b4` fixes the first three. A start now recalls every logged batch, an answer names its sender's base, and a request to the same replica is
+repeated ever less often. The first two have unit tests, and the third has none. The planted bug `second-with-one` covers the fourth. These fixes, and
+that of `4448ec0`, came after the review.
+
 A search for repeated code found no new pair. No source file that changed has over 470 lines.
 
 | format | changed after `6bf3b06` | version | since |
 |---|---|---|---|
 | Log | A primary's records can hold batches | 3 | `bf5bfd7`; the records came in `7bf1063` |
-| Links between nodes | Shown and returned batches | 5 | `7bf1063` |
+| Links between nodes | Shown and returned batches, and the base in an answer | 6 | `8df20b4` |
 | History table, bench history | No | 2 | `08bb4d8` |
 | The engine's state in a snapshot | No | 3 | `73041ef` |
 | The snapshot file around it | No | 1 | `d44bac5` |
@@ -222,7 +226,8 @@ No workload, and nothing in `crates/check`, changed.
 
 ## Left as it is
 
-- **The first four [findings of the fourth review](#findings) are open.** The first two bear on safety.
+- **A few messages can be late on `global`, and three cut workers can stall it.** [testing.md](../docs/testing.md#known-failures) has the seeds.
+- **A lender can take over ten seconds to offer a snapshot from a very slow disk**, and a full disk's error names its file twice.
 - **Heavy cancels are held back only in a short burst.** The pacer's floor follows what was named, so a load that the executors
   cannot carry reaches them within seconds, and quiet cancels then queue there until admission has cut it.
 - **The venue's clock never goes back.** Three wrong clocks can no longer put it ahead, but four can, and it then

@@ -178,3 +178,10 @@ later, no anchor got four votes, and the seal waited for another election.
 A leader that takes over a block which is half way to its limit now names nothing early until it has sealed it. That changes the
 seed's later faults, so I also tried the rule from term 4 only. The same three workers then fail, the last 14 ms sooner, and the longest gap is 201 ms.
 With the rule, seeds 0 to 29,999 pass. I did not measure what it costs cancels on real processes.
+
+## A lane written twice
+
+Seed 72442 of 100,000 on `5d20df5` stopped a worker on a batch that it could not read. Its disk had been damaged, so it had given up a lane beyond a gap and
+begun to fetch it again. It restarted half way, and the new records now joined the old ones, which lay earlier in the log. Trimming takes a lane's first batch
+for its oldest record, so it deleted batches for which the worker had given receipts. I reasoned that from the code and the faults, and did not trace the trim. A record now
+cancels all higher ones before it (`4448ec0`), and with only that change the seed passes. The fault was old, and 120,000 seeds of earlier builds had missed it.

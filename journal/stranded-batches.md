@@ -45,7 +45,7 @@ Between continents it is now wary in any block that has lasted a third longer th
 the longest block of 15 seeds without a fault was 155. None of the 3,072 then stalled. A burst is exempt, and so are the other
 topologies, where blocks run long in every burst and quiet cancels would pay.
 
-Two rarer stalls remain, each with all three workers of the leader's region cut off:
+Two rarer stalls remained, each with all three workers of the leader's region cut off. The first was [mended later](simulator.md#an-old-block-across-a-handover).
 
 | seed | gap | what happens |
 |---|---|---|
