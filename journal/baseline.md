@@ -28,3 +28,9 @@ The path between them is in [wake-ups.md](wake-ups.md), [page-faults.md](page-fa
 [cheaper-cancels.md](cheaper-cancels.md) and [second-stage.md](second-stage.md). In the best run the second and third
 bursts were far better than the first, so something is still being touched for the first time. That and the length of
 a seal are where I would look next.
+
+## The peer, tuned
+
+An earlier set-up of Nemo-Nemo had a p99 of 88 to 97 ms in the burst, and I reported 0.44 of that. With its memory touched ahead as ours is, and its metrics off, its runs fall into
+two groups: 41 to 52 ms if no round times out, and 75 to 90 if one does. A timeout of 20 ms gave 76, and one of 10 gave 114. So against its good runs our quiet
+senders are at 0.57 and the makers at 0.65, and not at half. Half would be 26 ms, where the wire takes 20.

@@ -88,3 +88,21 @@ these timestamps save 1.5 to 3 ms. I built that later: see [one-sync.md](one-syn
 
 Beyond the 16 to 20 ms on the wire, a cancel spends about 8 ms at the median: three waits of half a pace, two
 syncs, and nine hand-overs between threads. `metro` shows the same 8 ms on a floor of 2.
+
+Where a quiet cancel's time goes, beyond the 16 to 20 ms on the wire. These are p50 / p99, from timestamps added to
+commit 6932ccf for one 10 s run:
+
+| stage | in a burst |
+|---|---|
+| From its due time to the socket | 0.1 / 1.2 |
+| To the gateway | 0.5 / 1.8 |
+| To the worker | 0.4 / 1.3 |
+| Waiting for the next batch | 0.8 / 1.9 |
+| To the leader's worker | 0.3 / 1.2 |
+| That worker's sync and receipt | 2.4 / 5.2 |
+| Waiting for the next anchor | 0.9 / 4.4 |
+| The voters' syncs, and counting | 2.5 / 6.0 |
+| The executor | 0.4 / 2.9 |
+| Back to the gateway | 0.5 / 1.7 |
+| To the client | 0.4 / 1.9 |
+| All of it, with the wire | 26.9 / 34.2 |
