@@ -193,9 +193,9 @@ for a good replica to lose a batch that it had vouched for. These hold:
 | No unit test or planted bug aims at votes on four others' votes | The model check has no batches, so only the simulator's ordinary seeds cover the rule |
 | The manual said that a quiet cancel waits for one sync, and that a worker gets back all that it lost | Neither is always so. Rewritten |
 
-`8df20b4` fixes the first three. A start now recalls every logged batch, an answer names its sender's base, and a request to the same replica is
+`8df20b4` fixes the first two, and eases the third. A start now recalls every logged batch, an answer names its sender's base, and a request to the same replica is
 repeated ever less often. The first two have unit tests, and the third has none. The planted bug `second-with-one` covers the fourth. These fixes, and
-that of `4448ec0`, came after the review.
+that of `4448ec0`, came after the review, and another model read them. It found no hole, and a loosened assertion in the test of recall, which is exact again.
 
 A search for repeated code found no new pair. No source file that changed has over 470 lines.
 
@@ -227,6 +227,8 @@ No workload, and nothing in `crates/check`, changed.
 ## Left as it is
 
 - **A few messages can be late on `global`, and three cut workers can stall it.** [testing.md](../docs/testing.md#known-failures) has the seeds.
+- **Long answers about anchors can still pile up on a link of about 20 Mbit/s** while the venue is stopped, since each stale copy prompts a new request. The link
+  then closes and opens again. Each connection makes progress, down to about 4 Mbit/s. This is arithmetic, and was not tried.
 - **A lender can take over ten seconds to offer a snapshot from a very slow disk**, and a full disk's error names its file twice.
 - **Heavy cancels are held back only in a short burst.** The pacer's floor follows what was named, so a load that the executors
   cannot carry reaches them within seconds, and quiet cancels then queue there until admission has cut it.

@@ -45,7 +45,7 @@ fn a_start_recalls_all_that_could_have_been_unsynced() {
     assert_eq!(taken, Vec::from_iter(101..=164));
     // Before its worker's disk was replaced, this replica had voted for more of the lane.
     (1..=200).chain(101..=164).for_each(|seq| after.recall(batch(seq)));
-    assert!(owed(&mut after, synced).starts_with(&taken));
+    assert_eq!(owed(&mut after, synced), Vec::from_iter(101..=200));
     assert!(!after.holds(LANE, 100..=100));
 }
 
