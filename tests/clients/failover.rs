@@ -1,6 +1,6 @@
 //! The Rust client, and its example market maker, while gateways die.
 
-#[path = "../../crates/client/examples/market_maker.rs"]
+#[path = "../../crates/clients/client/examples/market_maker.rs"]
 #[expect(dead_code, reason = "the example's `main`")]
 mod market_maker;
 

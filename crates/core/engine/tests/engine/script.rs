@@ -1,0 +1,226 @@
+//! Runs the worked examples in `docs/trading.md`, and compares what they print with the page.
+//!
+//! In a `trading` block, a line after `>` holds commands split by `;`, and the other lines are output.
+
+use std::collections::BTreeMap;
+
+use rust_decimal::Decimal;
+use tidewater_types::action::Operation;
+use tidewater_types::block::{OrderRef, Party, Record};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::*;
+
+use crate::venue::{Venue, audit, order};
+
+struct Script {
+    venue: Venue,
+    senders: BTreeMap<String, SenderId>,
+    /// Owners' names, by account.
+    owners: Vec<String>,
+    labels: BTreeMap<Key, String>,
+    delayed: Vec<Entry>,
+    output: Vec<String>,
+}
+
+fn scaled(text: &str, places: u32) -> i128 {
+    let mut number: Decimal = text.parse().unwrap();
+    number.rescale(places);
+    number.mantissa()
+}
+
+fn dollars(amount: Money) -> Decimal {
+    Decimal::from_i128_with_scale(amount.0, 6).normalize()
+}
+
+fn millis(text: &str) -> u64 {
+    text.strip_suffix('s').unwrap().parse::<u64>().unwrap() * 1000
+}
+
+impl Script {
+    fn account(&self, owner: &str) -> AccountId {
+        AccountId(self.owners.iter().position(|name| name == owner).unwrap() as u32)
+    }
+
+    fn key(&self, label: &str) -> Key {
+        *self.labels.iter().find(|(_, known)| *known == label).unwrap().0
+    }
+
+    fn command(&mut self, words: &[&str]) {
+        match *words {
+            ["open", name, deposit] => {
+                self.senders.insert(name.into(), self.venue.open(scaled(deposit, 6)).0);
+                self.owners.push(name.into());
+            }
+            ["agent", name] => drop(self.senders.insert(name.into(), self.venue.onboard())),
+            ["insurance", amount] => {
+                self.venue.operate(Operation::FundInsurance { amount: Money(scaled(amount, 6)) })
+            }
+            ["oracle", price] => {
+                self.venue.send(
+                    SenderId::ORACLE,
+                    Action::Prices(vec![(MarketId(0), Price(scaled(price, 2) as u32))]),
+                );
+            }
+            ["wait", time] => self.venue.wait(millis(time)),
+            ["deliver"] => self.delayed.drain(..).for_each(|entry| _ = self.venue.commit(entry)),
+            ["seal"] => {
+                let records = self.venue.seal();
+                let lines: Vec<_> = records.iter().filter_map(|record| self.describe(record)).collect();
+                self.output.extend(lines);
+            }
+            ["show", "fund"] => {
+                self.output.push(format!("fund: {}", dollars(audit(&self.venue.engine).insurance)))
+            }
+            ["show", name] => self.show(name),
+            ["delay", ref message @ ..] => {
+                let entry = self.message(message);
+                self.delayed.push(entry);
+            }
+            _ => {
+                let entry = self.message(words);
+                self.venue.commit(entry);
+            }
+        }
+    }
+
+    fn message(&mut self, words: &[&str]) -> Entry {
+        if let Some(label) = words[0].strip_suffix(':') {
+            let entry = self.message(&words[1..]);
+            self.labels.insert(entry.key, label.into());
+            return entry;
+        }
+        let (name, now) = (words[0], self.venue.now);
+        let action = match words[1..] {
+            ["cancel", label] => Action::Cancel { order: self.key(label) },
+            ["cancel-all"] => Action::CancelAll { account: None, market: None, agent: None },
+            ["dead-man", time] => Action::DeadMan { at: Some(now + millis(time)) },
+            ["grant", agent, ref time @ ..] => Action::Grant {
+                account: self.account(name),
+                agent: self.senders[agent],
+                markets: Vec::new(),
+                expires: time.first().map(|time| now + millis(time)),
+            },
+            ["revoke", agent] => Action::Revoke { account: self.account(name), agent: self.senders[agent] },
+            ["withdraw", amount, ref owner @ ..] => Action::Withdraw {
+                account: self.account(owner.last().unwrap_or(&name)),
+                amount: Money(scaled(amount, 6)),
+            },
+            [side, size, kind, price, ref options @ ..] => {
+                let has = |word| options.contains(&word);
+                let after = |word| options.iter().skip_while(|&&option| option != word).nth(1);
+                let side = if side == "buy" { Side::Buy } else { Side::Sell };
+                let account = self.account(after("for").unwrap_or(&name));
+                // Cents and hundredths of a percent are both the price field's own unit.
+                let mut order = order(
+                    account,
+                    side,
+                    size.parse().unwrap(),
+                    scaled(price.trim_end_matches('%'), 2) as u32,
+                );
+                order.reduce_only = has("reduce-only");
+                order.time_in_force = match () {
+                    () if kind == "within" => TimeInForce::Market,
+                    () if has("post-only") => TimeInForce::PostOnly,
+                    () if has("ioc") => TimeInForce::ImmediateOrCancel,
+                    () if has("fok") => TimeInForce::FillOrKill,
+                    () => TimeInForce::GoodTillCancelled,
+                };
+                after("replacing")
+                    .map_or(Action::Place(order), |old| Action::Replace { old: self.key(old), order })
+            }
+            _ => panic!("unknown command {words:?}"),
+        };
+        self.venue.entry(self.senders[name], action)
+    }
+
+    fn show(&mut self, name: &str) {
+        let query = Query::Account { account: self.account(name) };
+        let Some(Answer::Account(view)) = self.venue.engine.query(self.senders[name], &query) else {
+            panic!("no account")
+        };
+        let position = view.positions.first().map_or(0, |position| position.size);
+        let [balance, equity, initial, maintenance] =
+            [view.balance, view.equity, view.initial_margin, view.maintenance_margin].map(dollars);
+        self.output.push(format!(
+            "{name}: position {position}, balance {balance}, equity {equity}, initial {initial}, maintenance {maintenance}"
+        ));
+    }
+
+    /// Messages without a label print only if they are rejected.
+    fn describe(&self, record: &Record) -> Option<String> {
+        let owner = |account: AccountId| &self.owners[account.0 as usize];
+        let label = |key| self.labels.get(&key).map_or("?", String::as_str);
+        Some(match *record {
+            Record::Ran { ref entry, effect: Effect::Rejected(why), .. } => {
+                format!("{}: rejected, {why:?}", label(entry.key))
+            }
+            Record::Ran { ref entry, effect, .. } => {
+                let label = self.labels.get(&entry.key)?;
+                match effect {
+                    Effect::Placed { filled, resting, .. } => {
+                        format!("{label}: filled {filled}, resting {resting}")
+                    }
+                    Effect::Cancelled { size, .. } => format!("{label}: cancelled {size}"),
+                    Effect::Swept { orders } => format!("{label}: swept {orders}"),
+                    _ => format!("{label}: done"),
+                }
+            }
+            Record::Fill(fill) => {
+                let party = |party: Party| match party.order {
+                    Some(_) => format!("{} (fee {})", owner(party.account), dollars(party.fee)),
+                    None => format!("{} (forced)", owner(party.account)),
+                };
+                let (verb, to) =
+                    if fill.taker_side == Side::Buy { ("buys", "from") } else { ("sells", "to") };
+                let price = Decimal::new(fill.price.0.into(), 2).normalize();
+                format!("{} {verb} {} at {price} {to} {}", party(fill.taker), fill.size, party(fill.maker))
+            }
+            Record::Removed { order: OrderRef { key, .. }, size, cause, .. } => {
+                let cause = format!("{cause:?}");
+                format!("{}: {size} removed, {}", label(key), cause.split(' ').next().unwrap())
+            }
+            Record::Funding { per_lot, .. } => format!("longs pay {} a lot", dollars(per_lot)),
+            Record::Insurance { account, amount } if amount.0 > 0 => {
+                format!("the fund pays {} {}", owner(account), dollars(amount))
+            }
+            Record::Insurance { account, amount } => {
+                format!("{} pays the fund {}", owner(account), dollars(Money(-amount.0)))
+            }
+            Record::Duplicate { .. } | Record::Expired { .. } | Record::Level { .. } => return None,
+        })
+    }
+}
+
+fn transcript(example: &str) -> Vec<String> {
+    let mut script = Script {
+        venue: Venue::new(),
+        senders: BTreeMap::new(),
+        owners: Vec::new(),
+        labels: BTreeMap::new(),
+        delayed: Vec::new(),
+        output: Vec::new(),
+    };
+    for line in example.lines().filter(|line| line.starts_with('>')) {
+        script.output.push(line.into());
+        for command in line[1..].split(';') {
+            script.command(&command.split_whitespace().collect::<Vec<_>>());
+        }
+    }
+    script.output
+}
+
+#[test]
+fn the_worked_examples_print_what_the_page_says() {
+    let page = include_str!("../../../../../docs/trading.md");
+    let examples: Vec<&str> =
+        page.split("```trading").skip(1).map(|rest| rest.split("```").next().unwrap().trim()).collect();
+    assert!(examples.len() >= 10, "the page has lost its examples");
+    for example in examples {
+        let printed = transcript(example);
+        assert!(
+            example.lines().eq(&printed),
+            "the page says:\n{example}\n\nthe engine says:\n{}",
+            printed.join("\n")
+        );
+    }
+}
