@@ -7,6 +7,7 @@ use tidewater_store::{Condition, FakeDisk, Log};
 use tidewater_types::batch::Routed;
 use tidewater_types::codec;
 use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::seal::Seal;
 
 use crate::venue::{self, SNAPSHOT, TIME};
 
@@ -27,7 +28,7 @@ pub fn batch(body: &[u8]) -> bool {
     for (block, time) in entries.chunks(4).zip((TIME..).step_by(500)) {
         engine.advance(time);
         engine.apply(block, &mut |_, _| {});
-        assert!(engine.seal(&mut |_, _| {}).records().all(|record| record.is_ok()));
+        assert!(engine.seal(Seal::default(), &mut |_, _| {}).records().all(|record| record.is_ok()));
     }
     let restored = Engine::restore(&mut &venue::snapshot(&mut engine)[..]).expect("its hash is its state's");
     assert_eq!(restored.header(), engine.header());
@@ -43,7 +44,7 @@ pub fn batch_seeds() -> Vec<Vec<u8>> {
 pub fn snapshot(bytes: &[u8]) -> bool {
     let Ok(mut engine) = Engine::restore(&mut &bytes[..]) else { return false };
     let mut written = Engine::restore(&mut &SNAPSHOT[..]).expect("it was just written");
-    assert_eq!(engine.seal(&mut |_, _| {}), written.seal(&mut |_, _| {}));
+    assert_eq!(engine.seal(Seal::default(), &mut |_, _| {}), written.seal(Seal::default(), &mut |_, _| {}));
     true
 }
 

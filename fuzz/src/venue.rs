@@ -5,6 +5,7 @@ use std::sync::LazyLock;
 use tidewater_engine::Engine;
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
+use tidewater_types::seal::Seal;
 use tidewater_types::units::Catalog;
 use tidewater_types::venue::{Budgets, Genesis, MarketSpec};
 use tidewater_types::*;
@@ -22,7 +23,7 @@ pub static SNAPSHOT: LazyLock<Vec<u8>> = LazyLock::new(|| {
     engine.advance(TIME);
     for message in messages(0) {
         engine.apply(&[message], &mut |_, _| {});
-        engine.seal(&mut |_, _| {});
+        engine.seal(Seal::default(), &mut |_, _| {});
     }
     snapshot(&mut engine)
 });
@@ -87,6 +88,7 @@ pub fn messages(round: u64) -> Vec<Routed> {
         operate(Operation::SetBudgets(Budgets([10, 40, 25, 25]))),
     ];
     let route = |((sender, action), serial)| Routed {
+        stamp: Default::default(),
         gateway: GatewayId(0),
         entry: Entry { sender, key: key(serial), action },
     };

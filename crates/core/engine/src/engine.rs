@@ -7,6 +7,7 @@ use tidewater_types::action::Fingerprint;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::peer::Notice;
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, Identity, Policy};
 use tidewater_types::{
     AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, HolderId, Key, Outcome, PublicKey,
@@ -135,7 +136,7 @@ impl Engine {
             for (content, Routed { entry, .. }) in contents.iter_mut().zip(entries) {
                 *content = entry.action.fingerprint();
             }
-            self.pipeline(entries, |engine, at, Routed { gateway, entry }| {
+            self.pipeline(entries, |engine, at, Routed { gateway, entry, .. }| {
                 engine.commit(*gateway, entry, contents[at], |fate| {
                     notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
                 });
@@ -259,7 +260,7 @@ impl Engine {
     }
 
     /// Runs all that waited, and ends the block.
-    pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+    pub fn seal(&mut self, _terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
         self.fire_dead_men();
         self.expire_grants();
         self.run_phase(Phase::Prices, notify);

@@ -29,7 +29,7 @@ pub struct Job {
 
 impl From<Arc<Replay>> for Job {
     fn from(replay: Arc<Replay>) -> Self {
-        let Replay { steps, anchor, header } = Arc::unwrap_or_clone(replay);
+        let Replay { steps, anchor, header, .. } = Arc::unwrap_or_clone(replay);
         Self { steps: steps.into(), quiet: 0, urgent: false, anchor, expected: Some(header) }
     }
 }
@@ -110,7 +110,7 @@ impl Runner {
     /// Ends the job that said [`Progress::SealDue`].
     pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
         let Job { anchor, expected, .. } = self.job.take().expect("a seal is due");
-        let block = self.engine.seal(notify);
+        let block = self.engine.seal(anchor.seal, notify);
         let header = block.header;
         if header.height != anchor.height {
             return Err(Halt::Unsafe(format!(
@@ -129,6 +129,6 @@ impl Runner {
             )));
         }
         self.anchor = anchor.clone();
-        Ok((block, Replay { steps: mem::take(&mut self.done), anchor, header }))
+        Ok((block, Replay { steps: mem::take(&mut self.done), anchor, header, dag: Default::default() }))
     }
 }

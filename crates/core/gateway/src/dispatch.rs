@@ -79,6 +79,7 @@ impl Dispatch {
             let insist = mem::take(&mut copy.insist);
             (copy.stage, copy.since_us) = (Stage::Sent(worker), now_us);
             copies.push(Submission {
+                age_us: 0,
                 ticket: ticket.0,
                 holder: copy.holder,
                 insist,

@@ -97,6 +97,8 @@ impl Leader {
         }
         if self.may_seal(now_us, view, &anchor) {
             anchor.height.0 += 1;
+            anchor.seal.trading = self.start == Start::Warm;
+            anchor.seal.outage_ms = (4 * timing.round_trip_us / 1_000).max(1_000) as u32;
             (self.sealed_us, self.inherited_late) = (now_us, false);
         }
         let overdue =

@@ -176,7 +176,7 @@ impl Primary {
                 );
             }
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
-            (NodeId::Executor(_), ToPrimary::Executed { index, height, header, snapshot }) => {
+            (NodeId::Executor(_), ToPrimary::Executed { index, height, header, snapshot, .. }) => {
                 self.feed.record(index, snapshot);
                 self.divergence.record(self.view.me, height, header)?;
             }

@@ -22,6 +22,7 @@ fn asked_beside_a_worker_that_pruned(pruned: u64) -> Vec<u64> {
         height: Default::default(),
         header: Default::default(),
         snapshot: 20,
+        disk_low: false,
     };
     for (from, message) in [
         (NodeId::Worker(me, Shard(1)), receipts),

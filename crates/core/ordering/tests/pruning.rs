@@ -56,7 +56,7 @@ fn pruned_after_ms(laggard: Option<(Standing, u64)>) -> u64 {
             primary.handle_message(now, from, vertex(now, standing, snapshot).into(), &mut out);
         }
         let (height, header) = Default::default();
-        let executed = ToPrimary::Executed { index: 1, height, header, snapshot: 1 };
+        let executed = ToPrimary::Executed { index: 1, height, header, snapshot: 1, disk_low: false };
         primary.handle_message(now, NodeId::Executor(ME), executed.into(), &mut out);
         primary.poll(now, &mut out).unwrap();
         disk.settle();

@@ -5,6 +5,7 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::machine::Now;
 use tidewater_types::marks::Marks;
 use tidewater_types::peer::{Decline, Submission};
+use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Class, GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
 
@@ -14,8 +15,8 @@ use crate::hedges::Hedges;
 use crate::seen::Seen;
 use crate::sweeps::Sweeps;
 
-/// An encoded [`Routed`] starts with its gateway, which is no part of the message.
-const GATEWAY_BYTES: usize = size_of::<GatewayId>();
+/// An encoded [`Routed`] starts with its gateway and its stamp, which are no part of the message.
+const ARRIVAL_BYTES: usize = size_of::<GatewayId>() + size_of::<Stamp>();
 
 pub struct Intake {
     pub admission: Admission,
@@ -62,8 +63,9 @@ impl Intake {
     ) -> Result<(), Decline> {
         let (now_us, entry) = (now.mono_us, &copy.entry);
         self.scratch.clear();
-        codec::append(&mut self.scratch, &(gateway, entry));
-        let print = self.seen.print(&self.scratch[GATEWAY_BYTES..]);
+        let stamp = Stamp::at(now.wall_ms.saturating_sub(u64::from(copy.age_us) / 1_000));
+        codec::append(&mut self.scratch, &(gateway, stamp, entry));
+        let print = self.seen.print(&self.scratch[ARRIVAL_BYTES..]);
         if !copy.insist && self.seen.contains(entry.key, print) {
             self.duplicates += 1;
             return Err(Decline::Duplicate);
@@ -90,7 +92,7 @@ impl Intake {
         let mut rest = &batch.body[..];
         while !rest.is_empty() {
             let Some((key, routed)) = Routed::split_off(&mut rest) else { return };
-            let print = self.seen.print(&routed[GATEWAY_BYTES..]);
+            let print = self.seen.print(&routed[ARRIVAL_BYTES..]);
             self.seen.insert(key, print);
             self.hedges.observe(now_us, print);
         }

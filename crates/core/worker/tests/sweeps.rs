@@ -88,7 +88,7 @@ fn cost(sender: SenderId, actions: &[Action]) -> [Option<u32>; 2] {
     let [mut author, mut leader] = [1, 0].map(ReplicaId).map(Rig::new);
     let copies = (0..).zip(actions).map(|(ticket, action)| {
         let entry = Entry { sender, key: Key::new(START_MS, ticket.into()), action: action.clone() };
-        Submission { ticket, holder: HolderId(sender.0), insist: false, entry }
+        Submission { ticket, holder: HolderId(sender.0), insist: false, age_us: 0, entry }
     });
     author.tell(NodeId::Gateway(GatewayId(0)), ToWorker::Submit { copies: copies.collect(), mark: None });
     let bytes = author.receipts(Some(&mut leader));

@@ -5,6 +5,7 @@ use std::io;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::stamp::Stamp;
 use crate::{Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
 
 /// Each worker writes three lanes, so that no cancel waits behind orders, and no quiet holder's behind
@@ -53,10 +54,11 @@ pub struct Tip {
     pub digest: u64,
 }
 
-/// An entry, and the gateway that waits for its outcome.
+/// An entry, with where and when it arrived. That gateway waits for its outcome.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Routed {
     pub gateway: GatewayId,
+    pub stamp: Stamp,
     pub entry: Entry,
 }
 

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::batch::{LaneId, LaneKind, Tip};
+use crate::seal::{Rules, Seal};
 use crate::{Digest, Height, Incarnation, Micros, REPLICAS, ReplicaId, Shard, UnixMillis};
 
 /// One replica's turn at writing anchors. The incarnation keeps a restarted leader from reusing a term.
@@ -86,6 +87,10 @@ pub struct Anchor {
     pub members: [Incarnation; REPLICAS],
     pub start: Start,
     pub cut: Cut,
+    /// The rules under which its batches run. They change only in an anchor that follows a seal.
+    pub rules: Rules,
+    /// The terms of the seal at `height`.
+    pub seal: Seal,
 }
 
 impl Anchor {
@@ -99,6 +104,8 @@ impl Anchor {
             members: Default::default(),
             start: Start::Cold,
             cut: Cut::empty(shards),
+            rules: Rules::CURRENT,
+            seal: Seal::default(),
         }
     }
 }

@@ -19,7 +19,10 @@ pub mod outcome;
 pub mod peer;
 pub mod query;
 pub mod quick;
+pub mod replay;
 pub mod retention;
+pub mod seal;
+pub mod stamp;
 pub mod units;
 pub mod venue;
 

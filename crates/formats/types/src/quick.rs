@@ -11,12 +11,13 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::action::SelfTrade;
 use crate::batch::Routed;
 use crate::block::{OrderRef, Removal};
+use crate::stamp::Stamp;
 use crate::{
     AccountId, Action, Effect, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size,
     TimeInForce,
 };
 
-const KEY_AT: usize = size_of::<GatewayId>() + size_of::<SenderId>();
+const KEY_AT: usize = size_of::<GatewayId>() + size_of::<Stamp>() + size_of::<SenderId>();
 const ORDER_BYTES: usize = 18;
 /// The first byte of a [`Record::Ran`](crate::block::Record::Ran).
 pub const RAN_TAG: u8 = 0;
@@ -59,8 +60,9 @@ impl Routed {
     fn decode_common<'a>(mut bytes: &'a [u8], entries: &mut Vec<Self>) -> Option<&'a [u8]> {
         let rest = &mut bytes;
         let gateway = GatewayId(u16::from_le_bytes(take(rest)?));
+        let stamp = Stamp(u16::from_le_bytes(take(rest)?));
         let (sender, key) = (SenderId(u32::from_le_bytes(take(rest)?)), Key(take(rest)?));
-        let mut push = |action| entries.push(Self { gateway, entry: Entry { sender, key, action } });
+        let mut push = |action| entries.push(Self { gateway, stamp, entry: Entry { sender, key, action } });
         match take(rest)? {
             [PLACE_TAG] => push(Action::Place(take_order(rest)?)),
             [CANCEL_TAG] => push(Action::Cancel { order: Key(take(rest)?) }),

@@ -24,7 +24,7 @@ fn encodings() -> [Vec<u8>; 4] {
     ]
     .map(|action| {
         let entry = Entry { sender: SenderId(7), key: Key::new(8, 9), action };
-        codec::encode(&Routed { gateway: GatewayId(10), entry })
+        codec::encode(&Routed { gateway: GatewayId(10), stamp: Default::default(), entry })
     })
 }
 

@@ -10,6 +10,7 @@ use tidewater_engine::Engine;
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Block;
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, MarketSpec};
 use tidewater_types::*;
 
@@ -126,7 +127,11 @@ impl Load {
     pub fn send(&mut self, sender: SenderId, action: Action) -> Key {
         self.keys += 1;
         let key = Key::new(self.now, self.keys);
-        self.unsent.push(Routed { gateway: GatewayId(0), entry: Entry { sender, key, action } });
+        self.unsent.push(Routed {
+            gateway: GatewayId(0),
+            stamp: Default::default(),
+            entry: Entry { sender, key, action },
+        });
         key
     }
 
@@ -239,7 +244,7 @@ impl Load {
         }
         self.engine.advance(self.now);
         let start = Instant::now();
-        let block = self.engine.seal(&mut notify);
+        let block = self.engine.seal(Seal::default(), &mut notify);
         let took = start.elapsed();
         self.timing.sealing += took;
         self.timing.longest_seal = self.timing.longest_seal.max(took);

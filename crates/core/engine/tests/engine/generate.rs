@@ -86,7 +86,7 @@ impl Traffic {
             key: Key::new(self.now, n),
             action: Action::Operate(operation.into()),
         });
-        entries.map(|entry| Routed { gateway: GatewayId(0), entry }).collect()
+        entries.map(|entry| Routed { gateway: GatewayId(0), stamp: Default::default(), entry }).collect()
     }
 
     pub fn batch(&mut self) -> Vec<Routed> {
@@ -110,7 +110,11 @@ impl Traffic {
                     entry
                 }
             };
-            batch.push(Routed { gateway: GatewayId(self.rng.random_range(0..3)), entry });
+            batch.push(Routed {
+                gateway: GatewayId(self.rng.random_range(0..3)),
+                stamp: Default::default(),
+                entry,
+            });
         }
         batch
     }

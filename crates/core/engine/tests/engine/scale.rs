@@ -7,6 +7,7 @@ use tidewater_engine::limits::*;
 use tidewater_types::action::Operation;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
@@ -49,7 +50,7 @@ fn a_crash_of_40000_accounts_takes_bounded_blocks_and_conserves_money() {
     for block in 0.. {
         assert!(block < 200, "liquidation has stalled");
         assert!(venue.seal().len() <= LIQUIDATION_STEPS_PER_BLOCK);
-        assert_eq!(twin.seal(&mut |_, _| {}).header, venue.engine.header());
+        assert_eq!(twin.seal(Seal::default(), &mut |_, _| {}).header, venue.engine.header());
         if open_interest(&venue, 0) == 0 {
             break;
         }
@@ -149,7 +150,7 @@ fn an_account_rests_a_bounded_number_of_orders_and_one_order_meets_a_bounded_num
         .map(|_| venue.send(maker, Action::Place(order(bids, Side::Buy, 1, 10_000))))
         .collect();
     let sweep = venue.send(taker, Action::Place(order(sells, Side::Sell, 10_000, 10_000)));
-    venue.engine.seal(&mut |_, _| {});
+    venue.engine.seal(Seal::default(), &mut |_, _| {});
     assert_eq!(
         venue.effect(maker, keys[keys.len() - 2]),
         Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(1) }
@@ -218,7 +219,7 @@ fn rows_that_outlast_their_orders_are_bounded_and_dropping_them_changes_nothing(
         for market in (0..MAX_MARKETS as u16).map(MarketId) {
             venue.send(sender, Action::Place(Order { market, ..order(account, side, 1, 10_000) }));
         }
-        venue.engine.seal(&mut |_, _| {});
+        venue.engine.seal(Seal::default(), &mut |_, _| {});
     };
     // These end with a position and an order in each market, which must all stay.
     for (trader, side) in [(0, Side::Sell), (1, Side::Buy), (0, Side::Buy), (0, Side::Buy), (1, Side::Buy)] {

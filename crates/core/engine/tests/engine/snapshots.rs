@@ -1,6 +1,7 @@
 //! Snapshots, and keys that leave memory.
 
 use tidewater_engine::Engine;
+use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::generate::Traffic;
@@ -18,7 +19,7 @@ fn busy() -> (Engine, Traffic) {
 fn play(engine: &mut Engine, traffic: &mut Traffic, blocks: usize) {
     for _ in 0..blocks {
         engine.apply(&traffic.batch(), &mut |_, _| {});
-        engine.seal(&mut |_, _| {});
+        engine.seal(Seal::default(), &mut |_, _| {});
     }
 }
 

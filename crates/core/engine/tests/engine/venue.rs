@@ -5,6 +5,7 @@ use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Record;
 use tidewater_types::query::{Answer, Audit, Query};
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, MarketSpec};
 use tidewater_types::*;
 
@@ -117,7 +118,8 @@ impl Venue {
 
     pub fn commit(&mut self, entry: Entry) -> Key {
         let key = entry.key;
-        self.engine.apply(&[Routed { gateway: GatewayId(0), entry }], &mut |_, _| {});
+        self.engine
+            .apply(&[Routed { gateway: GatewayId(0), stamp: Default::default(), entry }], &mut |_, _| {});
         key
     }
 
@@ -156,7 +158,7 @@ impl Venue {
     }
 
     pub fn seal(&mut self) -> Vec<Record> {
-        self.engine.seal(&mut |_, _| {}).records().map(Result::unwrap).collect()
+        self.engine.seal(Seal::default(), &mut |_, _| {}).records().map(Result::unwrap).collect()
     }
 
     pub fn effect(&self, sender: SenderId, key: Key) -> Effect {

@@ -143,7 +143,10 @@ impl ReplicaFeed {
         // The leader paces heavy cancels by how long anchors wait here, so each one is reported.
         if self.reported.replace((index, snapshot)) != Some((index, snapshot)) {
             let header = runner.header().digest();
-            out.send(self.primary(), ToPrimary::Executed { index, height, header, snapshot });
+            out.send(
+                self.primary(),
+                ToPrimary::Executed { index, height, header, snapshot, disk_low: false },
+            );
         }
     }
 }

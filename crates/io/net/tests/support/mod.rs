@@ -25,7 +25,8 @@ impl Venue {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::new(dir.path());
         let hosts =
-            HostList::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/hosts.toml").as_ref()).unwrap();
+            HostList::load(concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy/hosts.toml").as_ref())
+                .unwrap();
         let mut ports = 7000..;
         let mut file = ClusterFile { emulate, ..hosts.plan(&folder, |_| Ok(ports.next().unwrap())).unwrap() };
         let authority = Authority::open(&folder).unwrap();

@@ -133,7 +133,7 @@ impl Reference {
 
     pub fn apply(&mut self, batch: &[Routed]) -> Notices {
         let mut notices = Vec::new();
-        for routed @ Routed { gateway, entry } in batch {
+        for routed @ Routed { gateway, entry, .. } in batch {
             let name @ OrderRef { sender, key } = name(entry);
             match self.fate(name) {
                 Fate::NeverRan | Fate::TooOld => self.exchange.records.push(Record::Expired { sender, key }),
@@ -178,7 +178,7 @@ impl Reference {
             }
             let due: Vec<_> =
                 self.exchange.queue.extract_if(.., |routed| step(&routed.entry.action) == now).collect();
-            for Routed { gateway, entry } in &due {
+            for Routed { gateway, entry, .. } in &due {
                 self.run(entry);
                 notices.push(self.notice(*gateway, name(entry)));
             }
@@ -237,7 +237,7 @@ impl Reference {
 
     fn confirm_held(&mut self) -> Notices {
         let mut notices = Vec::new();
-        for (routed @ Routed { gateway, entry }, effect) in &std::mem::take(&mut self.exchange.held) {
+        for (routed @ Routed { gateway, entry, .. }, effect) in &std::mem::take(&mut self.exchange.held) {
             if self.exchange.limit_price(&order_of(entry)).is_ok() {
                 self.conclude(entry, Some(order_of(entry).account), *effect);
                 notices.push(self.notice(*gateway, name(entry)));

@@ -1,0 +1,95 @@
+//! What an executor or a follower is sent.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::batch::{Batch, LaneId};
+use crate::dag::Anchor;
+use crate::query::Query;
+use crate::replay::Replay;
+use crate::venue::Identity;
+use crate::{Height, Key, PublicKey, SenderId};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToExecutor {
+    /// From its primary: the next committed anchors, in order and without gaps. `newest` is the index
+    /// of the newest committed anchor, and `active` says that the primary has caught up.
+    Committed {
+        anchors: Vec<Arc<Anchor>>,
+        newest: u64,
+        active: bool,
+    },
+    /// From its primary: it keeps no anchors up to `base`, so fetch a snapshot that covers them.
+    NeedSnapshot {
+        base: u64,
+    },
+    /// From its primary: a restart could not replay from the stored snapshot, so store one past `base`.
+    StoreSnapshot {
+        base: u64,
+    },
+    /// From a worker: batches as they arrive, committed or not.
+    Batches(Vec<Batch>),
+    /// As [`super::ToWorker::Fetched`].
+    Fetched {
+        lane: LaneId,
+        batches: Vec<Batch>,
+    },
+    /// From a gateway: start or stop sending it [`super::ToGateway::Executed`] with notices. Every gateway
+    /// with a link gets [`super::ToGateway::Heartbeat`].
+    Attach(bool),
+    /// From a gateway that is attached elsewhere: start or stop sending it the notices of the cancel
+    /// lanes as well. The first to arrive answers the client, so one slow executor delays no quiet cancel.
+    Shadow(bool),
+    Identify(Vec<PublicKey>),
+    /// Answered with [`super::ToGateway::Fates`].
+    LookUp(Vec<(SenderId, Key)>),
+    Query {
+        id: u64,
+        asker: Identity,
+        query: Query,
+    },
+    /// Send every whole block from this height on, or stop.
+    StreamBlocks(Option<Height>),
+    /// The reader of a stream of blocks or replays is done with all up to this height, so more can come.
+    BlocksTaken(Height),
+    /// From a follower: send a [`ToExecutor::Replay`] for every block from this height on, or stop.
+    StreamReplays(Option<Height>),
+    /// To a follower. `newest` is the sender's own height, unless it is catching up itself.
+    Replay {
+        replay: Arc<Replay>,
+        newest: Option<Height>,
+    },
+    /// To a follower: the sender no longer keeps the replay that comes next.
+    ReplaysEnded,
+    /// From an executor or a follower that needs a snapshot taken at this anchor or later.
+    NeedState {
+        covering: u64,
+    },
+    StateOffer(StateOffer),
+    /// Asks for one chunk of the offered snapshot.
+    ReadState {
+        index: u64,
+        offset: u64,
+    },
+    /// Empty if the sender no longer has that snapshot.
+    StateChunk {
+        index: u64,
+        offset: u64,
+        bytes: Bytes,
+    },
+}
+
+/// The answer to [`ToExecutor::NeedState`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum StateOffer {
+    /// The snapshot taken at the anchor with this index.
+    Ready {
+        index: u64,
+        length: u64,
+    },
+    /// One is being written. Ask again.
+    Soon,
+    Nothing,
+}

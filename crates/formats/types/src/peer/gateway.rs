@@ -1,0 +1,79 @@
+//! What a gateway is sent.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::block::{Block, BlockHeader};
+use crate::query::{Answer, QueryError};
+use crate::venue::Identity;
+use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToGateway {
+    /// From a worker: copies that entered no batch.
+    Declined(Vec<(u64, Decline)>),
+    /// From a worker, every ten paces and on a change, to each gateway with a link. It is healthy while its lanes keep up.
+    Health {
+        healthy: bool,
+    },
+    Share {
+        id: u64,
+        rates_per_s: [u32; 4],
+    },
+    /// From an executor, after running committed anchors: the fate of each entry that came through
+    /// this gateway, and the block that they sealed, if any.
+    Executed {
+        time: UnixMillis,
+        notices: Vec<Notice>,
+        sealed: Option<BlockHeader>,
+    },
+    /// From an executor, every five paces. It is serving once it has caught up.
+    Heartbeat {
+        serving: bool,
+        height: Height,
+        time: UnixMillis,
+    },
+    /// Whose keys these were, as of a block that was sealed at `time`.
+    Identified {
+        time: UnixMillis,
+        keys: Vec<(PublicKey, Option<Identity>)>,
+    },
+    Fates(Vec<Notice>),
+    Answer {
+        id: u64,
+        answer: Answer,
+    },
+    Block(Block),
+    BlocksEnded {
+        next: Height,
+        reason: QueryError,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Decline {
+    Throttled(Class, Throttle),
+    /// A batch already holds this key with this content. Look it up.
+    Duplicate,
+    /// This worker cannot get batches committed. Try another.
+    Unavailable,
+}
+
+/// The terms of a refusal by admission.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Throttle {
+    /// The holder's current share of the class.
+    pub rate_per_s: u32,
+    pub retry_after_ms: u32,
+    /// For this long, the gateway may refuse the sender's new keys in the class without asking.
+    pub ban_us: u16,
+    /// The worker is full. The gateway should itself hold the sender to a little over this rate, for a while.
+    pub rationed: bool,
+}
+
+/// The fate of one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Notice {
+    pub sender: SenderId,
+    pub key: Key,
+    pub fate: Fate,
+}

@@ -1,0 +1,64 @@
+//! What a primary is sent.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::batch::{Batch, LaneId, Tip};
+use crate::dag::{Anchor, Vertex};
+use crate::{Digest, Height, Incarnation};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToPrimary {
+    Vertex(Box<Vertex>),
+    /// From a primary that lacks the anchors after this index.
+    NeedAnchors {
+        after: u64,
+    },
+    /// A run of the sender's chain, from the index asked for or from `base`, the oldest that it keeps.
+    Anchors {
+        term: crate::dag::Term,
+        base: u64,
+        committed: u64,
+        anchors: Vec<Arc<Anchor>>,
+    },
+    /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them. A tip of
+    /// 0 says that the worker has let go of the lane. `opened` says that it has had lanes of its own.
+    /// It has dropped the batches of the anchors up to `pruned`. It is `starved` if an uncommitted anchor
+    /// names a batch that it has failed to get.
+    Receipts {
+        incarnation: Incarnation,
+        opened: bool,
+        pruned: u64,
+        starved: bool,
+        lanes: Vec<Receipt>,
+    },
+    /// From a worker: small batches of cancel lanes that have entered its log, and are not synced yet.
+    Arrived(Vec<Batch>),
+    /// From a worker, to pass on to the replica's other workers.
+    Demand(Bytes),
+    /// From the executor: send [`ToExecutor::Committed`] for every anchor after this index.
+    Follow {
+        after: u64,
+    },
+    /// From the executor, as it runs anchors and after each stored snapshot.
+    Executed {
+        index: u64,
+        height: Height,
+        header: Digest,
+        snapshot: u64,
+        /// The replica's disk is nearly full.
+        disk_low: bool,
+    },
+}
+
+/// A worker has synced all of `lane` up to `tip`, whose batch has this `mark`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Receipt {
+    pub lane: LaneId,
+    pub tip: Tip,
+    pub mark: Option<Height>,
+    /// The size of the batches that this receipt adds to the last, with a large cancel-all counted by its orders.
+    pub bytes: u32,
+}

@@ -1,0 +1,98 @@
+//! What a worker is sent.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
+
+use crate::batch::{Batch, LaneId, Tip};
+use crate::venue::Policy;
+use crate::{AccountId, Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ToWorker {
+    /// From a gateway. `mark` says: all that reached me before I published this block has now been
+    /// sent. `None` says that the gateway has moved to another worker.
+    Submit { copies: Vec<Submission>, mark: Option<Height> },
+    /// From a gateway: the copies that it refused itself, under [`Throttle::ban_us`].
+    Shed(Vec<Shed>),
+    /// From a gateway.
+    AskShare { id: u64, holder: HolderId },
+    /// From the batch's author, as it is made.
+    Batch { batch: Batch },
+    /// From its primary: a batch that an earlier [`ToPrimary::Arrived`] held, and that a crash may have lost.
+    Returned(Batch),
+    /// From the same shard on another replica: what its holders were admitted and refused.
+    Usage(Bytes),
+    /// From a worker or an executor: send the batches of `lane` in `from..=to`.
+    Fetch { lane: LaneId, from: u64, to: u64 },
+    /// The start of what a `Fetch` asked for, up to a size limit. Empty if the sender lacks `from`.
+    Fetched { lane: LaneId, batches: Vec<Batch> },
+    /// From an executor: start or stop sending [`ToExecutor::Batches`] for all that arrives from now on.
+    Stream(bool),
+    /// From its executor, when the link comes up and at each change.
+    Policy(Policy),
+    /// From its primary, every few milliseconds.
+    Progress(Box<Progress>),
+    /// From its primary: another shard's [`ToPrimary::Demand`].
+    Demand(Shard, Bytes),
+    /// From its executor, about ten times a second while there are any.
+    Hoards(Vec<Hoard>),
+}
+
+/// Many resting orders that one cancel-all by `sender` could remove: its own, or those on an account that it owns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Hoard {
+    pub sender: SenderId,
+    pub account: Option<AccountId>,
+    pub orders: u32,
+}
+
+/// One copy on its way to admission. A worker answers it only if it does not enter a batch.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Submission {
+    /// The gateway's name for this copy.
+    pub ticket: u64,
+    pub holder: HolderId,
+    /// Skip the duplicate filter: the copy that the worker saw before has not been committed in time.
+    pub insist: bool,
+    /// How long ago the copy reached the gateway. The worker takes it off its own time to make the stamp.
+    pub age_us: u32,
+    pub entry: Entry,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Shed {
+    pub holder: HolderId,
+    pub sender: SenderId,
+    pub class: Class,
+    pub copies: u32,
+}
+
+/// What a primary tells a worker about its shard.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Progress {
+    /// The indexes of the oldest anchor that the primary keeps, and of the newest committed one.
+    pub base: u64,
+    pub committed: u64,
+    pub time: UnixMillis,
+    /// How long ago an anchor last committed.
+    pub idle_us: Micros,
+    /// How far execution trails commits on most replicas.
+    pub backlog_us: Micros,
+    /// The replica has caught up.
+    pub active: bool,
+    pub lanes: Vec<LaneProgress>,
+}
+
+/// A lane that the primary's chain names. Any other lane of the same worker is over, or not yet open.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct LaneProgress {
+    pub lane: LaneId,
+    /// Snapshots on a quorum cover the lane up to here, so these batches can go.
+    pub floor: Tip,
+    /// `None` until the anchor that opens the lane is committed.
+    pub committed: Option<u64>,
+    /// The furthest that any anchor names.
+    pub named: u64,
+    /// Each replica's newest receipt.
+    pub held: [u64; REPLICAS],
+}

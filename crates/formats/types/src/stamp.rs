@@ -1,0 +1,40 @@
+//! When a message reached its gateway, by the venue's clock.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::UnixMillis;
+
+/// Messages that arrive within one tick count as simultaneous.
+pub const TICK_MS: u64 = 2;
+
+/// The low 16 bits of the number of a tick. They repeat after 131 s, long after any key's deadline.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stamp(pub u16);
+
+impl Stamp {
+    pub fn at(time: UnixMillis) -> Self {
+        Self((time / TICK_MS) as u16)
+    }
+
+    /// The start of the tick with this stamp that is nearest to `near`.
+    #[inline]
+    pub fn time(self, near: UnixMillis) -> UnixMillis {
+        let ahead = self.0.wrapping_sub(Self::at(near).0) as i16;
+        (near / TICK_MS).saturating_add_signed(ahead.into()) * TICK_MS
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stamp_is_read_back_on_either_side_of_a_wrap() {
+        let wrap = 1_000 * 65_536 * TICK_MS;
+        for time in [wrap - 4, wrap, wrap + 6] {
+            for near in [wrap - 30_000, wrap - 1, wrap, wrap + 30_001] {
+                assert_eq!(Stamp::at(time + 1).time(near), time);
+            }
+        }
+    }
+}
