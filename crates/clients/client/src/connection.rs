@@ -90,9 +90,12 @@ impl State {
 
 impl Connection {
     pub fn new(login_message: Vec<u8>) -> Arc<Self> {
+        // It goes out with the first request.
+        let mut state = State::default();
+        append_frame(&mut state.frames, &Request::Extend);
         Arc::new(Self {
             login_message,
-            state: Mutex::default(),
+            state: Mutex::new(state),
             unsent: Notify::new(),
             unavailable: Notify::new(),
         })

@@ -269,12 +269,7 @@ impl Copies {
         if let Verdict::Outcome { duplicate: false, .. } = verdict {
             self.tally.time(copy.entry.action.class(), cx.now.mono_us.saturating_sub(copy.arrived_us));
         }
-        if let Some(session) = cx.sessions.get(copy.connection) {
-            session.pending -= 1;
-            cx.sessions
-                .replies
-                .push((copy.connection, Reply::Copy { id: copy.id, arrived: copy.arrived, verdict }));
-        }
+        cx.sessions.settle(copy.connection, Reply::Copy { id: copy.id, arrived: copy.arrived, verdict });
     }
 
     pub fn block_published(&mut self) {

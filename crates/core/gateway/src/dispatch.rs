@@ -79,7 +79,7 @@ impl Dispatch {
             let insist = mem::take(&mut copy.insist);
             (copy.stage, copy.since_us) = (Stage::Sent(worker), now_us);
             copies.push(Submission {
-                age_us: 0,
+                age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
                 ticket: ticket.0,
                 holder: copy.holder,
                 insist,

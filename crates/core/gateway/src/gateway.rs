@@ -177,6 +177,7 @@ impl Gateway {
                 let (time, height) = (self.time(now), self.venue.published());
                 self.sessions.reply(connection, Reply::Pong { id, time, height });
             }
+            Request::Extend => session.extended = true,
         }
     }
 

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 
 use tidewater_types::client::Reply;
 use tidewater_types::venue::Identity;
-use tidewater_types::{HolderId, Micros, SenderId};
+use tidewater_types::{HolderId, Micros, SenderId, base};
 
 use crate::Map;
 use crate::limits::{
@@ -33,8 +33,17 @@ pub struct Session {
     opened_us: Micros,
     /// The client has much left to read, so it is sent only what it must have.
     pub congested: bool,
+    /// The client reads more than the base protocol.
+    pub extended: bool,
     pub heard_us: Micros,
     check_at_us: Micros,
+}
+
+impl Session {
+    #[inline]
+    fn readable(&self, reply: Reply) -> Option<Reply> {
+        if self.extended { Some(reply) } else { base::reply(reply) }
+    }
 }
 
 #[derive(Default)]
@@ -65,6 +74,7 @@ impl Sessions {
             holder: None,
             opened_us: now_us,
             congested: false,
+            extended: false,
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
         };
@@ -154,9 +164,17 @@ impl Sessions {
 
     /// Does nothing if the connection has closed.
     pub fn reply(&mut self, connection: ConnectionId, reply: Reply) {
-        if self.open.contains_key(&connection) {
+        if let Some(reply) = self.open.get(&connection).and_then(|session| session.readable(reply)) {
             self.replies.push((connection, reply));
         }
+    }
+
+    /// Gives one of a connection's waiting copies its final verdict.
+    #[inline]
+    pub fn settle(&mut self, connection: ConnectionId, reply: Reply) {
+        let Some(session) = self.open.get_mut(&connection) else { return };
+        session.pending -= 1;
+        self.replies.extend(session.readable(reply).map(|reply| (connection, reply)));
     }
 
     pub fn dismiss_silent(&mut self, now_us: Micros) {

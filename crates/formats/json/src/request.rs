@@ -46,6 +46,8 @@ pub enum Request {
     Ping {
         id: u32,
     },
+    /// Asks for the kinds of reply that the base protocol lacks. It has no reply.
+    Extend,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -130,6 +132,7 @@ impl Request {
             },
             Self::Unsubscribe { id } => R::Unsubscribe { id },
             Self::Ping { id } => R::Ping { id },
+            Self::Extend => R::Extend,
         };
         match borsh::object_length(&request) {
             Ok(..=MAX_REQUEST_BYTES) => Ok(request),
@@ -156,6 +159,7 @@ impl Request {
             }
             R::Unsubscribe { id } => Self::Unsubscribe { id },
             R::Ping { id } => Self::Ping { id },
+            R::Extend => Self::Extend,
         })
     }
 }

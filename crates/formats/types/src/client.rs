@@ -101,6 +101,8 @@ pub enum Request {
     Ping {
         id: u32,
     },
+    /// Says that the client can read the variants that the [base protocol](crate::base) lacks. It has no reply.
+    Extend,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -58,6 +58,7 @@ impl Session {
     /// The caller has checked that its client holds the secret of `public_key`.
     pub async fn open(bridge: &Bridge, public_key: PublicKey) -> Result<Self, Problem> {
         let (requests, mut replies) = bridge.connect();
+        requests.send(Request::Extend).await.map_err(|_| unavailable())?;
         requests.vouch(public_key).await.map_err(|_| unavailable())?;
         match final_reply(&mut replies).await {
             Some(Reply::LoggedIn { identity, .. }) => {

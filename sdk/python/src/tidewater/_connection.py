@@ -40,6 +40,7 @@ class Connection:
         self._has_unsent = asyncio.Event()
         self._calls: dict[int | str, tuple[asyncio.Future[wire.Reply | None], float]] = {}
         self._feeds: dict[int, Feed] = {}
+        self._send({"type": "extend"})
 
     def call(self, request: Request, until_s: float = math.inf) -> asyncio.Future[wire.Reply | None]:
         """Sends a request that has one final reply, and gives up soon after the loop time `until_s`."""

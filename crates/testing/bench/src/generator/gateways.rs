@@ -169,6 +169,7 @@ impl Gateways {
                         self.saw(id, height);
                         let shown = link.stream.peer_certificate().context("it showed no certificate")?;
                         let message = login_message(&challenge, CertificateHash::of(shown));
+                        link.send(&Request::Extend);
                         for key in &route.keys {
                             link.send(&login(key, &message));
                         }
