@@ -7,6 +7,7 @@ mod cli;
 mod failover;
 mod http;
 mod python;
+mod released;
 mod support;
 mod websocket;
 

@@ -1,0 +1,29 @@
+//! A host list of release 0.1.0, and the cluster file that its `init` made of it, still work unedited.
+
+use std::path::{Path, PathBuf};
+
+use tidewater_config::{ClusterFile, Folder, HostList};
+
+fn released(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/released").join(name)
+}
+
+/// Data folders are marked with the venue's id, so a released one opens only if the id stays.
+#[test]
+fn the_cluster_file_names_the_same_venue() {
+    let cluster = ClusterFile::load(&released("cluster.toml")).unwrap();
+    assert_eq!(format!("{:.16}", cluster.venue_id()), "a5b24b52370b3ce4");
+    assert_eq!(cluster.history.snapshot_every_ms, 10_000);
+}
+
+#[test]
+fn the_host_list_puts_every_node_where_it_was() {
+    let (folder, before) =
+        (tempfile::tempdir().unwrap(), ClusterFile::load(&released("cluster.toml")).unwrap());
+    let today =
+        HostList::load(&released("hosts.toml")).unwrap().provision(&Folder::new(folder.path())).unwrap();
+    assert_eq!(
+        (today.replicas, today.gateways, today.followers),
+        (before.replicas, before.gateways, before.followers)
+    );
+}
