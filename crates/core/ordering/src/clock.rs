@@ -1,6 +1,7 @@
 //! What the venue's clock should read. It never goes back, so a leap ahead cannot be undone: it leaps
 //! only on the word of four replicas, and otherwise runs on by this replica's monotonic clock.
 
+use tidewater_types::planted::Bug;
 use tidewater_types::{Micros, QUORUM, UnixMillis};
 
 /// Clocks this close agree. A key may be as far in the future.
@@ -19,7 +20,8 @@ impl Clock {
     pub fn read(&mut self, now_us: Micros, mut clocks: Vec<UnixMillis>, reached: UnixMillis) -> UnixMillis {
         clocks.sort_unstable();
         // With three wrong at most, the true time lies between these. With all seven in reach, both are the median.
-        let earliest = clocks.iter().rev().nth(QUORUM - 1).copied().unwrap_or(0);
+        let wrong = if Bug::TrustTheClocksInReach.is_planted() { clocks.len() / 2 } else { QUORUM - 1 };
+        let earliest = clocks.iter().rev().nth(wrong).copied().unwrap_or(0);
         let latest = clocks.get(QUORUM - 1).copied().unwrap_or(UnixMillis::MAX);
         let running = self.set.0 + (now_us - self.set.1) / 1_000;
         let corrected = running.max(reached).min(latest).max(earliest);

@@ -4,6 +4,7 @@
 //! checker can run them at a small size. The comments speak of seven.
 
 use tidewater_types::dag::{AnchorId, Standing, Start, Term};
+use tidewater_types::planted::Bug;
 use tidewater_types::{Incarnation, QUORUM};
 
 /// The part of a vertex that is counted. All of it was on the author's disk before it was sent.
@@ -22,10 +23,10 @@ pub fn commits(ballots: &[Option<Ballot>], members: &[Incarnation], anchor: Anch
         .filter(|ballot| ballot.term == anchor.term && ballot.vote.term == anchor.term)
         .filter(|ballot| ballot.vote.index >= anchor.index);
     let (any, majority) = (voters.clone().count(), ballots.len() / 2 + 1);
-    count(voters, Standing::Active) >= majority
+    count(voters, Standing::Active) + usize::from(Bug::CommitWithThree.is_planted()) >= majority
         || match start {
             Start::Warm => false,
-            Start::Cold => any + 1 >= ballots.len(),
+            Start::Cold => any + most_absent() >= ballots.len(),
             Start::Forced => any >= majority,
         }
 }
@@ -46,10 +47,11 @@ pub struct Candidate {
 /// rule. `members` are those named by the newest anchor of that chain.
 pub fn elects(promises: &[Option<Ballot>], members: &[Incarnation], candidate: Candidate) -> Option<Start> {
     let majority = promises.len() / 2 + 1;
-    let behind = |ballot: &&Ballot| ballot.vote <= candidate.vote;
+    let behind = |ballot: &&Ballot| ballot.vote <= candidate.vote || Bug::ElectAStaleChain.is_planted();
     // The promise of an incarnation that has been replaced does not count: its successor may have
     // voted since, knowing nothing of it.
-    if count(of_members(promises, members).filter(behind), Standing::Active) >= majority {
+    let active = count(of_members(promises, members).filter(behind), Standing::Active);
+    if active + usize::from(Bug::ElectWithThree.is_planted()) >= majority {
         return Some(Start::Warm);
     }
     let supporters = promises.iter().flatten().filter(behind);
@@ -59,13 +61,21 @@ pub fn elects(promises: &[Option<Ballot>], members: &[Incarnation], candidate: C
     let covered = absent + count(supporters.clone(), Standing::Blank) < majority;
     // While four run, three disks may be old without knowing it, and a seventh that is only cut off may
     // hold the one good copy. So six will do only if the seventh could not make four that are running.
-    let stopped = absent + count(supporters, Standing::Active) < majority;
-    let six_will_do = absent == 1 && covered && stopped && candidate.settle_for_six;
+    let stopped =
+        absent + count(supporters, Standing::Active) < majority || Bug::PresumeTheSeventhDead.is_planted();
+    let is_safe = covered && stopped || Bug::ColdStartWithFour.is_planted();
+    let six_will_do = (1..=most_absent()).contains(&absent) && is_safe && candidate.settle_for_six;
     if six_will_do || (absent == 0 && (covered || candidate.unborn)) {
         return Some(Start::Cold);
     }
     // The operator can vouch for replicas that are gone, but the best chain in reach must still win.
     (candidate.forced && any >= majority && any == promises.iter().flatten().count()).then_some(Start::Forced)
+}
+
+/// How many replicas a cold start may do without.
+fn most_absent() -> usize {
+    1 + usize::from(Bug::ColdStartWithFive.is_planted())
+        + 2 * usize::from(Bug::ColdStartWithFour.is_planted())
 }
 
 fn of_members<'a>(

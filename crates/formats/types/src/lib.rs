@@ -18,12 +18,14 @@ pub mod machine;
 pub mod marks;
 pub mod outcome;
 pub mod peer;
+pub mod planted;
 pub mod query;
 pub mod quick;
 pub mod replay;
 pub mod retention;
 pub mod seal;
 pub mod stamp;
+pub mod timers;
 pub mod units;
 pub mod venue;
 

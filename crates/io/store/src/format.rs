@@ -8,6 +8,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
 use tidewater_types::disk::SECTOR_BYTES;
+use tidewater_types::planted::Bug;
 
 /// Also raised with each change to what primaries and workers put in records, such as an action's encoding.
 pub const VERSION: u32 = 3;
@@ -47,7 +48,8 @@ pub fn parse_record(bytes: &[u8], segment: u64, offset: u64) -> Option<&[u8]> {
     let (length, rest) = bytes.split_first_chunk()?;
     let (crc, rest) = rest.split_first_chunk()?;
     let content = rest.get(..u32::from_le_bytes(*length) as usize)?;
-    (!content.is_empty() && checksum(segment, offset, content) == u32::from_le_bytes(*crc)).then_some(content)
+    let is_whole = checksum(segment, offset, content) == u32::from_le_bytes(*crc);
+    (!content.is_empty() && (is_whole || offset > 0 && Bug::IgnoreChecksums.is_planted())).then_some(content)
 }
 
 pub fn pad(buffer: &mut Vec<u8>) {

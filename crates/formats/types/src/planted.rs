@@ -1,0 +1,76 @@
+//! Protocol bugs that a test can switch on, to show that the simulator catches each of them.
+//!
+//! The switches exist only in builds with debug assertions. In any other, [`Bug::is_planted`] is a constant.
+
+use std::cell::Cell;
+
+macro_rules! bugs {
+    ($($(#[$doc:meta])* $name:ident,)*) => {
+        #[derive(Clone, Copy, Debug, PartialEq, Eq)]
+        pub enum Bug {
+            $($(#[$doc])* $name,)*
+        }
+
+        impl Bug {
+            pub const ALL: &[Self] = &[$(Self::$name),*];
+        }
+    };
+}
+
+bugs! {
+    /// Five replicas start the venue, though two of them may have old disks.
+    ColdStartWithFive,
+    /// Any four replicas start the venue, caught up or not.
+    ColdStartWithFour,
+    /// Three votes commit an anchor.
+    CommitWithThree,
+    /// A candidate counts promises from replicas whose chains are ahead of its own.
+    ElectAStaleChain,
+    /// Three promises elect a leader.
+    ElectWithThree,
+    /// The log returns records without checking them.
+    IgnoreChecksums,
+    /// A primary keeps its votes for anchors whose batches are gone for good.
+    KeepStrandedVotes,
+    /// Six replicas start the venue, though the seventh may be running with the only good disk.
+    PresumeTheSeventhDead,
+    /// Anchors and batches are let go once they are executed, whatever snapshots exist.
+    PruneWithoutSnapshots,
+    /// A worker gives a receipt for a batch before its sync has completed.
+    ReceiptBeforeSync,
+    /// A gateway that loses touch refuses a copy that it has already passed on.
+    RefuseWhatIsInDoubt,
+    /// A restarted replica counts as caught up once it has the anchors, before it has their batches or state.
+    RejoinWithoutBatches,
+    /// The leader seals blocks without waiting for the gateways' watermarks.
+    SealWithoutMarks,
+    /// A primary votes without an anchor's batches once one other has voted for it.
+    SecondWithOne,
+    /// The venue's clock leaps to the median of the clocks in reach, however few they are.
+    TrustTheClocksInReach,
+    /// A restarted primary trusts a disk that looks whole, and votes at once as if it had never stopped.
+    VoteBeforeCatchUp,
+    /// A primary shows its promise and its vote before they are on its disk.
+    VoteBeforeSync,
+    /// A primary votes for an anchor without holding the batches that it names.
+    VoteWithoutBatches,
+    /// The leader works its cut out without one of the vertices that it links to.
+    IgnoreAnEdge,
+    /// Three receipts pass for a certificate.
+    CertifyWithThree,
+}
+
+thread_local!(static PLANTED: Cell<Option<Bug>> = const { Cell::new(None) });
+
+impl Bug {
+    /// Switches the bug on, for this thread alone.
+    #[cfg(debug_assertions)]
+    pub fn plant(self) {
+        PLANTED.set(Some(self));
+    }
+
+    #[inline]
+    pub fn is_planted(self) -> bool {
+        cfg!(debug_assertions) && PLANTED.get() == Some(self)
+    }
+}

@@ -1,0 +1,123 @@
+//! The venue's timers, in one table. None of them bears on safety.
+//!
+//! All follow from two inputs: the batch interval, and the longest round trip. Where the venue measures
+//! itself to be slower than its cluster file says, it makes the table again from the measured round trip.
+
+use crate::Micros;
+use crate::venue::Layout;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Timers {
+    /// The batch interval: the least time between two batches of a lane, or two anchors.
+    pub pace_us: Micros,
+    /// The longest round trip between regions.
+    pub round_trip_us: Micros,
+
+    /// The most time between two vertices of the leader.
+    pub heartbeat_us: Micros,
+    /// The most time between two vertices of any other primary.
+    pub idle_heartbeat_us: Micros,
+    /// A silent leader is suspected after a time between these two, going by its recent stalls.
+    pub least_suspicion_us: Micros,
+    pub most_suspicion_us: Micros,
+    /// The lanes of a replica or a worker that has been silent this long are absent: no seal waits for them.
+    pub absence_us: Micros,
+    /// A replica that is silent this long is taken for dead, and so is a leader whose anchors do not commit.
+    pub silence_us: Micros,
+    /// By then a worker has heard of a change in the chain, and answered.
+    pub report_us: Micros,
+    /// How long a cold start by six replicas waits for the seventh.
+    pub seventh_us: Micros,
+    /// How long batches are kept for a replica that lacks them: it may ask three failed workers first.
+    pub pruning_grace_us: Micros,
+
+    /// How long the seal waits for a worker whose watermark trails the others'.
+    pub lane_patience_us: Micros,
+    /// How long a worker's watermark waits for a gateway that trails the others.
+    pub gateway_patience_us: Micros,
+    /// A gateway that has sent nothing for this long is taken to have had nothing to send until then.
+    pub quiet_gateway_us: Micros,
+    /// A batch that has waited this long while others commit is lagging.
+    pub lagging_us: Micros,
+
+    /// About half the time that a watermark takes to come round. Each block waits on the one two before it,
+    /// so anything shorter makes short and long blocks alternate, and takes wait for the long ones.
+    pub shortest_block_us: Micros,
+    /// A block with nothing in it lasts this long.
+    pub idle_block_us: Micros,
+    /// A block is sealed after this long, whatever the watermarks say.
+    pub longest_block_us: Micros,
+}
+
+impl Timers {
+    pub fn of(layout: &Layout) -> Self {
+        Self::new(layout.pace_us, layout.longest_round_trip_us())
+    }
+
+    pub fn new(pace_us: Micros, round_trip_us: Micros) -> Self {
+        let heartbeat_us = (2 * pace_us).max(8_000);
+        let shortest_block_us = round_trip_us.max(2 * pace_us).max(10_000);
+        Self {
+            pace_us,
+            round_trip_us,
+            heartbeat_us,
+            idle_heartbeat_us: heartbeat_us + 16_000,
+            least_suspicion_us: heartbeat_us + 17_000,
+            most_suspicion_us: heartbeat_us + 32_000,
+            absence_us: heartbeat_us + 72_000,
+            silence_us: 100_000 + 2 * round_trip_us + 10 * pace_us,
+            report_us: heartbeat_us + 20_000,
+            seventh_us: 500_000 + 2 * round_trip_us,
+            pruning_grace_us: 200_000 + 8 * round_trip_us,
+            lane_patience_us: 90_000 + round_trip_us + 4 * pace_us,
+            gateway_patience_us: 70_000 + round_trip_us + 4 * pace_us,
+            quiet_gateway_us: 6_000 + 2 * pace_us,
+            lagging_us: 60_000 + 2 * round_trip_us + 10 * pace_us,
+            shortest_block_us,
+            idle_block_us: shortest_block_us.max(100_000),
+            longest_block_us: (3 * round_trip_us).max(4 * pace_us).max(200_000),
+        }
+    }
+
+    /// For this long after a seal, a leader may hand over. At a long pace no successor would be in time
+    /// for the next, but it must still be able to.
+    pub fn leaving_us(&self) -> Micros {
+        let handover_us = self.round_trip_us + 2 * self.heartbeat_us;
+        self.longest_block_us.saturating_sub(handover_us).max(2 * self.pace_us)
+    }
+
+    /// A longer gap between two blocks is an outage, after which the venue reopens for makers first.
+    pub fn outage_us(&self) -> Micros {
+        (4 * self.round_trip_us).max(1_000_000)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_timers_keep_their_order_at_every_pace_and_distance() {
+        for pace_us in (100..=50_000).step_by(100) {
+            for round_trip_us in [0, 2_000, 24_000, 66_000, 220_000, 3_000_000] {
+                let t = Timers::new(pace_us, round_trip_us);
+                for (rising, why) in [
+                    (
+                        &[t.heartbeat_us, t.least_suspicion_us, t.most_suspicion_us, t.absence_us][..],
+                        "a new leader takes over before the old one's lanes are given up",
+                    ),
+                    (&[t.idle_heartbeat_us, t.absence_us, t.silence_us], "an idle replica is never absent"),
+                    (
+                        &[t.quiet_gateway_us, t.gateway_patience_us, t.lane_patience_us],
+                        "one slow gateway does not cost its worker's other gateways their place",
+                    ),
+                    (&[t.shortest_block_us - 1, t.idle_block_us, t.longest_block_us], "blocks"),
+                    (&[t.longest_block_us, t.outage_us()], "a long block is no outage"),
+                    (&[t.pace_us, t.leaving_us()], "a leader has a turn in which it may leave"),
+                ] {
+                    assert!(rising.is_sorted_by(|a, b| a < b), "{why}: {t:?}");
+                }
+            }
+        }
+    }
+}
