@@ -2,12 +2,37 @@
 //! can lose power.
 
 use std::io::{self, Read, Write};
+use std::sync::Arc;
 
 /// Names a request. Requests to one disk complete in order, so tickets rise.
 pub type Ticket = u64;
 
 /// Writes a whole file, away from the machine's thread.
 pub type Producer = Box<dyn FnOnce(&mut dyn Write) -> io::Result<()> + Send>;
+
+/// Work that blocks or takes long, done away from the machine's thread.
+pub type Task = Box<dyn FnOnce() + Send>;
+
+/// Files that any thread may read. Every call blocks.
+pub trait Files: Send + Sync {
+    /// Each file's name and length, in order of name.
+    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+
+    /// Reads up to `length` bytes, fewer at the end of the file.
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+
+    /// Opens a file to read it from the start.
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        Ok(Box::new(io::Cursor::new(self.read(name, 0, usize::MAX)?)))
+    }
+}
+
+/// The size of the file system that holds a folder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Space {
+    pub free_bytes: u64,
+    pub total_bytes: u64,
+}
 
 /// The unit of [`Disk::write`]: offsets and lengths are multiples of it.
 pub const SECTOR_BYTES: usize = 4096;
@@ -25,21 +50,40 @@ pub trait Disk: Send {
 
     fn remove(&mut self, name: &str) -> Ticket;
 
+    /// Runs `task` in its turn among the other requests.
+    fn run(&mut self, task: Task) -> Ticket;
+
     /// The newest request that has completed, or 0. After an error nothing more ever completes.
     fn completed(&mut self) -> io::Result<Ticket>;
 
-    /// Each file's name and length, in order of name.
-    fn list(&self) -> io::Result<Vec<(String, u64)>>;
+    /// The folder, for other threads to read.
+    fn files(&self) -> Arc<dyn Files>;
 
-    /// Reads up to `length` bytes, fewer at the end of the file. It blocks.
-    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>>;
+    /// As [`Files::list`].
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        self.files().list()
+    }
 
-    /// Opens a file to read it from the start. It blocks.
-    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>>;
+    /// As [`Files::read`].
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        self.files().read(name, offset, length)
+    }
+
+    /// As [`Files::open`].
+    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
+        self.files().open(name)
+    }
+
+    fn space(&self) -> io::Result<Space>;
 
     /// How long to make the files of a log.
     fn segment_bytes(&self) -> u64;
 
     /// A second queue on the same folder, for slow work that must not hold up this one.
     fn second_queue(&self) -> Box<dyn Disk>;
+
+    /// Another queue on the same folder, whose thread gives way to those that trade.
+    fn background_queue(&self) -> Box<dyn Disk> {
+        self.second_queue()
+    }
 }

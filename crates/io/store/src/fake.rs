@@ -1,14 +1,15 @@
 //! A folder in memory whose requests complete when the test says so, and that can lose power.
 
 use std::collections::{BTreeMap, VecDeque};
-use std::io::{self, Cursor, Read};
+use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_types::disk::{Disk, Producer, Ticket};
+use tidewater_types::disk::{Disk, Files, Producer, Space, Task, Ticket};
 
 const SEGMENT_BYTES: u64 = 64 << 10;
+const TOTAL_BYTES: u64 = 1 << 40;
 /// A torn write keeps any subset of its pieces of this size.
 const TEAR_BYTES: usize = 512;
 
@@ -16,6 +17,7 @@ enum Request {
     Write { offset: usize, bytes: Vec<u8> },
     Put(Producer),
     Remove,
+    Run(Task),
 }
 
 #[derive(Default)]
@@ -29,6 +31,7 @@ struct Folder {
     files: BTreeMap<String, Vec<u8>>,
     queues: Vec<Queue>,
     failed: bool,
+    taken_bytes: u64,
 }
 
 /// Clones share one folder. Give a machine [`FakeDisk::handle`], and keep a clone to drive it with.
@@ -60,7 +63,14 @@ impl FakeDisk {
             if !folder.failed
                 && let Some((name, request)) = folder.queues[queue].waiting.pop_front()
             {
-                folder.failed = folder.perform(name, request).is_err();
+                if let Request::Run(task) = request {
+                    // A task may read the folder.
+                    drop(folder);
+                    task();
+                    folder = self.folder();
+                } else {
+                    folder.failed = folder.perform(name, request).is_err();
+                }
                 folder.queues[queue].completed += 1;
             }
         }
@@ -120,6 +130,11 @@ impl FakeDisk {
         self.folder().failed = true;
     }
 
+    /// Sets what [`Disk::space`] says is free. Writes succeed all the same.
+    pub fn set_free_bytes(&self, free_bytes: u64) {
+        self.folder().taken_bytes = TOTAL_BYTES.saturating_sub(free_bytes);
+    }
+
     pub fn used_bytes(&self) -> usize {
         self.folder().files.values().map(Vec::len).sum()
     }
@@ -143,6 +158,8 @@ impl Folder {
                 self.files.insert(name, bytes);
             }
             Request::Remove => drop(self.files.remove(&name)),
+            // Only a crash brings a task here, and a task leaves nothing on the disk.
+            Request::Run(_) => {}
         }
         Ok(())
     }
@@ -173,6 +190,10 @@ impl Disk for Handle {
         self.request(name, Request::Remove)
     }
 
+    fn run(&mut self, task: Task) -> Ticket {
+        self.request("", Request::Run(task))
+    }
+
     fn completed(&mut self) -> io::Result<Ticket> {
         let folder = self.disk.folder();
         if folder.failed {
@@ -182,19 +203,13 @@ impl Disk for Handle {
         }
     }
 
-    fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        Ok(self.disk.folder().files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+    fn files(&self) -> Arc<dyn Files> {
+        Arc::new(self.disk.clone())
     }
 
-    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let folder = self.disk.folder();
-        let file = folder.files.get(name).ok_or(io::ErrorKind::NotFound)?;
-        let rest = file.get(offset as usize..).unwrap_or_default();
-        Ok(rest[..length.min(rest.len())].to_vec())
-    }
-
-    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(Cursor::new(self.read(name, 0, usize::MAX)?)))
+    fn space(&self) -> io::Result<Space> {
+        let taken_bytes = self.disk.folder().taken_bytes;
+        Ok(Space { free_bytes: TOTAL_BYTES - taken_bytes, total_bytes: TOTAL_BYTES })
     }
 
     fn segment_bytes(&self) -> u64 {
@@ -203,5 +218,18 @@ impl Disk for Handle {
 
     fn second_queue(&self) -> Box<dyn Disk> {
         self.disk.handle()
+    }
+}
+
+impl Files for FakeDisk {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(self.folder().files.iter().map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+    }
+
+    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        let folder = self.folder();
+        let file = folder.files.get(name).ok_or(io::ErrorKind::NotFound)?;
+        let rest = file.get(offset as usize..).unwrap_or_default();
+        Ok(rest[..length.min(rest.len())].to_vec())
     }
 }

@@ -1,12 +1,14 @@
 //! Storage: a checksummed log with group commit, over a real disk or a fake one that loses power.
 
 mod fake;
+mod folder;
 mod format;
 mod log;
 mod real;
 mod recover;
 
 pub use fake::FakeDisk;
+pub use folder::Folder;
 pub use log::{Log, Position};
 pub use real::RealDisk;
 pub use recover::Condition;

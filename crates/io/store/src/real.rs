@@ -1,7 +1,7 @@
 //! A folder on a real file system, written by a thread of its own.
 
 use std::fs::{self, File, OpenOptions};
-use std::io::{self, BufReader, BufWriter, Read, Seek, SeekFrom, Write};
+use std::io::{self, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -12,7 +12,9 @@ use std::time::{Duration, Instant};
 use crossbeam_channel::{Receiver, Sender};
 use nix::fcntl::PosixFadviseAdvice::POSIX_FADV_DONTNEED;
 use nix::fcntl::posix_fadvise;
-use tidewater_types::disk::{Disk, Producer, Ticket};
+use tidewater_types::disk::{Disk, Files, Producer, SECTOR_BYTES, Space, Task, Ticket};
+
+use crate::folder::{Folder, PARTIAL_SUFFIX};
 
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
@@ -22,7 +24,7 @@ const LONGEST_REST: Duration = Duration::from_millis(2);
 const FREE_BYTES: u64 = 4 << 20;
 /// The page cache keeps a write as one unit, and every later sync of a part of it visits all of it.
 const WRITE_BYTES: usize = 32 << 10;
-const PARTIAL_SUFFIX: &str = ".partial";
+const BACKGROUND_NICENESS: i32 = 10;
 
 type Wake = Arc<dyn Fn() + Send + Sync>;
 
@@ -33,6 +35,7 @@ enum Request {
     Write { offset: u64, bytes: Vec<u8> },
     Put(Producer),
     Remove,
+    Run(Task),
 }
 
 #[derive(Default)]
@@ -55,12 +58,13 @@ impl RealDisk {
     pub fn open(folder: &Path, wake: Wake) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
         // A killed process leaves writes that can be read but are not on the disk. Sync them before
-        // anyone counts on them.
+        // anyone counts on them. Only files of whole sectors are written in place, and an archive has
+        // too many others to sync.
         for entry in fs::read_dir(folder)? {
             let path = entry?.path();
             if path.to_string_lossy().ends_with(PARTIAL_SUFFIX) {
                 fs::remove_file(path)?;
-            } else if path.is_file() {
+            } else if path.is_file() && path.metadata()?.len().is_multiple_of(SECTOR_BYTES as u64) {
                 File::open(path)?.sync_all()?;
             }
         }
@@ -124,6 +128,10 @@ impl Disk for RealDisk {
         self.request(name, Request::Remove)
     }
 
+    fn run(&mut self, task: Task) -> Ticket {
+        self.request("", Request::Run(task))
+    }
+
     fn completed(&mut self) -> io::Result<Ticket> {
         match self.progress.failure.get() {
             Some((kind, message)) => Err(io::Error::new(*kind, message.clone())),
@@ -131,34 +139,16 @@ impl Disk for RealDisk {
         }
     }
 
-    fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        let mut files = Vec::new();
-        for entry in fs::read_dir(&self.folder)? {
-            let entry = entry?;
-            let name = entry.file_name().to_string_lossy().into_owned();
-            // Another queue may remove a file while this one lists.
-            match entry.metadata() {
-                Ok(file) if file.is_file() && !name.ends_with(PARTIAL_SUFFIX) => {
-                    files.push((name, file.len()))
-                }
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => {}
-            }
-        }
-        files.sort();
-        Ok(files)
+    fn files(&self) -> Arc<dyn Files> {
+        Arc::new(Folder(self.folder.clone()))
     }
 
-    fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        let mut file = File::open(self.folder.join(name))?;
-        file.seek(SeekFrom::Start(offset))?;
-        let mut bytes = Vec::with_capacity(length.min(SEGMENT_BYTES as usize));
-        file.take(length as u64).read_to_end(&mut bytes)?;
-        Ok(bytes)
-    }
-
-    fn open(&self, name: &str) -> io::Result<Box<dyn Read + Send>> {
-        Ok(Box::new(BufReader::with_capacity(PIECE_BYTES, File::open(self.folder.join(name))?)))
+    fn space(&self) -> io::Result<Space> {
+        let sizes = rustix::fs::statvfs(&self.folder)?;
+        Ok(Space {
+            free_bytes: sizes.f_bavail * sizes.f_frsize,
+            total_bytes: sizes.f_blocks * sizes.f_frsize,
+        })
     }
 
     fn segment_bytes(&self) -> u64 {
@@ -167,6 +157,13 @@ impl Disk for RealDisk {
 
     fn second_queue(&self) -> Box<dyn Disk> {
         Box::new(Self::start(self.folder.clone(), self.wake.clone()))
+    }
+
+    fn background_queue(&self) -> Box<dyn Disk> {
+        let mut queue = self.second_queue();
+        // On Linux this lowers one thread, and those that it starts. It fails only if that is lower already.
+        queue.run(Box::new(|| _ = rustix::process::setpriority_process(None, BACKGROUND_NICENESS)));
+        queue
     }
 }
 
@@ -215,6 +212,10 @@ impl Writer {
                 file.into_inner()?.file.sync_all()?;
                 fs::rename(partial, path)?;
                 File::open(&self.folder)?.sync_all()
+            }
+            Request::Run(task) => {
+                task();
+                Ok(())
             }
             Request::Remove => match self.remove(path) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),

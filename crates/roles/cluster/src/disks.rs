@@ -50,7 +50,8 @@ fn copy(from: &Path, to: &Path) -> io::Result<()> {
     unless_missing(fs::read_dir(from).and_then(|mut entries| {
         entries.try_for_each(|entry| {
             let name = entry?.file_name();
-            unless_missing(fs::copy(from.join(&name), to.join(&name)).map(drop))
+            let (from, to) = (from.join(&name), to.join(&name));
+            if from.is_dir() { copy(&from, &to) } else { unless_missing(fs::copy(from, to).map(drop)) }
         })
     }))
 }

@@ -79,6 +79,26 @@ pub enum ToExecutor {
         offset: u64,
         bytes: Bytes,
     },
+    Repair(Repair),
+}
+
+/// Copies pieces of the archive from one executor or follower to another. A piece is named by its file.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Repair {
+    /// Names the ranges that the sender lacks, as if each were one piece.
+    Need(Vec<String>),
+    /// Some pieces that reach into those ranges, with their lengths.
+    Have(Vec<(String, u64)>),
+    Read {
+        piece: String,
+        offset: u64,
+    },
+    /// Empty if the sender cannot read it.
+    Chunk {
+        piece: String,
+        offset: u64,
+        bytes: Bytes,
+    },
 }
 
 /// The answer to [`ToExecutor::NeedState`].

@@ -42,7 +42,8 @@ impl Message {
                 ToExecutor::Fetched { .. }
                 | ToExecutor::Replay { .. }
                 | ToExecutor::ReplaysEnded
-                | ToExecutor::StateChunk { .. },
+                | ToExecutor::StateChunk { .. }
+                | ToExecutor::Repair(_),
             )
             | Self::Gateway(ToGateway::Block(_) | ToGateway::BlocksEnded { .. } | ToGateway::Answer { .. }) => {
                 true
