@@ -60,6 +60,8 @@ pub(crate) type Verdict = (Option<AccountId>, Result<Effect, Rejection>);
 pub struct Engine {
     pub(crate) now: UnixMillis,
     pub(crate) header: BlockHeader,
+    /// The heights that the open block passes over, if it begins an epoch.
+    pub(crate) skipped_heights: u64,
     pub(crate) totals: Totals,
     pub(crate) policy: Policy,
     pub(crate) policy_version: u64,
@@ -98,6 +100,7 @@ impl Engine {
         Self {
             now: 0,
             header: BlockHeader::default(),
+            skipped_heights: 0,
             totals: Totals::default(),
             policy: Policy::default(),
             policy_version: 0,
@@ -291,6 +294,7 @@ impl Engine {
             executed: mem::take(&mut self.block.executed),
             duplicates: mem::take(&mut self.block.duplicates),
         };
+        self.skipped_heights = 0;
         self.header.state = self.state_hash();
         Block { header: self.header, body: body.into() }
     }
@@ -308,7 +312,13 @@ impl Engine {
 
     #[inline]
     pub(crate) fn open_height(&self) -> Height {
-        Height(self.header.height.0 + 1)
+        Height(self.header.height.0 + 1 + self.skipped_heights)
+    }
+
+    /// Moves the open block to the epoch of `height`. Call it before each seal.
+    pub fn enter_epoch_of(&mut self, height: Height) {
+        let next = Height(self.header.height.0 + 1);
+        self.skipped_heights = next.in_epoch(height.epoch()).0.saturating_sub(next.0);
     }
 
     /// Call after adding a sender or an account.

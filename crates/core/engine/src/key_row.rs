@@ -111,7 +111,7 @@ impl KeyRow {
             Stage::Awaited => None,
             Stage::Queued | Stage::QueuedAndCancelled => Some(Fate::Committed { content }),
             Stage::Ran => {
-                let height = Height(first_height.0 + u64::from(self.content_and_blocks as u32));
+                let height = first_height.plus(self.content_and_blocks as u32);
                 let effect = unpack((self.head >> NAME_BITS) as u16 - Stage::Ran as u16, self.detail);
                 Some(Fate::Ran { content, outcome: Outcome { height, effect } })
             }

@@ -163,8 +163,7 @@ impl Keys {
     pub fn settle(&mut self, ticket: Ticket, outcome: Outcome) {
         let place = self.place_of(ticket);
         let bucket = &mut self.buckets[place];
-        // A bucket lives for seconds, and 2^32 blocks take more than a year.
-        let blocks = (outcome.height.0 - bucket.first_height.0) as u32;
+        let blocks = outcome.height.since(bucket.first_height);
         bucket.update(ticket.slot, |row| row.ran(blocks, outcome.effect));
     }
 

@@ -110,6 +110,7 @@ impl Runner {
     /// Ends the job that said [`Progress::SealDue`].
     pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
         let Job { anchor, expected, .. } = self.job.take().expect("a seal is due");
+        self.engine.enter_epoch_of(anchor.height);
         let block = self.engine.seal(anchor.seal, notify);
         let header = block.header;
         if header.height != anchor.height {

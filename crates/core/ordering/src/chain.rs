@@ -108,6 +108,10 @@ impl Chain {
         self.synced
     }
 
+    pub fn synced_committed(&self) -> u64 {
+        self.synced_committed
+    }
+
     pub fn base(&self) -> &Arc<Anchor> {
         &self.accepted[0].anchor
     }

@@ -122,7 +122,8 @@ impl Election {
             self.settle_for_six = false;
             return Some(next);
         }
-        let place = self.is_leaderless(now_us, view).then(|| self.place(now_us, view)).flatten();
+        let may_stand = self.is_leaderless(now_us, view) && view.history.may_lead(&view.chain);
+        let place = may_stand.then(|| self.place(now_us, view)).flatten();
         let Some(place) = place else {
             self.viable_since_us = None;
             return None;

@@ -9,7 +9,7 @@ use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term, WorkerTips};
 use tidewater_types::machine::Now;
 use tidewater_types::marks::Marks;
 use tidewater_types::peer::Receipt;
-use tidewater_types::{Height, Incarnation, Micros, QUORUM, Shard};
+use tidewater_types::{Epoch, Height, Incarnation, Micros, QUORUM, Shard};
 
 use crate::caution::{Caution, Regard};
 use crate::clock::Clock;
@@ -24,6 +24,7 @@ const MARK_DISTANCE: u64 = 2;
 pub struct Leader {
     term: Term,
     start: Start,
+    epoch: Epoch,
     cutter: Cutter,
     /// By the place of a lane in a cut, so that a restarted worker inherits its record.
     marks: Marks<(usize, LaneKind)>,
@@ -47,6 +48,7 @@ impl Leader {
         let mut leader = Self {
             term: view.chain.term(),
             start,
+            epoch: view.history.epoch_of_term(start, &view.chain),
             cutter: Cutter::new(now_us, view),
             marks: Marks::new(view.timing.patience_us),
             caution: Caution::default(),
@@ -95,8 +97,8 @@ impl Leader {
             self.cutter.advance(now_us, view, overdue, self.is_wary(now_us, view), &mut anchor.cut);
             self.open_lanes(now_us, view, &mut anchor);
         }
-        if self.may_seal(now_us, view, &anchor) {
-            anchor.height.0 += 1;
+        if self.may_seal(now_us, view, &anchor) || before.height.epoch() < self.epoch {
+            anchor.height = Height(before.height.0 + 1).in_epoch(self.epoch);
             anchor.seal.trading = self.start == Start::Warm;
             anchor.seal.outage_ms = (4 * timing.round_trip_us / 1_000).max(1_000) as u32;
             (self.sealed_us, self.inherited_late) = (now_us, false);

@@ -17,6 +17,7 @@ mod cutter;
 mod divergence;
 mod election;
 mod feed;
+mod history;
 mod holdings;
 mod leader;
 mod pacer;

@@ -87,6 +87,7 @@ impl Primary {
                 peers: Peers::new(me, incarnation, timing),
                 holdings: Holdings::new(layout.shards, custody),
                 backlog_us: 0,
+                history: Default::default(),
                 layout,
                 timing,
                 chain,
@@ -109,8 +110,10 @@ impl Primary {
         })
     }
 
-    /// Lets any four replicas start the venue. Whatever only the missing ones hold is lost.
+    /// Lets any four replicas start the venue in a new epoch, if one of them has traded. Whatever only the
+    /// missing ones hold is lost.
     pub fn force_start(&mut self) {
+        self.note_history(Default::default());
         self.election.force();
     }
 

@@ -5,6 +5,7 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
 
 use crate::chain::Chain;
+use crate::history::History;
 use crate::holdings::Holdings;
 use crate::peers::Peers;
 use crate::quorum::{Ballot, commits};
@@ -17,6 +18,7 @@ pub struct View {
     pub layout: Layout,
     pub timing: Timing,
     pub chain: Chain,
+    pub(crate) history: History,
     pub peers: Peers,
     pub holdings: Holdings,
     /// How far this replica's executor trails its commits.

@@ -29,6 +29,7 @@ pub enum ProblemCode {
     Forbidden,
     TooOld,
     Busy,
+    EpochEnded,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -48,6 +49,7 @@ impl Problem {
         match self.code {
             ProblemCode::NotFound | ProblemCode::Invalid => QueryError::NotFound,
             ProblemCode::Forbidden | ProblemCode::NotLoggedIn => QueryError::Forbidden,
+            ProblemCode::EpochEnded => QueryError::EpochEnded,
             ProblemCode::TooOld => QueryError::TooOld,
             ProblemCode::Busy | ProblemCode::Throttled => QueryError::Busy,
             ProblemCode::Unavailable | ProblemCode::KeyInFuture => QueryError::Unavailable,
@@ -66,6 +68,7 @@ impl From<QueryError> for Problem {
         let code = match error {
             QueryError::NotFound => ProblemCode::NotFound,
             QueryError::Forbidden => ProblemCode::Forbidden,
+            QueryError::EpochEnded => ProblemCode::EpochEnded,
             QueryError::TooOld => ProblemCode::TooOld,
             QueryError::Busy => ProblemCode::Busy,
             QueryError::Unavailable => ProblemCode::Unavailable,

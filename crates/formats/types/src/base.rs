@@ -121,6 +121,7 @@ fn query_error(error: QueryError) -> QueryError {
         | QueryError::TooOld
         | QueryError::Busy
         | QueryError::Unavailable => error,
+        QueryError::EpochEnded => QueryError::TooOld,
     }
 }
 

@@ -12,6 +12,7 @@ pub mod client;
 pub mod codec;
 pub mod dag;
 pub mod disk;
+pub mod epoch;
 pub mod ids;
 pub mod key;
 pub mod machine;
@@ -30,6 +31,7 @@ pub mod units;
 pub mod venue;
 
 pub use action::{Action, Class, Entry, Order, Side, TimeInForce};
+pub use epoch::Epoch;
 pub use ids::*;
 pub use key::Key;
 pub use outcome::{Effect, Fate, Outcome, Refusal, Rejection};

@@ -81,6 +81,10 @@ pub enum QueryError {
     Busy,
     #[error("this gateway cannot reach a replica that is caught up")]
     Unavailable,
+    #[error(
+        "that height is of an epoch that has ended: a restore or a forced start may have undone blocks since"
+    )]
+    EpochEnded,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -46,7 +46,7 @@ fn status_of(problem: &Problem) -> StatusCode {
         ProblemCode::NotLoggedIn => StatusCode::UNAUTHORIZED,
         ProblemCode::NotFound => StatusCode::NOT_FOUND,
         ProblemCode::Forbidden => StatusCode::FORBIDDEN,
-        ProblemCode::TooOld => StatusCode::GONE,
+        ProblemCode::TooOld | ProblemCode::EpochEnded => StatusCode::GONE,
     }
 }
 

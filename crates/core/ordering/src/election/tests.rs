@@ -28,6 +28,7 @@ fn candidate() -> View {
         chain,
         peers,
         holdings,
+        history: Default::default(),
         backlog_us: 0,
     }
 }

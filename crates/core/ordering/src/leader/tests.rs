@@ -14,7 +14,18 @@ fn view(round_trip_us: Micros) -> View {
     let (chain, _) = Chain::open(FakeDisk::default().handle(), 1, drop).unwrap();
     let (timing, standing) = (Timing::new(&layout), Standing::Active);
     let (peers, holdings) = (Peers::new(me, incarnation, timing), Holdings::new(1, Default::default()));
-    View { me, incarnation, standing, layout, timing, chain, peers, holdings, backlog_us: 0 }
+    View {
+        me,
+        incarnation,
+        standing,
+        layout,
+        timing,
+        chain,
+        peers,
+        holdings,
+        backlog_us: 0,
+        history: Default::default(),
+    }
 }
 
 /// Whether a leader that sees no fault waits for four receipts, once its block has been open this long.

@@ -1,0 +1,82 @@
+//! What keeps a venue to one history: the epoch that a primary seals in, and what it is told of the past
+//! that its own disk cannot show.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_types::Epoch;
+use tidewater_types::dag::{Anchor, Standing, Start};
+use tidewater_types::disk::Disk;
+
+use crate::Primary;
+use crate::chain::Chain;
+
+#[derive(Clone, Copy, Default)]
+pub(crate) struct History {
+    /// The lowest epoch in which this replica may seal a block.
+    epoch: Epoch,
+    /// The venue has traded, so a chain that never has is not the venue's.
+    born: bool,
+}
+
+impl History {
+    /// The epoch of a term that was won under `start`. If it is a new one, the term's first anchor seals
+    /// a block in it.
+    pub(crate) fn epoch_of_term(self, start: Start, chain: &Chain) -> Epoch {
+        let reached = chain.tip().height.epoch();
+        self.epoch.max(if start == Start::Forced { reached.after_forced_start() } else { reached })
+    }
+
+    /// Whether a replica with this chain may stand for leader.
+    pub(crate) fn may_lead(self, chain: &Chain) -> bool {
+        !(self.born && chain.is_unborn())
+    }
+}
+
+impl Primary {
+    /// Writes a chain that begins at `anchor` to an empty disk, and calls `wait` until it is synced.
+    pub fn seed(
+        disk: Box<dyn Disk>,
+        shards: u8,
+        anchor: Arc<Anchor>,
+        mut wait: impl FnMut(),
+    ) -> io::Result<()> {
+        let (mut chain, _) = Chain::open(disk, shards, drop)?;
+        let id = anchor.id;
+        chain.promise(id.term);
+        chain.restart_from(anchor);
+        while chain.synced().1 != id {
+            chain.sync();
+            wait();
+            chain.collect_syncs()?;
+        }
+        Ok(())
+    }
+
+    /// The venue has traded, and is in `epoch` or a later one.
+    pub fn note_history(&mut self, epoch: Epoch) {
+        self.view.history = History { epoch: epoch.max(self.view.history.epoch), born: true };
+    }
+
+    /// This replica has once stored the commit at `index`. Returns whether its disk has lost that, and so
+    /// counts as damaged.
+    pub fn note_stored(&mut self, index: u64) -> bool {
+        let is_old = self.stored() < index;
+        if is_old {
+            self.view.standing = Standing::Blank;
+        }
+        is_old
+    }
+
+    /// The index of the newest commit that is on this replica's disk.
+    pub fn stored(&self) -> u64 {
+        self.view.chain.synced_committed()
+    }
+
+    /// The epoch of the newest commit, once the venue has traded.
+    pub fn epoch(&self) -> Option<Epoch> {
+        let anchor = self.view.chain.committed();
+        let epoch = anchor.height.epoch();
+        (anchor.start == Start::Warm || epoch > Epoch(0)).then_some(epoch)
+    }
+}

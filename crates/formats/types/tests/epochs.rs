@@ -1,0 +1,25 @@
+use tidewater_types::{Epoch, Height};
+
+#[test]
+fn numbers_run_on_through_an_epoch_and_heights_are_never_used_again() {
+    let first = Height(501).in_epoch(Epoch(10));
+    assert_eq!((first.0, first.epoch(), first.number()), (10_000_000_000_501, Epoch(10), 501));
+    assert!(first.follows(Height(500)) && !first.follows(Height(501)));
+    assert!(!Height(502).follows(first));
+    assert!(Height(999_999_999_999).in_epoch(Epoch::LAST).0 < 1 << 53);
+}
+
+#[test]
+fn a_restore_passes_the_forced_starts_that_it_has_not_heard_of() {
+    let forced = (0..9).fold(Epoch(10), |epoch, _| epoch.after_forced_start());
+    assert!(Epoch(10).after_restore() > forced);
+    assert!(forced.after_forced_start().after_restore() > forced.after_forced_start());
+}
+
+#[test]
+fn a_distance_spans_epochs() {
+    let earlier = Height(7_000).in_epoch(Epoch(1));
+    for later in [earlier, Height(earlier.0 + 90_000), Height(7_003).in_epoch(Epoch(30))] {
+        assert_eq!(earlier.plus(later.since(earlier)), later);
+    }
+}
