@@ -1,4 +1,5 @@
-use std::fs;
+use std::fs::{self, File};
+use std::io;
 use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::sync::Arc;
@@ -75,7 +76,7 @@ pub fn run(args: Args) -> Result<ExitCode> {
     workload.seed = args.seed.unwrap_or(workload.seed);
     // Finding out now that a path is bad spares the whole run.
     for path in args.report.iter().chain(&args.html) {
-        write(path, "")?;
+        check_writable(path).with_context(|| format!("cannot write {}", path.display()))?;
     }
     let history = || args.history.as_deref().context("this step needs --history");
     let site = || open_site(&args).map(Arc::new);
@@ -148,6 +149,17 @@ fn conclude(args: &Args, report: &Report) -> Result<ExitCode> {
     }
     print(format_args!("\n{report}"))?;
     Ok(if report.ok { ExitCode::SUCCESS } else { ExitCode::FAILURE })
+}
+
+/// Leaves the path as it was, so that a run which fails to start costs no earlier report.
+fn check_writable(path: &Path) -> io::Result<()> {
+    match File::create_new(path) {
+        Ok(_) => fs::remove_file(path),
+        Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
+            File::options().append(true).create(true).open(path).map(drop)
+        }
+        Err(error) => Err(error),
+    }
 }
 
 fn write(path: &Path, text: &str) -> Result<()> {

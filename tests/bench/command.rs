@@ -37,6 +37,16 @@ fn what_cannot_run_exits_2_and_names_the_cause() {
 }
 
 #[test]
+fn a_run_that_cannot_start_leaves_the_last_report_and_makes_no_other() {
+    let bench = Bench::new(SMALL);
+    fs::write(bench.path("report.json"), "the last").unwrap();
+    let arguments = ["--report", "report.json", "--html", "page.html", "--history", "."];
+    assert_eq!(bench.command(&arguments).output().unwrap().status.code(), Some(2));
+    assert_eq!(fs::read_to_string(bench.path("report.json")).unwrap(), "the last");
+    assert!(!bench.path("page.html").exists());
+}
+
+#[test]
 fn the_steps_run_apart_against_a_cluster_that_is_already_up() {
     let _machine = whole_machine();
     let bench = Bench::new(SMALL);

@@ -13,7 +13,7 @@ const EVERY_KEY: &str = r#"
 name = "every-key"
 seed = 5
 seconds = 3
-venue = { markets = 4, accounts = 200, market_skew = 1.0, topology = "local", capacity = 50000, workers = 3 }
+venue = { markets = 4, accounts = 200, market_skew = 1.0, topology = "local", capacity = 50000, capacity_floor = 40000, workers = 3 }
 
 [[group]]
 name = "agents"
@@ -36,7 +36,7 @@ name = "minters"
 senders = 4
 role = "owner"
 rate = 200
-mix = { quote = 4, limit = 4, take = 4, cancel = 4, junk_cancel = 1, cancel_all = 1 }
+mix = { quote = 4, limit = 4, take = 4, cancel = 4, junk_cancel = 1, probe = 1, cancel_all = 1 }
 accounts_each = 2
 minted_agents = 3
 connections_each = 2
@@ -165,10 +165,12 @@ fn every_key_and_event_does_what_it_says() {
     assert_eq!(report["copies_sent"], dues_us.values().flatten().filter(is_measured).count());
 
     let (mut revocations, mut revoked_orders, mut unauthorised, mut liquidated) = (0, 0, 0, BTreeSet::new());
+    let mut probes = 0;
     let note = |block: Block| {
         for record in block.records() {
             match record? {
                 Record::Ran { effect: Effect::Rejected(Rejection::NotAuthorised), .. } => unauthorised += 1,
+                Record::Ran { effect: Effect::Rejected(Rejection::CannotFill), .. } => probes += 1,
                 Record::Ran { entry, .. } if matches!(entry.action, Action::Revoke { .. }) => {
                     revocations += 1
                 }
@@ -183,6 +185,6 @@ fn every_key_and_event_does_what_it_says() {
     };
     history.blocks.last().unwrap().read(note).unwrap();
     assert_eq!(revocations, 3 + 4 * 2);
-    assert!(revoked_orders > 0 && unauthorised > 0);
+    assert!(revoked_orders > 0 && unauthorised > 0 && probes > 0);
     assert_eq!(liquidated.len(), 10, "a fall of 10% ruins the longs at 20 times leverage, and only them");
 }

@@ -39,6 +39,7 @@ pub(crate) fn of_run(
         start_us,
         end_us: start_us + workload.duration_us,
         capacity: policy.capacity,
+        capacity_floor: workload.venue.capacity_floor,
         budgets: policy.budgets.0,
         topology: workload.venue.topology.to_string(),
         longest_round_trip_us: site.file.layout().longest_round_trip_us(),

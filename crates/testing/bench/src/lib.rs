@@ -14,6 +14,7 @@ pub mod conductor;
 mod facts;
 pub mod generator;
 mod headers;
+mod host;
 pub mod local;
 mod meter;
 pub mod parts;

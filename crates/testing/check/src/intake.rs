@@ -85,6 +85,12 @@ impl Intake<'_> {
                 self.summary.headers.add(at_us, source, header, &mut self.summary.findings)
             }
             Event::Audited(audit) => self.summary.audits.push(*audit),
+            Event::Diverted { copy, from } => {
+                let open = self.open.get_mut(&copy);
+                open.ok_or_else(|| invalid(format!("copy {} is diverted, but is not open", copy.0)))?
+                    .copy
+                    .meant_for = from;
+            }
         }
         Ok(())
     }
@@ -101,6 +107,7 @@ impl Intake<'_> {
             due_us,
             sent_us,
             gateway,
+            meant_for: gateway,
             seen,
             kind: Kind::of(&entry.action),
             content: entry.action.fingerprint(),

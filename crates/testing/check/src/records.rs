@@ -6,7 +6,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
-use tidewater_types::{Action, Class, Fate, GatewayId, Height, HolderId, Micros, Outcome, Refusal};
+use tidewater_types::{
+    Action, Class, Fate, GatewayId, Height, HolderId, Micros, Outcome, Refusal, TimeInForce,
+};
 
 use crate::spill::SpillWriter;
 
@@ -21,7 +23,10 @@ pub(crate) struct CopyNumber {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub(crate) enum Kind {
     Cancel,
-    Order,
+    /// A post-only order, or a replace by one.
+    Quote,
+    /// Any other order.
+    Take,
     CancelAll,
     Revocation,
     Other,
@@ -31,7 +36,9 @@ impl Kind {
     pub fn of(action: &Action) -> Self {
         match action {
             Action::Cancel { .. } => Self::Cancel,
-            Action::Place(_) | Action::Replace { .. } => Self::Order,
+            Action::Place(order) | Action::Replace { order, .. } => {
+                if order.time_in_force == TimeInForce::PostOnly { Self::Quote } else { Self::Take }
+            }
             Action::CancelAll { .. } => Self::CancelAll,
             Action::Revoke { .. } => Self::Revocation,
             _ => Self::Other,
@@ -96,6 +103,8 @@ pub(crate) struct Transmission {
     pub due_us: Micros,
     pub sent_us: Micros,
     pub gateway: GatewayId,
+    /// The gateway that its sender was using when it fell due.
+    pub meant_for: GatewayId,
     pub seen: Height,
     pub kind: Kind,
     pub content: Fingerprint,

@@ -1,6 +1,7 @@
 //! The facts of a run, arranged for looking things up.
 
 use std::io;
+use std::ops::Range;
 
 use foldhash::HashMap;
 use tidewater_types::{GatewayId, HolderId, Micros, SenderId};
@@ -13,11 +14,15 @@ pub(crate) const SECOND_US: Micros = 1_000_000;
 pub(crate) const CONTEXT_SECONDS: usize = 2;
 /// A generator may send this long after the measured time, if it lags or retries.
 const TRAILING_SECONDS: usize = 15;
+/// Cancels due this soon after a burst count as part of it.
+const BURST_TAIL_US: Micros = 100_000;
 const LONGEST_RUN_US: Micros = 7 * 24 * 3600 * SECOND_US;
 
 pub(crate) struct Run<'a> {
     pub facts: &'a Facts,
     pub faults: Faults<'a>,
+    /// When cancels burst, in order. Bursts that overlap are one.
+    pub bursts: Vec<Range<Micros>>,
     senders: HashMap<SenderId, Sender>,
     weights: HashMap<HolderId, u32>,
     regions: HashMap<GatewayId, u8>,
@@ -36,6 +41,7 @@ impl<'a> Run<'a> {
         Ok(Self {
             facts,
             faults: Faults::new(&facts.faults),
+            bursts: cancel_bursts(facts),
             senders: facts.senders.iter().map(|&sender| (sender.id, sender)).collect(),
             weights: facts.weights.iter().copied().collect(),
             regions: facts.gateways.iter().map(|gateway| (gateway.id, gateway.region)).collect(),
@@ -66,6 +72,12 @@ impl<'a> Run<'a> {
         (self.facts.start_us..self.facts.end_us).contains(&at_us)
     }
 
+    /// The place in [`Self::bursts`] of the one that this time is in.
+    pub fn burst_at(&self, at_us: Micros) -> Option<u32> {
+        let place = self.bursts.partition_point(|burst| burst.end <= at_us);
+        self.bursts.get(place)?.contains(&at_us).then_some(place as u32)
+    }
+
     pub fn measured_us(&self) -> Micros {
         self.facts.end_us - self.facts.start_us
     }
@@ -86,4 +98,18 @@ impl<'a> Run<'a> {
     pub fn clock_s(&self, at_us: Micros) -> f64 {
         (i128::from(at_us) - i128::from(self.facts.start_us)) as f64 / 1e6
     }
+}
+
+fn cancel_bursts(facts: &Facts) -> Vec<Range<Micros>> {
+    let with_cancels = facts.bursts.iter().filter(|burst| burst.cancels);
+    let mut spans: Vec<_> = with_cancels.map(|burst| burst.start_us..burst.end_us + BURST_TAIL_US).collect();
+    spans.sort_by_key(|span| span.start);
+    spans.dedup_by(|later, earlier| {
+        let overlaps = later.start < earlier.end;
+        if overlaps {
+            earlier.end = earlier.end.max(later.end);
+        }
+        overlaps
+    });
+    spans
 }

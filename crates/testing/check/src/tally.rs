@@ -18,6 +18,20 @@ pub(crate) enum Scope {
     GroupInRegion(u16, u8),
     GroupInStep(u16, u32),
     GroupAfterFault(u16, u32),
+    /// The cancels that were within their share.
+    InShare,
+    InShareInBursts,
+    /// All cancels in one of [`Run::bursts`].
+    Burst(u32),
+    /// The cancels in the second after a fault began.
+    AfterFault(u32, Senders),
+}
+
+/// Whom a fault's figure covers.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(crate) enum Senders {
+    GatewayLived,
+    GatewayFailed,
 }
 
 impl Scope {
@@ -51,6 +65,8 @@ pub(crate) enum Count {
     Keys,
     Executed,
     Throttled,
+    /// Cancels that took an order off the book.
+    Removed,
     HeldToBlocks,
     Late,
     LateFromClient,
@@ -66,6 +82,8 @@ pub(crate) enum Wait {
     Cancel,
     BurstCancel,
     Order,
+    Quote,
+    Take,
     Blocks,
 }
 

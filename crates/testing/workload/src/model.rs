@@ -28,6 +28,8 @@ pub struct Venue {
     pub market_skew: f64,
     pub topology: Topology,
     pub capacity: Option<u32>,
+    /// The least capacity that the checker accepts, if that is below `capacity`.
+    pub capacity_floor: Option<u32>,
     pub workers: u8,
 }
 
@@ -126,10 +128,11 @@ pub enum Kind {
     Flash,
     CancelAll,
     JunkCancel,
+    Probe,
 }
 
 impl Kind {
-    pub const NAMED: [(&str, Self); 8] = [
+    pub const NAMED: [(&str, Self); 9] = [
         ("quote", Self::Quote),
         ("limit", Self::Limit),
         ("take", Self::Take),
@@ -138,6 +141,7 @@ impl Kind {
         ("flash", Self::Flash),
         ("cancel_all", Self::CancelAll),
         ("junk_cancel", Self::JunkCancel),
+        ("probe", Self::Probe),
     ];
 
     pub fn messages(self) -> u32 {

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use tidewater_types::venue::Policy;
 use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
 
 use crate::reader::{Error, Result, Source, Table};
@@ -67,13 +68,16 @@ pub(crate) fn span_us(table: Table, key: &str, least_ms: f64) -> Result<Option<M
 }
 
 fn venue(table: Table) -> Result<Venue> {
-    table.allow_only(&["markets", "accounts", "market_skew", "topology", "capacity", "workers"])?;
+    let keys = ["markets", "accounts", "market_skew", "topology", "capacity", "capacity_floor", "workers"];
+    table.allow_only(&keys)?;
+    let capacity = table.get_in("capacity", 1..=u32::MAX)?;
     Ok(Venue {
         markets: table.need_in("markets", 1..=MOST_MARKETS)?,
         accounts: table.need_in("accounts", 1..=MOST_ACCOUNTS)?,
         market_skew: table.get_in("market_skew", 0.0..=MOST_SKEW)?.unwrap_or(0.0),
         topology: table.need("topology")?,
-        capacity: table.get_in("capacity", 1..=u32::MAX)?,
+        capacity,
+        capacity_floor: table.get_in("capacity_floor", 1..=capacity.unwrap_or(Policy::default().capacity))?,
         workers: table.get_in("workers", 1..=16)?.unwrap_or(2),
     })
 }

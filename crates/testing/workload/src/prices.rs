@@ -13,6 +13,8 @@ pub struct Prices {
     current: Vec<Price>,
     /// The time, the percentage and the markets of each jump still to come.
     jumps: VecDeque<(Micros, f64, u16)>,
+    /// How many of the busiest markets have jumped so far.
+    jumped: u16,
 }
 
 impl Prices {
@@ -21,7 +23,11 @@ impl Prices {
             Happening::PriceJump { percent, markets } => Some((event.at_us, percent, markets)),
             _ => None,
         });
-        Self { current: vec![OPENING_PRICE; workload.venue.markets.into()], jumps: jumps.collect() }
+        Self {
+            current: vec![OPENING_PRICE; workload.venue.markets.into()],
+            jumps: jumps.collect(),
+            jumped: 0,
+        }
     }
 
     /// Applies every jump up to `time_us`.
@@ -29,7 +35,13 @@ impl Prices {
     pub fn advance(&mut self, time_us: Micros) {
         while let Some((_, percent, markets)) = self.jumps.pop_front_if(|jump| jump.0 <= time_us) {
             jump(&mut self.current, percent, markets);
+            self.jumped = self.jumped.max(markets);
         }
+    }
+
+    #[inline]
+    pub fn has_jumped(&self, market: MarketId) -> bool {
+        market.0 < self.jumped
     }
 
     pub fn next_jump_us(&self) -> Option<Micros> {

@@ -18,6 +18,8 @@ use crate::population::Stream;
 use crate::{Burst, Kind, Member, Population, Prices};
 
 pub const LARGEST_ORDER: Size = Size(10);
+/// More than rests within a take's reach, unless a book holds millions of orders there.
+const PROBE_SIZE: Size = Size(100_000_000);
 /// A quote is 1 to this many ticks behind the reference price.
 const QUOTE_DEPTH: i32 = 8;
 /// A limit order is up to this many ticks either side of it.
@@ -124,11 +126,19 @@ impl Schedule {
             .map(move |_| draw(&mut random, &population, member, &markets, (0, sender, Kind::Quote)))
     }
 
-    /// The price this far behind the market's reference price, as of the last draw.
+    /// The reference prices, as of the last draw.
     #[inline]
-    pub fn price(&self, market: MarketId, side: Side, ticks_behind: i32) -> Price {
-        let shift = if side == Side::Buy { -ticks_behind } else { ticks_behind };
-        Price(self.prices.of(market).0.saturating_add_signed(shift))
+    pub fn prices(&self) -> &Prices {
+        &self.prices
+    }
+}
+
+impl Intent {
+    /// The price of an order on `side` whose sender works from `base`.
+    #[inline]
+    pub fn price(&self, side: Side, base: Price) -> Price {
+        let shift = if side == Side::Buy { -self.ticks_behind } else { self.ticks_behind };
+        Price(base.0.saturating_add_signed(shift).max(1))
     }
 }
 
@@ -228,9 +238,12 @@ fn draw(
         account: random.random_range(population.accounts(member)),
         market: markets[market].0,
         side: if random.random() { Side::Buy } else { Side::Sell },
-        size: Size(random.random_range(1..=LARGEST_ORDER.0)),
+        size: match Size(random.random_range(1..=LARGEST_ORDER.0)) {
+            _ if kind == Kind::Probe => PROBE_SIZE,
+            size => size,
+        },
         ticks_behind: match kind {
-            Kind::Take => -2 * QUOTE_DEPTH,
+            Kind::Take | Kind::Probe => -2 * QUOTE_DEPTH,
             Kind::Limit => random.random_range(-LIMIT_REACH..=LIMIT_REACH),
             _ => random.random_range(1..=QUOTE_DEPTH),
         },

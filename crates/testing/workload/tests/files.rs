@@ -65,6 +65,7 @@ fn errors_name_the_file_the_line_and_the_key() {
         (BASE.replace("senders = 4", "senders = \"4\""), 12, "senders"),
         (BASE.replace("senders = 4", "senders = 101"), 12, "senders"),
         (BASE.replace("metro", "lunar"), 8, "topology"),
+        (BASE.replace("markets = 5", "capacity = 9\ncapacity_floor = 10\nmarkets = 5"), 7, "capacity_floor"),
         (BASE.replace("cancel = 1", "cancle = 1"), 15, "cancle"),
         (BASE.replace("quote = 1, cancel = 1", "quote = 0"), 15, "mix"),
         (format!("{BASE}leverage = 21"), 16, "leverage"),

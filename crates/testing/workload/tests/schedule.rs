@@ -91,9 +91,12 @@ fn prices_jump_in_the_busiest_markets_only() {
     let mut schedule =
         Schedule::new(population(3), &[Member { group: 1, rank: 0 }, Member { group: 2, rank: 0 }]);
     assert_eq!((schedule.resting(0).count(), schedule.resting(1).count()), (0, 7));
-    schedule.find(|intent| intent.due_us > 4_900_000);
-    assert_eq!(schedule.price(MarketId(1), Side::Buy, 2), Price(99_998));
+    let intent = Intent { ticks_behind: 2, ..schedule.find(|intent| intent.due_us > 4_900_000).unwrap() };
+    let price =
+        |schedule: &Schedule, market, side| intent.price(side, schedule.prices().of(MarketId(market)));
+    assert_eq!(price(&schedule, 1, Side::Buy), Price(99_998));
     schedule.find(|intent| intent.due_us >= 5_000_000);
-    assert_eq!(schedule.price(MarketId(1), Side::Sell, 2), Price(90_002));
-    assert_eq!(schedule.price(MarketId(2), Side::Sell, 2), Price(100_002));
+    assert_eq!(price(&schedule, 1, Side::Sell), Price(90_002));
+    assert_eq!(price(&schedule, 2, Side::Sell), Price(100_002));
+    assert_eq!([1, 2].map(|market| schedule.prices().has_jumped(MarketId(market))), [true, false]);
 }

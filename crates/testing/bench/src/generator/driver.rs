@@ -6,7 +6,7 @@ use std::sync::{Arc, Mutex};
 
 use anyhow::{Result, bail, ensure};
 use tidewater_check::history::Recorder;
-use tidewater_types::{Effect, Entry, Micros, Size};
+use tidewater_types::{Effect, Entry, Micros};
 use tidewater_workload::{Intent, Retry, RetryTo, RetryUntil, Schedule};
 
 use super::crew::{Crew, Cue};
@@ -199,8 +199,8 @@ impl Driver {
         for (message, end) in self.board.ledger.ended.drain(..) {
             match end {
                 End::NeverRan => self.traders.never_ran(&message),
-                End::Ran(Effect::Placed { resting: Size(1..), .. }) | End::Unknowable => {}
-                End::Ran(_) => self.traders.order_is_gone(message.entry.key),
+                End::Ran(effect) => self.traders.ran(&message.entry, effect),
+                End::Unknowable => {}
             }
         }
     }
@@ -214,7 +214,7 @@ impl Driver {
 fn send(shared: &Shared, board: &mut Switchboard, message: Message, due_us: Micros) {
     let insist = shared.population.workload.groups.len();
     let policy = board.line(message.line).group.filter(|_| board.measuring).unwrap_or(insist);
-    let line = board.usable(message.line);
-    let slot = board.ledger.open(Message { line, ..message }, policy);
+    let (line, meant_for) = (board.usable(message.line), board.line(message.line).usual_gateway(due_us));
+    let slot = board.ledger.open(Message { line, ..message }, policy, meant_for);
     board.queue(line, slot, due_us);
 }

@@ -7,7 +7,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use slab::Slab;
 use tidewater_check::history::{ConnectionId, CopyId};
 use tidewater_types::client::Verdict;
-use tidewater_types::{Effect, Fate, Key, Micros};
+use tidewater_types::{Effect, Fate, GatewayId, Key, Micros};
 use tidewater_workload::{Retry, RetryUntil};
 
 use super::trader::Message;
@@ -22,6 +22,8 @@ struct Flight {
     /// Copies that are queued or unanswered, and timers. The key is closed when the last goes.
     holds: u16,
     policy: u16,
+    /// Its sender's gateway, until the first copy leaves.
+    meant_for: Option<GatewayId>,
     retries_left: u8,
     look_ups: u8,
     /// A copy was acknowledged or refused.
@@ -85,11 +87,12 @@ impl Ledger {
 
     /// The caller must queue the first copy.
     #[inline]
-    pub fn open(&mut self, message: Message, policy: usize) -> Slot {
+    pub fn open(&mut self, message: Message, policy: usize, meant_for: GatewayId) -> Slot {
         self.flights.insert(Flight {
             message,
             holds: 1,
             policy: policy as u16,
+            meant_for: Some(meant_for),
             retries_left: self.retries[policy].as_ref().map_or(0, |queue| queue.policy.copies),
             look_ups: 0,
             heard: false,
@@ -97,6 +100,12 @@ impl Ledger {
             refused: false,
             end: None,
         }) as Slot
+    }
+
+    /// For a key's first copy only, the gateway that its sender was using.
+    #[inline]
+    pub fn take_meant_for(&mut self, slot: Slot) -> Option<GatewayId> {
+        self.flights[slot as usize].meant_for.take()
     }
 
     /// A queued copy got the next [`CopyId`]. Without a connection, nobody will read its reply.

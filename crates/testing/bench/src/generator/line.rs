@@ -17,6 +17,8 @@ use super::link::Link;
 const SUSPECT_US: Micros = 1_000_000;
 /// Unanswered for this long, its gateway is taken to be gone. A dead machine closes no sockets.
 const GONE_US: Micros = 5_000_000;
+/// For this long after a line leaves a gateway, its senders still count as that gateway's.
+const UPROOTED_US: Micros = 1_000_000;
 const KEEP_ALIVE_US: Micros = 60_000_000;
 
 pub(super) struct Line {
@@ -30,7 +32,9 @@ pub(super) struct Line {
     pub feeds: Vec<Feed>,
     /// Where it is connected, or last was.
     pub gateway: GatewayId,
-    /// That gateway has said that it is busy, so another is tried first.
+    /// The gateway of its last lost connection, and when it was lost.
+    pub left: Option<(GatewayId, Micros)>,
+    /// Its gateway has said that it is busy, so another is tried first.
     pub turned_away: bool,
     pub session: Option<Session>,
     /// Copies that have not gone to the socket yet, with their due times.
@@ -96,11 +100,21 @@ impl Line {
             partner: None,
             feeds: Vec::new(),
             gateway: home,
+            left: None,
             turned_away: false,
             session: None,
             waiting: VecDeque::new(),
             queued_to_write: false,
             queued_to_read: false,
+        }
+    }
+
+    /// The gateway whose failure a message due now would suffer from, wherever it is sent in the end.
+    #[inline]
+    pub fn usual_gateway(&self, now_us: Micros) -> GatewayId {
+        match self.left {
+            Some((gateway, at_us)) if now_us < at_us + UPROOTED_US => gateway,
+            _ => self.gateway,
         }
     }
 

@@ -10,6 +10,7 @@ mod gateways;
 mod ledger;
 mod line;
 mod link;
+mod requote;
 mod switchboard;
 mod trader;
 mod websocket;
@@ -31,7 +32,7 @@ use tidewater_workload::Population;
 use self::driver::Driver;
 use self::gateways::Gateways;
 use crate::site::log_in;
-use crate::{Roster, Site, Slice, clock, headers, parts, wiring};
+use crate::{Roster, Site, Slice, clock, headers, host, parts, wiring};
 
 /// How long after the measured time a generator waits for replies: past the last key's deadline.
 pub const DRAIN_US: Micros = KEY_LIFETIME_MS * 1000 + 10_000_000;
@@ -101,6 +102,8 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
     let following = headers::runtime()?;
     let catalog = dialling.block_on(open_markets(&site, &roster))?;
     let gateways = Gateways::new(site, slice, roster.clone(), catalog, &dialling, &following)?;
+    let (name, duration_us) = (format!("slice-{}", slice.index), population.workload.duration_us);
+    let host = host::watch(name, history.into(), start_us.clone(), duration_us)?;
     let shared = Arc::new(Shared { population, roster, gateways: Arc::new(gateways), start_us });
 
     let (mut threads, mut published) = (Vec::<JoinHandle<Result<()>>>::new(), Vec::new());
@@ -128,6 +131,10 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
         let error = || shared.gateways.last_error();
         ensure!(progress.ready || !overdue, "slice {slice} was not ready in time; last error: {}", error());
         report(progress)?;
+    }
+    // A slice with no senders is ready and done at once, and may not have been told the start.
+    if count > 0 {
+        host.join().map_err(|_| anyhow!("watching the machine panicked"))??;
     }
     Ok(())
 }

@@ -190,7 +190,9 @@ impl Switchboard {
         let line = &mut self.lines[index as usize];
         let Some(session) = line.session.take() else { return };
         line.feeds.iter_mut().for_each(|feed| feed.subscribed = false);
-        self.recorder.record(&Event::Disconnected { connection: session.id, at_us: clock::now_us() });
+        let at_us = clock::now_us();
+        line.left = Some((line.gateway, at_us));
+        self.recorder.record(&Event::Disconnected { connection: session.id, at_us });
         self.lines_up -= 1;
         self.closed[session.id.0 as usize] = true;
         self.has_lost_copies = true;
@@ -264,7 +266,10 @@ impl Switchboard {
         {
             let entry = self.ledger.message(slot).entry.clone();
             session.link.send(&Request::Submit { id: self.copies_sent, entry: entry.clone() });
-            self.recorder.sent(Sent { due_us, sent_us, gateway, connection, seen, entry });
+            let copy = self.recorder.sent(Sent { due_us, sent_us, gateway, connection, seen, entry });
+            if let Some(from) = self.ledger.take_meant_for(slot).filter(|&from| from != gateway) {
+                self.recorder.record(&Event::Diverted { copy, from });
+            }
             self.ledger.sent(slot, reads.then_some(connection), sent_us);
             self.copies_sent += 1;
             self.progress.copies += 1;

@@ -4,10 +4,12 @@ use std::sync::Arc;
 
 use tidewater_types::action::SelfTrade;
 use tidewater_types::{
-    AccountId, Action, Entry, Key, MarketId, Micros, Order, Price, SenderId, Side, Size, TimeInForce,
+    AccountId, Action, Effect, Entry, Key, MarketId, Micros, Order, Rejection, SenderId, Side, Size,
+    TimeInForce,
 };
-use tidewater_workload::{Intent, Kind, Schedule};
+use tidewater_workload::{Intent, Kind, Prices, Schedule};
 
+use super::requote::Requoter;
 use crate::Roster;
 
 /// Beyond this a sender forgets orders, which then stay on the book.
@@ -67,11 +69,13 @@ pub(super) struct Traders {
     keys_made: u32,
     /// A bit for each key made: set once it is known not to name a live order.
     gone: Vec<u64>,
+    requoter: Requoter,
 }
 
 impl Traders {
     pub fn new(roster: Arc<Roster>, traders: Vec<Trader>, thread: u32) -> Self {
-        Self { roster, traders, thread, keys_made: 0, gone: Vec::with_capacity(1 << 22) }
+        let (gone, requoter) = (Vec::with_capacity(1 << 22), Requoter::default());
+        Self { roster, traders, thread, keys_made: 0, gone, requoter }
     }
 
     /// A UUIDv7. Each is above the one before, which a cancel-all relies on.
@@ -85,9 +89,20 @@ impl Traders {
         Key::new(created_us / 1000, VERSION_AND_VARIANT | serial)
     }
 
+    #[inline]
+    pub fn ran(&mut self, entry: &Entry, effect: Effect) {
+        let (Action::Place(order) | Action::Replace { order, .. }) = &entry.action else { return };
+        match effect {
+            Effect::Placed { resting: Size(1..), .. } => return self.requoter.rested(order),
+            Effect::Rejected(Rejection::WouldTake) => self.requoter.crossed(order),
+            _ => {}
+        }
+        self.order_is_gone(entry.key);
+    }
+
     /// The order with this key is off the book, or never reached it.
     #[inline]
-    pub fn order_is_gone(&mut self, key: Key) {
+    fn order_is_gone(&mut self, key: Key) {
         let (word, bit) = position(key);
         self.gone[word] |= bit;
     }
@@ -108,18 +123,20 @@ impl Traders {
         due_us: Micros,
         mut send: impl FnMut(Message),
     ) {
-        let Intent { sender, kind, market, side, size, ticks_behind, pick, .. } = intent;
+        let Intent { sender, kind, market, side, pick, .. } = intent;
         let key = self.fresh_key(due_us);
         let account = self.roster.accounts[intent.account as usize].0;
         let drawn = Live { key, voice: self.traders[sender].voice(pick), account, market, side };
-        let price = |order: Live| schedule.price(order.market, order.side, ticks_behind);
+        let prices = schedule.prices();
         let (voice, action, removes) = match kind {
-            Kind::Take => {
-                let order = self.order(drawn, TimeInForce::ImmediateOrCancel, price(drawn), size);
+            Kind::Take | Kind::Probe => {
+                let lasts =
+                    if kind == Kind::Take { TimeInForce::ImmediateOrCancel } else { TimeInForce::FillOrKill };
+                let order = self.order(drawn, lasts, &intent, prices);
                 (drawn.voice, Action::Place(order), None)
             }
             Kind::Flash => {
-                let order = self.order(drawn, TimeInForce::PostOnly, price(drawn), size);
+                let order = self.order(drawn, TimeInForce::PostOnly, &intent, prices);
                 let quote = self.message(sender, drawn.voice, key, Action::Place(order), None);
                 let (line, cancel_key) = (quote.line, self.fresh_key(due_us));
                 send(quote);
@@ -136,7 +153,7 @@ impl Traders {
             Kind::Cancel | Kind::JunkCancel => (drawn.voice, Action::Cancel { order: never_used(key) }, None),
             Kind::Replace if let Some(old) = self.take_live(sender, pick) => {
                 self.remember(sender, Live { key, ..old });
-                let order = self.order(old, TimeInForce::PostOnly, price(old), size);
+                let order = self.order(old, TimeInForce::PostOnly, &intent, prices);
                 (old.voice, Action::Replace { old: old.key, order }, Some(old))
             }
             // With nothing to move, a replace becomes a quote.
@@ -144,7 +161,7 @@ impl Traders {
                 self.remember(sender, drawn);
                 let lasts =
                     if kind == Kind::Limit { TimeInForce::GoodTillCancelled } else { TimeInForce::PostOnly };
-                (drawn.voice, Action::Place(self.order(drawn, lasts, price(drawn), size)), None)
+                (drawn.voice, Action::Place(self.order(drawn, lasts, &intent, prices)), None)
             }
             Kind::CancelAll => {
                 // One message reaches an owner's agents only by naming an account.
@@ -179,16 +196,21 @@ impl Traders {
     }
 
     #[inline]
-    fn order(&self, of: Live, time_in_force: TimeInForce, price: Price, size: Size) -> Order {
+    fn order(&mut self, of: Live, time_in_force: TimeInForce, intent: &Intent, prices: &Prices) -> Order {
+        let market = self.roster.markets[usize::from(of.market.0)];
+        let mut base = prices.of(of.market);
+        if time_in_force == TimeInForce::PostOnly && prices.has_jumped(of.market) {
+            base = self.requoter.base(market, of.side, base, intent.due_us);
+        }
         Order {
             account: of.account,
-            market: self.roster.markets[usize::from(of.market.0)],
+            market,
             side: of.side,
             time_in_force,
             reduce_only: false,
             self_trade: SelfTrade::default(),
-            price,
-            size,
+            price: intent.price(of.side, base),
+            size: intent.size,
         }
     }
 

@@ -71,8 +71,7 @@ pub fn run(run: Run) -> Result<Ending> {
 
     step(&meter, "checking every promise");
     let mut report = tidewater_check::check(&History::open(&scratch.history)?)?;
-    report.ok &= casualties.is_empty();
-    report.unmet.extend(casualties);
+    report.add_unmet(casualties);
     step(&meter, "done");
     Ok(Ending { report, hashes })
 }
@@ -137,6 +136,7 @@ fn watch(
     start_us: Micros,
     end_us: Micros,
 ) -> Result<Resources> {
+    let first_term = largest(&cluster.statuses(), "term");
     thread::sleep(clock::until(start_us));
     let before = cluster.usage();
     let mut resources = None;
@@ -145,7 +145,7 @@ fn watch(
         meter.lock().expect("printing does not panic").update(start_us, children.progress());
         let finished = children.have_finished()?;
         if clock::now_us() >= end_us {
-            let resources = *resources.get_or_insert_with(|| measure(cluster, &before, start_us));
+            let resources = *resources.get_or_insert_with(|| measure(cluster, &before, first_term, start_us));
             if finished {
                 return Ok(resources);
             }
@@ -153,18 +153,26 @@ fn watch(
     }
 }
 
-fn measure(cluster: &LocalCluster, before: &[Usage; REPLICAS], start_us: Micros) -> Resources {
+fn measure(
+    cluster: &LocalCluster,
+    before: &[Usage; REPLICAS],
+    first_term: u64,
+    start_us: Micros,
+) -> Resources {
     let (after, seconds) = (cluster.usage(), (clock::now_us() - start_us) as f64 / 1e6);
     let reports = cluster.statuses();
-    let largest =
-        |name| reports.iter().filter_map(|report| status::metric(report, name)).fold(0.0, f64::max) as u64;
     let cpu_s = after.iter().zip(before).map(|(after, before)| after.cpu_s - before.cpu_s);
     Resources {
-        consensus_message_p50_bytes: largest("consensus_message_bytes_p50"),
-        consensus_message_max_bytes: largest("consensus_message_bytes_max"),
+        consensus_message_p50_bytes: largest(&reports, "consensus_message_bytes_p50"),
+        consensus_message_max_bytes: largest(&reports, "consensus_message_bytes_max"),
         replica_peak_rss_mb: after.iter().map(|usage| usage.peak_rss_bytes as f64 / 1e6).fold(0.0, f64::max),
         replica_cpu_cores: cpu_s.fold(0.0, f64::max) / seconds,
+        takeovers: Some(largest(&reports, "term").saturating_sub(first_term)),
     }
+}
+
+fn largest(reports: &[tidewater_cluster::Report], metric: &str) -> u64 {
+    reports.iter().filter_map(|report| status::metric(report, metric)).fold(0.0, f64::max) as u64
 }
 
 fn state_hashes(cluster: &LocalCluster) -> Vec<(ReplicaId, Height, String)> {

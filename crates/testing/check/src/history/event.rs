@@ -59,4 +59,9 @@ pub enum Event {
     },
     /// Every account's money. The recorded blocks must reach its height.
     Audited(Box<Audit>),
+    /// This copy's sender was using another gateway, and has just turned from it. It follows the copy.
+    Diverted {
+        copy: CopyId,
+        from: GatewayId,
+    },
 }

@@ -6,7 +6,7 @@ use std::{fs, io};
 use serde::{Deserialize, Serialize};
 use tidewater_types::{GatewayId, HolderId, Micros, ReplicaId, SenderId, Shard};
 
-use super::{FACTS_FILE, VERSION, in_file, require_version};
+use super::{FACTS_FILE, Host, VERSION, in_file, require_version};
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Facts {
@@ -15,8 +15,11 @@ pub struct Facts {
     /// The measured time. Keys first due outside it are held to the safety promises only.
     pub start_us: Micros,
     pub end_us: Micros,
-    /// Messages admitted per second by the whole venue.
+    /// The operator's ceiling on the cost that the whole venue admits each second.
     pub capacity: u32,
+    /// The least committed capacity that the venue is held to. `None` is the ceiling.
+    #[serde(default)]
+    pub capacity_floor: Option<u32>,
     /// Each class's guaranteed percentage of capacity: exit, cancel, make, take.
     pub budgets: [u8; 4],
     pub topology: String,
@@ -30,6 +33,9 @@ pub struct Facts {
     pub bursts: Vec<Burst>,
     pub faults: Vec<Fault>,
     pub resources: Resources,
+    /// Each has a file of its own, since each machine writes one.
+    #[serde(skip)]
+    pub hosts: Vec<Host>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -98,6 +104,9 @@ pub struct Resources {
     /// Of the busiest replica, its workers included.
     pub replica_peak_rss_mb: f64,
     pub replica_cpu_cores: f64,
+    /// Terms that began in the measured time.
+    #[serde(default)]
+    pub takeovers: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

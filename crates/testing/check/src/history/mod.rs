@@ -6,6 +6,7 @@
 
 mod event;
 mod facts;
+mod host;
 mod recorder;
 mod stream;
 
@@ -14,15 +15,19 @@ use std::{fs, io};
 
 pub use event::{ConnectionId, CopyId, Event, Sent};
 pub use facts::{Burst, Expect, Facts, Fault, Gateway, Group, Resources, Sender};
+pub use host::Host;
 pub use recorder::{BlockRecorder, Recorder};
 pub use stream::Stream;
 
 /// The version of every file in a history.
-pub const VERSION: u32 = 2;
+pub const VERSION: u32 = 3;
+/// Later versions only add events, and facts with defaults.
+const OLDEST_VERSION: u32 = 2;
 
 const FACTS_FILE: &str = "facts.json";
 const EVENTS_EXTENSION: &str = "events";
 const BLOCKS_EXTENSION: &str = "blocks";
+const HOST_EXTENSION: &str = "host";
 
 pub struct History {
     pub facts: Facts,
@@ -33,7 +38,7 @@ pub struct History {
 }
 
 impl History {
-    /// Finds the files of a history. It reads only the facts.
+    /// Finds the files of a history. It reads none of the streams.
     pub fn open(folder: &Path) -> io::Result<Self> {
         let mut history = Self { facts: Facts::load(folder)?, events: Vec::new(), blocks: Vec::new() };
         let mut paths =
@@ -43,6 +48,7 @@ impl History {
             match path.extension().and_then(|extension| extension.to_str()) {
                 Some(EVENTS_EXTENSION) => history.events.push(Stream::File(path)),
                 Some(BLOCKS_EXTENSION) => history.blocks.push(Stream::File(path)),
+                Some(HOST_EXTENSION) => history.facts.hosts.push(Host::load(&path)?),
                 _ => {}
             }
         }
@@ -56,10 +62,12 @@ fn in_file(path: &Path, error: io::Error) -> io::Error {
 }
 
 fn require_version(found: u32) -> io::Result<()> {
-    if found == VERSION {
+    if (OLDEST_VERSION..=VERSION).contains(&found) {
         return Ok(());
     }
-    Err(invalid(format!("the history has version {found}, and this program reads version {VERSION}")))
+    Err(invalid(format!(
+        "the history has version {found}, and this program reads {OLDEST_VERSION} to {VERSION}"
+    )))
 }
 
 pub(crate) fn invalid(message: impl Into<String>) -> io::Error {

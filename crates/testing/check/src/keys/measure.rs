@@ -1,14 +1,11 @@
 //! Adds one key to the counts and latencies of the report.
 
-use tidewater_types::Micros;
+use tidewater_types::{Effect, Micros, Size};
 
 use super::Case;
 use crate::records::{End, Kind, Transmission};
 use crate::run::SECOND_US;
-use crate::tally::{Count, Scope, Tally, Wait};
-
-/// Cancels due this soon after a burst count as part of it.
-const BURST_TAIL_US: Micros = 100_000;
+use crate::tally::{Count, Scope, Senders, Tally, Wait};
 
 impl Case<'_> {
     pub(super) fn measure(&self, tally: &mut Tally) {
@@ -79,35 +76,63 @@ impl Case<'_> {
         if let Some(acked_us) = self.copies.iter().filter_map(|copy| copy.acked_us).chain(outcome_us).min() {
             tally.wait(scope, Wait::Ack, acked_us.saturating_sub(first.due_us));
         }
-        if let Some(outcome_us) = outcome_us {
-            self.measure_outcome(first, group, outcome_us.saturating_sub(first.due_us), tally);
+        let wait_us = outcome_us.map(|outcome_us| outcome_us.saturating_sub(first.due_us));
+        if let Some(wait_us) = wait_us {
+            self.measure_outcome(first, group, wait_us, tally);
+        }
+        if first.kind == Kind::Cancel {
+            self.measure_cancel(first, wait_us, tally);
         }
     }
 
     fn measure_outcome(&self, first: &Transmission, group: u16, wait_us: Micros, tally: &mut Tally) {
-        let (facts, due_us) = (self.run.facts, first.due_us);
-        let wait = match first.kind {
-            Kind::Cancel => Wait::Cancel,
-            Kind::Order => Wait::Order,
+        let in_burst = self.run.burst_at(first.due_us).is_some();
+        let (wait, narrower) = match first.kind {
+            Kind::Cancel => (Wait::Cancel, in_burst.then_some(Wait::BurstCancel)),
+            Kind::Quote => (Wait::Order, Some(Wait::Quote)),
+            Kind::Take => (Wait::Order, Some(Wait::Take)),
             Kind::CancelAll | Kind::Revocation | Kind::Other => return,
         };
-        let in_burst = wait == Wait::Cancel
-            && facts.bursts.iter().any(|burst| {
-                burst.cancels && (burst.start_us..burst.end_us + BURST_TAIL_US).contains(&due_us)
-            });
         let region = self.run.region(first.gateway).map(|region| Scope::GroupInRegion(group, region));
-        for scope in [Scope::Group(group)].into_iter().chain(region) {
-            tally.wait(scope, wait, wait_us);
-            if in_burst {
-                tally.wait(scope, Wait::BurstCancel, wait_us);
+        let after_faults = self.faults_before(first).map(|(number, _)| Scope::GroupAfterFault(group, number));
+        for scope in [Scope::Group(group)].into_iter().chain(region).chain(after_faults) {
+            [wait].into_iter().chain(narrower).for_each(|wait| tally.wait(scope, wait, wait_us));
+        }
+        tally.wait(Scope::GroupInStep(group, Scope::step_number(self.run, first.due_us)), wait, wait_us);
+    }
+
+    /// The figures over all groups, which also count the cancels that got no outcome.
+    fn measure_cancel(&self, first: &Transmission, wait_us: Option<Micros>, tally: &mut Tally) {
+        let (burst, in_share) = (self.run.burst_at(first.due_us), self.is_within_share(first));
+        let scopes = [
+            burst.map(Scope::Burst),
+            in_share.then_some(Scope::InShare),
+            burst.filter(|_| in_share).map(|_| Scope::InShareInBursts),
+        ];
+        let after_faults = self.faults_before(first).map(|(number, who)| Scope::AfterFault(number, who));
+        let effect = self.executions.first().map(|ran| ran.outcome.effect);
+        for scope in scopes.into_iter().flatten().chain(after_faults) {
+            tally.count(scope, Count::Keys);
+            if effect.is_some() {
+                tally.count(scope, Count::Executed);
+            }
+            if let Some(Effect::Cancelled { size: Size(1..), .. }) = effect {
+                tally.count(scope, Count::Removed);
+            }
+            if let Some(wait_us) = wait_us {
+                tally.wait(scope, Wait::Cancel, wait_us);
             }
         }
-        tally.wait(Scope::GroupInStep(group, Scope::step_number(self.run, due_us)), wait, wait_us);
-        for (fault, number) in facts.faults.iter().zip(0..) {
+    }
+
+    /// The faults that began in the second before this key was due, and how its gateway fared then.
+    fn faults_before(&self, first: &Transmission) -> impl Iterator<Item = (u32, Senders)> {
+        self.run.facts.faults.iter().zip(0..).filter_map(|(fault, number)| {
             let second_after = fault.start_us..fault.start_us + SECOND_US;
-            if second_after.contains(&due_us) && self.run.faults.is_live(first.gateway, second_after) {
-                tally.wait(Scope::GroupAfterFault(group, number), wait, wait_us);
-            }
-        }
+            second_after.contains(&first.due_us).then(|| {
+                let lived = self.run.faults.is_live(first.meant_for, second_after);
+                (number, if lived { Senders::GatewayLived } else { Senders::GatewayFailed })
+            })
+        })
     }
 }

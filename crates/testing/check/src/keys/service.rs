@@ -53,7 +53,7 @@ impl Case<'_> {
         }
     }
 
-    fn is_within_share(&self, copy: &Transmission) -> bool {
+    pub(super) fn is_within_share(&self, copy: &Transmission) -> bool {
         self.shares.is_within(copy.number)
     }
 

@@ -6,14 +6,16 @@ use std::ops::Range;
 use hdrhistogram::Histogram;
 use tidewater_types::Micros;
 
-use super::{Exits, FaultReport, GroupReport, Latency, MessageBytes, Report, Spread, Step};
+use super::{
+    BurstReport, Cancels, Exits, FaultReport, GroupReport, Latency, MessageBytes, Report, Spread, Step,
+};
 use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
 use crate::history::{Expect, Fault};
 use crate::run::{Run, SECOND_US};
 use crate::stale::StaleFills;
-use crate::tally::{self, Count, Scope, Tally, Wait};
+use crate::tally::{self, Count, Scope, Senders, Tally, Wait};
 
 const HEAD_STARTS_MS: [u64; 5] = [0, 2, 5, 10, 25];
 
@@ -43,8 +45,17 @@ impl Report {
         let seconds = run.clock_s(facts.end_us);
         let [late, held] =
             [Count::LateFromClient, Count::HeldToBlocks].map(|count| tally.total(Scope::Venue, count));
-        Self {
-            ok: findings.counts.is_empty() && findings.unmet.is_empty(),
+        let burst = |(span, number): (&Range<Micros>, u32)| BurstReport {
+            start_s: run.clock_s(span.start),
+            cancels: figures.cancels(Scope::Burst(number)),
+        };
+        let mut report = Self {
+            ok: false,
+            cause: None,
+            burst_cancels: figures.cancels(Scope::InShareInBursts),
+            cancels: figures.cancels(Scope::InShare),
+            bursts: run.bursts.iter().zip(0..).map(burst).collect(),
+            stolen_percent: facts.hosts.iter().filter_map(|host| host.stolen_percent).reduce(f64::max),
             name: facts.name.clone(),
             seed: facts.seed,
             topology: facts.topology.clone(),
@@ -52,7 +63,7 @@ impl Report {
             seconds,
             violations: Promise::ALL.map(|promise| (promise, 0)).into_iter().chain(findings.counts).collect(),
             examples: findings.examples,
-            unmet: findings.unmet,
+            unmet: Vec::new(),
             copies_sent: per_second.iter().map(|second| second.offered).sum(),
             executed,
             executed_per_s: executed as f64 / seconds,
@@ -61,6 +72,9 @@ impl Report {
             blocks: arrivals.len() as u64,
             block_gap_ms: (!gaps.is_empty()).then(|| Spread::of(&gap_lengths)),
             header_sources: headers.sources.iter().map(ToString::to_string).collect(),
+            takeovers: facts.resources.takeovers,
+            late_at_gateway: per_second.iter().map(|second| second.late).sum(),
+            late_at_client: late,
             late_from_client_percent: 100.0 * late as f64 / held.max(1) as f64,
             stale_fills: HEAD_STARTS_MS.map(|ms| (ms, stale.count(run, ms * 1000))).into(),
             consensus_message_bytes: MessageBytes {
@@ -70,6 +84,7 @@ impl Report {
             replica_peak_rss_mb: facts.resources.replica_peak_rss_mb,
             replica_cpu_cores: facts.resources.replica_cpu_cores,
             generator_lag_ms: figures.spread([Scope::Venue], Wait::Generator),
+            hosts: facts.hosts.clone(),
             revocations: figures.exits(Scope::Revocations),
             groups,
             faults: facts
@@ -80,7 +95,9 @@ impl Report {
                 .collect(),
             per_second,
             timeline: figures.series(Scope::step_us(run)),
-        }
+        };
+        report.add_unmet(findings.unmet);
+        report
     }
 }
 
@@ -113,9 +130,25 @@ impl Figures<'_> {
     }
 
     fn latency(&self, scopes: impl IntoIterator<Item = Scope> + Clone) -> Latency {
-        let [cancel_ms, order_ms, burst_cancel_ms] =
-            [Wait::Cancel, Wait::Order, Wait::BurstCancel].map(|wait| self.spread(scopes.clone(), wait));
-        Latency { cancel_ms, order_ms, burst_cancel_ms }
+        let spread = |wait| self.spread(scopes.clone(), wait);
+        Latency {
+            cancel_ms: spread(Wait::Cancel),
+            order_ms: spread(Wait::Order),
+            quote_ms: spread(Wait::Quote),
+            take_ms: spread(Wait::Take),
+            burst_cancel_ms: spread(Wait::BurstCancel),
+        }
+    }
+
+    fn cancels(&self, scope: Scope) -> Cancels {
+        let [sent, executed, removed] =
+            [Count::Keys, Count::Executed, Count::Removed].map(|count| self.tally.total(scope, count));
+        Cancels {
+            cancel_ms: self.spread([scope], Wait::Cancel),
+            sent,
+            missed: sent - executed,
+            removed_percent: (sent > 0).then(|| 100.0 * removed as f64 / sent as f64),
+        }
     }
 
     fn max_blocks(&self, scope: Scope) -> u64 {
@@ -159,6 +192,8 @@ impl Figures<'_> {
             end_s: fault.end_us.map(|end_us| self.run.clock_s(end_us)),
             block_gap_ms: near.map(|gap| gap.end - gap.start).max().map(|gap_us| gap_us as f64 / 1e3),
             latency: self.latency(groups.map(|group| Scope::GroupAfterFault(group, number))),
+            gateway_lived: self.cancels(Scope::AfterFault(number, Senders::GatewayLived)),
+            gateway_failed: self.cancels(Scope::AfterFault(number, Senders::GatewayFailed)),
             groups: self.by_group(|group| self.latency([Scope::GroupAfterFault(group, number)])),
         }
     }

@@ -55,12 +55,14 @@ impl Chart<'_> {
 
     fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
         for fault in &self.report.faults {
-            let (x, label) = (self.x(fault.start_s), escape(&fault.label));
+            let x = self.x(fault.start_s);
             let width = (self.x(fault.end_s.unwrap_or(f64::INFINITY)) - x).max(2.0);
             write!(
                 f,
                 r#"<rect class="fault" x="{x:.1}" y="{TOP}" width="{width:.1}" height="{PLOT_HEIGHT}"/>"#
             )?;
+        }
+        for (x, label) in labels(self.report.faults.iter().map(|fault| self.x(fault.start_s))) {
             write!(f, r#"<text class="label" x="{x:.1}" y="{}">{label}</text>"#, TOP - 6.0)?;
         }
         Ok(())
@@ -99,6 +101,24 @@ impl Chart<'_> {
         }
         write!(f, r#""/>"#)
     }
+}
+
+/// Numbers the faults at these places from 1. Those that would overprint share a label, such as `2-4`.
+fn labels(places: impl Iterator<Item = f64>) -> Vec<(f64, String)> {
+    const LETTER_WIDTH: f64 = 8.0;
+    let (mut labels, mut first) = (Vec::<(f64, String)>::new(), 0);
+    for (x, number) in places.zip(1..) {
+        match labels.last_mut() {
+            Some((last_x, label)) if x < *last_x + LETTER_WIDTH * (label.len() + 1) as f64 => {
+                *label = format!("{first}-{number}");
+            }
+            _ => {
+                first = number;
+                labels.push((x, number.to_string()));
+            }
+        }
+    }
+    labels
 }
 
 fn y(value: f64, top: f64) -> f64 {

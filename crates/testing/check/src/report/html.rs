@@ -24,8 +24,12 @@ impl Display for Page<'_> {
         writeln!(f, r#"<meta name="viewport" content="width=device-width, initial-scale=1">"#)?;
         writeln!(f, "<title>Tidewater: {name}</title><style>{style}</style>")?;
         writeln!(f, r#"<h1>{name} <small class="{class}">{verdict}</small></h1>"#)?;
+        writeln!(f, "<ul><li><b>{}</b>", escape(&report.verdict()))?;
+        report.headline().iter().try_for_each(|line| writeln!(f, "<li>{}", escape(line)))?;
+        writeln!(f, "</ul>")?;
         let Report { seconds, seed, capacity, .. } = report;
         writeln!(f, "<p>{seconds:.0} s on {topology}, capacity {capacity} a second, seed {seed}</p>")?;
+        self.write_faults(f)?;
         self.write_load(f)?;
         report.groups.keys().try_for_each(|group| self.write_latency(f, group))?;
         writeln!(f, "<pre>{}</pre></html>", escape(&report.to_string()))
@@ -33,6 +37,15 @@ impl Display for Page<'_> {
 }
 
 impl Page<'_> {
+    /// The charts show only these numbers, since faults may be too close for words.
+    fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        write!(f, r#"<ol class="faults">"#)?;
+        for fault in &self.0.faults {
+            write!(f, "<li>{} at {:.1} s", escape(&fault.label), fault.start_s)?;
+        }
+        writeln!(f, "</ol>")
+    }
+
     fn write_load(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let rate = |copies: fn(&Step) -> u64| move |step: &Step| Some(copies(step) as f64 / step.seconds);
         let lines = [

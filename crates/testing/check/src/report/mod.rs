@@ -10,11 +10,22 @@ use std::collections::BTreeMap;
 use serde::Serialize;
 
 use crate::Promise;
+use crate::history::Host;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     /// Every promise held, and nothing is `unmet`.
     pub ok: bool,
+    /// Why it is not `ok`, in a line.
+    pub cause: Option<String>,
+    /// Of all groups, those within their share that were due in a burst of cancels.
+    pub burst_cancels: Cancels,
+    /// The same over the whole run.
+    pub cancels: Cancels,
+    /// All the cancels due in each burst, within their share or not.
+    pub bursts: Vec<BurstReport>,
+    /// The most on any of `hosts`.
+    pub stolen_percent: Option<f64>,
     pub name: String,
     pub seed: u64,
     pub topology: String,
@@ -34,6 +45,12 @@ pub struct Report {
     pub block_gap_ms: Option<Spread>,
     /// The nodes whose headers were compared.
     pub header_sources: Vec<String>,
+    /// Terms that began, if the replicas could be asked.
+    pub takeovers: Option<u64>,
+    /// Keys that missed 3 blocks as counted from their arrival.
+    pub late_at_gateway: u64,
+    /// Keys that missed them as counted from the client's newest block.
+    pub late_at_client: u64,
     /// Of the keys held to 3 blocks, the part that missed it as counted from the client's newest block.
     pub late_from_client_percent: f64,
     /// By least head start in milliseconds.
@@ -42,6 +59,7 @@ pub struct Report {
     pub replica_peak_rss_mb: f64,
     pub replica_cpu_cores: f64,
     pub generator_lag_ms: Option<Spread>,
+    pub hosts: Vec<Host>,
     pub revocations: Exits,
     pub groups: BTreeMap<String, GroupReport>,
     pub faults: Vec<FaultReport>,
@@ -99,7 +117,28 @@ pub struct Exits {
 pub struct Latency {
     pub cancel_ms: Option<Spread>,
     pub order_ms: Option<Spread>,
+    /// Post-only orders, with their replaces.
+    pub quote_ms: Option<Spread>,
+    /// All other orders.
+    pub take_ms: Option<Spread>,
     pub burst_cancel_ms: Option<Spread>,
+}
+
+/// Distinct keys.
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Cancels {
+    pub cancel_ms: Option<Spread>,
+    pub sent: u64,
+    pub missed: u64,
+    /// The part of those sent that took an order off the book.
+    pub removed_percent: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct BurstReport {
+    pub start_s: f64,
+    #[serde(flatten)]
+    pub cancels: Cancels,
 }
 
 #[derive(Clone, Debug, Serialize)]
@@ -109,9 +148,13 @@ pub struct FaultReport {
     pub end_s: Option<f64>,
     /// The longest gap between blocks that overlaps the second after it started.
     pub block_gap_ms: Option<f64>,
-    /// Of the keys due in that second at gateways that stayed live.
+    /// Of all the keys due in that second.
     #[serde(flatten)]
     pub latency: Latency,
+    /// That second's cancels, from senders whose gateway stayed live.
+    pub gateway_lived: Cancels,
+    /// Those from the other senders, wherever they were sent in the end.
+    pub gateway_failed: Cancels,
     pub groups: BTreeMap<String, Latency>,
 }
 
@@ -133,6 +176,17 @@ pub struct Step {
 }
 
 impl Report {
+    /// Fails the run for a reason that the history does not show.
+    pub fn add_unmet(&mut self, unmet: impl IntoIterator<Item = String>) {
+        self.unmet.extend(unmet);
+        let broken = self.violations.iter().filter(|&(_, &count)| count > 0);
+        let broken = broken.map(|(promise, count)| format!("{} {count}", promise.name()));
+        let first_lines = self.unmet.iter().filter_map(|unmet| unmet.lines().next().map(String::from));
+        let causes: Vec<String> = broken.chain(first_lines).collect();
+        self.ok = causes.is_empty();
+        self.cause = (!self.ok).then(|| causes.join("; "));
+    }
+
     /// Whether every safety promise held.
     pub fn is_safe(&self) -> bool {
         self.violations.iter().all(|(promise, &count)| count == 0 || !promise.is_safety())

@@ -1,72 +1,67 @@
-//! The report as a few lines for a terminal.
+//! The report as text. The least needed comes first, so that the last screen is a summary of the run.
 
 use std::fmt::{self, Display, Formatter};
 
-use super::{Report, Spread, Step};
+use super::{Cancels, Report, Spread, Step};
 use crate::Promise;
 
 /// Examples shown of each broken promise. The JSON has more.
 const EXAMPLES: usize = 3;
+const LONGEST_CAUSE: usize = 300;
 
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        self.write_violations(f)?;
         let Self { name, seed, topology, seconds, copies_sent, executed, executed_per_s, .. } = self;
         writeln!(f, "{name}: {seconds:.1} s on {topology}, seed {seed}")?;
-        writeln!(f, "{copies_sent} copies sent, {executed} keys executed ({executed_per_s:.0} a second)\n")?;
-        self.write_groups(f)?;
+        writeln!(f, "{copies_sent} copies sent, {executed} keys executed ({executed_per_s:.0} a second)")?;
         self.write_figures(f)?;
-        self.write_violations(f)
+        self.write_groups(f)?;
+        self.write_faults(f)?;
+        self.headline().iter().try_for_each(|line| writeln!(f, "{line}"))?;
+        f.write_str(&self.verdict())
     }
 }
 
 impl Report {
-    fn write_groups(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let head = [
-            "group",
-            "sent",
-            "throttled",
-            "missed",
-            "blocks",
-            "cancel ms",
-            "in burst",
-            "order ms",
-            "refusal ms",
+    pub(super) fn verdict(&self) -> String {
+        let Some(cause) = &self.cause else {
+            return format!(
+                "OK: every promise held; hashes compared from {} nodes",
+                self.header_sources.len()
+            );
+        };
+        let how =
+            if self.is_safe() { ", with no safety promise broken" } else { ": a safety promise was broken" };
+        format!("FAILED{how}: {cause:.LONGEST_CAUSE$}")
+    }
+
+    /// The cancel figures, and how far the machine lets them be trusted.
+    pub(super) fn headline(&self) -> Vec<String> {
+        let line = |title, Cancels { cancel_ms, sent, missed, .. }| {
+            let Spread { p50, p99, .. } = cancel_ms?;
+            Some(format!("{title}: p99 {p99:.1} ms, p50 {p50:.1}, {missed} of {sent} missed"))
+        };
+        let removed = self.bursts.iter().filter_map(|burst| burst.cancels.removed_percent);
+        let stalls = self.hosts.iter().max_by_key(|host| host.stalls).map(|host| {
+            let stolen = self.stolen_percent.map_or("unknown".into(), |percent| format!("{percent:.2}%"));
+            format!("stolen time: {stolen}; {} stalls, {:.0} ms at most", host.stalls, host.longest_stall_ms)
+        });
+        let lines = [
+            line("in-share cancels in bursts", self.burst_cancels),
+            line("in-share cancels in all", self.cancels),
+            removed
+                .reduce(f64::min)
+                .map(|least| format!("at least {least:.1}% of each burst's cancels removed an order")),
+            stalls,
         ];
-        let mut rows = vec![head.map(String::from)];
-        rows.extend(self.groups.iter().map(|(name, group)| {
-            [
-                name.clone(),
-                group.sent.to_string(),
-                group.throttled.to_string(),
-                group.missed.to_string(),
-                group.max_blocks.to_string(),
-                brief(group.latency.cancel_ms),
-                brief(group.latency.burst_cancel_ms),
-                brief(group.latency.order_ms),
-                brief(group.refusal_ms),
-            ]
-        }));
-        let width = |column: usize| rows.iter().map(|row| row[column].chars().count()).max().unwrap_or(0);
-        for row in &rows {
-            write!(f, "{:1$}", row[0], width(0))?;
-            for (column, cell) in row.iter().enumerate().skip(1) {
-                write!(f, "  {cell:>0$}", width(column))?;
-            }
-            writeln!(f)?;
-        }
-        writeln!(f, "(times are p50 / p99; blocks is the longest wait)\n")
+        lines.into_iter().flatten().collect()
     }
 
     fn write_figures(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let longest = |spread: Option<Spread>| spread.map_or(0.0, |spread| spread.max);
         let (gap, lag) = (self.block_gap_ms, self.generator_lag_ms);
-        writeln!(f, "blocks: {}, {} ms apart, {:.1} at most", self.blocks, brief(gap), longest(gap))?;
         writeln!(f, "duplicates: {} of {} block entries", self.duplicates_in_blocks, self.entries_in_blocks)?;
-        let stale: Vec<_> =
-            self.stale_fills.iter().map(|(ms, count)| format!("{count} at {ms} ms")).collect();
-        writeln!(f, "stale fills by head start: {}", stale.join(", "))?;
-        writeln!(f, "over 3 blocks as counted at the client: {:.3}%", self.late_from_client_percent)?;
-        writeln!(f, "generator lag: {} ms, {:.1} at most", brief(lag), longest(lag))?;
         for (name, group) in &self.groups {
             let (unavailable, invalid, in_doubt) =
                 (group.copies_unavailable, group.copies_invalid, group.copies_in_doubt);
@@ -77,15 +72,62 @@ impl Report {
                 )?;
             }
         }
-        for fault in &self.faults {
-            let (gap_ms, cancel) = (fault.block_gap_ms.unwrap_or(0.0), brief(fault.latency.cancel_ms));
-            write!(f, "{} at {:.2} s: ", fault.label, fault.start_s)?;
+        let stale: Vec<_> =
+            self.stale_fills.iter().map(|(ms, count)| format!("{count} at {ms} ms")).collect();
+        writeln!(f, "stale fills by head start: {}", stale.join(", "))?;
+        writeln!(f, "generator lag: {} ms, {:.1} at most", brief(lag), longest(lag))?;
+        if self.replica_cpu_cores > 0.0 {
             writeln!(
                 f,
-                "longest gap {gap_ms:.0} ms, cancels at live gateways {cancel} ms in the next second"
+                "busiest replica: {:.2} cores, {:.0} MB",
+                self.replica_cpu_cores, self.replica_peak_rss_mb
             )?;
         }
-        writeln!(f)
+        write!(f, "blocks: {}, {} ms apart, {:.1} at most", self.blocks, brief(gap), longest(gap))?;
+        writeln!(f, "{}", self.takeovers.map_or(String::new(), |count| format!("; takeovers: {count}")))?;
+        let Self { late_at_gateway, late_at_client, late_from_client_percent: percent, .. } = self;
+        writeln!(
+            f,
+            "late: {late_at_gateway} at the gateway, {late_at_client} at the client ({percent:.3}%)\n"
+        )
+    }
+
+    fn write_groups(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let head =
+            ["p50/p99 ms", "cancel", "in burst", "quote", "take", "sent", "throttled", "missed", "blocks"];
+        let rows = self.groups.iter().map(|(name, group)| {
+            [
+                name.clone(),
+                brief(group.latency.cancel_ms),
+                brief(group.latency.burst_cancel_ms),
+                brief(group.latency.quote_ms),
+                brief(group.latency.take_ms),
+                group.sent.to_string(),
+                group.throttled.to_string(),
+                group.missed.to_string(),
+                group.max_blocks.to_string(),
+            ]
+        });
+        write_table(f, head, rows)
+    }
+
+    fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
+        let head =
+            ["cancel p99 ms in the next second", "at s", "all", "gateway lived", "failed", "missed", "gap"];
+        let figure = |ms: Option<f64>| ms.map_or("-".into(), |ms| format!("{ms:.0}"));
+        let p99 = |spread: Option<Spread>| figure(spread.map(|spread| spread.p99));
+        let rows = self.faults.iter().zip(1..).map(|(fault, number)| {
+            [
+                format!("{number}. {}", fault.label),
+                format!("{:.1}", fault.start_s),
+                p99(fault.latency.cancel_ms),
+                p99(fault.gateway_lived.cancel_ms),
+                p99(fault.gateway_failed.cancel_ms),
+                (fault.gateway_lived.missed + fault.gateway_failed.missed).to_string(),
+                figure(fault.block_gap_ms),
+            ]
+        });
+        write_table(f, head, rows)
     }
 
     fn write_violations(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -104,13 +146,7 @@ impl Report {
         for unmet in &self.unmet {
             writeln!(f, "UNMET: {unmet}")?;
         }
-        match (self.ok, self.is_safe()) {
-            (true, _) => {
-                write!(f, "OK: every promise held; hashes compared from {} nodes", self.header_sources.len())
-            }
-            (false, true) => write!(f, "FAILED, with no safety promise broken"),
-            (false, false) => write!(f, "FAILED: a safety promise was broken"),
-        }
+        if self.ok { Ok(()) } else { writeln!(f) }
     }
 
     /// When most of a promise's violations happened, if the series counts them.
@@ -130,7 +166,29 @@ impl Report {
     }
 }
 
+/// The first column is set left and the others right. A table with no rows is left out.
+fn write_table<const COLUMNS: usize>(
+    f: &mut Formatter<'_>,
+    head: [&str; COLUMNS],
+    rows: impl Iterator<Item = [String; COLUMNS]>,
+) -> fmt::Result {
+    let rows: Vec<_> = [head.map(String::from)].into_iter().chain(rows).collect();
+    if rows.len() == 1 {
+        return Ok(());
+    }
+    let widths: [usize; COLUMNS] =
+        std::array::from_fn(|column| rows.iter().map(|row| row[column].chars().count()).fold(0, usize::max));
+    for row in &rows {
+        write!(f, "{:1$}", row[0], widths[0])?;
+        for (cell, width) in row.iter().zip(widths).skip(1) {
+            write!(f, "  {cell:>width$}")?;
+        }
+        writeln!(f)?;
+    }
+    writeln!(f)
+}
+
 /// The median and the p99.
-pub(super) fn brief(spread: Option<Spread>) -> String {
-    spread.map_or("-".into(), |spread| format!("{:.1} / {:.1}", spread.p50, spread.p99))
+fn brief(spread: Option<Spread>) -> String {
+    spread.map_or("-".into(), |spread| format!("{:.1}/{:.1}", spread.p50, spread.p99))
 }

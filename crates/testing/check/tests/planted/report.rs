@@ -1,7 +1,7 @@
 use std::fs;
 
 use serde_json::json;
-use tidewater_check::history::{BlockRecorder, Burst, Recorder};
+use tidewater_check::history::{BlockRecorder, Burst, CopyId, Event, Fault, Host, Recorder};
 use tidewater_check::{History, check};
 use tidewater_types::*;
 
@@ -34,7 +34,8 @@ fn the_report_counts_keys_and_times_them_from_their_due_time() {
     assert_eq!([&report["per_second"][1]["admitted"], &report["per_second"][2]["refused"]], [2, 1]);
     let busy = &report["groups"]["busy"];
     assert_eq!([&busy["sent"], &busy["executed"], &busy["missed"], &busy["max_blocks"]], [4, 3, 1, 2]);
-    for spread in ["ack_ms", "refusal_ms", "cancel_ms", "order_ms", "burst_cancel_ms"] {
+    for spread in ["ack_ms", "refusal_ms", "cancel_ms", "order_ms", "quote_ms", "take_ms", "burst_cancel_ms"]
+    {
         assert_eq!(busy[spread]["p99"].as_f64().unwrap().round(), 20.0, "{spread}");
     }
     assert_eq!(busy["regions"]["0"]["cancel_ms"], busy["cancel_ms"]);
@@ -83,6 +84,9 @@ fn files_give_the_same_report_and_damaged_ones_are_refused_by_name() {
     let mut bytes = fs::read(folder.join("a.events")).unwrap();
     fs::write(folder.join("a.events"), &bytes[..bytes.len() - 4]).unwrap();
     assert!(report().unwrap_err().to_string().ends_with("a.events: the file is cut short"));
+    bytes[8] = 2;
+    fs::write(folder.join("a.events"), &bytes).unwrap();
+    assert!(report().unwrap().ok, "the released version is still read");
     bytes[8] = 9;
     fs::write(folder.join("a.events"), &bytes).unwrap();
     assert!(report().unwrap_err().to_string().contains("a.events: the history has version 9"));
@@ -93,7 +97,76 @@ fn the_page_shows_names_as_text() {
     let mut script = stale_fill();
     script.facts.name = "<script>".into();
     script.facts.groups[0].name = "\"><script>".into();
-    script.facts.faults.push(tidewater_check::history::Fault { label: "<script>".into(), ..fault(&[0]) });
+    script.facts.faults.push(Fault { label: "<script>".into(), ..fault(&[0]) });
     let page = script.report().html();
     assert!(page.contains("&lt;script&gt;") && !page.contains("<script>"));
+}
+
+/// Sends a cancel that takes this long, and has this effect.
+fn cancel(script: &mut Script, at_us: Micros, sender: SenderId, wait_us: Micros, effect: Effect) -> CopyId {
+    let entry = script.entry(at_us, sender, junk_cancel());
+    let copy = script.send(at_us, &entry);
+    let verdict = outcome(next(at_us), effect);
+    script.events.push(Event::Replied { copy, at_us: at_us + wait_us, arrived: height(at_us), verdict });
+    script.execute(next(at_us), &entry, effect);
+    copy
+}
+
+const GONE: Effect = Effect::Rejected(Rejection::OrderGone);
+
+#[test]
+fn the_headline_covers_the_bursts_cancels_that_were_within_their_share() {
+    let mut script = Script::new();
+    let burst = |start_us| Burst { start_us, end_us: start_us + 200 * MS, cancels: true };
+    script.facts.bursts.extend([burst(2 * T), burst(2 * T + 50 * MS), burst(8 * T)]);
+    script.facts.hosts = [0.5, 3.0].map(|it| Host { stolen_percent: Some(it), ..Host::default() }).into();
+    let resting = script.run(T, MAKER, quote(), RESTS);
+    let removed = Effect::Cancelled { market: Some(MarketId(0)), size: Size(1) };
+    script.run(2 * T, MAKER, Action::Cancel { order: resting.key }, removed);
+    // The maker's share is 23 at once. Those beyond it are slow.
+    for number in 1..99 {
+        cancel(&mut script, 2 * T, MAKER, if number < 23 { 20 * MS } else { 500 * MS }, GONE);
+    }
+    cancel(&mut script, 2 * T + 340 * MS, QUIET, 30 * MS, GONE);
+    cancel(&mut script, 5 * T, QUIET, 90 * MS, GONE);
+    let report = script.report();
+    let p99 = |cancels: tidewater_check::report::Cancels| cancels.cancel_ms.unwrap().p99.round();
+    assert_eq!((report.burst_cancels.sent, p99(report.burst_cancels)), (24, 30.0));
+    assert_eq!((report.cancels.sent, p99(report.cancels)), (25, 90.0));
+    let removed: Vec<_> = report.bursts.iter().map(|burst| burst.cancels.removed_percent).collect();
+    assert_eq!((removed, report.stolen_percent), (vec![Some(1.0), None], Some(3.0)));
+}
+
+#[test]
+fn a_faults_figures_set_apart_the_senders_whose_gateway_failed() {
+    let mut script = Script::new();
+    script.facts.faults.push(Fault { gateways: vec![GatewayId(1)], ..fault(&[]) });
+    cancel(&mut script, 4100 * MS, QUIET, 20 * MS, GONE);
+    let copy = cancel(&mut script, 4200 * MS, QUIET, 700 * MS, GONE);
+    script.events.insert(script.events.len() - 1, Event::Diverted { copy, from: GatewayId(1) });
+    script.refuse(4300 * MS, QUIET, client::Verdict::Refused(Refusal::Unavailable));
+    cancel(&mut script, 5000 * MS, QUIET, 900 * MS, GONE);
+    let fault = &serde_json::to_value(script.report()).unwrap()["faults"][0];
+    let p99 = |of: &serde_json::Value| of["cancel_ms"]["p99"].as_f64().unwrap().round();
+    assert_eq!([fault, &fault["gateway_lived"], &fault["gateway_failed"]].map(p99), [700.0, 20.0, 700.0]);
+    assert_eq!([&fault["gateway_lived"]["missed"], &fault["gateway_failed"]["missed"]], [1, 0]);
+}
+
+#[test]
+fn a_failed_run_gives_its_cause_first_on_the_page_and_last_in_the_text() {
+    let mut script = stale_fill();
+    let entry = script.entry(T, QUIET, junk_cancel());
+    script.run_in(height(T + 40 * MS), T, &entry, GONE);
+    script.facts.faults = [5000, 5010, 5020, 7000].map(|ms| Fault { start_us: ms * MS, ..fault(&[]) }).into();
+    let report = script.report();
+    assert_eq!(
+        (report.cause.as_deref(), report.late_at_gateway, report.late_at_client),
+        (Some("late 1"), 1, 1)
+    );
+    let (text, page) = (report.to_string(), report.html());
+    assert!(text.ends_with("FAILED, with no safety promise broken: late 1"), "{text}");
+    assert!(text.len() - text.find("script: 10.0 s").unwrap() < 2000);
+    let opening = &page[..page.find("<figure>").unwrap()];
+    assert!(opening.contains("late 1") && opening.contains("in-share cancels in all: p99 20.0 ms"));
+    assert!(page.contains(">1-3</text>") && page.contains(">4</text>"));
 }
