@@ -8,6 +8,7 @@ mod failover;
 mod http;
 mod python;
 mod released;
+mod stolen_gateway;
 mod support;
 mod websocket;
 

@@ -16,6 +16,8 @@ use crate::commands::table::{announce, remark};
 
 /// The first demo key that `tidewater up` makes.
 pub const DEFAULT_TRADER: &str = "alice";
+/// The names of the keys that only a private gateway takes.
+const ROLES: [&str; 3] = ["operator", "oracle", "reader"];
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The exit code when a message may or may not have run.
 const UNKNOWN_FATE: u8 = 3;
@@ -81,14 +83,20 @@ impl Venue {
             "{} does not exist: start a venue with `tidewater up`, or pass --dir",
             path.display()
         );
-        let mut options = Options {
-            patience: PATIENCE,
-            preferred: 1,
-            ..Options::from_cluster(&ClusterFile::load(&path)?)?
-        };
+        let (cluster, signer) = (ClusterFile::load(&path)?, self.signer.as_deref().unwrap_or(default_signer));
+        let mut options = Options { patience: PATIENCE, preferred: 1, ..Options::from_cluster(&cluster)? };
         ensure!(self.gateway < options.gateways.len(), "the venue has no gateway {}", self.gateway);
         options.gateways.rotate_left(self.gateway);
-        let key = keys::read(&self.dir.key_file(self.signer.as_deref().unwrap_or(default_signer)))?;
+        if ROLES.contains(&signer) {
+            let private = Options::from_private_gateways(&cluster)?.gateways;
+            options.gateways.retain(|gateway| private.contains(gateway));
+            ensure!(
+                !private.is_empty(),
+                "the {signer} needs a private gateway, and {} has none: run `tidewater init` again to add them",
+                path.display()
+            );
+        }
+        let key = keys::read(&self.dir.key_file(signer))?;
         let public_key = keys::public(&key);
         let sender = Client::connect(options).await?.login(key).await?;
         Ok(Session { venue: self, sender, public_key })

@@ -31,9 +31,13 @@ pub struct Venue {
 
 impl Venue {
     pub async fn start() -> Self {
+        Self::start_with(Default::default()).await
+    }
+
+    pub async fn start_with(options: tidewater_cluster::Options) -> Self {
         let (turn, folder) = (ONE_AT_A_TIME.lock().await, tempfile::tempdir().unwrap());
         let executable = Some(env!("CARGO_BIN_EXE_tidewater").into());
-        let options = tidewater_cluster::Options { executable, ..Default::default() };
+        let options = tidewater_cluster::Options { executable, ..options };
         let cluster = LocalCluster::start(folder.path(), &options).unwrap();
         cluster.wait_ready(Duration::from_secs(120)).unwrap();
         let (operator, oracle) = (login(&cluster, "operator", 6).await, login(&cluster, "oracle", 6).await);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use tidewater_config::{ClusterFile, tls};
+use tidewater_config::{ClusterFile, Gateway, tls};
 use tidewater_types::key::KEY_LIFETIME_MS;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -46,7 +46,19 @@ impl Options {
 
     /// Every gateway of a cluster file, trusting the `ca.pem` beside it.
     pub fn from_cluster(cluster: &ClusterFile) -> Result<Self, tidewater_config::Error> {
-        let gateways = cluster.gateways.iter().map(|gateway| Endpoint {
+        Self::from_gateways(cluster, |_| true)
+    }
+
+    /// The gateways at which the operator, the oracle and the reader can log in.
+    pub fn from_private_gateways(cluster: &ClusterFile) -> Result<Self, tidewater_config::Error> {
+        Self::from_gateways(cluster, Gateway::is_private)
+    }
+
+    fn from_gateways(
+        cluster: &ClusterFile,
+        wanted: fn(&Gateway) -> bool,
+    ) -> Result<Self, tidewater_config::Error> {
+        let gateways = cluster.gateways.iter().filter(|gateway| wanted(gateway)).map(|gateway| Endpoint {
             address: gateway.clients.to_string(),
             server_name: tls::GATEWAY_NAME.into(),
         });

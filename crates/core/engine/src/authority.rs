@@ -17,7 +17,7 @@ impl Engine {
     /// Whether `asker` is the operator, or the account's owner or agent. False if there is no such account.
     pub fn may_read(&self, asker: SenderId, account: AccountId) -> bool {
         self.ledger.owner(account).is_ok_and(|owner| {
-            asker == owner || asker == SenderId::OPERATOR || self.grants.terms(account, asker).is_some()
+            asker == owner || asker.reads_all() || self.grants.terms(account, asker).is_some()
         })
     }
 

@@ -28,7 +28,7 @@ impl Engine {
             Query::OpenOrders { account, after } => {
                 self.check_reader(asker, account).map(|()| self.open_orders(account, after))
             }
-            Query::Audit if asker == SenderId::OPERATOR => Ok(Answer::Audit(self.audit())),
+            Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
             Query::Audit => Err(QueryError::Forbidden),
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
             Query::Fate { .. }
@@ -50,7 +50,7 @@ impl Engine {
     /// A holder's weight is its own business and the operator's.
     fn policy_view(&self, asker: SenderId) -> Policy {
         let (Policy { capacity, budgets, weights }, own) = (&self.policy, self.senders.holder(asker));
-        let shown = weights.iter().filter(|(holder, _)| asker == SenderId::OPERATOR || own == Some(*holder));
+        let shown = weights.iter().filter(|(holder, _)| asker.reads_all() || own == Some(*holder));
         Policy { capacity: *capacity, budgets: *budgets, weights: shown.copied().collect() }
     }
 

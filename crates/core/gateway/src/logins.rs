@@ -20,6 +20,9 @@ use crate::venue::Venue;
 const KEYS_PER_TURN: usize = 1024;
 const ASK_AGAIN_US: Micros = 250_000;
 const UNAVAILABLE: &str = "unavailable: this gateway cannot reach a replica that is caught up";
+/// A goodbye, unlike a failed login, makes a client try its next gateway.
+const NOT_PRIVATE: &str = "unavailable: the operator, the oracle and the reader log in only at a gateway \
+                           that the cluster file marks `private = true`";
 
 struct Login {
     connection: ConnectionId,
@@ -38,6 +41,8 @@ pub struct Logins {
     asked: Option<NodeId>,
     under_way: usize,
     pub logins_total: u64,
+    /// Replicas take this gateway's word for traders only.
+    pub is_public: bool,
 }
 
 /// Counts a login in, unless its connection is full. [`finish`] counts it out.
@@ -106,7 +111,11 @@ impl Logins {
         let Some(logins) = self.waiting.get_mut(&key) else { return };
         let before = logins.len();
         logins.retain_mut(|Login { connection, final_at, .. }| {
-            if identity.is_some() || time >= *final_at.get_or_insert_with(|| venue.beyond_the_present(now)) {
+            if self.is_public && identity.is_some_and(|identity| identity.sender.is_privileged()) {
+                sessions.dismiss(*connection, NOT_PRIVATE);
+            } else if identity.is_some()
+                || time >= *final_at.get_or_insert_with(|| venue.beyond_the_present(now))
+            {
                 finish(*connection, key, identity.ok_or("this public key is not registered"), sessions);
                 self.logins_total += u64::from(identity.is_some());
             } else if venue.is_live(now) {

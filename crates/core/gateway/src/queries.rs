@@ -75,7 +75,7 @@ impl Queries {
 
     /// Charges `holder` for a query, or for a new subscription, and says whether it may have it.
     pub fn allow(&mut self, now_us: Micros, holder: HolderId, query: Option<&Query>) -> bool {
-        if holder.0 == SenderId::OPERATOR.0 {
+        if SenderId(holder.0).reads_all() {
             return self.asked.len() < MAX_QUERIES;
         }
         let allowance = self.allowances.entry(holder).or_default();

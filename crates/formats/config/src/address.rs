@@ -1,6 +1,6 @@
 use std::fmt;
 use std::io;
-use std::net::{Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 
 use rustls::pki_types::ServerName;
@@ -37,11 +37,20 @@ impl Address {
         self.port
     }
 
+    /// Whether no other machine can reach it.
+    pub fn is_loopback(&self) -> bool {
+        is_loopback(&self.host)
+    }
+
     /// Blocks while a host name is looked up.
     pub fn resolve(&self) -> io::Result<SocketAddr> {
         let found = (self.host.as_str(), self.port).to_socket_addrs()?.next();
         found.ok_or_else(|| io::Error::other(format!("{} has no address", self.host)))
     }
+}
+
+pub(crate) fn is_loopback(host: &str) -> bool {
+    host == "localhost" || host.parse().is_ok_and(|ip: IpAddr| ip.is_loopback())
 }
 
 impl FromStr for Address {

@@ -82,6 +82,17 @@ pub struct Gateway {
     /// Takes feeds and queries off the replicas.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub follower: Option<FollowerId>,
+    /// See [`Self::is_private`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub private: Option<bool>,
+}
+
+impl Gateway {
+    /// Whether it faces no internet, so that replicas take its word for the operator and the oracle.
+    /// Unless the file says, that holds only for one that listens on loopback.
+    pub fn is_private(&self) -> bool {
+        self.private.unwrap_or(self.clients.is_loopback() && self.http.is_loopback())
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -203,6 +214,11 @@ impl ClusterFile {
 
     pub fn gateway(&self, id: GatewayId) -> &Gateway {
         &self.gateways[usize::from(id.0)]
+    }
+
+    /// False for a gateway that the file lacks.
+    pub fn is_private(&self, id: GatewayId) -> bool {
+        self.gateways.get(usize::from(id.0)).is_some_and(Gateway::is_private)
     }
 
     pub fn follower(&self, id: FollowerId) -> &Follower {

@@ -1,6 +1,6 @@
 //! The host list: the short description of a venue that a cluster file and keys are made from.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::fs;
 use std::path::Path;
 
@@ -8,6 +8,7 @@ use serde::Deserialize;
 use tidewater_types::retention::Retention;
 use tidewater_types::{FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
 
+use crate::address::is_loopback;
 use crate::tls::Authority;
 use crate::{
     Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, VERSION, Worker,
@@ -57,6 +58,8 @@ pub struct GatewayHost {
     pub home: ReplicaId,
     pub host: String,
     pub follower: Option<FollowerId>,
+    /// See [`Gateway::is_private`].
+    pub private: Option<bool>,
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -74,7 +77,22 @@ impl HostList {
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
-        read_toml(path, VERSION, check::hosts)
+        read_toml(path, VERSION, check::hosts).map(Self::with_private_gateways)
+    }
+
+    /// The operator and the oracle need a private gateway. A list without any gets one in each region, on
+    /// the host of its first replica, which faces no internet either.
+    fn with_private_gateways(mut self) -> Self {
+        if !self.gateways.iter().any(|it| it.private.unwrap_or(is_loopback(&it.host))) {
+            let mut regions = HashSet::new();
+            for (home, replica) in ReplicaId::all().zip(&self.replicas) {
+                if regions.insert(replica.region) {
+                    let host = replica.host.clone();
+                    self.gateways.push(GatewayHost { home, host, follower: None, private: Some(true) });
+                }
+            }
+        }
+        self
     }
 
     /// Writes the cluster file, the authority and the operator's and oracle's keys in `folder`, and
@@ -152,9 +170,9 @@ impl HostList {
             }
             cluster.replicas.push(Replica { region: *region, primary, executor, admin, workers });
         }
-        for &GatewayHost { home, ref host, follower } in &self.gateways {
+        for &GatewayHost { home, ref host, follower, private } in &self.gateways {
             let (clients, http, admin) = (address(host, false)?, address(host, false)?, address(host, true)?);
-            cluster.gateways.push(Gateway { home, clients, http, admin, follower });
+            cluster.gateways.push(Gateway { home, clients, http, admin, follower, private });
         }
         for (index, &FollowerHost { region, ref host, archive }) in self.followers.iter().enumerate() {
             let (address, admin) = (address(host, false)?, address(host, true)?);

@@ -66,6 +66,19 @@ impl SenderId {
     pub const OPERATOR: Self = Self(0);
     /// Signs oracle prices.
     pub const ORACLE: Self = Self(1);
+    /// Reads all that the operator may, and can send no message.
+    pub const READER: Self = Self(u32::MAX);
+
+    /// Whether it is one of the venue's own roles, for which only a private gateway speaks.
+    #[inline]
+    pub fn is_privileged(self) -> bool {
+        matches!(self, Self::OPERATOR | Self::ORACLE | Self::READER)
+    }
+
+    /// Whether it may read every account and every block.
+    pub fn reads_all(self) -> bool {
+        matches!(self, Self::OPERATOR | Self::READER)
+    }
 }
 
 impl HolderId {

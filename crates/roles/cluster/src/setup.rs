@@ -22,6 +22,8 @@ pub struct Options {
     pub gateways_per_replica: u16,
     /// One more gateway after those, beside the last replica.
     pub spare_gateway: bool,
+    /// The number of a gateway that is treated as if it faced the internet.
+    pub public_gateway: Option<usize>,
     pub followers: u16,
     /// By default it suits the number of cores.
     pub pace_us: Option<Micros>,
@@ -40,6 +42,7 @@ impl Default for Options {
             shards: 2,
             gateways_per_replica: 1,
             spare_gateway: false,
+            public_gateway: None,
             followers: 0,
             pace_us: None,
             history: None,
@@ -82,7 +85,13 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         replicas: Topology::REGIONS
             .map(|region| ReplicaHosts { region, host: host(), workers: Vec::new() })
             .into(),
-        gateways: homes.map(|home| GatewayHost { home, host: host(), follower: None }).collect(),
+        gateways: homes
+            .enumerate()
+            .map(|(number, home)| {
+                let private = (options.public_gateway == Some(number)).then_some(false);
+                GatewayHost { home, host: host(), follower: None, private }
+            })
+            .collect(),
         followers: regions.map(|region| FollowerHost { region, host: host(), archive: false }).collect(),
     };
     let cluster = ClusterFile { emulate: true, ..hosts.plan(folder, |_| ports.take())? };

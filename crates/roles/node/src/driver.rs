@@ -10,6 +10,8 @@ use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::oneshot;
 
+use crate::guard::Guard;
+
 const MAX_REQUESTS: usize = 64;
 
 enum Request {
@@ -45,6 +47,7 @@ pub(crate) struct Driver {
     pub net: Net,
     pub out: Outbox,
     requests: Receiver<Request>,
+    guard: Guard,
     turns: Turns,
     /// The thread moves there at its first wait, once it has started all of its own.
     core: Option<usize>,
@@ -74,7 +77,8 @@ impl Driver {
         let net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
         let (sender, requests) = bounded(MAX_REQUESTS);
         let remote = Remote { node, requests: sender, wake: net.waker() };
-        Ok((Self { net, out: Outbox::default(), requests, turns: Turns::default(), core }, remote))
+        let guard = Guard::new(cluster);
+        Ok((Self { net, out: Outbox::default(), requests, guard, turns: Turns::default(), core }, remote))
     }
 
     /// The whole loop, for a machine with no sockets of its own.
@@ -111,7 +115,11 @@ impl Driver {
         let now = now();
         for event in events {
             match event {
-                Event::Message(from, message) => machine.handle_message(now, from, message, &mut self.out),
+                Event::Message(from, mut message) => {
+                    if self.guard.admit(from, &mut message, &mut self.out) {
+                        machine.handle_message(now, from, message, &mut self.out);
+                    }
+                }
                 Event::Link { peer, up } => machine.handle_link(now, peer, up, &mut self.out),
             }
         }
@@ -122,6 +130,7 @@ impl Driver {
         let mut status = machine.status(now);
         status.add("links", &[], self.net.link_count() as f64);
         status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
+        status.add("authority_violations_total", &[], self.guard.violations as f64);
         status.add("loop_turns_total", &[], self.turns.count as f64);
         status.add("loop_long_turns_total", &[], self.turns.long as f64);
         status.add("loop_busy_seconds_total", &[], self.turns.busy_us as f64 / 1e6);

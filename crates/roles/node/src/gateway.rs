@@ -30,6 +30,9 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
     let certificate = tls::gateway_certificate_hash(&cluster.folder, id)?;
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
+    if !config.is_private() {
+        gateway.face_the_public();
+    }
 
     let wake = driver.net.waker();
     let mut sockets = Sockets::open(listen(config.clients.resolve()?)?, tls.clone(), wake.clone())?;

@@ -5,6 +5,7 @@ mod admin;
 mod data;
 mod driver;
 mod gateway;
+mod guard;
 mod launcher;
 mod metrics;
 mod roles;

@@ -41,9 +41,7 @@ impl Reader<'_> {
                     None => Ok(Answer::Header(self.engine.header())),
                 }
             }
-            Query::Block { height } if asker == SenderId::OPERATOR => {
-                self.block(height, allowance).map(Answer::Block)
-            }
+            Query::Block { height } if asker.reads_all() => self.block(height, allowance).map(Answer::Block),
             Query::Fills { account, from } if self.engine.may_read(asker, account) => {
                 self.fills(account, from, allowance)
             }

@@ -19,7 +19,7 @@ use subscription::{Step, Subscription};
 use tidewater_types::client::{Reply, Topic};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
+use tidewater_types::{Height, HolderId, Micros, NodeId};
 
 use crate::limits::{CURSOR_EVERY_BLOCKS, MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER, SLOW_READER_US};
 use crate::queries::{Queries, Question, Waiter};
@@ -75,12 +75,12 @@ impl Feeds {
     /// A subscription with the id of a running one replaces it.
     pub fn subscribe(&mut self, interest: Interest, cx: &mut Context) -> Result<(), QueryError> {
         self.unsubscribe(interest.connection, interest.id);
-        let is_operator = interest.asker == SenderId::OPERATOR;
-        if interest.topic == Topic::Blocks && !is_operator {
+        let reads_all = interest.asker.reads_all();
+        if interest.topic == Topic::Blocks && !reads_all {
             return Err(QueryError::Forbidden);
         }
         let count = self.per_holder.entry(interest.holder).or_default();
-        if *count >= MAX_SUBSCRIPTIONS_PER_HOLDER && !is_operator
+        if *count >= MAX_SUBSCRIPTIONS_PER_HOLDER && !reads_all
             || self.subscriptions.len() >= MAX_SUBSCRIPTIONS
         {
             return Err(QueryError::Busy);

@@ -93,7 +93,7 @@ impl Subscription {
                 return Ok(Some((view.height, Update::BookSnapshot(view))));
             }
             Answer::Book(_) => {}
-            Answer::Account(view) if asker == view.owner || asker == SenderId::OPERATOR => {}
+            Answer::Account(view) if asker == view.owner || asker.reads_all() => {}
             Answer::Account(view) => {
                 let grant =
                     view.grants.iter().find(|grant| grant.agent == asker).ok_or(QueryError::Forbidden)?;

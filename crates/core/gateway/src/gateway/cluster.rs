@@ -17,6 +17,11 @@ const TICK_US: Micros = 5_000;
 const PAUSED_US: Micros = 30_000;
 
 impl Gateway {
+    /// Turns away the operator, the oracle and the reader, whose messages replicas would drop.
+    pub fn face_the_public(&mut self) {
+        self.logins.is_public = true;
+    }
+
     fn answer(&mut self, now: Now, id: u64, answer: Answer) {
         let Some((waiter, source)) = self.queries.take(id) else { return };
         let (feeds, mut cx) = self.feeds(now);

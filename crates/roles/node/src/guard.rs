@@ -1,0 +1,101 @@
+//! Limits what a gateway may tell other nodes. A gateway faces the internet, so its key may be stolen, and
+//! the checks that it makes itself then count for nothing.
+//!
+//! Any gateway speaks for traders, and reads whole blocks, from which it makes their feeds. Only a private
+//! one speaks for the operator, the oracle and the reader. None takes part in replication.
+
+use tidewater_config::{ClusterFile, Gateway};
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::{Message, ToExecutor, ToGateway, ToWorker};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::{Entry, GatewayId, NodeId};
+
+pub(crate) struct Guard {
+    /// By gateway number.
+    private: Vec<bool>,
+    /// Messages that were dropped or cut down.
+    pub violations: u64,
+}
+
+impl Guard {
+    pub(crate) fn new(cluster: &ClusterFile) -> Self {
+        Self { private: cluster.gateways.iter().map(Gateway::is_private).collect(), violations: 0 }
+    }
+
+    /// Says whether the machine may see `message`, which may first lose some of its copies.
+    #[inline]
+    pub(crate) fn admit(&mut self, from: NodeId, message: &mut Message, out: &mut Outbox) -> bool {
+        let NodeId::Gateway(gateway) = from else { return true };
+        let is_private = self.private.get(usize::from(gateway.0)) == Some(&true);
+        let is_allowed = match message {
+            Message::Worker(ToWorker::Submit { copies, .. }) => {
+                let before = copies.len();
+                copies.retain(|copy| is_private || is_a_traders(&copy.entry));
+                if copies.len() < before {
+                    self.report(gateway);
+                }
+                true
+            }
+            // A worker looks at who sent each of its other messages.
+            Message::Worker(_) => true,
+            Message::Executor(ToExecutor::Query { id, asker, query })
+                if !is_private && asker.sender.is_privileged() && !matches!(query, Query::Block { .. }) =>
+            {
+                out.send(from, ToGateway::Answer { id: *id, answer: Answer::Error(QueryError::Forbidden) });
+                false
+            }
+            Message::Executor(message) => is_for_gateways(message),
+            Message::Primary(_) | Message::Gateway(_) => false,
+        };
+        if !is_allowed {
+            self.report(gateway);
+        }
+        is_allowed
+    }
+
+    #[cold]
+    fn report(&mut self, gateway: GatewayId) {
+        self.violations += 1;
+        // Ever more seldom, so that a thief cannot fill the log.
+        if self.violations.is_power_of_two() {
+            tracing::error!(
+                %gateway,
+                so_far = self.violations,
+                "a gateway exceeded its authority: its key is stolen, or its cluster file differs from this one"
+            );
+        }
+    }
+}
+
+/// An action without a class bypasses admission, so it is kept out whoever is named as its sender.
+#[inline]
+fn is_a_traders(entry: &Entry) -> bool {
+    !entry.sender.is_privileged() && entry.action.class().is_some()
+}
+
+/// Every variant is named, so that a new one must be placed.
+fn is_for_gateways(message: &ToExecutor) -> bool {
+    use ToExecutor as E;
+    match message {
+        E::Attach(_)
+        | E::Shadow(_)
+        | E::Identify(_)
+        | E::LookUp(_)
+        | E::Query { .. }
+        | E::StreamBlocks(_)
+        | E::BlocksTaken(_) => true,
+        E::Committed { .. }
+        | E::NeedSnapshot { .. }
+        | E::StoreSnapshot { .. }
+        | E::Repair(_)
+        | E::Batches(_)
+        | E::Fetched { .. }
+        | E::StreamReplays(_)
+        | E::Replay { .. }
+        | E::ReplaysEnded
+        | E::NeedState { .. }
+        | E::StateOffer(_)
+        | E::ReadState { .. }
+        | E::StateChunk { .. } => false,
+    }
+}
