@@ -1,21 +1,42 @@
-//! What the venue's clock should read. It never goes back, so a leap ahead cannot be undone: it leaps
-//! only on the word of four replicas, and otherwise runs on by this replica's monotonic clock.
+//! What the venue's clock should read.
+//!
+//! A cold start takes the time from the replicas' wall clocks. From then on it runs by the monotonic clock
+//! and is steered gently toward theirs, so it follows no leap. If they are far from it, nobody can tell
+//! which is right: it runs on, says so, and moves only on the operator's command.
 
 use tidewater_types::planted::Bug;
 use tidewater_types::{Micros, QUORUM, UnixMillis};
 
 /// Clocks this close agree. A key may be as far in the future.
 const AGREE_MS: u64 = 1_000;
+/// Wall clocks that are further off than this steer nothing.
+const STEER_MS: u64 = 5_000;
+/// Steering changes the rate by one part in this many at most.
+const STEER_ONE_IN: u64 = 20;
+/// The operator's command holds for long enough that a new leader would obey it too.
+const COMMAND_US: Micros = 2_000_000;
 
 #[derive(Default)]
 pub struct Clock {
-    /// What it was last set to, and when.
-    set: (UnixMillis, Micros),
-    /// Four clocks have agreed with it, so one of them was right.
-    confirmed: bool,
+    /// The venue's time in microseconds, and the monotonic time of that reading.
+    last: (u64, Micros),
+    /// This replica has been caught up, so the anchors that it has seen are of the present.
+    running: bool,
+    commanded_until_us: Micros,
+    /// How far ahead of four wall clocks it is, or behind if negative.
+    error_ms: i64,
 }
 
 impl Clock {
+    pub fn note_caught_up(&mut self) {
+        self.running = true;
+    }
+
+    /// The operator says that the wall clocks are right.
+    pub fn correct(&mut self, now_us: Micros) {
+        self.commanded_until_us = now_us + COMMAND_US;
+    }
+
     /// `clocks` are those of the replicas in reach, and `reached` is the time of the newest anchor.
     pub fn read(&mut self, now_us: Micros, mut clocks: Vec<UnixMillis>, reached: UnixMillis) -> UnixMillis {
         clocks.sort_unstable();
@@ -23,20 +44,39 @@ impl Clock {
         let wrong = if Bug::TrustTheClocksInReach.is_planted() { clocks.len() / 2 } else { QUORUM - 1 };
         let earliest = clocks.iter().rev().nth(wrong).copied().unwrap_or(0);
         let latest = clocks.get(QUORUM - 1).copied().unwrap_or(UnixMillis::MAX);
-        let running = self.set.0 + (now_us - self.set.1) / 1_000;
-        let corrected = running.max(reached).min(latest).max(earliest);
-        let agreeing =
-            |time: UnixMillis| clocks.iter().filter(|clock| clock.abs_diff(time) <= AGREE_MS).count();
-        // Time does not leap. If it seems to, and a single clock says otherwise, that one is right.
-        let leaps = corrected.abs_diff(running) > AGREE_MS;
-        if leaps && self.confirmed && agreeing(running) > 0 && reached <= running + AGREE_MS {
-            return running;
+
+        let elapsed_us = now_us - self.last.1;
+        // A new clock has no reading to run on from.
+        let run_on_us = if self.last.0 == 0 { 0 } else { self.last.0 + elapsed_us };
+        let mut time_us = run_on_us.max(reached * 1_000);
+        let (time, most_us) = (time_us / 1_000, elapsed_us / STEER_ONE_IN);
+        let wall = time.min(latest).max(earliest);
+        if wall > time && (now_us < self.commanded_until_us || Bug::TrustTheClocksInReach.is_planted()) {
+            time_us = wall * 1_000;
+        } else if self.running && wall != time && wall.abs_diff(time) <= STEER_MS {
+            time_us = (wall * 1_000).clamp(time_us.saturating_sub(most_us), time_us + most_us);
         }
-        if corrected != running {
-            self.set = (corrected, now_us);
-        }
-        self.confirmed = (self.confirmed && !leaps) || agreeing(corrected) >= QUORUM;
-        corrected
+        self.last = (time_us, now_us);
+        // Until this replica has caught up, only an anchor of a cold start can make that leap the venue's.
+        let time = if self.running { time_us / 1_000 } else { (time_us / 1_000).max(wall) };
+        self.error_ms = time as i64 - wall as i64;
+        time
+    }
+
+    pub fn error_seconds(&self) -> f64 {
+        self.error_ms as f64 / 1e3
+    }
+
+    /// What to tell the operator, if most wall clocks disagree with the venue's.
+    pub fn complaint(&self) -> Option<String> {
+        (self.error_ms.unsigned_abs() > AGREE_MS).then(|| {
+            format!(
+                "clocks that agree: the venue's is {} s {} most replicas', and runs on. Put theirs right, and \
+                 if this remains run `tidewater operator set-clock`",
+                self.error_ms.unsigned_abs() / 1_000,
+                if self.error_ms > 0 { "ahead of" } else { "behind" },
+            )
+        })
     }
 }
 

@@ -49,7 +49,7 @@ pub struct Primary {
     pub(crate) election: Election,
     pub(crate) feed: Feed,
     catch_up: CatchUp,
-    clock: Clock,
+    pub(crate) clock: Clock,
     divergence: Divergence,
     reprieve: Reprieve,
     /// The first committed anchor known to name this incarnation.
@@ -178,6 +178,7 @@ impl Primary {
                     ToWorker::Demand(shard, demand),
                 );
             }
+            (NodeId::Executor(_), ToPrimary::SetClock) => self.clock.correct(now_us),
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (NodeId::Executor(_), ToPrimary::Executed { index, height, header, snapshot, .. }) => {
                 self.feed.record(index, snapshot);
@@ -244,6 +245,7 @@ impl Primary {
             && self.feed.snapshot() >= view.holdings.replay_floor(&view.chain)
         {
             view.standing = Standing::Active;
+            self.clock.note_caught_up();
             tracing::info!(height = committed.height.0, "caught up");
         }
         Ok(())

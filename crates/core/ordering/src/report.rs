@@ -9,7 +9,10 @@ use crate::primary::{Primary, Role};
 impl Primary {
     pub(crate) fn report(&self, now_us: Micros) -> Status {
         let (view, chain) = (&self.view, &self.view.chain);
-        let mut status = Status { waiting_for: self.waiting_for(now_us), ..Status::default() };
+        let mut status = Status {
+            waiting_for: self.waiting_for(now_us).or_else(|| self.clock.complaint()),
+            ..Status::default()
+        };
         let late_lanes = if let Role::Leading(leader) = &self.role { leader.late_lanes() } else { 0 };
         let sent: u64 = self.vertex_sizes.values().sum();
         let mut counted = 0;
@@ -36,6 +39,8 @@ impl Primary {
         ] {
             status.add(name, &[], value as f64);
         }
+        status.add("clock_error_seconds", &[], self.clock.error_seconds());
+        status.add("venue_time_seconds", &[], chain.committed().time as f64 / 1e3);
         status.add("commit_idle_seconds", &[], (now_us - self.committed.1) as f64 / 1e6);
         status.add("execution_backlog_seconds", &[], self.feed.backlog_us(now_us) as f64 / 1e6);
         status

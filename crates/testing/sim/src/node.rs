@@ -169,7 +169,8 @@ impl Node {
     }
 
     pub fn is_ready(&mut self, now_us: Micros) -> bool {
-        self.status(now_us).is_some_and(|status| status.waiting_for.is_none())
+        // Wrong clocks are reported, and stop nothing.
+        self.status(now_us).is_some_and(|status| status.waiting_for.is_none_or(|it| it.starts_with("clocks")))
     }
 
     pub fn describe(&mut self, now_us: Micros) -> String {

@@ -189,10 +189,11 @@ impl Story<'_> {
     /// Moves every clock past every key's deadline. Then keys are looked up, and some sent again.
     fn settle_old_keys(&mut self) -> Result<(), Failure> {
         let world = &mut self.world;
-        world.note("every clock leaps past the keys' deadlines");
+        world.note("every clock leaps past the keys' deadlines, and the operator has the venue follow");
         let leap_ms = KEY_LIFETIME_MS + world.random.random_range(0..5000);
         world.witness.clock_may_lead = true;
         world.nodes.iter_mut().for_each(|node| node.clock_error_ms += leap_ms as i64);
+        world.set_clock();
         world.run_for(world.scenario.beat_us() / 2)?;
         // An expiry counts against the venue unless the client had seen a block from after the leap.
         let leapt = Height(world.witness.newest.height.0 + 1);

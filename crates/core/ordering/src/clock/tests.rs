@@ -21,9 +21,17 @@ fn three_wrong_clocks_never_put_it_ahead_whoever_is_down() {
     }
 }
 
+/// The clock of a venue that was started at second 0 on clocks that were off by `start_error_ms`.
+fn running(start_error_ms: i64) -> Clock {
+    let mut clock = Clock::default();
+    clock.read(0, Vec::new(), START_MS.strict_add_signed(start_error_ms));
+    clock.note_caught_up();
+    clock
+}
+
 #[test]
 fn it_runs_on_while_three_of_the_four_in_reach_are_behind() {
-    let mut clock = Clock::default();
+    let mut clock = running(0);
     for seconds in 0..5 {
         assert_eq!(error_ms(&mut clock, seconds, &[-HOUR_MS, -HOUR_MS, -HOUR_MS, 0]), 0);
     }
@@ -31,27 +39,48 @@ fn it_runs_on_while_three_of_the_four_in_reach_are_behind() {
 
 #[test]
 fn it_follows_the_median_in_small_steps() {
-    let mut clock = Clock::default();
-    assert_eq!(error_ms(&mut clock, 0, &[0; 7]), 0);
+    let mut clock = running(0);
     assert_eq!(error_ms(&mut clock, 1, &[0, 0, 0, 30, 40, 50, HOUR_MS]), 30);
     assert_eq!(error_ms(&mut clock, 2, &[-50, -40, -30, -20, 0, 0, 0]), -20);
+    assert_eq!(error_ms(&mut clock, 3, &[900; 7]), 30);
+    assert_eq!(clock.complaint(), None);
 }
 
 #[test]
-fn one_steady_clock_outweighs_six_that_leap() {
-    for leap_ms in [HOUR_MS, -HOUR_MS] {
-        let mut clock = Clock::default();
-        assert_eq!(error_ms(&mut clock, 0, &[0; 7]), 0);
-        let mut errors_ms = [leap_ms; 7];
-        errors_ms[0] = 0;
-        assert_eq!(error_ms(&mut clock, 1, &errors_ms), 0);
-        assert_eq!(error_ms(&mut clock, 2, &[leap_ms; 7]), leap_ms);
+fn a_running_venue_follows_no_leap_and_says_so() {
+    for (leap_ms, word) in [(9_000 * HOUR_MS, "behind"), (-HOUR_MS, "3600 s ahead of")] {
+        let mut clock = running(0);
+        for seconds in 1..100 {
+            assert_eq!(error_ms(&mut clock, seconds, &[leap_ms; 7]), 0);
+        }
+        assert!(clock.complaint().unwrap().contains(word));
+        assert_eq!(error_ms(&mut clock, 100, &[0; 7]), 0);
+        assert_eq!(clock.complaint(), None);
     }
 }
 
 #[test]
-fn a_clock_that_four_never_confirmed_gives_way_to_four() {
+fn a_replica_that_restarts_during_a_leap_does_not_bring_it_in() {
     let mut clock = Clock::default();
-    assert_eq!(error_ms(&mut clock, 0, &[0, HOUR_MS, HOUR_MS, HOUR_MS]), 0);
-    assert_eq!(error_ms(&mut clock, 1, &[0, HOUR_MS, HOUR_MS, HOUR_MS, HOUR_MS]), HOUR_MS);
+    error_ms(&mut clock, 0, &[HOUR_MS; 7]);
+    clock.note_caught_up();
+    assert_eq!(error_ms(&mut clock, 1, &[HOUR_MS; 7]), 0);
+}
+
+#[test]
+fn a_clock_that_is_ahead_keeps_running_also_after_a_cold_start() {
+    let mut restarted = Clock::default();
+    restarted.read(0, Vec::new(), START_MS + HOUR_MS as u64);
+    for mut clock in [running(HOUR_MS), restarted] {
+        assert_eq!(error_ms(&mut clock, 20, &[0; 7]), HOUR_MS);
+        assert!(clock.complaint().is_some());
+    }
+}
+
+#[test]
+fn the_operators_command_moves_it_on_once() {
+    let mut clock = running(0);
+    clock.correct(1_000_000);
+    assert_eq!(error_ms(&mut clock, 1, &[HOUR_MS; 7]), HOUR_MS);
+    assert_eq!(error_ms(&mut clock, 9, &[2 * HOUR_MS; 7]), HOUR_MS);
 }

@@ -51,6 +51,8 @@ pub enum ToPrimary {
         /// The replica's disk is nearly full.
         disk_low: bool,
     },
+    /// From the executor: the operator has said that the replicas' wall clocks are right.
+    SetClock,
 }
 
 /// A worker has synced all of `lane` up to `tip`, whose batch has this `mark`.

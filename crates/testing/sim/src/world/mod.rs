@@ -5,7 +5,8 @@ mod links;
 use rand::Rng;
 use tidewater_gateway::ConnectionId;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
-use tidewater_types::{GatewayId, Micros, NodeId};
+use tidewater_types::peer::ToPrimary;
+use tidewater_types::{GatewayId, Micros, NodeId, ReplicaId};
 
 use crate::agenda::Agenda;
 use crate::clients::{Call, Clients};
@@ -131,6 +132,18 @@ impl<'a> World<'a> {
         self.nodes[index].stop(&mut self.random);
         if let NodeId::Gateway(gateway) = self.nodes[index].id {
             self.clients.disconnected(self.now_us(), gateway);
+        }
+    }
+
+    /// What the operator's `set-clock` has each executor tell its primary.
+    pub fn set_clock(&mut self) {
+        for replica in ReplicaId::all() {
+            let (index, now_us) = (self.index(NodeId::Primary(replica)), self.now_us());
+            let now = self.nodes[index].now(now_us);
+            if let Some(program) = &mut self.nodes[index].program {
+                let (from, message) = (NodeId::Executor(replica), ToPrimary::SetClock.into());
+                program.machine().handle_message(now, from, message, &mut Outbox::default());
+            }
         }
     }
 
