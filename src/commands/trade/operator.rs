@@ -2,7 +2,7 @@
 
 use std::process::ExitCode;
 
-use tidewater_json::{Action, Budgets, Decimal, MarketSpec};
+use tidewater_json::{Action, Budgets, Decimal, MarketSpec, Terms};
 
 use super::actions::Sending;
 
@@ -55,6 +55,28 @@ pub enum Command {
     Halt { market: String },
     /// Let a halted market trade again
     Resume { market: String },
+    /// Stop all orders, liquidations and withdrawals. Cancels still run
+    StopTrading,
+    /// Undo stop-trading
+    StartTrading,
+    /// End a reopening, or set how long from now it lasts. Nothing matches meanwhile
+    Reopen {
+        #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=86_400))]
+        in_seconds: u32,
+    },
+    /// Change a market's terms
+    Terms {
+        market: String,
+        #[command(flatten)]
+        terms: NewTerms,
+    },
+    /// Close a market for good, and settle its positions
+    Delist {
+        market: String,
+        /// Within the market's band [default: the mark]
+        #[arg(long)]
+        price: Option<String>,
+    },
     /// Set the weight of a holder's share
     Weight {
         /// A holder's number, or the name of its key file
@@ -67,6 +89,42 @@ pub enum Command {
     Budgets { exit: u8, cancel: u8, make: u8, take: u8 },
     /// Publish a market's price, with the oracle's key
     Price { market: String, price: String },
+}
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct NewTerms {
+    #[arg(long)]
+    min_size: Option<String>,
+    #[arg(long)]
+    band_bps: Option<u16>,
+    /// If it falls, maintenance margin follows an hour later
+    #[arg(long)]
+    max_leverage: Option<u16>,
+    #[arg(long, allow_negative_numbers = true)]
+    maker_fee_ppm: Option<i32>,
+    #[arg(long)]
+    taker_fee_ppm: Option<i32>,
+    /// The most that all long positions may be worth together
+    #[arg(long)]
+    max_open_interest: Option<String>,
+    /// What the insurance fund may pay towards the market's deficits
+    #[arg(long)]
+    cover: Option<String>,
+}
+
+impl From<NewTerms> for Terms {
+    fn from(new: NewTerms) -> Self {
+        Self {
+            min_size: new.min_size.map(Decimal),
+            band_bps: new.band_bps,
+            max_leverage: new.max_leverage,
+            maker_fee_ppm: new.maker_fee_ppm,
+            taker_fee_ppm: new.taker_fee_ppm,
+            max_open_interest: new.max_open_interest.map(Decimal),
+            cover: new.cover.map(Decimal),
+        }
+    }
 }
 
 pub async fn run(command: Command, Sending { key, venue }: Sending) -> anyhow::Result<ExitCode> {
@@ -107,6 +165,11 @@ pub async fn run(command: Command, Sending { key, venue }: Sending) -> anyhow::R
         }
         Command::Halt { market } => Action::Halt { market },
         Command::Resume { market } => Action::Resume { market },
+        Command::StopTrading => Action::StopTrading {},
+        Command::StartTrading => Action::StartTrading {},
+        Command::Reopen { in_seconds } => Action::Reopen { in_ms: in_seconds * 1000 },
+        Command::Terms { market, terms } => Action::SetTerms { market, terms: terms.into() },
+        Command::Delist { market, price } => Action::Delist { market, price: price.map(Decimal) },
         Command::Weight { holder, weight } => {
             Action::SetWeight { holder: session.sender_number(&holder).await?, weight }
         }

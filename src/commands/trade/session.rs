@@ -180,6 +180,10 @@ pub fn explain(effect: &json::Effect) -> String {
         E::Opened { account } => format!("opened account {account}"),
         E::Listed { market_id } => format!("listed as market {market_id}"),
         E::Done => "done".into(),
+        E::PartlyPriced { refused, market_id, ref market, ref message, .. } => {
+            let market = market.clone().unwrap_or_else(|| format!("market {market_id}"));
+            format!("prices refused: {refused}, the first for {market}: {message}")
+        }
         E::Rejected { ref message, .. } => format!("rejected: {message}"),
     }
 }

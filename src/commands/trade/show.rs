@@ -4,7 +4,7 @@ use std::io;
 
 use serde::Serialize;
 use serde_json::json;
-use tidewater_json::{Account, Answer, Book, Fate, Header, Level, Market};
+use tidewater_json::{Account, Answer, Book, Fate, Header, Level, Market, MarketRisk, Status};
 
 use super::session::explain;
 use crate::commands::table::{facts, print, table};
@@ -85,6 +85,11 @@ pub fn show(answer: Answer) -> io::Result<()> {
                 .iter()
                 .try_for_each(|it| print(format_args!("holder {} has weight {}", it.holder, it.weight)))
         }
+        Answer::Status { status } => show_status(status),
+        Answer::Risk { risk } => table(
+            ["market", "last funding", "next funding", "pending price", "most open interest", "cover"],
+            risk.into_iter().filter(|risk| !risk.delisted).map(risk_row),
+        ),
         Answer::Audit { .. } | Answer::Error { .. } => print(json!(answer)),
     }
 }
@@ -110,6 +115,36 @@ fn market_row(Market { spec, mark, halted, stale, open_interest, .. }: Market) -
         open_interest.0,
         state.into(),
     ]
+}
+
+fn risk_row(risk: MarketRisk) -> [String; 6] {
+    let percent = |ppb: i64| format!("{:.7}%", ppb as f64 / 1e7);
+    [
+        risk.market,
+        percent(risk.funding_rate_ppb),
+        percent(risk.next_funding_rate_ppb),
+        risk.pending_price.map_or("none".into(), |price| price.0),
+        risk.max_open_interest.0,
+        risk.cover.0,
+    ]
+}
+
+fn show_status(status: Status) -> io::Result<()> {
+    let state = match status.reopening_until_ms {
+        _ if status.disks_full => "cancels only: the disks are nearly full".into(),
+        _ if status.stopped => "stopped by the operator".into(),
+        Some(until) => format!("reopening: nothing matches for {} ms more", until - status.time_ms),
+        None => "open".into(),
+    };
+    let list = |markets: Vec<String>| if markets.is_empty() { "none".into() } else { markets.join(", ") };
+    facts(&[
+        ("trading", &format!("{state}, at block {}", status.height)),
+        ("halted markets", &list(status.halted)),
+        ("stale markets", &list(status.stale)),
+        ("insurance fund", &status.insurance.0),
+        ("fees", &status.fees.0),
+        ("accounts with negative equity", &status.negative_equity),
+    ])
 }
 
 fn show_book(book: Book) -> io::Result<()> {

@@ -13,6 +13,10 @@ use crate::commands::table::{facts, print, print_while_read};
 pub enum Command {
     /// List the markets, with their ticks, lots and marks
     Markets(Venue),
+    /// Show whether an order can run now, and if not, why
+    Trading(Venue),
+    /// Show each market's funding rate and limits
+    Risk(Venue),
     /// Show a market's book
     Book {
         market: String,
@@ -84,7 +88,7 @@ pub enum Watched {
     Book { market: String },
     /// A market's trades
     Trades { market: String },
-    /// An account's orders and fills
+    /// An account's orders, fills and changes of balance
     Account(OnAccount),
 }
 
@@ -97,6 +101,8 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Account(OfAccount { on, venue }) => (venue, Query::Account { account: on.account }),
         Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
         Command::Fate { key, venue } => (venue, Query::Fate { key: json::Key(key) }),
+        Command::Trading(venue) => (venue, Query::Status),
+        Command::Risk(venue) => (venue, Query::Risk),
         Command::Share(venue) => (venue, Query::Share),
         Command::Policy(venue) => (venue, Query::Policy),
         Command::Block { height, records: true, venue } => {

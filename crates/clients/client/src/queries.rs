@@ -3,6 +3,7 @@
 use tidewater_types::block::{Block, BlockHeader, Fill};
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::query::{AccountView, Answer, BookView, MarketView, OpenOrder, Query, QueryError};
+use tidewater_types::risk::{MarketRisk, Status};
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Class, Fate, Height, Key, MarketId};
 
@@ -98,6 +99,16 @@ impl Sender {
     /// A whole kept block. Operator only.
     pub async fn block(&self, height: Height) -> Result<Block, Error> {
         ask!(self, Query::Block { height }, Answer::Block(block) => block)
+    }
+
+    /// Whether an order can run now, and if not, why.
+    pub async fn status(&self) -> Result<Status, Error> {
+        ask!(self, Query::Status, Answer::Status(status) => status)
+    }
+
+    /// Each market's funding rate and limits.
+    pub async fn risk(&self) -> Result<Vec<MarketRisk>, Error> {
+        ask!(self, Query::Risk, Answer::Risk(risk) => risk)
     }
 
     pub async fn policy(&self) -> Result<Policy, Error> {

@@ -129,6 +129,9 @@ fn pack(effect: Effect) -> (u16, u64) {
         Effect::Opened { account } => (4, account.0.into()),
         Effect::Listed { market } => (5, market.0.into()),
         Effect::Done => (6, 0),
+        Effect::PartlyPriced { refused, market, reason } => {
+            (0, pair(u32::from(refused) << 16 | u32::from(market.0), reason as u32))
+        }
         Effect::Rejected(rejection) => (0, rejection as u64),
     }
 }
@@ -136,7 +139,13 @@ fn pack(effect: Effect) -> (u16, u64) {
 fn unpack(kind: u16, detail: u64) -> Effect {
     let (high, low) = ((detail >> 32) as u32, detail as u32);
     match kind {
-        0 => Effect::Rejected(borsh::from_slice(&[low as u8]).expect("it was packed from a rejection")),
+        0 => {
+            let reason = borsh::from_slice(&[low as u8]).expect("it was packed from a rejection");
+            match (high >> 16) as u16 {
+                0 => Effect::Rejected(reason),
+                refused => Effect::PartlyPriced { refused, market: MarketId(high as u16), reason },
+            }
+        }
         1 => Effect::Cancelled { market: high.try_into().ok().map(MarketId), size: Size(low) },
         2 => Effect::Swept { orders: low },
         3 => Effect::Registered { sender: SenderId(low) },

@@ -64,6 +64,7 @@ impl Engine {
                 in_range((1..=MAX_WEIGHT).contains(&weight))?;
                 self.set_weight(holder, weight);
             }
+            Operation::Control(_) => return Err(Rejection::OutOfRange),
             Operation::SetCapacity { per_second } => {
                 in_range(per_second > 0)?;
                 self.policy_mut().capacity = per_second;

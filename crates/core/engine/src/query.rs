@@ -31,6 +31,7 @@ impl Engine {
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
             Query::Audit => Err(QueryError::Forbidden),
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
+            Query::Status | Query::Risk => return None,
             Query::Fate { .. }
             | Query::Fills { .. }
             | Query::Share

@@ -4,11 +4,12 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::action::Operation;
+use tidewater_types::risk::Control;
 use tidewater_types::units::{Catalog, format_micros, parse_micros};
 use tidewater_types::{self as wire, AccountId, HolderId, Price, PublicKey, SenderId, venue};
 use utoipa::ToSchema;
 
-use crate::{Decimal, Hex, Invalid, Key, Result, SelfTrade, Side, TimeInForce, each};
+use crate::{Decimal, Hex, Invalid, Key, Result, SelfTrade, Side, Terms, TimeInForce, each};
 
 /// Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -102,6 +103,22 @@ pub enum Action {
     SetBudgets {
         budgets: Budgets,
     },
+    /// Stops all orders, liquidations and withdrawals. Cancels still run.
+    StopTrading {},
+    StartTrading {},
+    /// Rejects orders that would take liquidity for this long from now. 0 ends a reopening.
+    Reopen {
+        in_ms: u32,
+    },
+    SetTerms {
+        market: String,
+        terms: Terms,
+    },
+    /// Closes a market for good, and settles its positions at `price`, or else at the mark.
+    Delist {
+        market: String,
+        price: Option<Decimal>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -164,6 +181,7 @@ impl Action {
     pub fn resolve(&self, catalog: &Catalog) -> Result<wire::Action> {
         use wire::Action as A;
         let operate = |operation| A::Operate(Box::new(operation));
+        let control = |control| operate(Operation::Control(control));
         Ok(match self {
             Self::Place { order } => A::Place(order.resolve(catalog)?),
             Self::Cancel { order } => A::Cancel { order: order.0 },
@@ -208,6 +226,18 @@ impl Action {
             Self::Resume { market } => operate(Operation::Resume { market: catalog.id(market)? }),
             &Self::SetWeight { holder, weight } => {
                 operate(Operation::SetWeight { holder: HolderId(holder), weight })
+            }
+            Self::StopTrading {} => control(Control::StopTrading),
+            Self::StartTrading {} => control(Control::StartTrading),
+            &Self::Reopen { in_ms } => control(Control::Reopen { in_ms }),
+            Self::SetTerms { market, terms } => {
+                let market = catalog.id(market)?;
+                control(Control::SetTerms { market, terms: terms.resolve(catalog.spec(market)?)? })
+            }
+            Self::Delist { market, price } => {
+                let market = catalog.id(market)?;
+                let price = price.as_ref().map(|price| catalog.spec(market)?.parse_price(&price.0));
+                control(Control::Delist { market, price: price.transpose()? })
             }
             &Self::SetCapacity { per_second } => operate(Operation::SetCapacity { per_second }),
             &Self::SetBudgets { budgets: Budgets { exit, cancel, make, take } } => {
@@ -269,6 +299,20 @@ impl Action {
             Operation::Halt { market } => Self::Halt { market: catalog.symbol(market)? },
             Operation::Resume { market } => Self::Resume { market: catalog.symbol(market)? },
             Operation::SetWeight { holder, weight } => Self::SetWeight { holder: holder.0, weight },
+            Operation::Control(Control::StopTrading) => Self::StopTrading {},
+            Operation::Control(Control::StartTrading) => Self::StartTrading {},
+            Operation::Control(Control::Reopen { in_ms }) => Self::Reopen { in_ms },
+            Operation::Control(Control::SetTerms { market, terms }) => {
+                let spec = catalog.spec(market)?;
+                Self::SetTerms { market: spec.symbol.clone(), terms: Terms::describe(terms, spec) }
+            }
+            Operation::Control(Control::Delist { market, price }) => {
+                let spec = catalog.spec(market)?;
+                Self::Delist {
+                    market: spec.symbol.clone(),
+                    price: price.map(|price| Decimal(spec.format_price(price))),
+                }
+            }
             Operation::SetCapacity { per_second } => Self::SetCapacity { per_second },
             Operation::SetBudgets(budgets) => Self::SetBudgets { budgets: budgets.into() },
         })

@@ -7,7 +7,8 @@ use tidewater_types::{Height, Price};
 use utoipa::ToSchema;
 
 use crate::{
-    Block, Budgets, Decimal, Fate, Fill, Header, MarketSpec, OrderName, Problem, Result, Side, each,
+    Block, Budgets, Decimal, Fate, Fill, Header, MarketRisk, MarketSpec, OrderName, Problem, Result, Side,
+    Status, each,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -52,6 +53,12 @@ pub enum Answer {
     },
     Error {
         error: Problem,
+    },
+    Status {
+        status: Status,
+    },
+    Risk {
+        risk: Vec<MarketRisk>,
     },
 }
 
@@ -203,6 +210,8 @@ impl Answer {
                     policy: Policy { capacity: policy.capacity, budgets, weights: weights.collect() },
                 }
             }
+            A::Status(status) => Self::Status { status: Status::describe(status, catalog)? },
+            A::Risk(risk) => Self::Risk { risk: each(risk, |risk| MarketRisk::describe(risk, catalog))? },
             A::Error(error) => Self::Error { error: (*error).into() },
         })
     }

@@ -12,6 +12,7 @@ mod problem;
 mod record;
 mod reply;
 mod request;
+mod risk;
 mod text;
 
 pub use action::{Action, Budgets, MarketSpec, Order};
@@ -22,6 +23,7 @@ pub use problem::{Problem, ProblemCode};
 pub use record::{Block, Fill, Header, OrderName, Record};
 pub use reply::{Reply, Update};
 pub use request::{Query, Request, Topic};
+pub use risk::{BalanceCause, MarketRisk, Status, Terms};
 pub use text::{Decimal, Hex, Key};
 use tidewater_types::client::MAX_REQUEST_BYTES;
 use tidewater_types::units::UnitError;

@@ -61,6 +61,6 @@ twins! {
         Halted,
         StaleOracle,
         AlreadyExists,
-        OutOfRange, Superseded,
+        OutOfRange, Superseded, Reopening, Stopped, DisksFull, OpenInterest, Delisted, KeyInFuture,
     }
 }

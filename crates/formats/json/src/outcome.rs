@@ -68,6 +68,15 @@ pub enum Effect {
         reason: Rejection,
         message: String,
     },
+    /// The oracle's prices were taken, except for `refused` of them. The first of those is named: `market`
+    /// is null if no market has its number.
+    PartlyPriced {
+        refused: u16,
+        market_id: u16,
+        market: Option<String>,
+        reason: Rejection,
+        message: String,
+    },
 }
 
 /// What the venue knows of a key. `fingerprint` is that of the action's binary form.
@@ -151,6 +160,13 @@ impl Effect {
             E::Opened { account } => Self::Opened { account: account.0 },
             E::Listed { market } => Self::Listed { market_id: market.0 },
             E::Done => Self::Done,
+            E::PartlyPriced { refused, market, reason } => Self::PartlyPriced {
+                refused,
+                market_id: market.0,
+                market: catalog.symbol(market).ok(),
+                reason: reason.into(),
+                message: reason.to_string(),
+            },
             E::Rejected(reason) => Self::Rejected { reason: reason.into(), message: reason.to_string() },
         })
     }
@@ -173,6 +189,9 @@ impl Effect {
             Self::Opened { account } => E::Opened { account: AccountId(account) },
             Self::Listed { market_id } => E::Listed { market: MarketId(market_id) },
             Self::Done => E::Done,
+            Self::PartlyPriced { refused, market_id, reason, .. } => {
+                E::PartlyPriced { refused, market: MarketId(market_id), reason: reason.into() }
+            }
             Self::Rejected { reason, .. } => E::Rejected(reason.into()),
         })
     }

@@ -6,7 +6,7 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{Digest, Height, SenderId};
 use utoipa::ToSchema;
 
-use crate::{Action, Decimal, Effect, Hex, Invalid, Key, Result, Side, each};
+use crate::{Action, BalanceCause, Decimal, Effect, Hex, Invalid, Key, Result, Side, each};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Header {
@@ -71,7 +71,7 @@ pub enum Record {
         price: Decimal,
         size: Decimal,
     },
-    /// Longs paid shorts this much per lot.
+    /// The `funding_rate` that follows, as money per lot, rounded towards zero.
     Funding {
         market: String,
         per_lot: Decimal,
@@ -80,6 +80,19 @@ pub enum Record {
     Insurance {
         account: u32,
         amount: Decimal,
+    },
+    /// An account's balance changed by `amount`, to `balance`. Every change has one of these.
+    Balance {
+        account: u32,
+        amount: Decimal,
+        balance: Decimal,
+        cause: BalanceCause,
+    },
+    /// Longs owe shorts this many billionths of their positions' value at `price`.
+    FundingRate {
+        market: String,
+        rate_ppb: i64,
+        price: Decimal,
     },
 }
 
@@ -122,6 +135,7 @@ pub enum Removal {
     ReduceOnly,
     Margin,
     Liquidation,
+    Delisted,
 }
 
 impl From<&BlockHeader> for Header {
@@ -178,6 +192,7 @@ impl From<block::Removal> for Removal {
             R::ReduceOnly => Self::ReduceOnly,
             R::Margin => Self::Margin,
             R::Liquidation => Self::Liquidation,
+            R::Delisted => Self::Delisted,
         }
     }
 }
@@ -227,6 +242,20 @@ impl Record {
             }
             R::Funding { market, per_lot } => {
                 Self::Funding { market: catalog.symbol(market)?, per_lot: per_lot.into() }
+            }
+            R::Balance(change) => Self::Balance {
+                account: change.account.0,
+                amount: change.amount.into(),
+                balance: change.balance.into(),
+                cause: BalanceCause::describe(change.cause, catalog)?,
+            },
+            R::FundingRate { market, rate_ppb, price } => {
+                let spec = catalog.spec(market)?;
+                Self::FundingRate {
+                    market: spec.symbol.clone(),
+                    rate_ppb,
+                    price: Decimal(spec.format_price(price)),
+                }
             }
             R::Insurance { account, amount } => Self::Insurance { account: account.0, amount: amount.into() },
         })

@@ -87,6 +87,10 @@ pub enum Query {
     /// Operator only.
     Audit,
     Policy,
+    /// Whether an order can run now, and if not, why.
+    Status,
+    /// Each market's funding rate and limits.
+    Risk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -183,6 +187,8 @@ impl Query {
             Self::Block { height } => Q::Block { height: Height(height) },
             Self::Audit => Q::Audit,
             Self::Policy => Q::Policy,
+            Self::Status => Q::Status,
+            Self::Risk => Q::Risk,
         })
     }
 
@@ -202,6 +208,8 @@ impl Query {
             Q::Block { height } => Self::Block { height: height.0 },
             Q::Audit => Self::Audit,
             Q::Policy => Self::Policy,
+            Q::Status => Self::Status,
+            Q::Risk => Self::Risk,
         })
     }
 }

@@ -141,6 +141,7 @@ pub enum Operation {
         per_second: u32,
     },
     SetBudgets(Budgets),
+    Control(crate::risk::Control),
 }
 
 /// A traffic type with a guaranteed part of capacity.

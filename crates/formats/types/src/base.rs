@@ -56,6 +56,7 @@ fn outcome(Outcome { height, effect: it }: Outcome) -> Outcome {
 fn effect(effect: Effect) -> Effect {
     match effect {
         Effect::Rejected(it) => Effect::Rejected(rejection(it)),
+        Effect::PartlyPriced { .. } => Effect::Done,
         Effect::Placed { .. }
         | Effect::Cancelled { .. }
         | Effect::Swept { .. }
@@ -69,6 +70,10 @@ fn effect(effect: Effect) -> Effect {
 #[inline]
 fn rejection(rejection: Rejection) -> Rejection {
     match rejection {
+        Rejection::Reopening | Rejection::Stopped | Rejection::DisksFull | Rejection::Delisted => {
+            Rejection::Halted
+        }
+        Rejection::OpenInterest | Rejection::KeyInFuture => Rejection::OutOfRange,
         Rejection::NotAuthorised
         | Rejection::UnknownAccount
         | Rejection::UnknownMarket
@@ -103,6 +108,8 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Share(_)
         | Answer::Header(_)
         | Answer::Audit(_)
+        | Answer::Status(_)
+        | Answer::Risk(_)
         | Answer::Policy(_) => answer,
     }
 }
@@ -153,6 +160,7 @@ fn record(record: Record) -> Option<Record> {
         Record::Removed { order, account, market, size, cause } => {
             Record::Removed { order, account, market, size, cause: removal(cause) }
         }
+        Record::Balance(_) | Record::FundingRate { .. } => return None,
         Record::Duplicate { .. }
         | Record::Expired { .. }
         | Record::Fill(_)
@@ -164,6 +172,7 @@ fn record(record: Record) -> Option<Record> {
 
 fn removal(cause: Removal) -> Removal {
     match cause {
+        Removal::Delisted => Removal::CancelAll,
         Removal::Replaced { .. }
         | Removal::CancelAll
         | Removal::DeadMan
@@ -209,6 +218,7 @@ fn order(order: Order) -> Order {
 
 fn operation(operation: Operation) -> Option<Operation> {
     match operation {
+        Operation::Control(_) => None,
         Operation::Onboard { .. }
         | Operation::OpenAccount { .. }
         | Operation::Deposit { .. }

@@ -80,7 +80,7 @@ pub enum Record {
         price: Price,
         size: u64,
     },
-    /// Longs paid shorts this much per lot.
+    /// The `FundingRate` that follows, as money per lot, rounded towards zero.
     Funding {
         market: MarketId,
         per_lot: Money,
@@ -89,6 +89,15 @@ pub enum Record {
     Insurance {
         account: AccountId,
         amount: Money,
+    },
+    /// Every change of a balance has one of these, besides any other record of its cause.
+    Balance(crate::balance::BalanceChange),
+    /// Longs owe shorts this many billionths of their positions' value at `price`. Each position's
+    /// payment follows as a `Balance`, in this block or soon after.
+    FundingRate {
+        market: MarketId,
+        rate_ppb: i64,
+        price: Price,
     },
 }
 
@@ -141,4 +150,5 @@ pub enum Removal {
     ReduceOnly,
     Margin,
     Liquidation,
+    Delisted,
 }

@@ -4,6 +4,7 @@
 //! one tag byte for an enum in order of declaration, and a `u32` length before a sequence.
 
 pub mod action;
+pub mod balance;
 pub mod base;
 pub mod batch;
 pub mod block;
@@ -24,6 +25,7 @@ pub mod query;
 pub mod quick;
 pub mod replay;
 pub mod retention;
+pub mod risk;
 pub mod seal;
 pub mod stamp;
 pub mod timers;

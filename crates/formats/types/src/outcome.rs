@@ -44,6 +44,12 @@ pub enum Effect {
     /// Any other action succeeded.
     Done,
     Rejected(Rejection),
+    /// The oracle's prices were taken, except for `refused` of them. The first of those is named.
+    PartlyPriced {
+        refused: u16,
+        market: MarketId,
+        reason: Rejection,
+    },
 }
 
 /// Why the engine rejected a message. A rejection is an outcome.
@@ -85,6 +91,18 @@ pub enum Rejection {
     OutOfRange,
     #[error("a message with a greater key has already decided this")]
     Superseded,
+    #[error("the venue is reopening after an outage, so no order may take liquidity yet")]
+    Reopening,
+    #[error("the operator has stopped all trading and withdrawals")]
+    Stopped,
+    #[error("the venue's disks are nearly full, so it takes cancels only")]
+    DisksFull,
+    #[error("the order would take the market past its limit on open interest")]
+    OpenInterest,
+    #[error("the market is delisted")]
+    Delisted,
+    #[error("the key's creation time is more than 1 s ahead of the venue's clock")]
+    KeyInFuture,
 }
 
 /// Why one copy entered no batch. It says nothing of other copies of the key.

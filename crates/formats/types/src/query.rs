@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::block::{Block, BlockHeader, Fill, OrderRef};
+use crate::risk::{MarketRisk, Status};
 use crate::venue::{MarketSpec, Policy};
 use crate::{AccountId, Fate, Height, Key, MarketId, Money, Price, SenderId, Side, Size, UnixMillis};
 
@@ -42,6 +43,10 @@ pub enum Query {
     /// Operator only: every account's money, at one instant.
     Audit,
     Policy,
+    /// Whether an order can run now, and if not, why.
+    Status,
+    /// Each market's funding rate and limits.
+    Risk,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -67,6 +72,8 @@ pub enum Answer {
     Audit(Audit),
     Policy(Policy),
     Error(QueryError),
+    Status(Status),
+    Risk(Vec<MarketRisk>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -33,6 +33,8 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(fills))
         .routes(routes!(share))
         .routes(routes!(policy))
+        .routes(routes!(status))
+        .routes(routes!(risk))
         .routes(routes!(newest_header))
         .routes(routes!(header))
         .routes(routes!(block))
@@ -245,6 +247,18 @@ async fn share(caller: Caller) -> Answered {
 #[utoipa::path(get, path = "/v1/policy", responses(Answers))]
 async fn policy(caller: Caller) -> Answered {
     ask(caller, Query::Policy).await
+}
+
+/// Whether an order can run now, and if not, why
+#[utoipa::path(get, path = "/v1/status", responses(Answers))]
+async fn status(caller: Caller) -> Answered {
+    ask(caller, Query::Status).await
+}
+
+/// Each market's funding rate and limits
+#[utoipa::path(get, path = "/v1/risk", responses(Answers))]
+async fn risk(caller: Caller) -> Answered {
+    ask(caller, Query::Risk).await
 }
 
 /// The newest block's header

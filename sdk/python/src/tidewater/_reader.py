@@ -68,6 +68,14 @@ class Reader:
         """A whole kept block. Operator only."""
         return _present((await self._ask("block", height=height)).block)
 
+    async def status(self) -> views.Status:
+        """Whether an order can run now, and if not, why."""
+        return _present((await self._ask("status")).status)
+
+    async def risk(self) -> dict[str, views.MarketRisk]:
+        """Each market's funding rate and limits, by symbol."""
+        return {risk.market: risk for risk in _present((await self._ask("risk")).risk)}
+
     async def policy(self) -> views.Policy:
         return _present((await self._ask("policy")).policy)
 
@@ -81,7 +89,7 @@ class Reader:
         return await Subscription.open(self._link, self.id, {"type": "trades", "market": market}, start)
 
     async def watch_account(self, account: int, start: int | None = None) -> Subscription[streams.Account]:
-        """An account's orders and fills."""
+        """An account's orders, fills and changes of balance."""
         return await Subscription.open(self._link, self.id, {"type": "account", "account": account}, start)
 
     async def watch_headers(self, start: int | None = None) -> Subscription[streams.Header]:

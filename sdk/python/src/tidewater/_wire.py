@@ -34,6 +34,8 @@ class AnswerBody(Plain):
     header: views.Header | None = None
     block: streams.WholeBlock | None = None
     policy: views.Policy | None = None
+    status: views.Status | None = None
+    risk: list[views.MarketRisk] | None = None
 
 
 class Hello(Tagged):

@@ -188,10 +188,56 @@ class SetBudgets(Tagged):
     budgets: PerClass
 
 
+class StopTrading(Tagged):
+    """Stops all orders, liquidations and withdrawals. Cancels still run."""
+
+
+class StartTrading(Tagged):
+    pass
+
+
+class Reopen(Tagged):
+    """Rejects orders that would take liquidity for this long from now. 0 ends a reopening."""
+
+    in_ms: int = 0
+
+
+class Terms(Plain):
+    """Changes to a market's terms. `None` leaves a term as it is."""
+
+    min_size: Decimal | None = None
+    band_bps: int | None = None
+    max_leverage: int | None = None
+    maker_fee_ppm: int | None = None
+    taker_fee_ppm: int | None = None
+    max_open_interest: Decimal | None = None
+    cover: Decimal | None = None
+
+    def __post_init__(self) -> None:
+        for name in ("min_size", "max_open_interest", "cover"):
+            if (value := getattr(self, name)) is not None:
+                setattr(self, name, _plain(value))
+
+
+class SetTerms(Tagged):
+    market: str
+    terms: Terms
+
+
+class Delist(Tagged):
+    """Closes a market for good, and settles its positions at `price`, or else at the mark."""
+
+    market: str
+    price: Decimal | None = None
+
+    def __post_init__(self) -> None:
+        self.price = None if self.price is None else _plain(self.price)
+
+
 Action: TypeAlias = (
     Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
-    | SetCapacity | SetBudgets
+    | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist
 )  # fmt: skip
 
 

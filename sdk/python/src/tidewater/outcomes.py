@@ -48,7 +48,17 @@ class Rejected(Tagged):
     message: str
 
 
-Effect: TypeAlias = Placed | Cancelled | Swept | Registered | Opened | Listed | Done | Rejected
+class PartlyPriced(Tagged):
+    """The oracle's prices were taken, except for `refused` of them. The first of those is named."""
+
+    refused: int
+    market_id: int
+    market: str | None
+    reason: str
+    message: str
+
+
+Effect: TypeAlias = Placed | Cancelled | Swept | Registered | Opened | Listed | Done | Rejected | PartlyPriced
 
 
 class Outcome(Plain):

@@ -68,7 +68,36 @@ class Insurance(Tagged):
     amount: Decimal
 
 
-Record: TypeAlias = Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance
+class BalanceCause(Plain):
+    type: str
+    """A word such as "deposit", "trade", "funding" or "penalty". It decides which fields are set."""
+    number: int | None = None
+    market: str | None = None
+    profit: Decimal | None = None
+    size: Decimal | None = None
+    rate_ppb: int | None = None
+
+
+class Balance(Tagged):
+    """An account's balance changed by `amount`, to `balance`. Every change has one of these."""
+
+    account: int
+    amount: Decimal
+    balance: Decimal
+    cause: BalanceCause
+
+
+class FundingRate(Tagged):
+    """Longs owe shorts this many billionths of their positions' value at `price`."""
+
+    market: str
+    rate_ppb: int
+    price: Decimal
+
+
+Record: TypeAlias = (
+    Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
+)
 
 
 class WholeBlock(Plain):

@@ -116,3 +116,34 @@ class Policy(Plain):
     capacity: int
     budgets: PerClass
     weights: list[Weight]
+
+
+class Status(Plain):
+    """Whether an order can run now, and if not, why."""
+
+    height: int
+    time_ms: int
+    stopped: bool
+    disks_full: bool
+    reopening_until_ms: int | None
+    markets: int
+    halted: list[str]
+    stale: list[str]
+    insurance: Decimal
+    fees: Decimal
+    negative_equity: int
+
+
+class MarketRisk(Plain):
+    """Rates are billionths of a position's value, which longs pay shorts. Margins are those of one lot."""
+
+    market: str
+    funding_rate_ppb: int
+    funded_at_ms: int
+    next_funding_rate_ppb: int
+    pending_price: Decimal | None
+    initial_margin: Decimal
+    maintenance_margin: Decimal
+    max_open_interest: Decimal
+    cover: Decimal
+    delisted: bool

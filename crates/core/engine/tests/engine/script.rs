@@ -186,7 +186,7 @@ impl Script {
             Record::Insurance { account, amount } => {
                 format!("{} pays the fund {}", owner(account), dollars(Money(-amount.0)))
             }
-            Record::Duplicate { .. } | Record::Expired { .. } | Record::Level { .. } => return None,
+            _ => return None,
         })
     }
 }

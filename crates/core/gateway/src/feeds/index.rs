@@ -57,6 +57,7 @@ impl Index {
                     | Record::Removed { account, .. }
                     | Record::Insurance { account, .. },
                 ) => accounts.push((account, offset)),
+                Ok(Record::Balance(change)) => accounts.push((change.account, offset)),
                 Ok(_) => {}
                 Err(_) => break,
             }

@@ -227,6 +227,7 @@ impl Exchange {
                 ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;
                 self.weigh(holder, weight);
             }
+            Operation::Control(_) => return Err(OutOfRange),
             Operation::SetCapacity { per_second } => {
                 ensure(per_second != 0, OutOfRange)?;
                 self.policy.capacity = per_second;
