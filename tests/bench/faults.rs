@@ -48,6 +48,27 @@ fn pauses_cuts_and_lag_break_no_safety_promise() {
     );
 }
 
+/// Each bound is one that the fault itself enforces, so a busy machine cannot break it.
+#[test]
+fn slow_and_half_broken_parts_are_felt_and_break_no_safety_promise() {
+    let report = survive(
+        9,
+        &[
+            r#"at = 0.5, do = "deafen", target = "all", for_ms = 700"#,
+            r#"at = 2.0, do = "limp", target = "all", for_ms = 1000, run_ms = 20, stop_ms = 200"#,
+            r#"at = 4.0, do = "slow_disk", target = "all", for_ms = 1000, delay_ms = 100"#,
+            r#"at = 6.0, do = "partition", replicas = [0, 3, 4], for_ms = 1500"#,
+            r#"at = 8.0, do = "limp", target = "executor:5", for_ms = 500, run_ms = 10, stop_ms = 60"#,
+        ],
+    );
+    for (fault, least_ms) in [(0, 500.0), (1, 150.0), (2, 100.0)] {
+        let fault = &report["faults"][fault];
+        assert!(fault["cancel_ms"]["max"].as_f64().unwrap() > least_ms, "{fault}");
+    }
+    let partition = &report["faults"][3];
+    assert!(count(&partition["affected"]["sent"]) > 0 && count(&partition["gateway_failed"]["sent"]) == 0);
+}
+
 #[test]
 fn old_wiped_and_destroyed_disks_lose_nothing() {
     survive(

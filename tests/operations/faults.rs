@@ -1,7 +1,7 @@
 //! The launcher's faults do what they say, and the venue comes through each.
 
 use serde_json::Value;
-use tidewater_cluster::{Direction, Disk, LocalCluster, Options, Target};
+use tidewater_cluster::{Direction, Disk, Harm, LocalCluster, Options, Target};
 use tidewater_config::Topology;
 
 use crate::support::{BINARY, PATIENCE, all_agree, await_status, one_venue_at_a_time, succeed};
@@ -44,7 +44,7 @@ fn the_leader_is_killed_paused_and_cut_off() {
         Box::new(move |venue| venue.resume(target).unwrap())
     });
     strike("waiting", &|target| {
-        let fault = venue.isolate(target, Direction::Both).unwrap();
+        let fault = venue.harm(target, Harm::Isolate(Direction::Both)).unwrap();
         Box::new(move |venue| venue.heal(fault))
     });
     assert_eq!(venue.exited(), []);

@@ -5,17 +5,18 @@
 //! reading, and gives the link up if the cut outlasts the silence limit.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::time::Duration;
+use std::{io, thread};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use mio::Registry;
 use tidewater_config::ClusterFile;
 use tidewater_types::{Micros, NodeId};
 
-use crate::Readiness;
 use crate::poller::Poller;
+use crate::{Readiness, mono_us};
 
-/// What is wrong with one node's links.
+/// What is wrong with one node and its links.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Faults {
     /// Nothing arrives from these peers.
@@ -24,6 +25,14 @@ pub struct Faults {
     pub unheard_by: BTreeSet<NodeId>,
     /// Added to the delay of all that goes to these peers.
     pub lag_us: BTreeMap<NodeId, Micros>,
+    pub limp: Option<Limp>,
+}
+
+/// The node's loop runs and stands still by turns.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Limp {
+    pub run_us: Micros,
+    pub stop_us: Micros,
 }
 
 /// The way between this node and one peer. The default is a real network, left as it is.
@@ -42,6 +51,8 @@ pub(crate) struct Emulation {
     /// Empty unless the cluster file asks for emulation.
     delays_us: BTreeMap<NodeId, Micros>,
     pub faults: Faults,
+    /// While it limps, when it last began to run.
+    running_since_us: Option<Micros>,
 }
 
 impl Emulation {
@@ -52,7 +63,25 @@ impl Emulation {
         let round_trips_us = &cluster.layout().round_trips_us[usize::from(cluster.region(me))];
         let delays_us =
             cluster.nodes().map(|peer| (peer, round_trips_us[usize::from(cluster.region(peer))] / 2));
-        Self { delays_us: delays_us.collect(), faults: Faults::default() }
+        Self { delays_us: delays_us.collect(), ..Self::default() }
+    }
+
+    /// Stands still if a limp is due to. Returns when it next will be.
+    #[inline]
+    pub(crate) fn limp(&mut self) -> Micros {
+        /// A turn of the loop cannot be cut short, so one that overruns is followed by a longer stop.
+        const LONGEST_STOPS: u64 = 4;
+        let Some(Limp { run_us, stop_us }) = self.faults.limp.filter(|_| !self.delays_us.is_empty()) else {
+            self.running_since_us = None;
+            return Micros::MAX;
+        };
+        let since_us = self.running_since_us.get_or_insert_with(mono_us);
+        let ran_us = mono_us() - *since_us;
+        if ran_us >= run_us {
+            thread::sleep(Duration::from_micros(stop_us * (ran_us / run_us.max(1)).min(LONGEST_STOPS)));
+            *since_us = mono_us();
+        }
+        *since_us + run_us
     }
 
     pub(crate) fn path(&self, peer: NodeId) -> Path {

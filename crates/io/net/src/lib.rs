@@ -17,7 +17,7 @@ mod socket;
 mod stream;
 
 pub use clock::{mono_us, now};
-pub use emulation::Faults;
+pub use emulation::{Faults, Limp};
 pub use net::{Event, Net, TURNS_PER_PACE};
 pub use poller::{Poller, Readiness, Wake};
 pub use priority::give_way;

@@ -127,6 +127,7 @@ impl Net {
     /// urgent messages first. It may return early, with nothing.
     pub fn wait(&mut self, deadline_us: Micros) -> io::Result<std::vec::Drain<'_, Event>> {
         self.ready.clear();
+        let deadline_us = deadline_us.min(self.emulation.limp());
         let own_us = self.deadline_us();
         // Resting outside the poller also spares each sender the cost of waking this thread.
         if own_us > 0 {

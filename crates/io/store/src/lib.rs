@@ -10,5 +10,5 @@ mod recover;
 pub use fake::FakeDisk;
 pub use folder::Folder;
 pub use log::{Log, Position};
-pub use real::RealDisk;
+pub use real::{RealDisk, slow_down_disks};
 pub use recover::Condition;

@@ -26,6 +26,13 @@ const FREE_BYTES: u64 = 4 << 20;
 const WRITE_BYTES: usize = 32 << 10;
 const BACKGROUND_NICENESS: i32 = 10;
 
+static ADDED_DELAY_US: AtomicU64 = AtomicU64::new(0);
+
+/// Makes every synced write of this process take this much longer, to emulate a slow disk.
+pub fn slow_down_disks(delay_us: u64) {
+    ADDED_DELAY_US.store(delay_us, Ordering::Relaxed);
+}
+
 type Wake = Arc<dyn Fn() + Send + Sync>;
 
 /// A file's name, and what to do with it.
@@ -176,6 +183,9 @@ impl Writer {
     fn run(mut self, requests: &Receiver<Job>, progress: &Progress, wake: &dyn Fn()) {
         for (name, request) in requests {
             let path = self.folder.join(name);
+            if matches!(request, Request::Write { .. } | Request::Put(_)) {
+                thread::sleep(Duration::from_micros(ADDED_DELAY_US.load(Ordering::Relaxed)));
+            }
             // After a failed sync the kernel may drop the data and report the next sync as a success,
             // so the first failure is final.
             if let Err(error) = self.perform(&path, request) {

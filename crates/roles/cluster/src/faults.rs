@@ -1,9 +1,9 @@
-//! Which links a network fault touches. A region is struck as a whole, so links inside it are spared.
+//! Which nodes and links a fault touches. A region is struck as a whole, so links inside it are spared.
 
 use std::collections::BTreeMap;
 
 use tidewater_config::ClusterFile;
-use tidewater_net::Faults;
+use tidewater_net::{Faults, Limp};
 use tidewater_types::{Micros, NodeId};
 
 use crate::Target;
@@ -21,12 +21,18 @@ pub enum Direction {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct FaultId(u64);
 
+/// A fault that leaves its target's processes running.
 #[derive(Clone, Copy)]
-pub(crate) enum Harm {
-    /// Cuts the target's links to other replicas and to other regions.
+pub enum Harm {
+    /// Silently cuts the target's links to other replicas and to other regions.
     Isolate(Direction),
     /// Delays what the target sends to other replicas.
     Lag(Micros),
+    /// Silently cuts the target's replicas from the other replicas. Gateways still reach all of them.
+    Partition,
+    Limp(Limp),
+    /// Delays each synced write.
+    SlowDisk(Micros),
 }
 
 /// The faults in force. They add up, and each heals alone.
@@ -47,6 +53,14 @@ impl Weather {
         self.faults.remove(&fault);
     }
 
+    pub(crate) fn disk_delay_us(&self, cluster: &ClusterFile, process: NodeId) -> Micros {
+        let delays_us = self.faults.values().map(|&(target, harm)| match harm {
+            Harm::SlowDisk(delay_us) if target.covers(cluster, process) => delay_us,
+            _ => 0,
+        });
+        delays_us.sum()
+    }
+
     pub(crate) fn faults_of(&self, cluster: &ClusterFile, node: NodeId) -> Faults {
         let mut faults = Faults::default();
         for &(target, harm) in self.faults.values() {
@@ -63,7 +77,15 @@ impl Weather {
                     Harm::Lag(lag_us) if leaves(node, peer) && is_other_replica(cluster, node, peer) => {
                         *faults.lag_us.entry(peer).or_default() += lag_us;
                     }
-                    Harm::Lag(_) => {}
+                    Harm::Partition
+                        if node.replica().and(peer.replica()).is_some()
+                            && target.covers(cluster, node) != target.covers(cluster, peer) =>
+                    {
+                        faults.deaf_to.insert(peer);
+                        faults.unheard_by.insert(peer);
+                    }
+                    Harm::Limp(limp) if target.covers(cluster, node) => faults.limp = Some(limp),
+                    Harm::Lag(_) | Harm::Partition | Harm::Limp(_) | Harm::SlowDisk(_) => {}
                     Harm::Isolate(direction) => {
                         let cut = |from, to| {
                             (direction != Direction::In && severs(from, to))

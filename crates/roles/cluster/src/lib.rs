@@ -14,8 +14,9 @@ mod target;
 mod tests;
 
 pub use disks::Disk;
-pub use faults::{Direction, FaultId};
+pub use faults::{Direction, FaultId, Harm};
 pub use local::LocalCluster;
 pub use setup::Options;
 pub use target::Target;
+pub use tidewater_net::Limp;
 pub use tidewater_node::{Report, Usage, confine, raise_open_file_limit};

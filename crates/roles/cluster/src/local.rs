@@ -7,14 +7,14 @@ use std::{env, thread};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::Signal;
 use tidewater_config::{ClusterFile, Folder};
-use tidewater_node::{Report, Usage};
-use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
+use tidewater_node::{Orders, Report, Usage};
+use tidewater_types::{NodeId, REPLICAS, ReplicaId};
 
 use crate::cores::Cores;
 use crate::faults::{Harm, Weather};
 use crate::ports::Ports;
 use crate::process::{Process, Spawner};
-use crate::{Direction, Disk, FaultId, Options, Target, disks, setup, status};
+use crate::{Disk, FaultId, Options, Target, disks, setup, status};
 
 /// A little more than a node gives its own threads to answer.
 const PATIENCE: Duration = Duration::from_millis(2500);
@@ -118,13 +118,22 @@ impl LocalCluster {
     /// The live replica that leads. One that is cut off may still think that it does, so the furthest
     /// committed wins; and if none leads, the furthest committed of all.
     pub fn leader(&self) -> Result<ReplicaId> {
-        let mut primaries = self.live();
-        primaries.retain(|node| matches!(node, NodeId::Primary(_)));
-        let reports = status::fetch(&self.file, &primaries, PATIENCE).into_iter().flatten().flatten();
+        let reports = self.primaries();
         let rank = |report: &Report| {
             ["leading", "committed_index"].map(|name| status::metric(report, name).map(|it| it as u64))
         };
         reports.max_by_key(rank).and_then(|report| report.node.0.replica()).context("no replica is running")
+    }
+
+    /// The highest term that a live primary knows of.
+    pub fn term(&self) -> u64 {
+        self.primaries().filter_map(|report| status::metric(&report, "term")).fold(0.0, f64::max) as u64
+    }
+
+    fn primaries(&self) -> impl Iterator<Item = Report> {
+        let mut primaries = self.live();
+        primaries.retain(|node| matches!(node, NodeId::Primary(_)));
+        status::fetch(&self.file, &primaries, PATIENCE).into_iter().flatten().flatten()
     }
 
     /// Names the leader of the moment, so that a fault and its undoing strike the same replica.
@@ -175,14 +184,12 @@ impl LocalCluster {
         self.signal(target, Signal::SIGCONT)
     }
 
-    /// Silently cuts the target's links to other replicas and regions.
-    pub fn isolate(&self, target: Target, direction: Direction) -> Result<FaultId> {
-        self.harm(target, Harm::Isolate(direction))
-    }
-
-    /// Delays all that the target sends to other replicas.
-    pub fn lag(&self, target: Target, delay: Duration) -> Result<FaultId> {
-        self.harm(target, Harm::Lag(delay.as_micros() as Micros))
+    pub fn harm(&self, target: Target, harm: Harm) -> Result<FaultId> {
+        let target = self.resolve(target)?;
+        let mut state = self.state();
+        let fault = state.weather.add(target, harm);
+        self.broadcast(&mut state);
+        Ok(fault)
     }
 
     pub fn heal(&self, fault: FaultId) {
@@ -191,18 +198,13 @@ impl LocalCluster {
         self.broadcast(&mut state);
     }
 
-    fn harm(&self, target: Target, harm: Harm) -> Result<FaultId> {
-        let target = self.resolve(target)?;
-        let mut state = self.state();
-        let fault = state.weather.add(target, harm);
-        self.broadcast(&mut state);
-        Ok(fault)
-    }
-
     fn broadcast(&self, state: &mut State) {
         for process in &mut state.processes {
             let faults = |node| (node, state.weather.faults_of(&self.file, node));
-            process.order(process.nodes().into_iter().map(faults).collect());
+            process.order(Orders {
+                faults: process.nodes().into_iter().map(faults).collect(),
+                disk_delay_us: state.weather.disk_delay_us(&self.file, process.node),
+            });
         }
     }
 

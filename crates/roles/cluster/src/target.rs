@@ -16,7 +16,9 @@ pub enum Target {
     /// With its gateways and followers.
     Region(u8),
     All,
-    /// One process. Files and commands cannot name this.
+    /// The replicas that are marked. Only a partition names this.
+    Replicas([bool; REPLICAS]),
+    /// One node. A primary and its executor share a process, so only a limp can name one of them.
     Node(NodeId),
 }
 
@@ -30,6 +32,7 @@ impl Target {
             Self::Gateway(replica) => node == NodeId::Gateway(GatewayId(replica.0.into())),
             Self::Region(region) => cluster.region(node) == region,
             Self::All => true,
+            Self::Replicas(marked) => node.replica().is_some_and(|replica| marked[replica.index()]),
             Self::Node(own) => node == own,
         }
     }
@@ -68,6 +71,12 @@ impl fmt::Display for Target {
             Self::Gateway(replica) => write!(f, "gateway:{replica}"),
             Self::Region(region) => write!(f, "region:{region}"),
             Self::All => write!(f, "all"),
+            Self::Replicas(marked) => {
+                let numbers = ReplicaId::all().filter(|it| marked[it.index()]).map(|it| it.to_string());
+                write!(f, "replicas:{}", numbers.collect::<Vec<_>>().join(","))
+            }
+            Self::Node(NodeId::Primary(replica)) => write!(f, "primary:{replica}"),
+            Self::Node(NodeId::Executor(replica)) => write!(f, "executor:{replica}"),
             Self::Node(node) => node.fmt(f),
         }
     }

@@ -50,6 +50,11 @@ fn each_fault_touches_the_links_that_it_should() {
         ("worker:1.0", Harm::Lag(7), "worker-1-0", "primary-1", ["ok", "ok"]),
         ("worker:1.0", Harm::Lag(7), "worker-1-0", "gateway-5", ["ok", "ok"]),
         ("region:2", Harm::Lag(7), "primary-5", "primary-0", ["+7", "ok"]),
+        ("all", Harm::Lag(7), "primary-5", "primary-6", ["+7", "+7"]),
+        ("region:1", Harm::Partition, "worker-3-0", "worker-0-0", ["cut", "cut"]),
+        ("region:1", Harm::Partition, "primary-3", "primary-4", ["ok", "ok"]),
+        ("region:1", Harm::Partition, "gateway-0", "executor-3", ["ok", "ok"]),
+        ("region:1", Harm::Partition, "gateway-3", "worker-0-0", ["ok", "ok"]),
     ] {
         let mut weather = Weather::default();
         weather.add(target.parse().unwrap(), harm);
@@ -59,6 +64,18 @@ fn each_fault_touches_the_links_that_it_should() {
             "{target}: {a} and {b}"
         );
     }
+}
+
+#[test]
+fn a_limp_strikes_one_node_of_a_process_and_a_slow_disk_the_whole() {
+    let (cluster, mut weather) = (venue(), Weather::default());
+    let (primary, executor) = (NodeId::Primary(ReplicaId(2)), NodeId::Executor(ReplicaId(2)));
+    let limp = crate::Limp { run_us: 1, stop_us: 2 };
+    weather.add(Target::Node(executor), Harm::Limp(limp));
+    weather.add(Target::Replica(ReplicaId(2)), Harm::SlowDisk(9));
+    assert_eq!([primary, executor].map(|node| weather.faults_of(&cluster, node).limp), [None, Some(limp)]);
+    let other = NodeId::Primary(ReplicaId(3));
+    assert_eq!([primary, other].map(|process| weather.disk_delay_us(&cluster, process)), [9, 0]);
 }
 
 #[test]

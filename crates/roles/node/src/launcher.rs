@@ -4,25 +4,31 @@ use std::collections::BTreeMap;
 use std::{io, process, thread};
 
 use anyhow::{Context, Result};
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use nix::sys::prctl;
 use nix::sys::signal::Signal;
 use tidewater_net::Faults;
-use tidewater_types::NodeId;
+use tidewater_types::{Micros, NodeId};
 
 use crate::driver::Remote;
 
-/// What a launcher writes to a process's standard input, in Borsh, at the start and at each change:
-/// the faults of each of its nodes. No network endpoint can inject a fault.
-pub type Orders = BTreeMap<NodeId, Faults>;
+/// What a launcher writes to a process's standard input, in Borsh, at the start and at each change.
+/// No network endpoint can inject a fault.
+#[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Orders {
+    pub faults: BTreeMap<NodeId, Faults>,
+    /// Added to each synced write.
+    pub disk_delay_us: Micros,
+}
 
 pub(crate) fn obey(remotes: Vec<Remote>) -> Result<()> {
     // The signal reaches even a paused process. The pipe's end covers a launcher that died before this.
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     let follow = move || -> io::Result<()> {
         let mut orders = Orders::deserialize_reader(&mut io::stdin().lock())?;
+        tidewater_store::slow_down_disks(orders.disk_delay_us);
         for remote in &remotes {
-            remote.set_faults(orders.remove(&remote.node).unwrap_or_default());
+            remote.set_faults(orders.faults.remove(&remote.node).unwrap_or_default());
         }
         Ok(())
     };

@@ -1,8 +1,10 @@
 //! What the checker must be told about a run.
 
+use std::collections::BTreeSet;
+
 use tidewater_check::history::{self, Facts};
 use tidewater_types::venue::Policy;
-use tidewater_types::{Micros, NodeId, ReplicaId};
+use tidewater_types::{GatewayId, Micros, NodeId, QUORUM, ReplicaId};
 use tidewater_workload::{Direction, Disk, Expect, Fault, Happening, Harm, Population, Target, Workload};
 
 use crate::{Roster, Site};
@@ -94,8 +96,27 @@ pub(crate) fn fault(site: &Site, spec: Fault, struck: Target, start_us: Micros) 
         killed: matches!(spec.harm, Harm::Kill(_)),
         ..history::Fault::default()
     };
-    let cripples = !matches!(spec.harm, Harm::Lag { delay_us } if delay_us < CRIPPLING_LAG_US);
-    for node in site.file.nodes().filter(|&node| cripples && struck.covers(&site.file, node)) {
+    let file = &site.file;
+    // The smaller side of a partition is the one that is out.
+    let struck = match struck {
+        Target::Replicas(side) if side.iter().filter(|&&it| it).count() >= QUORUM => {
+            Target::Replicas(side.map(|it| !it))
+        }
+        struck => struck,
+    };
+    let nodes = || file.nodes().filter(|&node| struck.covers(file, node));
+    let replicas: BTreeSet<ReplicaId> = nodes().filter_map(NodeId::replica).collect();
+    let near = |&id: &GatewayId| {
+        struck.covers(file, NodeId::Gateway(id)) || replicas.contains(&file.gateway(id).home)
+    };
+    fault.affected = site.gateways().filter(near).collect();
+    fault.added_round_trip_us = match spec.harm {
+        Harm::Lag { delay_us } => 2 * delay_us,
+        Harm::SlowDisk { delay_us } => delay_us,
+        _ => 0,
+    };
+    fault.slowed = replicas.into_iter().filter(|_| fault.added_round_trip_us > 0).collect();
+    for node in nodes().filter(|&node| takes_out(spec.harm, node)) {
         match node {
             NodeId::Primary(replica) => fault.primaries.push(replica),
             NodeId::Worker(replica, shard) => fault.workers.push((replica, shard)),
@@ -104,6 +125,16 @@ pub(crate) fn fault(site: &Site, spec: Fault, struck: Target, start_us: Micros) 
         }
     }
     fault
+}
+
+/// Whether a node that is struck no longer counts as reachable.
+fn takes_out(harm: Harm, node: NodeId) -> bool {
+    match harm {
+        Harm::Kill(_) | Harm::Pause | Harm::Isolate(_) | Harm::Partition => true,
+        Harm::Lag { delay_us } => delay_us >= CRIPPLING_LAG_US,
+        Harm::Deafen => matches!(node, NodeId::Gateway(_)),
+        Harm::Limp(_) | Harm::SlowDisk { .. } => false,
+    }
 }
 
 fn label(spec: Fault, struck: Target) -> String {
@@ -118,5 +149,11 @@ fn label(spec: Fault, struck: Target) -> String {
         Harm::Isolate(Direction::Out) => format!("isolate {target}, outbound"),
         Harm::Isolate(Direction::In) => format!("isolate {target}, inbound"),
         Harm::Lag { delay_us } => format!("lag {target} by {} ms", delay_us / 1000),
+        Harm::Partition => format!("partition {target}"),
+        Harm::Limp(limp) => {
+            format!("limp {target}, {} ms in {}", limp.run_us / 1000, (limp.run_us + limp.stop_us) / 1000)
+        }
+        Harm::SlowDisk { delay_us } => format!("slow disk {target} by {} ms", delay_us / 1000),
+        Harm::Deafen => format!("deafen {target}"),
     }
 }

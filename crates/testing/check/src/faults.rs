@@ -13,6 +13,8 @@ const COLD_START: usize = 6;
 
 pub(crate) struct Faults<'a> {
     faults: &'a [Fault],
+    /// When four or more replicas were delayed, and by how much that lengthened a round trip.
+    slow: Vec<(Range<Micros>, Micros)>,
     /// In order, and apart from each other.
     no_quorum: Vec<Range<Micros>>,
     /// When copies are excused at every gateway.
@@ -23,10 +25,24 @@ impl<'a> Faults<'a> {
     pub fn new(faults: &'a [Fault]) -> Self {
         let edges: BTreeSet<Micros> =
             faults.iter().flat_map(|fault| [Some(fault.start_us), fault.end_us]).flatten().collect();
-        let no_quorum = without_quorum(faults, &edges);
+        let ends = edges.iter().copied().skip(1).chain([Micros::MAX]);
+        let spans = edges.iter().zip(ends).map(|(&start, end)| (start..end, added_to_most(faults, start)));
+        let slow = spans.filter(|&(_, added_us)| added_us > 0).collect();
+        let mut this = Self { faults, slow, no_quorum: Vec::new(), excused: Vec::new() };
+        this.no_quorum = this.without_quorum(&edges);
         let around = |&edge: &Micros| edge.saturating_sub(SECOND_US)..edge.saturating_add(SECOND_US + 1);
-        let excused = edges.iter().map(around).chain(no_quorum.iter().cloned()).collect();
-        Self { faults, no_quorum, excused }
+        let disks_full = faults.iter().filter(|fault| fault.disks_full).map(lasts);
+        this.excused = edges.iter().map(around).chain(this.no_quorum.clone()).chain(disks_full).collect();
+        this
+    }
+
+    /// The most that delay on four or more replicas added to a round trip, at any moment of `span`.
+    pub fn added_round_trip_us(&self, span: &Range<Micros>) -> Micros {
+        self.slow
+            .iter()
+            .filter(|(slow, _)| overlap(slow, span))
+            .map(|&(_, added_us)| added_us)
+            .fold(0, Micros::max)
     }
 
     /// Whether a copy may be late, `unavailable` or left to expire.
@@ -61,8 +77,44 @@ impl<'a> Faults<'a> {
         parts
     }
 
+    /// A delay cuts nobody off while most replicas share it: the venue is then only slow.
     fn during(&self, span: Range<Micros>) -> impl Iterator<Item = &Fault> {
-        self.faults.iter().filter(move |fault| overlap(&lasts(fault), &span))
+        let all_slow = self.added_round_trip_us(&span) > 0;
+        self.faults
+            .iter()
+            .filter(move |fault| overlap(&lasts(fault), &span) && (fault.slowed.is_empty() || !all_slow))
+    }
+
+    /// When fewer than four replicas were both reachable and caught up. A killed primary can catch up
+    /// only from four that are, or in a cold start.
+    fn without_quorum(&self, edges: &BTreeSet<Micros>) -> Vec<Range<Micros>> {
+        let mut spans = Vec::new();
+        let mut since = None;
+        let mut behind = BTreeSet::<ReplicaId>::new();
+        for &now in edges {
+            let mut out = BTreeSet::<ReplicaId>::new();
+            let mut workers_out = BTreeMap::<Shard, BTreeSet<ReplicaId>>::new();
+            for fault in self.during(now..now + 1) {
+                out.extend(&fault.primaries);
+                behind.extend(fault.primaries.iter().filter(|_| fault.killed));
+                for &(replica, shard) in &fault.workers {
+                    workers_out.entry(shard).or_default().insert(replica);
+                }
+            }
+            if out.union(&behind).count() <= REPLICAS - QUORUM || out.len() <= REPLICAS - COLD_START {
+                behind.retain(|replica| out.contains(replica));
+            }
+            out.extend(&behind);
+            let most_out =
+                workers_out.values().map(|shard| shard.union(&out).count()).max().unwrap_or(out.len());
+            if most_out > REPLICAS - QUORUM {
+                since.get_or_insert(now);
+            } else if let Some(start) = since.take() {
+                spans.push(start..now);
+            }
+        }
+        spans.extend(since.map(|start| start..Micros::MAX));
+        spans
     }
 }
 
@@ -74,33 +126,14 @@ fn overlap(a: &Range<Micros>, b: &Range<Micros>) -> bool {
     a.start < b.end && b.start < a.end
 }
 
-/// When fewer than four replicas were both reachable and caught up. A killed primary can catch up
-/// only from four that are, or in a cold start.
-fn without_quorum(faults: &[Fault], edges: &BTreeSet<Micros>) -> Vec<Range<Micros>> {
-    let mut spans = Vec::new();
-    let mut since = None;
-    let mut behind = BTreeSet::<ReplicaId>::new();
-    for &now in edges {
-        let mut out = BTreeSet::<ReplicaId>::new();
-        let mut workers_out = BTreeMap::<Shard, BTreeSet<ReplicaId>>::new();
-        for fault in faults.iter().filter(|fault| lasts(fault).contains(&now)) {
-            out.extend(&fault.primaries);
-            behind.extend(fault.primaries.iter().filter(|_| fault.killed));
-            for &(replica, shard) in &fault.workers {
-                workers_out.entry(shard).or_default().insert(replica);
-            }
-        }
-        if out.union(&behind).count() <= REPLICAS - QUORUM || out.len() <= REPLICAS - COLD_START {
-            behind.retain(|replica| out.contains(replica));
-        }
-        out.extend(&behind);
-        let most_out = workers_out.values().map(|shard| shard.union(&out).count()).max().unwrap_or(out.len());
-        if most_out > REPLICAS - QUORUM {
-            since.get_or_insert(now);
-        } else if let Some(start) = since.take() {
-            spans.push(start..now);
+/// The delay that at least four replicas had at this moment.
+fn added_to_most(faults: &[Fault], at_us: Micros) -> Micros {
+    let mut added_us = [0; REPLICAS];
+    for fault in faults.iter().filter(|fault| lasts(fault).contains(&at_us)) {
+        for (replica, added_us) in ReplicaId::all().zip(&mut added_us) {
+            *added_us += if fault.slowed.contains(&replica) { fault.added_round_trip_us } else { 0 };
         }
     }
-    spans.extend(since.map(|start| start..Micros::MAX));
-    spans
+    added_us.sort_unstable();
+    added_us[REPLICAS - QUORUM]
 }

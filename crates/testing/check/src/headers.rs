@@ -9,9 +9,8 @@ use tidewater_types::{Height, Micros, NodeId};
 
 use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
-use crate::run::Run;
+use crate::run::{LONGEST_GAP_US, Run};
 
-const LONGEST_GAP_US: Micros = 250_000;
 const FAILOVER_US: Micros = 750_000;
 
 #[derive(Default)]
@@ -71,10 +70,9 @@ impl Headers {
         let arrivals = self.measured(run).into_iter().map(|(at_us, _)| at_us);
         let times: Vec<Micros> =
             [run.facts.start_us].into_iter().chain(arrivals).chain([run.facts.end_us]).collect();
-        let usual_us = LONGEST_GAP_US.max(4 * run.facts.longest_round_trip_us);
-        for gap in times.windows(2).filter(|gap| gap[1] - gap[0] > usual_us) {
-            let allowed_us =
-                usual_us + if run.faults.primary_failed(gap[0]..gap[1]) { FAILOVER_US } else { 0 };
+        for gap in times.windows(2).filter(|gap| gap[1] - gap[0] > LONGEST_GAP_US) {
+            let allowed_us = run.longest_gap_us(&(gap[0]..gap[1]))
+                + if run.faults.primary_failed(gap[0]..gap[1]) { FAILOVER_US } else { 0 };
             for Range { start, end } in run.faults.with_quorum(gap[0]..gap[1]) {
                 if end - start > allowed_us {
                     findings.add(Promise::Stalled, || {

@@ -16,6 +16,8 @@ pub(crate) const CONTEXT_SECONDS: usize = 2;
 const TRAILING_SECONDS: usize = 15;
 /// Cancels due this soon after a burst count as part of it.
 const BURST_TAIL_US: Micros = 100_000;
+/// Between blocks, unless round trips are long.
+pub(crate) const LONGEST_GAP_US: Micros = 250_000;
 const LONGEST_RUN_US: Micros = 7 * 24 * 3600 * SECOND_US;
 
 pub(crate) struct Run<'a> {
@@ -76,6 +78,11 @@ impl<'a> Run<'a> {
     pub fn burst_at(&self, at_us: Micros) -> Option<u32> {
         let place = self.bursts.partition_point(|burst| burst.end <= at_us);
         self.bursts.get(place)?.contains(&at_us).then_some(place as u32)
+    }
+
+    /// The limit of `stalled` for a gap between blocks at this time.
+    pub fn longest_gap_us(&self, gap: &Range<Micros>) -> Micros {
+        LONGEST_GAP_US.max(4 * (self.facts.longest_round_trip_us + self.faults.added_round_trip_us(gap)))
     }
 
     pub fn measured_us(&self) -> Micros {

@@ -25,6 +25,11 @@ pub(crate) enum Scope {
     Burst(u32),
     /// The cancels in the second after a fault began.
     AfterFault(u32, Senders),
+    /// Those from 2 s after it began until it ended: of the senders that it affects, or of all.
+    Settled {
+        fault: u32,
+        affected: bool,
+    },
 }
 
 /// Whom a fault's figure covers.
@@ -32,6 +37,7 @@ pub(crate) enum Scope {
 pub(crate) enum Senders {
     GatewayLived,
     GatewayFailed,
+    Affected,
 }
 
 impl Scope {

@@ -1,12 +1,14 @@
 //! Reads and validates a workload's events.
 
-use tidewater_types::Micros;
+use tidewater_types::{Micros, NodeId, REPLICAS};
 
 use crate::parse::{from_seconds, mix, span_us};
 use crate::reader::{Result, Table};
 use crate::*;
 
 const MOST_EVENTS: usize = 10_000;
+const KINDS: &str =
+    "burst, price_jump, revoke, reconnect, kill, pause, isolate, lag, partition, limp, slow_disk and deafen";
 
 /// Every event and repeat, in order of time.
 pub(crate) fn read(tables: &[Table], workload: &Workload) -> Result<Vec<Event>> {
@@ -98,12 +100,24 @@ fn happening(table: Table, workload: &Workload) -> Result<Happening> {
             allow(&["target", "for_ms", "delay_ms"])?;
             fault(Harm::Lag { delay_us: table.present("delay_ms", span_us(table, "delay_ms", 0.0)?)? })
         }
-        other => Err(table.error(
-            "do",
-            format!(
-                "{other:?} is none of burst, price_jump, revoke, reconnect, kill, pause, isolate and lag"
-            ),
-        )),
+        "partition" => {
+            allow(&["replicas", "for_ms"])?;
+            fault(Harm::Partition)
+        }
+        "limp" => {
+            allow(&["target", "for_ms", "run_ms", "stop_ms"])?;
+            let turn_us = |key| table.need_in(key, 1.0..=10_000.0).map(|ms| from_seconds(ms / 1e3));
+            fault(Harm::Limp(Limp { run_us: turn_us("run_ms")?, stop_us: turn_us("stop_ms")? }))
+        }
+        "slow_disk" => {
+            allow(&["target", "for_ms", "delay_ms"])?;
+            fault(Harm::SlowDisk { delay_us: from_seconds(table.need_in("delay_ms", 0.0..=10_000.0)? / 1e3) })
+        }
+        "deafen" => {
+            allow(&["target", "for_ms"])?;
+            fault(Harm::Deafen)
+        }
+        other => Err(table.error("do", format!("{other:?} is none of {KINDS}"))),
     }
 }
 
@@ -114,7 +128,11 @@ fn group(table: Table, workload: &Workload) -> Result<usize> {
 }
 
 fn fault(table: Table, harm: Harm, workers: u8) -> Result<Fault> {
-    let target = table.need::<String>("target")?.parse().map_err(|problem| table.error("target", problem))?;
+    let target = if harm == Harm::Partition { side(table)? } else { target(table, harm)? };
+    let has_gateways = matches!(target, Target::Gateway(_) | Target::Region(_) | Target::All);
+    table.ensure(harm != Harm::Deafen || has_gateways, "target", "only gateways have clients")?;
+    let diskless = matches!((harm, target), (Harm::SlowDisk { .. }, Target::Gateway(_)));
+    table.ensure(!diskless, "target", "a gateway has no disk")?;
     let exists = !matches!(target, Target::Worker(_, shard) if shard.0 >= workers);
     table.ensure(exists, "target", format!("a replica has {workers} workers, numbered from 0"))?;
     let exists = !matches!(target, Target::Region(region) if usize::from(region) >= REGIONS);
@@ -124,4 +142,30 @@ fn fault(table: Table, harm: Harm, workers: u8) -> Result<Fault> {
         table.present("for_ms", lasts_us)?;
     }
     Ok(Fault { harm, target, lasts_us })
+}
+
+fn target(table: Table, harm: Harm) -> Result<Target> {
+    let text: String = table.need("target")?;
+    let parse = |text: &str| text.parse().map_err(|problem| table.error("target", problem));
+    let Some((role @ ("primary" | "executor"), number)) = text.split_once(':') else { return parse(&text) };
+    let problem = "a primary and its executor share a process, so only `limp` can strike one of them";
+    table.ensure(matches!(harm, Harm::Limp(_)), "target", problem)?;
+    let Ok(Target::Replica(replica)) = parse(&format!("replica:{number}")) else {
+        return Err(table.error("target", "the replicas are 0 to 6"));
+    };
+    Ok(Target::Node(if role == "primary" { NodeId::Primary(replica) } else { NodeId::Executor(replica) }))
+}
+
+/// One side of a partition.
+fn side(table: Table) -> Result<Target> {
+    let mut marked = [false; REPLICAS];
+    for number in table.need::<Vec<usize>>("replicas")? {
+        *marked.get_mut(number).ok_or_else(|| table.error("replicas", "the replicas are 0 to 6"))? = true;
+    }
+    table.ensure(
+        marked.contains(&true) && marked.contains(&false),
+        "replicas",
+        "each side needs a replica",
+    )?;
+    Ok(Target::Replicas(marked))
 }

@@ -1,7 +1,7 @@
 //! What a valid workload file says.
 
 use serde::Deserialize;
-pub use tidewater_cluster::{Direction, Disk, Target};
+pub use tidewater_cluster::{Direction, Disk, Limp, Target};
 use tidewater_config::Topology;
 use tidewater_types::{Micros, ReplicaId, Shard};
 
@@ -212,7 +212,17 @@ pub enum Harm {
     Kill(Disk),
     Pause,
     Isolate(Direction),
-    Lag { delay_us: Micros },
+    Lag {
+        delay_us: Micros,
+    },
+    /// Among replicas alone.
+    Partition,
+    Limp(Limp),
+    SlowDisk {
+        delay_us: Micros,
+    },
+    /// Gateways get nothing from their clients.
+    Deafen,
 }
 
 impl Workload {

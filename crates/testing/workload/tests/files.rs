@@ -80,6 +80,11 @@ fn errors_name_the_file_the_line_and_the_key() {
         (event("do = \"revoke\"\ngroup = \"makers\"\nsenders = 5"), 20, "senders"),
         (event("do = \"pause\"\ntarget = \"replica:7\"\nfor_ms = 1"), 19, "target"),
         (event("do = \"pause\"\ntarget = \"worker:0.2\"\nfor_ms = 1"), 19, "target"),
+        (event("do = \"pause\"\ntarget = \"executor:0\"\nfor_ms = 1"), 19, "target"),
+        (event("do = \"deafen\"\ntarget = \"replica:0\"\nfor_ms = 1"), 19, "target"),
+        (event("do = \"partition\"\nreplicas = [0, 7]\nfor_ms = 1"), 19, "replicas"),
+        (event("do = \"partition\"\nreplicas = []\nfor_ms = 1"), 19, "replicas"),
+        (event("do = \"limp\"\nrun_ms = 0\nstop_ms = 1\ntarget = \"primary:0\"\nfor_ms = 1"), 19, "run_ms"),
         (event("do = \"pause\"\ntarget = \"leader\""), 16, "for_ms"),
         (event("do = \"price_jump\"\npercent = -95\nmarkets = 1\nevery = 1\ntimes = 2"), 19, "percent"),
     ] {

@@ -26,10 +26,11 @@ use tokio::runtime::{Handle, Runtime};
 use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 
+use super::deafness::Deafness;
 use super::fallbacks::Fallbacks;
 use super::link::Link;
 use crate::roster::Roster;
-use crate::{Site, Slice, headers};
+use crate::{Site, Slice, clock, headers};
 
 const DIALS_PER_GATEWAY: usize = 64;
 const SILENCE: Duration = Duration::from_secs(5);
@@ -57,6 +58,7 @@ pub(super) struct Gateways {
     catalog: Arc<Catalog>,
     gateways: Vec<Gateway>,
     fallbacks: Fallbacks,
+    pub deafness: Deafness,
     pub dialling: Handle,
     following: Handle,
     last_error: Mutex<String>,
@@ -68,6 +70,7 @@ impl Gateways {
         slice: Slice,
         roster: Arc<Roster>,
         catalog: Catalog,
+        deafness: Deafness,
         dialling: &Runtime,
         following: &Runtime,
     ) -> Result<Self> {
@@ -87,6 +90,7 @@ impl Gateways {
             roster,
             catalog: Arc::new(catalog),
             gateways,
+            deafness,
             dialling: dialling.handle().clone(),
             following: following.handle().clone(),
             last_error: Mutex::new("none".into()),
@@ -151,6 +155,12 @@ impl Gateways {
     async fn dial(&self, route: &Route, id: GatewayId) -> Result<Link> {
         let gateway = self.gateway(id);
         let _turn = gateway.dials.acquire().await?;
+        let heard = async {
+            while self.deafness.is_deaf(id, clock::now_us()) {
+                sleep(PAUSE_BETWEEN_ROUNDS).await;
+            }
+        };
+        timeout(SILENCE, heard).await.context("it is silent")?;
         let address = if route.api == Api::Binary { gateway.binary } else { gateway.websocket };
         let socket = timeout(SILENCE, TcpStream::connect(address)).await.context("it is silent")??;
         // The link outlives this task, so it gets a handle of its own. `socket` only reports readiness.

@@ -4,6 +4,7 @@
 //! the history. While the clock runs it takes no shared lock and does no checking.
 
 mod crew;
+mod deafness;
 mod driver;
 mod fallbacks;
 mod gateways;
@@ -29,6 +30,7 @@ use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::units::Catalog;
 use tidewater_workload::Population;
 
+use self::deafness::Deafness;
 use self::driver::Driver;
 use self::gateways::Gateways;
 use crate::site::log_in;
@@ -101,7 +103,8 @@ pub fn run(job: Job, mut report: impl FnMut(Progress) -> Result<()>) -> Result<(
     let dialling = dialling.enable_all().build()?;
     let following = headers::runtime()?;
     let catalog = dialling.block_on(open_markets(&site, &roster))?;
-    let gateways = Gateways::new(site, slice, roster.clone(), catalog, &dialling, &following)?;
+    let deafness = Deafness::new(&site, &population.workload, start_us.clone());
+    let gateways = Gateways::new(site, slice, roster.clone(), catalog, deafness, &dialling, &following)?;
     let (name, duration_us) = (format!("slice-{}", slice.index), population.workload.duration_us);
     let host = host::watch(name, history.into(), start_us.clone(), duration_us)?;
     let shared = Arc::new(Shared { population, roster, gateways: Arc::new(gateways), start_us });

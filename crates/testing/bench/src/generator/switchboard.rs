@@ -39,6 +39,8 @@ pub(super) struct Switchboard {
     /// For each connection ever made, whether it is closed.
     closed: Vec<bool>,
     to_write: Vec<u32>,
+    /// Lines whose bytes are held up on the way to a deaf gateway.
+    held: Vec<u32>,
     to_read: VecDeque<u32>,
     tended: usize,
     has_lost_copies: bool,
@@ -68,6 +70,7 @@ impl Switchboard {
             lines_up: 0,
             closed: Vec::new(),
             to_write: Vec::new(),
+            held: Vec::new(),
             to_read: VecDeque::new(),
             tended: 0,
             has_lost_copies: false,
@@ -163,6 +166,11 @@ impl Switchboard {
     }
 
     pub fn tend(&mut self, now_us: Micros) {
+        self.held.sort_unstable();
+        self.held.dedup();
+        for line in std::mem::take(&mut self.held) {
+            self.must_write(line);
+        }
         self.tended = (self.tended + 1) % TENDING_STEPS;
         // It passes over every unanswered copy, so one pass serves many lost connections.
         if self.tended.is_multiple_of(10) && std::mem::take(&mut self.has_lost_copies) {
@@ -278,7 +286,9 @@ impl Switchboard {
             }
         }
         session.wrote_us = sent_us;
-        if session.link.stream.flush().is_err() {
+        if self.gateways.deafness.is_deaf(gateway, sent_us) {
+            self.held.push(index);
+        } else if session.link.stream.flush().is_err() {
             // A reader still takes the replies that came before the end, and then finds the end itself.
             if !reads {
                 self.hang_up(index);

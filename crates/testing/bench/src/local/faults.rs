@@ -3,11 +3,10 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::thread;
-use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_check::history;
-use tidewater_cluster::LocalCluster;
+use tidewater_cluster::{self as cluster, LocalCluster};
 use tidewater_types::{Micros, NodeId};
 use tidewater_workload::{Disk, Fault, Harm, Target, Workload};
 
@@ -61,6 +60,7 @@ impl Saboteur<'_> {
         let target = self.cluster.resolve(fault.target)?;
         let record = facts::fault(self.site, fault, target, clock::now_us());
         let mut cut = None;
+        let mut begin = |harm| self.cluster.harm(target, harm).map(|id| cut = Some(id));
         match fault.harm {
             Harm::Kill(disk) => {
                 let mut holds = holds();
@@ -75,8 +75,13 @@ impl Saboteur<'_> {
                 holds().paused.push(target);
                 self.cluster.pause(target)?;
             }
-            Harm::Isolate(direction) => cut = Some(self.cluster.isolate(target, direction)?),
-            Harm::Lag { delay_us } => cut = Some(self.cluster.lag(target, Duration::from_micros(delay_us))?),
+            Harm::Isolate(direction) => begin(cluster::Harm::Isolate(direction))?,
+            Harm::Lag { delay_us } => begin(cluster::Harm::Lag(delay_us))?,
+            Harm::Partition => begin(cluster::Harm::Partition)?,
+            Harm::Limp(limp) => begin(cluster::Harm::Limp(limp))?,
+            Harm::SlowDisk { delay_us } => begin(cluster::Harm::SlowDisk(delay_us))?,
+            // The generators inflict it.
+            Harm::Deafen => {}
         }
         self.announce(&record.label);
         let Some(end_us) = end_us else { return Ok(record) };
@@ -84,6 +89,7 @@ impl Saboteur<'_> {
         match cut {
             Some(cut) => self.cluster.heal(cut),
             None if fault.harm == Harm::Pause => self.resume(target, &mut holds())?,
+            None if fault.harm == Harm::Deafen => {}
             None => self.restart(target, &mut holds())?,
         }
         self.announce(&format!("end of: {}", record.label));

@@ -3,6 +3,7 @@
 mod children;
 mod faults;
 mod scratch;
+mod takeovers;
 
 use std::path::Path;
 use std::sync::{Arc, Mutex};
@@ -117,10 +118,12 @@ fn play(
     children.begin_at(start_us)?;
     let mut facts = facts::of_run(&site, population, &roster, &policy, start_us);
     step(meter, &format!("playing `{}` with seed {}", workload.name, workload.seed));
-    (facts.faults, facts.resources) = thread::scope(|scope| {
+    (facts.faults, facts.takeovers_us, facts.resources) = thread::scope(|scope| {
         let faults = scope.spawn(|| saboteur.run(start_us));
+        let takeovers = scope.spawn(|| takeovers::watch(cluster, workload, start_us));
         let resources = watch(cluster, &mut children, meter, start_us, facts.end_us)?;
-        anyhow::Ok((faults.join().expect("a fault does not panic")?, resources))
+        let takeovers_us = takeovers.join().expect("asking does not panic");
+        anyhow::Ok((faults.join().expect("a fault does not panic")?, Some(takeovers_us), resources))
     })?;
 
     step(meter, "reading the audit and the blocks");
@@ -136,7 +139,6 @@ fn watch(
     start_us: Micros,
     end_us: Micros,
 ) -> Result<Resources> {
-    let first_term = largest(&cluster.statuses(), "term");
     thread::sleep(clock::until(start_us));
     let before = cluster.usage();
     let mut resources = None;
@@ -145,7 +147,7 @@ fn watch(
         meter.lock().expect("printing does not panic").update(start_us, children.progress());
         let finished = children.have_finished()?;
         if clock::now_us() >= end_us {
-            let resources = *resources.get_or_insert_with(|| measure(cluster, &before, first_term, start_us));
+            let resources = *resources.get_or_insert_with(|| measure(cluster, &before, start_us));
             if finished {
                 return Ok(resources);
             }
@@ -153,12 +155,7 @@ fn watch(
     }
 }
 
-fn measure(
-    cluster: &LocalCluster,
-    before: &[Usage; REPLICAS],
-    first_term: u64,
-    start_us: Micros,
-) -> Resources {
+fn measure(cluster: &LocalCluster, before: &[Usage; REPLICAS], start_us: Micros) -> Resources {
     let (after, seconds) = (cluster.usage(), (clock::now_us() - start_us) as f64 / 1e6);
     let reports = cluster.statuses();
     let cpu_s = after.iter().zip(before).map(|(after, before)| after.cpu_s - before.cpu_s);
@@ -167,7 +164,6 @@ fn measure(
         consensus_message_max_bytes: largest(&reports, "consensus_message_bytes_max"),
         replica_peak_rss_mb: after.iter().map(|usage| usage.peak_rss_bytes as f64 / 1e6).fold(0.0, f64::max),
         replica_cpu_cores: cpu_s.fold(0.0, f64::max) / seconds,
-        takeovers: Some(largest(&reports, "term").saturating_sub(first_term)),
     }
 }
 

@@ -32,6 +32,9 @@ pub struct Facts {
     pub gateways: Vec<Gateway>,
     pub bursts: Vec<Burst>,
     pub faults: Vec<Fault>,
+    /// When each term of the measured time was seen to have begun, if the replicas could be asked.
+    #[serde(default)]
+    pub takeovers_us: Option<Vec<Micros>>,
     pub resources: Resources,
     /// Each has a file of its own, since each machine writes one.
     #[serde(skip)]
@@ -94,6 +97,18 @@ pub struct Fault {
     pub workers: Vec<(ReplicaId, Shard)>,
     /// The gateways that were not live: down, or unable to reach a quorum.
     pub gateways: Vec<GatewayId>,
+    /// The gateways that it struck, or that are beside a replica that it struck. It excuses nothing.
+    #[serde(default)]
+    pub affected: Vec<GatewayId>,
+    /// The replicas that it delayed, by network or disk.
+    #[serde(default)]
+    pub slowed: Vec<ReplicaId>,
+    /// What that adds to a round trip between two of them.
+    #[serde(default)]
+    pub added_round_trip_us: Micros,
+    /// The disks were near full.
+    #[serde(default)]
+    pub disks_full: bool,
 }
 
 /// Figures that clients cannot see. They pass into the report unchecked.
@@ -104,9 +119,6 @@ pub struct Resources {
     /// Of the busiest replica, its workers included.
     pub replica_peak_rss_mb: f64,
     pub replica_cpu_cores: f64,
-    /// Terms that began in the measured time.
-    #[serde(default)]
-    pub takeovers: Option<u64>,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -3,9 +3,13 @@
 use tidewater_types::{Effect, Micros, Size};
 
 use super::Case;
+use crate::history::Fault;
 use crate::records::{End, Kind, Transmission};
 use crate::run::SECOND_US;
 use crate::tally::{Count, Scope, Senders, Tally, Wait};
+
+/// How long a venue and its clients get to work round a fault that lasts.
+const SETTLING_US: Micros = 2 * SECOND_US;
 
 impl Case<'_> {
     pub(super) fn measure(&self, tally: &mut Tally) {
@@ -110,8 +114,9 @@ impl Case<'_> {
             burst.filter(|_| in_share).map(|_| Scope::InShareInBursts),
         ];
         let after_faults = self.faults_before(first).map(|(number, who)| Scope::AfterFault(number, who));
+        let during_faults = self.run.facts.faults.iter().zip(0..).flat_map(|it| fault_scopes(first, it));
         let effect = self.executions.first().map(|ran| ran.outcome.effect);
-        for scope in scopes.into_iter().flatten().chain(after_faults) {
+        for scope in scopes.into_iter().flatten().chain(after_faults).chain(during_faults) {
             tally.count(scope, Count::Keys);
             if effect.is_some() {
                 tally.count(scope, Count::Executed);
@@ -135,4 +140,18 @@ impl Case<'_> {
             })
         })
     }
+}
+
+/// The figures of one fault that depend on whom it affects, and on how long it has lasted.
+fn fault_scopes(first: &Transmission, (fault, number): (&Fault, u32)) -> impl Iterator<Item = Scope> {
+    let age_us = first.due_us.checked_sub(fault.start_us);
+    let fresh = age_us.is_some_and(|age_us| age_us < SECOND_US);
+    let settled = age_us >= Some(SETTLING_US) && fault.end_us.is_none_or(|end_us| first.due_us < end_us);
+    let affected = (fresh || settled) && fault.affected.contains(&first.meant_for);
+    let scopes = [
+        (fresh && affected).then_some(Scope::AfterFault(number, Senders::Affected)),
+        settled.then_some(Scope::Settled { fault: number, affected: false }),
+        (settled && affected).then_some(Scope::Settled { fault: number, affected: true }),
+    ];
+    scopes.into_iter().flatten()
 }

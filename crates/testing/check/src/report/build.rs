@@ -72,7 +72,7 @@ impl Report {
             blocks: arrivals.len() as u64,
             block_gap_ms: (!gaps.is_empty()).then(|| Spread::of(&gap_lengths)),
             header_sources: headers.sources.iter().map(ToString::to_string).collect(),
-            takeovers: facts.resources.takeovers,
+            takeovers: facts.takeovers_us.as_ref().map(|times| times.len() as u64),
             late_at_gateway: per_second.iter().map(|second| second.late).sum(),
             late_at_client: late,
             late_from_client_percent: 100.0 * late as f64 / held.max(1) as f64,
@@ -186,6 +186,9 @@ impl Figures<'_> {
         let near =
             gaps.iter().filter(|gap| gap.end > fault.start_us && gap.start < fault.start_us + SECOND_US);
         let groups = 0..self.run.facts.groups.len() as u16;
+        let lasted_us = fault.start_us..fault.end_us.unwrap_or(Micros::MAX);
+        let takeovers_us =
+            self.run.facts.takeovers_us.iter().flatten().filter(|at_us| lasted_us.contains(at_us));
         FaultReport {
             label: fault.label.clone(),
             start_s: self.run.clock_s(fault.start_us),
@@ -194,6 +197,10 @@ impl Figures<'_> {
             latency: self.latency(groups.map(|group| Scope::GroupAfterFault(group, number))),
             gateway_lived: self.cancels(Scope::AfterFault(number, Senders::GatewayLived)),
             gateway_failed: self.cancels(Scope::AfterFault(number, Senders::GatewayFailed)),
+            affected: self.cancels(Scope::AfterFault(number, Senders::Affected)),
+            settled: self.cancels(Scope::Settled { fault: number, affected: false }),
+            settled_affected: self.cancels(Scope::Settled { fault: number, affected: true }),
+            last_takeover_s: takeovers_us.max().map(|at_us| (at_us - fault.start_us) as f64 / 1e6),
             groups: self.by_group(|group| self.latency([Scope::GroupAfterFault(group, number)])),
         }
     }

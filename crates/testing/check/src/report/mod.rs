@@ -155,6 +155,13 @@ pub struct FaultReport {
     pub gateway_lived: Cancels,
     /// Those from the other senders, wherever they were sent in the end.
     pub gateway_failed: Cancels,
+    /// Those from senders whose gateway was struck, or is beside a replica that was.
+    pub affected: Cancels,
+    /// All cancels from 2 s after it started until it ended.
+    pub settled: Cancels,
+    pub settled_affected: Cancels,
+    /// How long after its start the last takeover was seen, before it ended.
+    pub last_takeover_s: Option<f64>,
     pub groups: BTreeMap<String, Latency>,
 }
 

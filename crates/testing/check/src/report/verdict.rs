@@ -84,7 +84,10 @@ impl Report {
             )?;
         }
         write!(f, "blocks: {}, {} ms apart, {:.1} at most", self.blocks, brief(gap), longest(gap))?;
-        writeln!(f, "{}", self.takeovers.map_or(String::new(), |count| format!("; takeovers: {count}")))?;
+        self.takeovers.map_or(Ok(()), |count| write!(f, "; takeovers: {count}"))?;
+        let last_s = self.faults.iter().filter_map(|fault| fault.last_takeover_s).reduce(f64::max);
+        last_s.map_or(Ok(()), |last_s| write!(f, ", up to {last_s:.1} s into a fault"))?;
+        writeln!(f)?;
         let Self { late_at_gateway, late_at_client, late_from_client_percent: percent, .. } = self;
         writeln!(
             f,
@@ -108,12 +111,21 @@ impl Report {
                 group.max_blocks.to_string(),
             ]
         });
-        write_table(f, head, rows)
+        write_table(f, head, rows, "")
     }
 
     fn write_faults(&self, f: &mut Formatter<'_>) -> fmt::Result {
-        let head =
-            ["cancel p99 ms in the next second", "at s", "all", "gateway lived", "failed", "missed", "gap"];
+        let head = [
+            "cancel p99 ms, next 1 s",
+            "at s",
+            "all",
+            "lived",
+            "failed",
+            "affected",
+            "from 2 s",
+            "missed",
+            "gap",
+        ];
         let figure = |ms: Option<f64>| ms.map_or("-".into(), |ms| format!("{ms:.0}"));
         let p99 = |spread: Option<Spread>| figure(spread.map(|spread| spread.p99));
         let rows = self.faults.iter().zip(1..).map(|(fault, number)| {
@@ -123,11 +135,14 @@ impl Report {
                 p99(fault.latency.cancel_ms),
                 p99(fault.gateway_lived.cancel_ms),
                 p99(fault.gateway_failed.cancel_ms),
+                p99(fault.affected.cancel_ms),
+                format!("{}/{}", p99(fault.settled.cancel_ms), p99(fault.settled_affected.cancel_ms)),
                 (fault.gateway_lived.missed + fault.gateway_failed.missed).to_string(),
                 figure(fault.block_gap_ms),
             ]
         });
-        write_table(f, head, rows)
+        let note = "(lived, failed: the sender's gateway; from 2 s: all/affected, until the fault ends)\n";
+        write_table(f, head, rows, note)
     }
 
     fn write_violations(&self, f: &mut Formatter<'_>) -> fmt::Result {
@@ -171,6 +186,7 @@ fn write_table<const COLUMNS: usize>(
     f: &mut Formatter<'_>,
     head: [&str; COLUMNS],
     rows: impl Iterator<Item = [String; COLUMNS]>,
+    note: &str,
 ) -> fmt::Result {
     let rows: Vec<_> = [head.map(String::from)].into_iter().chain(rows).collect();
     if rows.len() == 1 {
@@ -185,7 +201,7 @@ fn write_table<const COLUMNS: usize>(
         }
         writeln!(f)?;
     }
-    writeln!(f)
+    writeln!(f, "{note}")
 }
 
 /// The median and the p99.

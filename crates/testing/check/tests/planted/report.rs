@@ -140,7 +140,14 @@ fn the_headline_covers_the_bursts_cancels_that_were_within_their_share() {
 #[test]
 fn a_faults_figures_set_apart_the_senders_whose_gateway_failed() {
     let mut script = Script::new();
-    script.facts.faults.push(Fault { gateways: vec![GatewayId(1)], ..fault(&[]) });
+    script.facts.faults.push(Fault {
+        gateways: vec![GatewayId(1)],
+        affected: vec![GatewayId(0)],
+        ..fault(&[])
+    });
+    script.facts.takeovers_us = Some(vec![3 * T, 4500 * MS, 9 * T]);
+    cancel(&mut script, 6 * T, QUIET, 40 * MS, GONE);
+    cancel(&mut script, 8 * T, QUIET, 800 * MS, GONE);
     cancel(&mut script, 4100 * MS, QUIET, 20 * MS, GONE);
     let copy = cancel(&mut script, 4200 * MS, QUIET, 700 * MS, GONE);
     script.events.insert(script.events.len() - 1, Event::Diverted { copy, from: GatewayId(1) });
@@ -150,6 +157,11 @@ fn a_faults_figures_set_apart_the_senders_whose_gateway_failed() {
     let p99 = |of: &serde_json::Value| of["cancel_ms"]["p99"].as_f64().unwrap().round();
     assert_eq!([fault, &fault["gateway_lived"], &fault["gateway_failed"]].map(p99), [700.0, 20.0, 700.0]);
     assert_eq!([&fault["gateway_lived"]["missed"], &fault["gateway_failed"]["missed"]], [1, 0]);
+    assert_eq!(
+        [&fault["affected"], &fault["settled"], &fault["settled_affected"]].map(p99),
+        [20.0, 40.0, 40.0]
+    );
+    assert_eq!(fault["last_takeover_s"], 0.5);
 }
 
 #[test]

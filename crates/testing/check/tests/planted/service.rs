@@ -261,7 +261,35 @@ fn the_longest_gap_depends_on_the_topology_and_on_what_failed() {
     allows(250, &|script| {
         script.facts.faults.push(Fault { workers: vec![(ReplicaId(0), Shard(0))], ..fault(&[]) })
     });
+    let slow = |replicas: &[u8]| Fault { primaries: Vec::new(), ..delay(replicas) };
+    allows(250, &|script| script.facts.faults.push(slow(&[0, 1, 2])));
+    allows(1200, &|script| script.facts.faults.extend([slow(&[0, 1, 2]), slow(&[3])]));
+    allows(1300, &|script| {
+        script.facts.longest_round_trip_us = 25 * MS;
+        script.facts.faults.push(slow(&[0, 1, 2, 3, 4, 5, 6]));
+    });
     allows(5000, &|script| script.facts.faults.push(fault(&[0, 1, 2, 3])));
+}
+
+/// Adds 300 ms to the round trips of these replicas, which by itself would count as cutting them off.
+fn delay(replicas: &[u8]) -> Fault {
+    let fault = fault(replicas);
+    Fault { slowed: fault.primaries.clone(), added_round_trip_us: 300 * MS, ..fault }
+}
+
+#[test]
+fn a_venue_that_is_slow_everywhere_must_serve_but_one_with_full_disks_need_not() {
+    let refused = |fault: Fault| {
+        let mut script = Script::new();
+        script.facts.faults.push(fault);
+        script.refuse(6 * T, QUIET, UNAVAILABLE);
+        script
+    };
+    refused(Fault { gateways: vec![GatewayId(0)], ..delay(&[0, 1, 2]) }).holds();
+    refused(Fault { gateways: vec![GatewayId(0)], ..delay(&[0, 1, 2, 3]) }).breaks(WronglyThrottled);
+    refused(Fault { affected: vec![GatewayId(0)], ..fault(&[]) }).breaks(WronglyThrottled);
+    refused(Fault { disks_full: true, ..fault(&[]) }).holds();
+    refused(Fault { disks_full: true, end_us: Some(4500 * MS), ..fault(&[]) }).breaks(WronglyThrottled);
 }
 
 #[test]
