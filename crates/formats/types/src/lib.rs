@@ -14,6 +14,7 @@ pub mod codec;
 pub mod dag;
 pub mod disk;
 pub mod epoch;
+pub mod failover;
 pub mod ids;
 pub mod key;
 pub mod machine;

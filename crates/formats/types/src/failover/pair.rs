@@ -1,0 +1,310 @@
+//! A client's judgement of its first gateway, against a second that it keeps warm.
+//!
+//! A late cancel may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings
+//! tell them apart. A late cancel has the first gateway pinged. If that stays silent, the second is pinged.
+//! If the second answers first, or shows blocks that the first lacks, traffic is *diverted* to it until the
+//! first is heard again. A gateway that is still being beaten after a second is left.
+//!
+//! The Python SDK's `_pair.py` follows this file.
+
+use super::{CopyBudget, LIMP_US, UsualWait, outdoes};
+use crate::{Height, Micros};
+
+const FIRST_GUESS_US: Micros = 50_000;
+const LEAST_PATIENCE_US: Micros = 30_000;
+const MOST_SAVED_COPIES: u32 = 4;
+const PINGS_PER_SILENCE: Micros = 4;
+/// The second gateway is pinged only to see that it is still there.
+const SPARE_PING_US: Micros = 10_000_000;
+/// The mean time between pings while two gateways are being compared.
+const COMPARING_US: Micros = 60_000;
+/// This many pings in a row clear a gateway that was beaten, or show that the second is nearer.
+const CONVINCING_PINGS: u8 = 8;
+/// A ping is late once it has taken this much more than it should.
+const GRACE_US: Micros = 5_000;
+/// With no second gateway, one is wanted after two pings this late, or during one that is ten times as late.
+const ALARMING_US: Micros = 25_000;
+/// Sound gateways are never this many blocks apart.
+const BEHIND_BLOCKS: u64 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Line {
+    First,
+    Second,
+}
+
+/// What [`Pair::poll`] asks its caller to do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    /// Ping, and pass the answer to [`Pair::pong`].
+    Ping(Line),
+    /// Close this connection, for this reason, and call [`Pair::closed`].
+    Leave(Line, &'static str),
+    /// The second gateway is nearer, and from now on it is the first. Both stay open.
+    Swap,
+}
+
+/// What to do about a cancel that the first gateway has not answered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Advice {
+    /// Send it to the second too.
+    Copy,
+    /// Ask again at this time, or as soon as traffic is diverted.
+    Wait(Micros),
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+struct Pings {
+    due_us: Micros,
+    sent_us: Micros,
+    unanswered: bool,
+    /// The shortest round trip of late.
+    least_us: Option<Micros>,
+    height: Height,
+}
+
+impl Pings {
+    fn send(&mut self, now_us: Micros, every_us: Micros) {
+        (self.sent_us, self.unanswered, self.due_us) = (now_us, true, now_us + every_us);
+    }
+
+    fn late_after_us(&self) -> Micros {
+        self.least_us.unwrap_or(FIRST_GUESS_US) * 5 / 4 + GRACE_US
+    }
+
+    /// Returns the round trip.
+    fn answered(&mut self, now_us: Micros, height: Height) -> Micros {
+        let took_us = now_us.saturating_sub(self.sent_us);
+        self.least_us = Some(self.least_us.map_or(took_us, |us| took_us.min(us + us / 8 + 100)));
+        (self.unanswered, self.height) = (false, height);
+        took_us
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Pair {
+    silence_us: Micros,
+    wait: UsualWait,
+    copies: CopyBudget,
+    first: Pings,
+    second: Option<Pings>,
+    /// When the first gateway last answered a request. A feed does not show that it reads.
+    heard_us: Micros,
+    /// Its last ping was answered late.
+    was_late: bool,
+    diverted: bool,
+    /// When the first gateway began to be beaten, and the pings that it has passed since it last was.
+    trouble: Option<(Micros, u8)>,
+    /// Rises with each ping that is alarmingly late, and falls with each other.
+    alarm: u8,
+    /// Pings in a row that the second gateway answered much sooner than the first can.
+    nearer: u8,
+    jitter: u16,
+}
+
+impl Pair {
+    /// For a first gateway that has just been connected to. One that answers nothing for `silence_us` is
+    /// left even if there is no second.
+    pub fn new(now_us: Micros, silence_us: Micros) -> Self {
+        Self {
+            silence_us,
+            wait: UsualWait::new(FIRST_GUESS_US, LEAST_PATIENCE_US),
+            copies: CopyBudget::new(0, MOST_SAVED_COPIES),
+            first: Pings { due_us: now_us, ..Pings::default() },
+            second: None,
+            heard_us: now_us,
+            was_late: false,
+            diverted: false,
+            trouble: None,
+            alarm: 0,
+            nearer: 0,
+            jitter: 0,
+        }
+    }
+
+    /// A second gateway is ready, with every sender logged in.
+    pub fn second_opened(&mut self, now_us: Micros) {
+        (self.second, self.nearer) = (Some(Pings { due_us: now_us, ..Pings::default() }), 0);
+    }
+
+    /// A connection has ended. If it was the first, the second takes its place, or else the next to open.
+    pub fn closed(&mut self, now_us: Micros, line: Line) {
+        let second = self.second.take();
+        if line == Line::First {
+            self.first = Pings { due_us: now_us, ..second.unwrap_or_default() };
+            (self.heard_us, self.alarm) = (now_us, 0);
+        }
+        (self.diverted, self.trouble) = (false, None);
+    }
+
+    /// Whether new messages go to the second gateway.
+    #[inline]
+    pub fn is_diverted(&self) -> bool {
+        self.diverted
+    }
+
+    /// Whether the first gateway is in doubt, so that a second is needed even with no order resting.
+    pub fn wants_second(&self, now_us: Micros) -> bool {
+        self.trouble.is_some()
+            || self.alarm > 4
+            || self.first.unanswered && now_us >= self.late_at_us() + 10 * ALARMING_US
+    }
+
+    /// A message has been sent for the first time.
+    #[inline]
+    pub fn sent(&mut self) {
+        self.copies.earn(1);
+    }
+
+    /// The first gateway has answered a request.
+    #[inline]
+    pub fn heard(&mut self, now_us: Micros) {
+        self.heard_us = now_us;
+    }
+
+    /// A cancel or a post-only order got its outcome after `wait_us`.
+    #[inline]
+    pub fn waited(&mut self, wait_us: Micros) {
+        self.wait.observe(wait_us);
+    }
+
+    /// When a cancel that is sent at `sent_us` is first worth asking about.
+    #[inline]
+    pub fn review_at_us(&self, sent_us: Micros) -> Micros {
+        sent_us + self.wait.patience_us() * 3 / 4
+    }
+
+    /// Advises on a cancel that has had no extra copy yet. Call [`Self::poll`] afterwards.
+    pub fn review_cancel(&mut self, now_us: Micros, sent_us: Micros) -> Advice {
+        let (waited_us, patience_us) = (now_us.saturating_sub(sent_us), self.wait.patience_us());
+        if self.diverted {
+            return Advice::Copy;
+        } else if now_us < self.review_at_us(sent_us) {
+            return Advice::Wait(self.review_at_us(sent_us));
+        }
+        if now_us >= self.heard_us + patience_us / 8 && now_us >= self.first.sent_us + waited_us / 4 {
+            self.first.due_us = now_us;
+            if let Some(second) = self.second.as_mut().filter(|_| waited_us >= patience_us * 3 / 2) {
+                second.due_us = now_us;
+            }
+        }
+        if waited_us < patience_us {
+            Advice::Wait(sent_us + patience_us)
+        } else if self.second.is_some() && self.copies.take() {
+            Advice::Copy
+        } else {
+            Advice::Wait(now_us + waited_us / 2)
+        }
+    }
+
+    pub fn pong(&mut self, now_us: Micros, line: Line, height: Height) {
+        let late_at_us = self.late_at_us();
+        if line == Line::First {
+            self.first.answered(now_us, height);
+            self.heard_us = now_us;
+            self.was_late = now_us >= late_at_us;
+            let alarming = now_us >= late_at_us + ALARMING_US;
+            self.alarm = if alarming { 16.min(self.alarm + 4) } else { self.alarm.saturating_sub(1) };
+            self.diverted = false;
+            if self.is_behind() {
+                return self.beaten(now_us);
+            }
+            let passed = self.trouble.map(|(since_us, passed)| (since_us, passed + u8::from(!self.was_late)));
+            self.trouble = passed.filter(|&(_, passed)| passed <= CONVINCING_PINGS);
+        } else if let Some(second) = &mut self.second {
+            let prompt_us = second.late_after_us();
+            let took_us = second.answered(now_us, height);
+            let is_current = height.0 + BEHIND_BLOCKS > self.first.height.0;
+            let is_nearer = self.first.least_us.is_some_and(|first_us| outdoes(took_us, first_us));
+            self.nearer = if is_nearer && is_current { self.nearer + 1 } else { 0 };
+            if self.nearer > 0 || self.first.least_us.is_none() {
+                second.due_us = now_us + 2 * COMPARING_US;
+            }
+            if self.first.unanswered && second.sent_us >= late_at_us && is_current {
+                self.beaten(now_us);
+            } else if self.is_behind() && !self.diverted {
+                // The first gateway's height is the older reading, so it gets a chance to show a newer one.
+                self.first.due_us = now_us;
+            } else if self.was_late && took_us < prompt_us {
+                self.first.due_us = self.first.due_us.min(now_us + COMPARING_US / 4);
+            }
+        }
+    }
+
+    fn is_behind(&self) -> bool {
+        self.second.is_some_and(|second| self.first.height.0 + BEHIND_BLOCKS <= second.height.0)
+    }
+
+    fn beaten(&mut self, now_us: Micros) {
+        self.diverted = true;
+        self.trouble = Some((self.trouble.map_or(now_us, |(since_us, _)| since_us), 0));
+        self.first.due_us = self.first.due_us.min(now_us + COMPARING_US);
+    }
+
+    fn quiet_since_us(&self) -> Micros {
+        self.first.sent_us.max(self.heard_us)
+    }
+
+    fn late_at_us(&self) -> Micros {
+        self.quiet_since_us() + self.first.late_after_us()
+    }
+
+    /// The next step, and when it is due.
+    fn next(&self) -> (Micros, Step) {
+        let first = match self.first.unanswered {
+            true => (self.quiet_since_us() + self.silence_us, Step::Leave(Line::First, "it went silent")),
+            false => (self.first.due_us, Step::Ping(Line::First)),
+        };
+        let limping = self.trouble.filter(|_| self.diverted).map(|(since_us, _)| {
+            (since_us + LIMP_US, Step::Leave(Line::First, "another gateway keeps beating it"))
+        });
+        let second = self.second.map(|second| {
+            if second.unanswered {
+                (second.sent_us + self.silence_us, Step::Leave(Line::Second, "it went silent"))
+            } else if self.nearer >= CONVINCING_PINGS {
+                (0, Step::Swap)
+            } else if self.first.unanswered && second.sent_us < self.late_at_us() {
+                (second.due_us.min(self.late_at_us()), Step::Ping(Line::Second))
+            } else {
+                (second.due_us, Step::Ping(Line::Second))
+            }
+        });
+        [limping, second].into_iter().flatten().fold(first, |a, b| if b.0 < a.0 { b } else { a })
+    }
+
+    /// When [`Self::poll`] has a step, unless an answer comes first.
+    pub fn due_us(&self) -> Micros {
+        self.next().0
+    }
+
+    /// Call it until it returns `None`.
+    pub fn poll(&mut self, now_us: Micros) -> Option<Step> {
+        let step = Some(self.next()).filter(|&(due_us, _)| due_us <= now_us)?.1;
+        match (step, &mut self.second) {
+            (Step::Ping(Line::First), _) => {
+                let comparing = self.trouble.is_some();
+                let mean_us = if comparing { COMPARING_US } else { self.silence_us / PINGS_PER_SILENCE };
+                // Steps of the golden ratio, so that the pings keep time with no limp.
+                self.jitter = self.jitter.wrapping_add(0x9e37);
+                self.first.send(now_us, mean_us / 2 + ((mean_us * Micros::from(self.jitter)) >> 16));
+            }
+            (Step::Ping(Line::Second), Some(second)) => second.send(now_us, SPARE_PING_US),
+            (Step::Swap, Some(second)) => {
+                std::mem::swap(&mut self.first, second);
+                self.first.due_us = now_us;
+                (self.heard_us, self.diverted, self.trouble) = (now_us, false, None);
+                (self.alarm, self.nearer) = (0, 0);
+            }
+            _ => {}
+        }
+        Some(step)
+    }
+
+    /// This process did not run for `gap_us`, so that much of any silence was its own.
+    pub fn excuse(&mut self, gap_us: Micros) {
+        for pings in [Some(&mut self.first), self.second.as_mut()].into_iter().flatten() {
+            pings.sent_us += if pings.unanswered { gap_us } else { 0 };
+        }
+        self.trouble = self.trouble.map(|(since_us, passed)| (since_us + gap_us, passed));
+    }
+}

@@ -1,0 +1,150 @@
+//! A client with two gateways, on a clock of whole milliseconds.
+
+use tidewater_types::Height;
+use tidewater_types::failover::{Advice, Line, Pair, Probation, Race, Step, UsualWait};
+
+const MS: u64 = 1_000;
+const FAULT_MS: u64 = 5_000;
+
+#[derive(Clone, Copy)]
+struct Gateway {
+    round_trip_ms: u64,
+    /// From [`FAULT_MS`] on, it runs for the first of these in every second.
+    runs_ms: (u64, u64),
+    /// From then on, it publishes no more blocks.
+    cut_off: bool,
+}
+
+const NEAR: Gateway = Gateway { round_trip_ms: 1, runs_ms: (1, 1), cut_off: false };
+const FAR: Gateway = Gateway { round_trip_ms: 20, ..NEAR };
+
+impl Gateway {
+    fn answers_at(&self, now_ms: u64) -> u64 {
+        let runs = |&ms: &u64| ms < FAULT_MS || (ms - FAULT_MS) % self.runs_ms.1 < self.runs_ms.0;
+        (now_ms..now_ms + 5_000).find(runs).unwrap_or(u64::MAX / 2) + self.round_trip_ms
+    }
+}
+
+#[derive(Default)]
+struct Seen {
+    /// The first step that was not a ping, and when.
+    ending: Option<(u64, Step)>,
+    /// When each extra copy was sent.
+    copies_ms: Vec<u64>,
+    cancels: usize,
+    second_pings: usize,
+}
+
+/// Sends a cancel every `every_ms`. The venue takes 30 ms over each, and `slow_ms` after the fault.
+fn run(gateways: [Gateway; 2], every_ms: u64, slow_ms: u64) -> Seen {
+    let (mut pair, mut seen) = (Pair::new(0, 2_000 * MS), Seen::default());
+    pair.second_opened(0);
+    let (mut pongs, mut cancels) = (Vec::<(u64, Line)>::new(), Vec::<(u64, u64, Option<u64>)>::new());
+    for ms in 0..2 * FAULT_MS {
+        let (now_us, faulty) = (ms * MS, ms >= FAULT_MS);
+        if ms % every_ms == 0 && !pair.is_diverted() {
+            let lost = if faulty && gateways[0].cut_off { 10_000 } else { 0 };
+            let answer_ms = gateways[0].answers_at(ms + lost + if faulty { slow_ms } else { 30 });
+            cancels.push((ms, answer_ms, Some(pair.review_at_us(now_us))));
+            pair.sent();
+            seen.cancels += 1;
+        }
+        for (_, line) in pongs.extract_if(.., |&mut (at_ms, _)| at_ms <= ms) {
+            let until_ms = if gateways[line as usize].cut_off { ms.min(FAULT_MS) } else { ms };
+            pair.pong(now_us, line, Height(until_ms / 25));
+        }
+        for (sent_ms, ..) in cancels.extract_if(.., |&mut (_, answer_ms, _)| answer_ms <= ms) {
+            pair.heard(now_us);
+            pair.waited((ms - sent_ms) * MS);
+        }
+        for (sent_ms, _, review_us) in &mut cancels {
+            if review_us.is_some_and(|at_us| at_us <= now_us || pair.is_diverted()) {
+                *review_us = match pair.review_cancel(now_us, *sent_ms * MS) {
+                    Advice::Wait(at_us) => Some(at_us),
+                    Advice::Copy => {
+                        seen.copies_ms.push(ms);
+                        None
+                    }
+                };
+            }
+        }
+        while let Some(step) = pair.poll(now_us) {
+            let Step::Ping(line) = step else { return Seen { ending: Some((ms, step)), ..seen } };
+            seen.second_pings += usize::from(line == Line::Second);
+            pongs.push((gateways[line as usize].answers_at(ms), line));
+        }
+    }
+    seen
+}
+
+#[test]
+fn a_sound_gateway_is_kept_and_the_second_is_left_alone() {
+    let seen = run([NEAR, FAR], 10, 30);
+    assert_eq!((seen.ending, seen.copies_ms.len(), seen.second_pings), (None, 0, 1));
+}
+
+#[test]
+fn even_a_quiet_senders_cancel_goes_to_the_second_when_the_first_freezes() {
+    let seen = run([Gateway { runs_ms: (0, 1), ..NEAR }, FAR], 1_000, 30);
+    assert!(matches!(seen.copies_ms[..], [at_ms] if at_ms <= FAULT_MS + 80), "{:?}", seen.copies_ms);
+    assert!(matches!(seen.ending, Some((..6_100, Step::Leave(Line::First, _)))));
+}
+
+#[test]
+fn a_cancel_goes_to_the_second_when_the_first_answers_pings_but_has_no_blocks() {
+    let seen = run([Gateway { cut_off: true, ..NEAR }, FAR], 1_000, 30);
+    assert!(matches!(seen.copies_ms[..], [at_ms] if at_ms <= FAULT_MS + 130), "{:?}", seen.copies_ms);
+    assert!(matches!(seen.ending, Some((..6_200, Step::Leave(Line::First, _)))));
+}
+
+#[test]
+fn a_gateway_that_limps_is_left_within_two_seconds() {
+    for runs_ms in [(100, 900), (10, 70), (10, 80), (20, 150)] {
+        let seen = run([Gateway { runs_ms, ..NEAR }, FAR], 100, 30);
+        assert!(
+            matches!(seen.ending, Some((..7_000, Step::Leave(Line::First, _)))),
+            "{runs_ms:?}: {:?}",
+            seen.ending
+        );
+    }
+}
+
+#[test]
+fn a_slow_venue_moves_nobody_and_gets_few_extra_copies() {
+    for (every_ms, slow_ms) in [(1, 300), (10, 1_500), (1_000, 300)] {
+        let seen = run([NEAR, FAR], every_ms, slow_ms);
+        assert_eq!(seen.ending, None);
+        assert!(seen.copies_ms.len() <= seen.cancels / 32, "{} of {}", seen.copies_ms.len(), seen.cancels);
+    }
+}
+
+#[test]
+fn a_nearer_second_becomes_the_first() {
+    assert!(matches!(run([FAR, NEAR], 100, 30).ending, Some((_, Step::Swap))));
+}
+
+#[test]
+fn patience_doubles_until_something_is_delivered_sooner() {
+    let mut wait = UsualWait::new(30 * MS, 40 * MS);
+    (0..3).for_each(|_| wait.back_off());
+    assert_eq!(wait.patience_us(), 480 * MS);
+    wait.observe(10 * MS);
+    assert_eq!(wait.patience_us(), 40 * MS);
+}
+
+#[test]
+fn a_peer_lags_from_when_another_had_the_first_block_that_it_lacks() {
+    let mut race = Race::default();
+    [(100, 1), (200, 2), (250, 2), (300, 9)].into_iter().for_each(|(us, h)| race.heard(us, Height(h)));
+    assert_eq!([0, 1, 2, 9].map(|height| race.lag_us(400, Height(height))), [300, 200, 100, 0]);
+}
+
+#[test]
+fn a_relapse_doubles_probation_and_a_long_recovery_ends_that() {
+    let mut probation = Probation::default();
+    let spans_s = [10, 12, 15, 100].map(|at_s| {
+        probation.begin(at_s * 1_000_000);
+        probation.until_us() / 1_000_000 - at_s
+    });
+    assert_eq!(spans_s, [1, 2, 4, 1]);
+}
