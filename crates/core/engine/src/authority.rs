@@ -124,7 +124,6 @@ impl Engine {
     }
 
     pub(crate) fn expire_grants(&mut self) {
-        self.grants.lapse(self.now);
         let mut steps = 0;
         while steps < TIMER_STEPS_PER_BLOCK
             && let Some((account, agent)) = self.grants.pop_expired(&mut self.totals.next_to_expire)

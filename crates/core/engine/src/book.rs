@@ -2,6 +2,9 @@
 //!
 //! A level is found by hash, which can be prefetched. The tree that orders a side's levels is touched
 //! only when one appears or empties, or an order takes.
+//!
+//! Orders join the back of their level whatever their priority. Most are cancelled before anything trades there, so a
+//! level is put in order only when a take reaches it.
 
 use std::collections::BTreeMap;
 
@@ -10,7 +13,8 @@ use tidewater_types::{MarketId, Price, Side, Size};
 
 use crate::order::Resting;
 use crate::queue::{Queue, Queues};
-use crate::store::{Keyed, Slab, Slot};
+use crate::store::{Keyed, Slab, Slot, Table};
+use crate::ticks::Priority;
 
 /// A market, side and price in one word, which sorts as they do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -29,11 +33,15 @@ impl LevelId {
 }
 
 #[derive(Clone)]
-#[repr(align(32))]
+#[repr(align(64))]
 pub struct Level {
     id: LevelId,
     pub orders: Queue,
     pub lots: u64,
+    /// No order here has a greater priority.
+    newest: Priority,
+    /// The least priority of an order that joined behind a greater one. Those with less are in order, at the front.
+    unsorted_from: Option<Priority>,
     /// It is in `Books::changed`.
     changed: bool,
 }
@@ -79,7 +87,37 @@ impl Books {
         ladder.by_rank.iter().map(move |(&key, &slot)| (Price(rank(side, key)), &self.slab[slot]))
     }
 
-    /// The orders on `side` that one with this limit could meet, in turn.
+    /// The best level on `side` beyond the price `after` that an order with this limit could meet, put in order.
+    pub fn next_level(
+        &mut self,
+        orders: &mut Table<Resting>,
+        (market, side): (MarketId, Side),
+        after: Option<Price>,
+        limit: Price,
+    ) -> Option<(Price, Queue)> {
+        let ladder = &self.ladders[usize::from(market.0)][side as usize];
+        let from = after.map_or(Some(0), |price| rank(side, price.0).checked_add(1))?;
+        let (&key, &at) =
+            ladder.by_rank.range(from..).next().filter(|&(&key, _)| key <= rank(side, limit.0))?;
+        if let Some(from) = self.slab[at].unsorted_from.take() {
+            self.sort(orders, at, from);
+        }
+        Some((Price(rank(side, key)), self.slab[at].orders))
+    }
+
+    /// Sorts the level's orders from this priority on. They are at its back.
+    fn sort(&mut self, orders: &mut Table<Resting>, level: Slot, from: Priority) {
+        let back = self.queues.backwards(self.slab[level].orders);
+        let (seats, mut slots): (Vec<_>, Vec<_>) =
+            back.take_while(|&(_, slot)| orders[slot].priority >= from).unzip();
+        slots.sort_unstable_by_key(|&slot| orders[slot].priority);
+        for (seat, slot) in seats.into_iter().rev().zip(slots) {
+            self.queues.reseat(seat, slot);
+            orders.derived_mut(slot).sit(level, seat);
+        }
+    }
+
+    /// The orders on `side` that one with this limit could meet, by price but only roughly by time.
     #[inline]
     pub fn orders(&self, market: MarketId, side: Side, limit: Price) -> impl Iterator<Item = Slot> {
         let levels = self.ladders[usize::from(market.0)][side as usize].by_rank.iter();
@@ -100,6 +138,11 @@ impl Books {
         let at = self.slab.find(id).unwrap_or_else(|| self.open(id));
         self.change(at, |level, queues| {
             level.lots += u64::from(order.remaining.0);
+            if order.priority < level.newest {
+                level.unsorted_from =
+                    Some(level.unsorted_from.map_or(order.priority, |from| from.min(order.priority)));
+            }
+            level.newest = level.newest.max(order.priority);
             order.sit(at, queues.join(&mut level.orders, slot));
         });
     }
@@ -141,7 +184,14 @@ impl Books {
 
     #[inline(never)]
     fn open(&mut self, id: LevelId) -> Slot {
-        let slot = self.slab.insert(Level { id, orders: Queue::default(), lots: 0, changed: false });
+        let slot = self.slab.insert(Level {
+            id,
+            orders: Queue::default(),
+            lots: 0,
+            newest: Priority::default(),
+            unsorted_from: None,
+            changed: false,
+        });
         self.set_rung(id, Some(slot));
         slot
     }

@@ -58,7 +58,6 @@ impl Engine {
     }
 
     pub(crate) fn fire_dead_men(&mut self) {
-        self.senders.switches.advance(self.now);
         let mut steps = 0;
         while steps < TIMER_STEPS_PER_BLOCK
             && let Some((at, sender)) = self.senders.pop_dead_man(&mut self.totals.next_to_fire)

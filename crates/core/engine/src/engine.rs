@@ -23,12 +23,13 @@ use crate::keys::{Keys, RetiredKeys};
 use crate::ledger::Ledger;
 use crate::market::Markets;
 use crate::matching::Plan;
-use crate::open_block::{Claim, OpenBlock, Phase};
+use crate::open_block::{Claim, OpenBlock, Phase, may_be_mended, order_of};
 use crate::order::{Resting, order_id};
 use crate::senders::Senders;
 use crate::spent::Piles;
 use crate::stakes::Stakes;
 use crate::store::{Sum, Table};
+use crate::ticks::Ticks;
 
 /// The most entries that go through the pipeline together.
 const CHUNK: usize = 1024;
@@ -42,7 +43,7 @@ pub(crate) struct Totals {
     pub deposits: i128,
     pub fees: i128,
     pub insurance: i128,
-    pub next_priority: u64,
+    pub ticks: Ticks,
     /// Where liquidation goes on among the distressed accounts.
     pub next_to_liquidate: AccountId,
     /// Whose turn it is, among the holders with dead-man switches that are due, and with expired grants.
@@ -125,12 +126,15 @@ impl Engine {
     /// Moves the venue's clock on. It never goes back.
     pub fn advance(&mut self, time: UnixMillis) {
         self.now = self.now.max(time);
+        self.totals.ticks.follow(self.now);
+        self.senders.switches.advance(self.now);
+        self.grants.lapse(self.now);
         self.ledger.watch.catch_up(CHANGES_PER_COMMIT);
     }
 
-    /// Takes in committed entries, and gives each a notice. Cancels, exits and operator actions that move
-    /// no money run at once. The rest get a second notice at the seal. How entries are split over calls
-    /// changes nothing.
+    /// Takes in committed entries, and gives each a notice. Cancels, exits, operator actions that move no
+    /// money and most post-only orders run at once. The rest get a second notice at a seal. How entries are
+    /// split over calls changes nothing.
     pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
         for entries in entries.chunks(CHUNK) {
             // Hashing reads back what it has just written. Among the messages' own writes, which miss
@@ -139,8 +143,8 @@ impl Engine {
             for (content, Routed { entry, .. }) in contents.iter_mut().zip(entries) {
                 *content = entry.action.fingerprint();
             }
-            self.pipeline(entries, |engine, at, Routed { gateway, entry, .. }| {
-                engine.commit(*gateway, entry, contents[at], |fate| {
+            self.pipeline(entries, |engine, at, routed @ Routed { gateway, entry, .. }| {
+                engine.commit(routed, contents[at], |fate| {
                     notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
                 });
             });
@@ -150,19 +154,14 @@ impl Engine {
 
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
-    fn commit(
-        &mut self,
-        gateway: GatewayId,
-        entry: &Entry,
-        content: Fingerprint,
-        mut tell: impl FnMut(Fate),
-    ) {
+    fn commit(&mut self, routed: &Routed, content: Fingerprint, mut tell: impl FnMut(Fate)) {
+        let Routed { gateway, stamp, ref entry } = *routed;
         let Some((ticket, is_cancelled)) =
             self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
         else {
             return tell(self.skip(gateway, entry.sender, entry.key));
         };
-        let mut claim = Claim { gateway, content, ticket, veto: None, is_doomed: is_cancelled };
+        let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
         if let Action::Cancel { order } = entry.action
             && let Some(order) = self.unrest(order_id(entry.sender, order))
         {
@@ -178,9 +177,21 @@ impl Engine {
             claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
             claim.is_doomed |= claim.veto.is_some();
         }
-        if phase != Phase::Makes || is_cancelled || !self.hold(entry, claim) {
-            self.block.queue(phase, entry, claim);
+        if let Some(order) = order_of(&entry.action) {
+            claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
+            if phase == Phase::Makes && self.senders.check(entry.sender).is_ok() {
+                // Nothing trades before the seal, so the order can go on the book now.
+                let veto = self.veto(entry, claim, is_cancelled);
+                match self.place(entry.sender, entry.key, order, claim.priority, veto) {
+                    Ok(effect) => return tell(self.conclude(entry, claim, Some(order.account), effect)),
+                    Err(rejection) if may_be_mended(rejection) => {}
+                    Err(rejection) => {
+                        return tell(self.judge(entry, claim, (Some(order.account), Err(rejection))));
+                    }
+                }
+            }
         }
+        self.block.queue(phase, entry, claim);
         tell(Fate::Committed { content });
     }
 
@@ -201,10 +212,15 @@ impl Engine {
 
     #[inline(always)]
     fn run(&mut self, entry: &Entry, claim: Claim) -> Fate {
-        let (account, result) = match self.senders.check(entry.sender) {
+        let verdict = match self.senders.check(entry.sender) {
             Ok(()) => self.execute(entry, claim),
             Err(rejection) => (None, Err(rejection)),
         };
+        self.judge(entry, claim, verdict)
+    }
+
+    #[inline(always)]
+    fn judge(&mut self, entry: &Entry, claim: Claim, (account, result): Verdict) -> Fate {
         // A stranger must not be able to write to an account's feed.
         let is_stranger = matches!(result, Err(Rejection::NotAuthorised | Rejection::UnknownAccount));
         self.conclude(entry, claim, account.filter(|_| !is_stranger), result.unwrap_or_else(Effect::Rejected))
@@ -230,10 +246,8 @@ impl Engine {
         let done = |result: Result<(), Rejection>| result.map(|()| Effect::Done);
         match *action {
             Action::Place(ref order) | Action::Replace { ref order, .. } => {
-                let is_stopped = self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at);
-                let cancelled =
-                    (is_stopped || self.keys.is_cancelled(claim.ticket)).then_some(Rejection::CancelledFirst);
-                (Some(order.account), self.place(sender, key, order, claim.veto.or(cancelled)))
+                let veto = self.veto(entry, claim, self.keys.is_cancelled(claim.ticket));
+                (Some(order.account), self.place(sender, key, order, claim.priority, veto))
             }
             // `commit` has found that the order is not resting.
             Action::Cancel { order } => (
@@ -263,22 +277,28 @@ impl Engine {
     }
 
     /// Runs all that waited, and ends the block.
-    pub fn seal(&mut self, _terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+    pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
         self.fire_dead_men();
         self.expire_grants();
         self.run_phase(Phase::Prices, notify);
         self.fund();
         self.run_phase(Phase::Deposits, notify);
-        self.confirm_held(notify);
+        self.block.queues[Phase::Makes as usize].sort_by_key(|(_, claim)| claim.priority);
         self.run_phase(Phase::Makes, notify);
         self.liquidate();
-        self.run_phase(Phase::Takes, notify);
+        self.run_takes(&terms, notify);
         self.run_phase(Phase::Last, notify);
-        for (gateway, OrderRef { sender, key }) in mem::take(&mut self.block.echoes) {
-            notify(gateway, Notice { sender, key, fate: self.fate(sender, key) });
-        }
+        self.block.echoes.retain(|&(gateway, OrderRef { sender, key })| {
+            let fate = self.keys.fate(sender, key, self.now);
+            let is_waiting = matches!(fate, Fate::Committed { .. });
+            if !is_waiting {
+                notify(gateway, Notice { sender, key, fate });
+            }
+            is_waiting
+        });
         self.books.take_changes().for_each(|level| self.block.record(&level));
 
+        self.totals.ticks.seal(&terms, self.now);
         self.keys.retire(self.now);
         self.fences.forget(self.now);
         self.grants.forget(self.now);
@@ -299,7 +319,7 @@ impl Engine {
         Block { header: self.header, body: body.into() }
     }
 
-    fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
+    pub(crate) fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut queue = mem::take(&mut self.block.queues[phase as usize]);
         self.pipeline(&queue, |engine, _, (entry, claim)| {
             let fate = engine.run(entry, *claim);

@@ -12,7 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::RandomState;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::key::KEY_LIFETIME_MS;
-use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis};
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis, codec};
 
 use crate::key_index::{KeyIndex, Vacancy};
 use crate::key_row::{KeyRow, Name, Stage};
@@ -79,7 +79,7 @@ impl Bucket {
     }
 }
 
-/// A key that is committed and has no outcome yet. Good until the end of the open block.
+/// A key that is committed and has no outcome yet. Good until the first seal after its deadline.
 #[derive(Clone, Copy)]
 pub struct Ticket {
     bucket: u64,
@@ -172,6 +172,15 @@ impl Keys {
         self.buckets[self.place_of(ticket)].rows[ticket.slot].stage() == Stage::QueuedAndCancelled
     }
 
+    /// The ticket of a key that is queued with this content, and not cancelled.
+    pub fn queued(&self, sender: SenderId, key: Key, content: Fingerprint) -> Option<Ticket> {
+        let (bucket, name) = (self.bucket(key)?, Name::new(sender, key));
+        let slot = bucket.find(name).ok()?;
+        let is_queued =
+            codec::encode(&bucket.rows[slot]) == codec::encode(&KeyRow::new(name, Stage::Queued, content));
+        is_queued.then_some(Ticket { bucket: bucket.number, slot })
+    }
+
     /// Remembers a cancel of a key that may still run. False if it cannot, or was cancelled before.
     pub fn cancel(&mut self, sender: SenderId, key: Key, now: UnixMillis, height: Height) -> bool {
         let (number, name, in_time) = (bucket_number(key), Name::new(sender, key), key.deadline() >= now);
@@ -204,7 +213,7 @@ impl Keys {
         place
     }
 
-    /// Call only between blocks, when no key is queued.
+    /// Call only between blocks, when no key that is past its deadline is queued.
     pub fn retire(&mut self, now: UnixMillis) {
         let first_kept = now.saturating_sub(KEY_LIFETIME_MS + KEY_GRACE_MS) / BUCKET_MS;
         for bucket in self.buckets.drain(..self.buckets.partition_point(|bucket| bucket.number < first_kept))

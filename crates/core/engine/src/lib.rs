@@ -15,7 +15,6 @@ mod cancel;
 mod engine;
 mod fences;
 mod grants;
-mod held;
 mod hoards;
 mod idle;
 mod key_index;
@@ -40,6 +39,8 @@ mod snapshot;
 mod spent;
 mod stakes;
 mod store;
+mod takes;
+mod ticks;
 mod timers;
 mod watch;
 

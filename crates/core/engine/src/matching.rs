@@ -92,41 +92,47 @@ impl Engine {
         self.ledger.prefetch_account(taker.account);
         let market = &self.markets[taker.market];
         let mut reach = Reach::default();
-        for slot in self.books.orders(taker.market, taker.side.opposite(), taker.limit) {
-            if reach.orders_met == most {
-                reach.stopped = true;
-                break;
-            }
-            reach.orders_met += 1;
-            let order = &self.orders[slot];
-            self.ledger.prefetch_account(order.account);
-            self.orders.prefetch_index(self.orders.hash(order.id()));
-            self.piles.prefetch(order.account, order.sender);
-            if let Some(cause) = self.overdue(order.account, order.sender) {
-                steps.push(Step::Remove(slot, cause));
-            } else if order.account == taker.account {
-                if taker.self_trade != SelfTrade::CancelIncoming {
-                    steps.push(Step::Remove(slot, Removal::SelfTrade));
+        let (book, mut price) = ((taker.market, taker.side.opposite()), None);
+        'levels: while let Some((next, queue)) =
+            self.books.next_level(&mut self.orders, book, price, taker.limit)
+        {
+            price = Some(next);
+            for slot in self.books.queues.orders(queue) {
+                if reach.orders_met == most {
+                    reach.stopped = true;
+                    break 'levels;
                 }
-                reach.stopped = taker.self_trade != SelfTrade::CancelResting;
-            } else {
-                let maker = makers.entry(order.account).or_insert_with(|| Maker {
-                    lots: self.ledger.positions[self.stakes.slab[order.stake].position].lots,
-                    slack: self.ledger.standing(&self.markets, order.account).slack(),
-                });
-                match maker.fill(market, order, taker.lots - reach.lots) {
-                    Err(cause) => steps.push(Step::Remove(slot, cause)),
-                    Ok(size) => {
-                        reach.lots += u64::from(size.0);
-                        steps.push(Step::Fill(slot, size));
-                        if order.reduce_only && maker.lots == 0 && size < order.remaining {
-                            steps.push(Step::Remove(slot, Removal::ReduceOnly));
+                reach.orders_met += 1;
+                let order = &self.orders[slot];
+                self.ledger.prefetch_account(order.account);
+                self.orders.prefetch_index(self.orders.hash(order.id()));
+                self.piles.prefetch(order.account, order.sender);
+                if let Some(cause) = self.overdue(order.account, order.sender) {
+                    steps.push(Step::Remove(slot, cause));
+                } else if order.account == taker.account {
+                    if taker.self_trade != SelfTrade::CancelIncoming {
+                        steps.push(Step::Remove(slot, Removal::SelfTrade));
+                    }
+                    reach.stopped = taker.self_trade != SelfTrade::CancelResting;
+                } else {
+                    let maker = makers.entry(order.account).or_insert_with(|| Maker {
+                        lots: self.ledger.positions[self.stakes.slab[order.stake].position].lots,
+                        slack: self.ledger.standing(&self.markets, order.account).slack(),
+                    });
+                    match maker.fill(market, order, taker.lots - reach.lots) {
+                        Err(cause) => steps.push(Step::Remove(slot, cause)),
+                        Ok(size) => {
+                            reach.lots += u64::from(size.0);
+                            steps.push(Step::Fill(slot, size));
+                            if order.reduce_only && maker.lots == 0 && size < order.remaining {
+                                steps.push(Step::Remove(slot, Removal::ReduceOnly));
+                            }
                         }
                     }
                 }
-            }
-            if reach.stopped || reach.lots == taker.lots {
-                break;
+                if reach.stopped || reach.lots == taker.lots {
+                    break 'levels;
+                }
             }
         }
         self.plan = plan;

@@ -3,19 +3,20 @@
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::quick::RAN_TAG;
-use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Rejection, TimeInForce};
+use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, TimeInForce};
 
 use crate::body::Body;
-use crate::held::Held;
 use crate::keys::Ticket;
 use crate::order::Resting;
 use crate::store::prefetch_beyond;
+use crate::ticks::Priority;
 
 /// The parts of a seal in which messages run, in order.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Phase {
     Prices,
     Deposits,
+    /// Post-only orders that failed at their commit, for a reason that [`may_be_mended`].
     Makes,
     Takes,
     /// Withdrawals, which so see the block's losses, and grants, which so apply from the next block.
@@ -45,16 +46,51 @@ impl Phase {
     }
 }
 
+#[inline(always)]
+pub fn order_of(action: &Action) -> Option<&Order> {
+    let (Action::Place(order) | Action::Replace { order, .. }) = action else { return None };
+    Some(order)
+}
+
+/// Whether the block's later cancels, prices or deposits could let a post-only order pass that failed for this reason.
+#[inline]
+pub fn may_be_mended(rejection: Rejection) -> bool {
+    use Rejection::*;
+    matches!(
+        rejection,
+        WouldTake | Margin | TooManyOrders | WouldNotReduce | PriceBand | StaleOracle | UnknownAccount
+    )
+}
+
 /// The first copy of a key, between its commit and its outcome.
 #[derive(Clone, Copy)]
 pub struct Claim {
     pub gateway: GatewayId,
     pub content: Fingerprint,
     pub ticket: Ticket,
+    /// Of an order.
+    pub priority: Priority,
+    /// It was committed in an earlier block.
+    pub has_waited: bool,
     /// How the cancel half of a replace failed.
     pub veto: Option<Rejection>,
     /// It will most likely be rejected before its price is looked at. This only spares prefetching.
     pub is_doomed: bool,
+}
+
+impl Claim {
+    #[inline(always)]
+    pub fn new(gateway: GatewayId, content: Fingerprint, ticket: Ticket, is_doomed: bool) -> Self {
+        Self {
+            gateway,
+            content,
+            ticket,
+            priority: Priority::default(),
+            has_waited: false,
+            veto: None,
+            is_doomed,
+        }
+    }
 }
 
 #[derive(Default)]
@@ -64,15 +100,14 @@ pub struct OpenBlock {
     pub duplicates: u32,
     /// By phase.
     pub queues: [Vec<(Entry, Claim)>; 5],
-    /// By priority. `None` once released.
-    pub held: Vec<Option<Held>>,
     /// Later copies of queued keys, whose gateways also want the outcome.
     pub echoes: Vec<(GatewayId, OrderRef)>,
 }
 
 impl OpenBlock {
+    /// Whether nothing has been committed since the last seal.
     pub fn is_empty(&self) -> bool {
-        self.body.is_empty() && self.held.is_empty() && self.queues.iter().all(Vec::is_empty)
+        self.body.is_empty() && self.queues.iter().flatten().all(|(_, claim)| claim.has_waited)
     }
 
     #[inline]

@@ -8,6 +8,7 @@ use tidewater_types::{AccountId, Key, MarketId, Price, SenderId, Side, Size};
 
 use crate::queue::Seat;
 use crate::store::{Keyed, NONE, Row, Slot, Sum, Table, pair, some};
+use crate::ticks::Priority;
 
 /// One cache line.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -15,7 +16,7 @@ use crate::store::{Keyed, NONE, Row, Slot, Sum, Table, pair, some};
 pub struct Resting {
     pub key: Key,
     /// Orders at one price fill in order of this.
-    pub priority: u64,
+    pub priority: Priority,
     pub sender: SenderId,
     pub account: AccountId,
     pub price: Price,
@@ -114,7 +115,7 @@ impl Row for Resting {
         Sum::of_words([
             key as u64,
             (key >> 64) as u64,
-            priority,
+            priority.0,
             pair(sender.0, account.0),
             pair(price.0, remaining.0),
             flags,

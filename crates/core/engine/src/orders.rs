@@ -26,14 +26,14 @@ impl Engine {
         self.expose(&order, order.remaining.0.into());
     }
 
-    /// Takes the order with this id off the books. `None` if it was not there, or only held.
+    /// Takes the order with this id off the books. `None` if it was not there.
     #[inline(always)]
     pub(crate) fn unrest(&mut self, id: OrderId) -> Option<Resting> {
         let slot = self.orders.unlist(id)?;
         let order = self.orders[slot];
         self.books.remove(&order);
         self.spend(slot);
-        (!self.release(&order)).then_some(order)
+        Some(order)
     }
 
     /// Takes a filled part off an order.
@@ -48,7 +48,7 @@ impl Engine {
         }
     }
 
-    /// Takes the order with this id off the books and records why. False if it was not there, or only held.
+    /// Takes the order with this id off the books and records why. False if it was not there.
     #[inline]
     pub(crate) fn remove(&mut self, id: OrderId, cause: Removal) -> bool {
         let Some(order) = self.unrest(id) else { return false };

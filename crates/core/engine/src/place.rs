@@ -1,37 +1,57 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::{Effect, Key, Order, Price, Rejection, SenderId, Size, TimeInForce};
+use tidewater_types::{Effect, Entry, Key, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use crate::Engine;
 use crate::account::closable;
 use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_ORDERS, MAX_POSITION_LOTS};
 use crate::matching::{Taker, reaches};
+use crate::open_block::Claim;
 use crate::order::Resting;
 use crate::store::Slot;
+use crate::ticks::Priority;
 
 fn may_rest(order: &Order) -> bool {
     matches!(order.time_in_force, TimeInForce::GoodTillCancelled | TimeInForce::PostOnly)
 }
 
 impl Engine {
-    /// `veto` is how the cancel half of a replace failed, or says that a cancel came first.
+    /// How the cancel half of a replace failed, or that a cancel or a dead-man switch came first.
+    #[inline(always)]
+    pub(crate) fn veto(&self, entry: &Entry, claim: Claim, is_cancelled: bool) -> Option<Rejection> {
+        let is_stopped = self.senders.overdue_switch(entry.sender).is_some_and(|at| entry.key.created() < at);
+        claim.veto.or((is_cancelled || is_stopped).then_some(Rejection::CancelledFirst))
+    }
+
+    /// The order's stake, if its sender may trade there and nothing has cancelled it.
+    #[inline(always)]
+    pub(crate) fn check_standing(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        &Order { account, market, .. }: &Order,
+        veto: Option<Rejection>,
+    ) -> Result<Slot, Rejection> {
+        let stake = self.authorise(sender, account, market)?;
+        match veto {
+            Some(rejection) => Err(rejection),
+            None if self.fences.stops(sender, account, market, key) => Err(Rejection::CancelledFirst),
+            None => Ok(stake),
+        }
+    }
+
     #[inline]
     pub(crate) fn place(
         &mut self,
         sender: SenderId,
         key: Key,
         order: &Order,
+        priority: Priority,
         veto: Option<Rejection>,
     ) -> Result<Effect, Rejection> {
         let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
-        let stake = self.authorise(sender, account, market)?;
-        if let Some(rejection) = veto {
-            return Err(rejection);
-        }
-        if self.fences.stops(sender, account, market, key) {
-            return Err(Rejection::CancelledFirst);
-        }
+        let stake = self.check_standing(sender, key, order, veto)?;
         let position = self.stakes.slab[stake].position;
         let price = self.check_price(order)?;
         self.reclaim(account);
@@ -72,8 +92,6 @@ impl Engine {
 
         let remaining = Size(if rests { size.0 - filled } else { 0 });
         if remaining.0 > 0 {
-            let priority = self.totals.next_priority;
-            self.totals.next_priority += 1;
             self.rest(Resting {
                 key,
                 priority,

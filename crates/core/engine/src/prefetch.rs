@@ -11,7 +11,7 @@ use crate::Engine;
 use crate::book::level_id;
 use crate::open_block::Claim;
 use crate::order::{Resting, order_id};
-use crate::store::{Keyed, NONE, Slab, Slot, prefetch, some};
+use crate::store::{Keyed, NONE, Slab, Slot, some};
 
 const STAGES: usize = 4;
 /// Messages from one stage to the next.
@@ -102,11 +102,9 @@ impl Engine {
             1 => *order = guess(&self.orders, *order),
             2 => {
                 if let Some(resting) = self.orders.get(*order).filter(|order| !order.is_spent()) {
-                    self.prefetch_removal(resting);
-                    let Some(place) = self.place_if_held(resting) else { return };
-                    prefetch(&self.block.held[place]);
+                    return self.prefetch_removal(resting);
                 }
-                // An order that is only held, or is not resting, is looked for among the keys.
+                // An order that is not resting is looked for among the keys.
                 *order = NONE;
                 self.keys.prefetch(sender, old);
             }
@@ -237,7 +235,7 @@ impl Prefetch for Routed {
         let (Action::Place(order) | Action::Replace { order, .. }) = action else { return };
         let [.., is_known] = notes;
         if stage < 2 {
-            // Its cancel has most likely overtaken it, so it will not be held.
+            // Its cancel has most likely overtaken it, so it will not rest.
             *is_known = (stage == 1 && engine.keys.prefetch_row(sender, key)).into();
         }
         if order.time_in_force == TimeInForce::PostOnly && *is_known == 0 {

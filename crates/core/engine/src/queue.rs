@@ -1,4 +1,4 @@
-//! The orders at each price, by priority.
+//! The orders at each price, in the order that they joined.
 //!
 //! A queue is a linked list of *runs*, each with cells for 32 orders and a bit for each cell in use. An
 //! order leaves by clearing its bit, which touches no other order, and a run goes when its last does.
@@ -87,6 +87,19 @@ impl Queues {
             iter::successors(Some(self.runs[run].in_use), rest)
                 .map(move |bits| self.cells[run][bits.trailing_zeros() as usize])
         })
+    }
+
+    /// From the back, with their seats.
+    pub fn backwards(&self, queue: Queue) -> impl Iterator<Item = (Seat, Slot)> {
+        iter::successors(some(queue.last), |&run| some(self.runs[run].previous)).flat_map(move |run| {
+            let cells = (0..CELLS).rev().filter(move |cell| self.runs[run].in_use >> cell & 1 == 1);
+            cells.map(move |cell| (Seat::new(run, cell), self.cells[run][cell as usize]))
+        })
+    }
+
+    /// Gives a seat that is in use to another order.
+    pub fn reseat(&mut self, seat: Seat, order: Slot) {
+        self.cells[seat.run()][seat.cell() as usize] = order;
     }
 
     #[inline(always)]

@@ -2,7 +2,7 @@
 //!
 //! A snapshot is, in Borsh: the magic `TWSN`, a `u32` version, the newest header, the totals, the policy,
 //! the tables of senders, grants, fences, markets, accounts, positions and orders (each a `u32` count and
-//! its rows), the key buckets, and last the digest of the header. The order of rows may differ between
+//! its rows), the takes that wait, the key buckets, and last the digest of the header. The order of rows may differ between
 //! replicas, so compare snapshots by their headers and not by their bytes.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -23,9 +23,10 @@ use crate::market::{Market, Markets};
 use crate::order::Resting;
 use crate::senders::{Sender, Senders};
 use crate::store::{FrozenTable, Row, Sum, Table};
+use crate::takes::Waiting;
 
 const MAGIC: [u8; 4] = *b"TWSN";
-const VERSION: u32 = 3;
+const VERSION: u32 = 4;
 const BUFFER_BYTES: usize = 1 << 16;
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
 const RESTORED_AT_ONCE: usize = 1024;
@@ -44,6 +45,7 @@ pub struct Snapshot {
     accounts: FrozenTable<Account>,
     positions: FrozenTable<Position>,
     orders: FrozenTable<Resting>,
+    waiting: Vec<Waiting>,
     keys: Vec<FrozenBucket>,
 }
 
@@ -61,6 +63,7 @@ struct Saved {
     positions: Table<Position>,
     /// They get their index as they go back on the books. A row that is repeated changes the hash.
     orders: Vec<Resting>,
+    waiting: Vec<Waiting>,
     keys: Keys,
 }
 
@@ -76,14 +79,14 @@ impl Snapshot {
         (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.grants)
             .serialize(writer)?;
         (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
-        (self.orders,).serialize(writer)?;
+        (self.orders, self.waiting).serialize(writer)?;
         (self.keys, self.header.digest()).serialize(writer)?;
         writer.flush()
     }
 }
 
 /// `sums` are those of the policy, the tables and the keys, in the order of a snapshot.
-fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 9]) -> Digest {
+fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 10]) -> Digest {
     Digest::of(&codec::encode(&(header.height, header.time, totals, sums)))
 }
 
@@ -106,6 +109,7 @@ impl Engine {
             self.ledger.accounts.sum(),
             self.ledger.positions.sum(),
             self.orders.sum(),
+            Sum::of(&self.waiting()),
             self.keys.sum(),
         ];
         state_hash(&self.header, &self.totals, sums)
@@ -128,6 +132,7 @@ impl Engine {
             accounts: self.ledger.accounts.freeze(),
             positions: self.ledger.positions.freeze(),
             orders: self.orders.freeze(),
+            waiting: self.waiting(),
             keys: self.keys.freeze(),
         }
     }
@@ -150,7 +155,9 @@ impl Engine {
         if digest != saved.header.digest() || saved.state_hash() != saved.header.state {
             return Err(invalid("the snapshot is damaged: its content does not match its hash".into()));
         }
-        Ok(saved.into_engine())
+        saved
+            .into_engine()
+            .ok_or_else(|| invalid("the snapshot is damaged: an order that waits has lost its key".into()))
     }
 }
 
@@ -167,12 +174,13 @@ impl Saved {
             self.accounts.sum(),
             self.positions.sum(),
             orders,
+            Sum::of(&self.waiting),
             self.keys.sum(),
         ];
         state_hash(&self.header, &self.totals, sums)
     }
 
-    fn into_engine(self) -> Engine {
+    fn into_engine(self) -> Option<Engine> {
         let markets = Markets::restore(self.markets);
         let mut engine = Engine {
             now: self.header.time,
@@ -205,6 +213,6 @@ impl Saved {
             });
         }
         engine.books.take_changes().for_each(drop);
-        engine
+        engine.restore_waiting(self.waiting).then_some(engine)
     }
 }

@@ -11,6 +11,7 @@ use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Block;
 use tidewater_types::seal::Seal;
+use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Genesis, MarketSpec};
 use tidewater_types::*;
 
@@ -128,8 +129,9 @@ impl Load {
         self.keys += 1;
         let key = Key::new(self.now, self.keys);
         self.unsent.push(Routed {
-            gateway: GatewayId(0),
-            stamp: Default::default(),
+            // As from three regions, whose commits take different times.
+            gateway: GatewayId((sender.0 % 6) as u16),
+            stamp: Stamp::at(self.now - u64::from(sender.0 % 3) * 4),
             entry: Entry { sender, key, action },
         });
         key

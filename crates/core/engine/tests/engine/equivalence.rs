@@ -6,7 +6,6 @@ use rand::prelude::*;
 use tidewater_engine::Engine;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record};
-use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::generate::Traffic;
@@ -57,8 +56,9 @@ impl Trial {
 
     fn seal(&mut self) {
         let (seed, mut notices) = (self.seed, Vec::new());
-        let block = self.engine.seal(Seal::default(), &mut |gateway, notice| notices.push((gateway, notice)));
-        let (expected_notices, expected) = self.reference.seal();
+        let seal = self.traffic.seal();
+        let block = self.engine.seal(seal, &mut |gateway, notice| notices.push((gateway, notice)));
+        let (expected_notices, expected) = self.reference.seal(seal);
         let mut expected = expected.into_iter();
         for record in block.records().map(Result::unwrap) {
             self.seen.insert(kind(&record));
@@ -76,11 +76,7 @@ impl Trial {
         }
         assert_eq!(expected.next(), None, "seed {seed}");
         assert_eq!(notices, expected_notices, "seed {seed}");
-        assert_eq!(
-            self.twin.seal(Seal::default(), &mut |_, _| {}),
-            block,
-            "seed {seed}: the restored twin differs"
-        );
+        assert_eq!(self.twin.seal(seal, &mut |_, _| {}), block, "seed {seed}: the restored twin differs");
         if self.traffic.one_in(15) {
             self.twin = restored(&self.twin.snapshot());
         }

@@ -4,6 +4,8 @@ use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
+use tidewater_types::seal::Seal;
+use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Budgets, MarketSpec};
 use tidewater_types::*;
 
@@ -112,11 +114,17 @@ impl Traffic {
             };
             batch.push(Routed {
                 gateway: GatewayId(self.rng.random_range(0..3)),
-                stamp: Default::default(),
+                stamp: Stamp::at(self.now + 4 - self.pick(&[0, 4, 4, 4, 6, 8, 30, 300])),
                 entry,
             });
         }
         batch
+    }
+
+    /// Its lanes are often behind.
+    pub fn seal(&mut self) -> Seal {
+        let complete = self.pick(&[u64::MAX, self.now, self.now - 1, self.now - 3, self.now - 400]);
+        Seal { complete, draw: self.rng.random(), ..Seal::default() }
     }
 
     fn recent(&mut self) -> Entry {

@@ -1,3 +1,4 @@
+mod arrival;
 mod equivalence;
 mod generate;
 mod reference;

@@ -19,7 +19,7 @@ fn busy() -> (Engine, Traffic) {
 fn play(engine: &mut Engine, traffic: &mut Traffic, blocks: usize) {
     for _ in 0..blocks {
         engine.apply(&traffic.batch(), &mut |_, _| {});
-        engine.seal(Seal::default(), &mut |_, _| {});
+        engine.seal(Seal { complete: traffic.now - 3, ..Seal::default() }, &mut |_, _| {});
     }
 }
 
@@ -56,7 +56,7 @@ fn another_version_is_named() {
     let mut stored = bytes(&Engine::new(&genesis()).snapshot());
     stored[4] = 9;
     let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
-    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 3");
+    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 4");
 }
 
 /// A change to this hash is a change to the protocol, and needs a new snapshot version. If the encoding of an
@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "ceaa2283597c89ad550f0b51ee3768b89838b2db03777ee1385ae20129e3369a"
+        "aa42cf070c46010969fd353d1217be9d6758176bc464fb769c9ec98c4245ea70"
     );
 }
 

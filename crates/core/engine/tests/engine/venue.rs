@@ -3,9 +3,10 @@
 use tidewater_engine::{Engine, Snapshot};
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
-use tidewater_types::block::Record;
+use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::seal::Seal;
+use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Genesis, MarketSpec};
 use tidewater_types::*;
 
@@ -65,6 +66,17 @@ pub fn order(account: AccountId, side: Side, size: u32, cents: u32) -> Order {
     }
 }
 
+pub fn post_only(account: AccountId, side: Side, size: u32, cents: u32) -> Order {
+    Order { time_in_force: TimeInForce::PostOnly, ..order(account, side, size, cents) }
+}
+
+pub fn fills(records: &[Record]) -> Vec<Fill> {
+    records
+        .iter()
+        .filter_map(|record| if let Record::Fill(fill) = record { Some(*fill) } else { None })
+        .collect()
+}
+
 pub struct Venue {
     pub engine: Engine,
     pub now: u64,
@@ -117,9 +129,12 @@ impl Venue {
     }
 
     pub fn commit(&mut self, entry: Entry) -> Key {
+        self.commit_from(GatewayId(0), self.now, entry)
+    }
+
+    pub fn commit_from(&mut self, gateway: GatewayId, arrived: u64, entry: Entry) -> Key {
         let key = entry.key;
-        self.engine
-            .apply(&[Routed { gateway: GatewayId(0), stamp: Default::default(), entry }], &mut |_, _| {});
+        self.engine.apply(&[Routed { gateway, stamp: Stamp::at(arrived), entry }], &mut |_, _| {});
         key
     }
 
@@ -158,7 +173,11 @@ impl Venue {
     }
 
     pub fn seal(&mut self) -> Vec<Record> {
-        self.engine.seal(Seal::default(), &mut |_, _| {}).records().map(Result::unwrap).collect()
+        self.seal_on(Seal::default())
+    }
+
+    pub fn seal_on(&mut self, terms: Seal) -> Vec<Record> {
+        self.engine.seal(terms, &mut |_, _| {}).records().map(Result::unwrap).collect()
     }
 
     pub fn effect(&self, sender: SenderId, key: Key) -> Effect {

@@ -6,6 +6,7 @@ use tidewater_types::block::Record;
 use tidewater_types::{AccountId, Action, Effect, Height, Key, SenderId};
 
 use super::succeeded;
+use crate::records::Position;
 
 #[derive(Default)]
 pub(super) struct Authority {
@@ -23,14 +24,16 @@ struct Delegation {
     /// The first block in which it must be let trade. A grant with limits promises that of no order.
     owed_from: Option<Height>,
     limited: bool,
+    /// The block and the record of the newest revocation that ended its authority.
+    ended_at: Option<(Height, Position)>,
 }
 
 impl Authority {
     /// Takes in a whole block before its orders are judged, since a revocation bars the agent from all
     /// of its block. Says whether the block holds one.
-    pub fn apply(&mut self, height: Height, records: &[Record]) -> bool {
+    pub fn apply(&mut self, height: Height, records: &[Record], first: Position) -> bool {
         let mut revoked = false;
-        for record in records {
+        for (record, position) in records.iter().zip(first..) {
             let Record::Ran { entry, effect, .. } = record else { continue };
             match (&entry.action, *effect) {
                 (Action::Operate(operation), Effect::Opened { account }) => {
@@ -43,7 +46,10 @@ impl Authority {
                     self.agents.entry((agent, account)).or_default().grant(entry.key, height, limited);
                 }
                 (&Action::Revoke { account, agent }, effect) if succeeded(effect) => {
-                    self.agents.entry((agent, account)).or_default().revoke(entry.key, height);
+                    let could_trade = self.may_trade(agent, account, height);
+                    let delegation = self.agents.entry((agent, account)).or_default();
+                    delegation.ended_at = could_trade.then_some((height, position)).or(delegation.ended_at);
+                    delegation.revoke(entry.key, height);
                     revoked = true;
                 }
                 _ => {}
@@ -57,6 +63,18 @@ impl Authority {
             agent.allowed_from.is_some_and(|from| from <= height) && agent.revoked_in != Some(height)
         };
         self.agents.get(&(sender, account)).is_some_and(allowed) || self.owners.get(&account) == Some(&sender)
+    }
+
+    /// Whether the agent's authority ends later in this block. Until then its post-only orders may rest.
+    pub fn ends_after(
+        &self,
+        sender: SenderId,
+        account: AccountId,
+        height: Height,
+        position: Position,
+    ) -> bool {
+        let ended_at = self.agents.get(&(sender, account)).and_then(|agent| agent.ended_at);
+        ended_at.is_some_and(|(block, at)| block == height && at > position)
     }
 
     pub fn is_owed_access(&self, sender: SenderId, account: AccountId, height: Height) -> bool {

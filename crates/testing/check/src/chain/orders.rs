@@ -55,7 +55,7 @@ pub(crate) fn replay_orders(stream: &Stream, by_key: &Spill<KeyRecord>) -> io::R
 impl Orders<'_> {
     fn apply(&mut self, height: Height, records: &[Record], first: Position) -> io::Result<()> {
         self.height = height;
-        let revoked = self.authority.apply(height, records);
+        let revoked = self.authority.apply(height, records, first);
         for (record, position) in records.iter().zip(first..) {
             match *record {
                 Record::Ran { ref entry, effect, .. } => self.ran(entry, effect, position)?,
@@ -116,7 +116,9 @@ impl Orders<'_> {
             (action, Effect::Placed { filled, resting: Size(size), .. }) => {
                 let Some(order) = order_of(action) else { return Ok(()) };
                 let resting = Resting { account: order.account, market: order.market, size };
-                self.check_authority(name(entry), order.account);
+                if filled.0 > 0 || !self.authority.ends_after(sender, order.account, height, position) {
+                    self.check_authority(name(entry), order.account);
+                }
                 if size > 0 {
                     self.resting.insert(name(entry), resting);
                 } else if filled.0 > 0 {

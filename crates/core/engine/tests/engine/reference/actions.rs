@@ -2,11 +2,11 @@
 
 use tidewater_types::Rejection::*;
 use tidewater_types::action::Operation;
-use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::block::{Record, Removal};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use super::{Account, Exchange, Market, Open, ensure, name};
+use super::{Account, Exchange, Market, Open, ensure};
 
 fn check_price(spec: &MarketSpec, price: Price) -> Result<(), Rejection> {
     let value = u128::from(spec.tick_micros) * u128::from(spec.lot_micros) / 1_000_000 * u128::from(price.0);
@@ -36,8 +36,14 @@ impl Exchange {
         Ok(self.accounts.get(account.0 as usize).ok_or(UnknownAccount)?.owner)
     }
 
+    pub fn is_agent(&self, account: AccountId, sender: SenderId) -> bool {
+        self.grants
+            .get(&(account, sender))
+            .is_some_and(|(_, expires)| expires.is_none_or(|at| at >= self.now))
+    }
+
     pub fn may_read(&self, asker: SenderId, account: AccountId) -> bool {
-        let is_agent = self.grants.contains_key(&(account, asker));
+        let is_agent = self.is_agent(account, asker);
         self.owner(account).is_ok_and(|owner| owner == asker || asker.0 == 0 || is_agent)
     }
 
@@ -46,17 +52,9 @@ impl Exchange {
         self.records.push(Record::Removed { order: *name, account, market, size, cause });
     }
 
-    /// Sends an order that has left the book to the seal, if it was only held.
-    pub fn release(&mut self, order: OrderRef) -> bool {
-        let place = self.held.iter().position(|(routed, _)| name(&routed.entry) == order);
-        self.queue.extend(place.map(|place| self.held.remove(place).0));
-        place.is_some()
-    }
-
     pub fn sweep(&mut self, cause: Removal, is_swept: impl Fn(&Open) -> bool) -> Effect {
         let mut swept: Vec<Open> = self.open.extract_if(.., |open| is_swept(open)).collect();
         swept.sort_by_key(|open| (open.order.account, open.name.sender, open.order.market, open.name.key));
-        swept.retain(|open| !self.release(open.name));
         swept.iter().for_each(|open| self.note_removal(open, cause));
         Effect::Swept { orders: swept.len() as u32 }
     }

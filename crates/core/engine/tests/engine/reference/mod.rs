@@ -5,6 +5,7 @@
 //! engine on venues too small to reach them.
 
 mod actions;
+mod arrival;
 mod risk;
 mod trading;
 mod views;
@@ -14,8 +15,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::peer::Notice;
+use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, MarketSpec, Policy};
 use tidewater_types::*;
+
+use self::arrival::{Arrival, Arrivals};
 
 #[derive(Clone)]
 struct Market {
@@ -52,14 +56,12 @@ struct Exchange {
     policy: Policy,
     markets: Vec<Market>,
     accounts: Vec<Account>,
-    /// Oldest first.
     open: Vec<Open>,
+    arrivals: Arrivals,
     grants: BTreeMap<(AccountId, SenderId), (Vec<MarketId>, Option<u64>)>,
     latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
     dead_men: BTreeMap<SenderId, (Key, Option<u64>)>,
     cancel_alls: Vec<CancelAll>,
-    /// Post-only orders that are in `open` and have no outcome yet, and what it would be.
-    held: Vec<(Routed, Effect)>,
     /// What will run at the seal.
     queue: Vec<Routed>,
     deposits: i128,
@@ -154,9 +156,13 @@ impl Reference {
                             Err(rejection) => drop(self.failed_replaces.insert(name, rejection)),
                         }
                     }
-                    match (step(&entry.action) == 3).then(|| self.place(entry)) {
-                        Some(Ok(effect)) => self.exchange.held.push((routed.clone(), effect)),
-                        _ => self.exchange.queue.push(routed.clone()),
+                    if matches!(step(&entry.action), 3 | 4) {
+                        self.exchange.arrivals.note(routed, self.exchange.now);
+                    }
+                    if step(&entry.action) == 3 && self.is_final_at_commit(entry) {
+                        self.run(entry);
+                    } else {
+                        self.exchange.queue.push(routed.clone());
                     }
                 }
             }
@@ -166,25 +172,32 @@ impl Reference {
     }
 
     /// The records lack the levels, which tests compare through the books.
-    pub fn seal(&mut self) -> (Notices, Vec<Record>) {
+    pub fn seal(&mut self, seal: Seal) -> (Notices, Vec<Record>) {
         let mut notices = Vec::new();
         self.exchange.run_timers();
         for now in 1..=5 {
             match now {
                 2 => self.exchange.fund(self.sealed_at),
-                3 => notices.extend(self.confirm_held()),
                 4 => self.exchange.liquidate(),
                 _ => {}
             }
-            let due: Vec<_> =
-                self.exchange.queue.extract_if(.., |routed| step(&routed.entry.action) == now).collect();
+            let (mut due, rest): (Vec<_>, _) = (self.exchange.queue.iter().cloned())
+                .partition(|Routed { entry, .. }| step(&entry.action) == now && !self.waits(entry, seal));
+            self.exchange.queue = rest;
+            match now {
+                3 => due.sort_by_key(|routed| self.arrival(&routed.entry).place_in_queue()),
+                4 => due.sort_by_key(|routed| self.arrival(&routed.entry).turn_to_take(seal)),
+                _ => {}
+            }
             for Routed { gateway, entry, .. } in &due {
                 self.run(entry);
                 notices.push(self.notice(*gateway, name(entry)));
             }
         }
-        let echoes = std::mem::take(&mut self.echoes);
+        let is_done = |(_, name): &mut (_, OrderRef)| matches!(self.fates[name], Fate::Ran { .. });
+        let echoes: Vec<_> = self.echoes.extract_if(.., is_done).collect();
         notices.extend(echoes.into_iter().map(|(gateway, name)| self.notice(gateway, name)));
+        self.exchange.arrivals.seal(seal, self.exchange.now);
         self.height += 1;
         self.sealed_at = self.exchange.now;
         (notices, std::mem::take(&mut self.exchange.records))
@@ -194,10 +207,7 @@ impl Reference {
     fn cancel(&mut self, by: OrderRef, key: Key) -> Result<Option<Open>, Rejection> {
         let target = OrderRef { sender: by.sender, key };
         if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
-            let open = self.exchange.open.remove(at);
-            if !self.exchange.release(target) {
-                return Ok(Some(open));
-            }
+            return Ok(Some(self.exchange.open.remove(at)));
         }
         let is_far_ahead = key.created() > self.exchange.now.max(by.key.created()).saturating_add(1000);
         ensure(target != by && !is_far_ahead, Rejection::OutOfRange)?;
@@ -227,26 +237,53 @@ impl Reference {
         self.conclude(entry, account, result.unwrap_or_else(Effect::Rejected));
     }
 
-    fn place(&mut self, entry: &Entry) -> Result<Effect, Rejection> {
+    /// The checks that depend on neither the market nor the account's money.
+    fn check_standing(&self, entry: &Entry) -> Result<(), Rejection> {
         let (name, order) = (name(entry), order_of(entry));
+        self.exchange.check_sender(entry.sender)?;
         self.exchange.check_trader(entry.sender, &order)?;
         self.failed_replaces.get(&name).map_or(Ok(()), |&rejection| Err(rejection))?;
-        ensure(!self.cancelled_early.contains(&name), Rejection::CancelledFirst)?;
-        self.exchange.place(name, order)
+        let is_swept = self.exchange.cancel_alls.iter().any(|all| Open { name, order }.is_under(all));
+        let switch = self.exchange.dead_men.get(&entry.sender).and_then(|&(_, at)| at);
+        let is_switched_off = switch.is_some_and(|at| at < self.exchange.now && entry.key.created() < at);
+        ensure(
+            !is_swept && !is_switched_off && !self.cancelled_early.contains(&name),
+            Rejection::CancelledFirst,
+        )
     }
 
-    fn confirm_held(&mut self) -> Notices {
-        let mut notices = Vec::new();
-        for (routed @ Routed { gateway, entry, .. }, effect) in &std::mem::take(&mut self.exchange.held) {
-            if self.exchange.limit_price(&order_of(entry)).is_ok() {
-                self.conclude(entry, Some(order_of(entry).account), *effect);
-                notices.push(self.notice(*gateway, name(entry)));
-            } else {
-                self.exchange.open.retain(|open| open.name != name(entry));
-                self.exchange.queue.push(routed.clone());
-            }
-        }
-        notices
+    fn place(&mut self, entry: &Entry) -> Result<Effect, Rejection> {
+        self.check_standing(entry)?;
+        self.exchange.place(name(entry), order_of(entry))
+    }
+
+    fn is_final_at_commit(&self, entry: &Entry) -> bool {
+        use Rejection::*;
+        let trial = self
+            .check_standing(entry)
+            .and_then(|()| self.exchange.clone().place(name(entry), order_of(entry)));
+        !matches!(
+            trial,
+            Err(WouldTake
+                | Margin
+                | TooManyOrders
+                | WouldNotReduce
+                | PriceBand
+                | StaleOracle
+                | UnknownAccount
+                | UnknownSender)
+        )
+    }
+
+    fn arrival(&self, entry: &Entry) -> Arrival {
+        self.exchange.arrivals.of(name(entry))
+    }
+
+    fn waits(&self, entry: &Entry, seal: Seal) -> bool {
+        step(&entry.action) == 4
+            && !self.exchange.arrivals.is_complete(name(entry), seal, self.exchange.now)
+            && self.exchange.now <= entry.key.created() + 10_000
+            && self.check_standing(entry).is_ok()
     }
 
     fn conclude(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {

@@ -38,7 +38,8 @@ impl Open {
 
 impl Exchange {
     pub fn check_trader(&self, sender: SenderId, order: &Order) -> Result<(), Rejection> {
-        let grant = self.grants.get(&(order.account, sender));
+        let grant =
+            self.grants.get(&(order.account, sender)).filter(|_| self.is_agent(order.account, sender));
         let is_granted =
             grant.is_some_and(|(markets, _)| markets.is_empty() || markets.contains(&order.market));
         ensure(self.owner(order.account)? == sender || is_granted, NotAuthorised)?;
@@ -53,7 +54,10 @@ impl Exchange {
     pub fn best_against(&self, market: MarketId, side: Side) -> Option<usize> {
         (0..self.open.len())
             .filter(|&at| self.open[at].order.market == market && self.open[at].order.side != side)
-            .min_by_key(|&at| direction(side) * i128::from(self.open[at].order.price.0))
+            .min_by_key(|&at| {
+                let Open { name, order } = self.open[at];
+                (direction(side) * i128::from(order.price.0), self.arrivals.of(name).place_in_queue())
+            })
     }
 
     fn next_match(&self, take: &Take) -> Option<usize> {
@@ -81,7 +85,6 @@ impl Exchange {
 
     pub fn place(&mut self, name: OrderRef, mut order: Order) -> Result<Effect, Rejection> {
         let Order { account, market, side, time_in_force, self_trade, .. } = order;
-        ensure(!self.cancel_alls.iter().any(|all| Open { name, order }.is_under(all)), CancelledFirst)?;
         let limit = self.limit_price(&order)?;
         let (spec, mark, sign) =
             (self.market(market).spec.clone(), self.market(market).mark, direction(side));

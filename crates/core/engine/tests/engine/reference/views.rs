@@ -77,7 +77,11 @@ impl Reference {
 
     fn account(&self, id: AccountId) -> AccountView {
         let exchange = &self.exchange;
-        let grants = exchange.grants.clone().into_iter().filter(|((account, _), _)| *account == id);
+        let grants = exchange
+            .grants
+            .clone()
+            .into_iter()
+            .filter(|&((account, agent), _)| account == id && exchange.is_agent(account, agent));
         AccountView {
             id,
             owner: exchange.account(id).owner,
