@@ -1,0 +1,71 @@
+//! The state between two blocks, its hash, and the snapshot file of version 1 that holds it.
+
+use std::io::{self, Read};
+
+use borsh::BorshDeserialize;
+use tidewater_types::block::BlockHeader;
+use tidewater_types::dag::Anchor;
+use tidewater_types::venue::{Budgets, Policy};
+use tidewater_types::{Digest, PublicKey, codec};
+
+use crate::table::hash;
+use crate::{
+    Account, Engine, Fence, Grant, Keys, Market, Position, Resting, Sender, StoredAnchor, Table, Totals, keys,
+};
+
+pub const SNAPSHOT_MAGIC: [u8; 8] = *b"TWSTATE\x01";
+const STATE_MAGIC: ([u8; 4], u32) = (*b"TWSN", 3);
+
+#[derive(Default, BorshDeserialize)]
+pub struct State {
+    pub header: BlockHeader,
+    pub totals: Totals,
+    pub policy: Policy,
+    pub senders: Table<Sender>,
+    pub grants: Table<Grant>,
+    pub fences: Table<Fence>,
+    pub markets: Table<Market>,
+    pub accounts: Table<Account>,
+    pub positions: Table<Position>,
+    pub orders: Table<Resting>,
+    pub keys: Keys,
+}
+
+impl State {
+    pub(crate) fn hash(&self) -> Digest {
+        let tables = [self.senders.sum, self.grants.sum, self.fences.sum, self.markets.sum];
+        let ledger = [self.accounts.sum, self.positions.sum, self.orders.sum];
+        let sums = (hash(&self.policy), tables, ledger, self.keys.sum(self.header.time));
+        Digest::of(&codec::encode(&(self.header.height, self.header.time, &self.totals, sums)))
+    }
+}
+
+impl Engine {
+    /// The state before block 1, from the operator's key and the oracle's.
+    pub fn new(genesis: [PublicKey; 2]) -> Self {
+        let policy = Policy { capacity: 2_000_000, budgets: Budgets([5, 45, 25, 25]), weights: Vec::new() };
+        let mut engine = Self::with(State { policy, ..State::default() });
+        for public_key in genesis {
+            engine.register(public_key, None).expect("the operator's and the oracle's keys differ");
+        }
+        engine.state.header.state = engine.state.hash();
+        engine
+    }
+
+    /// Reads what follows [`SNAPSHOT_MAGIC`]. Also returns the keys of the genesis, and the sealing anchor.
+    pub fn restore(mut file: impl Read) -> io::Result<([PublicKey; 2], Anchor, Self)> {
+        let (genesis, anchor, magic) = <(_, StoredAnchor, ([u8; 4], u32))>::deserialize_reader(&mut file)?;
+        if magic != STATE_MAGIC {
+            return Err(io::Error::other(format!(
+                "its state has version {}, which no release wrote",
+                magic.1
+            )));
+        }
+        let (mut state, digest) = <(State, Digest)>::deserialize_reader(&mut file)?;
+        if digest != state.header.digest() || state.hash() != state.header.state {
+            return Err(io::Error::other("its content does not match its hash"));
+        }
+        state.keys.oldest = keys::horizon(state.header.time);
+        Ok((genesis, anchor.into(), Self::with(state)))
+    }
+}
