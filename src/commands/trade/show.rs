@@ -90,7 +90,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
             ["market", "last funding", "next funding", "pending price", "most open interest", "cover"],
             risk.into_iter().filter(|risk| !risk.delisted).map(risk_row),
         ),
-        Answer::Audit { .. } | Answer::Error { .. } => print(json!(answer)),
+        Answer::Admin(_) | Answer::Audit { .. } | Answer::Error { .. } => print(json!(answer)),
     }
 }
 

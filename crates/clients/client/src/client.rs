@@ -9,7 +9,7 @@ use std::time::Duration;
 use ed25519_dalek::SigningKey;
 use futures_util::{StreamExt, stream};
 use rand::seq::SliceRandom;
-use tidewater_types::client::{PROTOCOL_VERSION, Reply, login_message};
+use tidewater_types::client::{NOT_REGISTERED, PROTOCOL_VERSION, Reply, login_message};
 use tidewater_types::{Class, Height, Key, SenderId, UnixMillis};
 use tokio::sync::{RwLock, Semaphore, watch};
 use tokio::task::AbortHandle;
@@ -195,11 +195,16 @@ impl Shared {
             lock(&self.keys).values().cloned().collect()
         };
         let mut logins = stream::iter(keys)
-            .map(|key| async move { connection.login(&key).await })
+            .map(|key| async move { (connection.login(&key).await, key) })
             .buffer_unordered(LOGINS_IN_FLIGHT);
-        while let Some(result) = logins.next().await {
-            if let Some(Err(reason)) = result {
-                return Err(io::Error::other(format!("login failed: {reason}")));
+        while let Some((result, key)) = logins.next().await {
+            match result {
+                // It was replaced or retired, which must not keep this client's other senders out.
+                Some(Err(reason)) if reason == NOT_REGISTERED => {
+                    lock(&self.keys).retain(|_, kept| *kept != key)
+                }
+                Some(Err(reason)) => return Err(io::Error::other(format!("login failed: {reason}"))),
+                _ => {}
             }
         }
         drop(self.link.send_replace(Ok(connection.clone())));

@@ -1,5 +1,6 @@
 //! Questions to the venue, asked again until some gateway answers.
 
+use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, Fill};
 use tidewater_types::client::{Reply, Request};
 use tidewater_types::query::{AccountView, Answer, BookView, MarketView, OpenOrder, Query, QueryError};
@@ -109,6 +110,11 @@ impl Sender {
     /// Each market's funding rate and limits.
     pub async fn risk(&self) -> Result<Vec<MarketRisk>, Error> {
         ask!(self, Query::Risk, Answer::Risk(risk) => risk)
+    }
+
+    /// A question about customers, payments or the operator's own actions. Operator only.
+    pub async fn admin(&self, query: AdminQuery) -> Result<AdminAnswer, Error> {
+        ask!(self, Query::Admin(query), Answer::Admin(answer) => answer)
     }
 
     pub async fn policy(&self) -> Result<Policy, Error> {

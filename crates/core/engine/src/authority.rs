@@ -42,6 +42,10 @@ impl Engine {
         {
             return Err(Rejection::NotAuthorised);
         }
+        if self.registry.is_retired(sender) {
+            return Err(Rejection::NotAuthorised);
+        }
+        self.check_unfrozen(account)?;
         self.markets.get(market)?;
         self.drop_idle_rows();
         let stake = self.stake(account, sender, market);
@@ -51,6 +55,10 @@ impl Engine {
 
     pub(crate) fn check_owner(&self, sender: SenderId, account: AccountId) -> Result<(), Rejection> {
         if self.ledger.owner(account)? == sender { Ok(()) } else { Err(Rejection::NotAuthorised) }
+    }
+
+    pub(crate) fn check_unfrozen(&self, account: AccountId) -> Result<(), Rejection> {
+        if self.registry.is_frozen(account) { Err(Rejection::Frozen) } else { Ok(()) }
     }
 
     fn check_delegation(
@@ -65,6 +73,7 @@ impl Engine {
     }
 
     pub(crate) fn mint(&mut self, minter: SenderId, public_key: PublicKey) -> Result<Effect, Rejection> {
+        self.check_unused(&public_key)?;
         let sender = self.senders.mint(minter, public_key)?;
         self.fit_piles();
         Ok(Effect::Registered { sender })
@@ -80,6 +89,7 @@ impl Engine {
         expires: Option<UnixMillis>,
     ) -> Result<(), Rejection> {
         self.check_delegation(sender, account, agent)?;
+        self.check_unfrozen(account)?;
         markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;
         if expires.is_some_and(|expires| expires < self.now) {
             return Err(Rejection::OutOfRange);

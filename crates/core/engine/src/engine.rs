@@ -8,10 +8,10 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
-use tidewater_types::venue::{Genesis, Identity, Policy};
+use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{
-    AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, HolderId, Key, Outcome, PublicKey,
-    Rejection, SenderId, Size, UnixMillis,
+    AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, HolderId, Key, Outcome, Rejection,
+    SenderId, Size, UnixMillis,
 };
 
 use crate::book::Books;
@@ -25,6 +25,7 @@ use crate::market::Markets;
 use crate::matching::Plan;
 use crate::open_block::{Claim, OpenBlock, Phase, may_be_mended, order_of};
 use crate::order::{Resting, order_id};
+use crate::registry::Registry;
 use crate::senders::Senders;
 use crate::spent::Piles;
 use crate::stakes::Stakes;
@@ -68,6 +69,7 @@ pub struct Engine {
     pub(crate) policy_version: u64,
     pub(crate) keys: Keys,
     pub(crate) senders: Senders,
+    pub(crate) registry: Registry,
     pub(crate) grants: Grants,
     pub(crate) fences: Fences,
     pub(crate) markets: Markets,
@@ -107,6 +109,7 @@ impl Engine {
             policy_version: 0,
             keys: Keys::default(),
             senders: Senders::default(),
+            registry: Registry::default(),
             grants: Grants::default(),
             fences: Fences::default(),
             markets: Markets::default(),
@@ -161,6 +164,9 @@ impl Engine {
         else {
             return tell(self.skip(gateway, entry.sender, entry.key));
         };
+        if entry.sender == SenderId::OPERATOR {
+            self.note_activity();
+        }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
         if let Action::Cancel { order } = entry.action
             && let Some(order) = self.unrest(order_id(entry.sender, order))
@@ -264,6 +270,7 @@ impl Engine {
                 (Some(account), done(self.grant(sender, key, account, agent, markets, expires)))
             }
             Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
+            Action::RetireKey { agent } => (None, self.retire_key(sender, agent)),
             Action::MintAgent { public_key, .. } => (None, self.mint(sender, public_key)),
             Action::Withdraw { account, amount } => {
                 (Some(account), done(self.withdraw(sender, account, amount)))
@@ -271,7 +278,7 @@ impl Engine {
             Action::Prices(ref prices) if sender == SenderId::ORACLE => {
                 (None, done(self.markets.set_marks(prices, key, self.now)))
             }
-            Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(operation),
+            Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
             Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
         }
     }
@@ -360,10 +367,6 @@ impl Engine {
     /// The keys that seals have retired since the last call. They stay in memory until taken.
     pub fn take_retired(&mut self) -> Vec<RetiredKeys> {
         self.keys.take_retired()
-    }
-
-    pub fn identify(&self, public_key: &PublicKey) -> Option<Identity> {
-        self.senders.identify(public_key)
     }
 
     pub fn policy(&self) -> &Policy {

@@ -71,6 +71,11 @@ impl Grants {
         NonZeroU64::MIN.saturating_add(self.version)
     }
 
+    /// Makes every sender's authority be checked again.
+    pub fn invalidate(&mut self) {
+        self.version += 1;
+    }
+
     /// Of the grant in force.
     pub fn terms(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
         self.listed(account, agent).filter(|terms| !self.has_lapsed(terms))

@@ -8,6 +8,7 @@
 //! To follow a message, start at `engine`. The trading rules are in `docs/trading.md`.
 
 mod account;
+mod admin;
 mod authority;
 mod body;
 mod book;
@@ -23,6 +24,7 @@ mod keys;
 mod ledger;
 pub mod limits;
 mod liquidation;
+mod logins;
 mod market;
 mod matching;
 mod open_block;
@@ -33,6 +35,7 @@ mod place;
 mod prefetch;
 mod query;
 mod queue;
+mod registry;
 mod rosters;
 mod senders;
 mod snapshot;

@@ -15,8 +15,15 @@ pub const MAX_DEPOSITS: i128 = 1 << 90;
 
 pub const MAX_MARKETS: usize = 1024;
 pub const MAX_ACCOUNTS: usize = 16_000_000;
-pub const MAX_SENDERS: usize = 16_000_000;
+pub const MAX_HOLDERS: usize = 16_000_000;
+/// Minted keys, retired ones too. A holder may have one part in [`MINT_PARTS`] of what is left of them, so
+/// some always are.
+pub const MAX_MINTED: usize = 16_000_000;
+pub const MINT_PARTS: usize = 64;
 pub const MAX_MINTED_PER_HOLDER: u32 = 100_000;
+/// The operator's new key can't be replaced by a message from less than this long after. Until gateways have
+/// closed the old key's connections, whoever holds that key could otherwise take the role back.
+pub const OPERATOR_HANDOVER_MS: u64 = 5_000;
 pub const MAX_GRANTS_PER_ACCOUNT: u32 = 100_000;
 /// Of one account, and of one sender. A sweep covers no more, so this bounds the work of one message.
 pub const MAX_OPEN_ORDERS: u32 = 100_000;

@@ -34,9 +34,13 @@ impl Phase {
             Action::Cancel { .. }
             | Action::CancelAll { .. }
             | Action::DeadMan { .. }
+            | Action::RetireKey { .. }
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
             Action::Prices(_) => Some(Self::Prices),
+            Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {
+                crate::admin::phase(admin)
+            }
             Action::Operate(operation) => matches!(
                 **operation,
                 Operation::OpenAccount { .. } | Operation::Deposit { .. } | Operation::FundInsurance { .. }

@@ -1,56 +1,45 @@
 //! The operator's actions, and money into and out of the venue.
 
 use tidewater_types::action::Operation;
+use tidewater_types::balance::Cause;
 use tidewater_types::venue::Policy;
-use tidewater_types::{AccountId, Effect, HolderId, Money, Rejection, SenderId};
+use tidewater_types::{AccountId, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId};
 
 use crate::Engine;
 use crate::engine::Verdict;
 use crate::limits::{MAX_ACCOUNTS, MAX_DEPOSITS, MAX_WEIGHT};
 
-fn in_range(is_in_range: bool) -> Result<(), Rejection> {
+pub(crate) fn in_range(is_in_range: bool) -> Result<(), Rejection> {
     if is_in_range { Ok(()) } else { Err(Rejection::OutOfRange) }
 }
 
 impl Engine {
-    pub(crate) fn operate(&mut self, operation: &Operation) -> Verdict {
-        let result = self.try_operate(operation);
+    pub(crate) fn operate(&mut self, key: Key, operation: &Operation) -> Verdict {
+        let result = self.try_operate(key, operation);
         let account = match (operation, result) {
             (&Operation::Deposit { account, .. }, _) | (_, Ok(Effect::Opened { account })) => Some(account),
+            (Operation::Admin(admin), Ok(_)) => self.administered(admin),
             _ => None,
         };
         (account, result)
     }
 
-    fn try_operate(&mut self, operation: &Operation) -> Result<Effect, Rejection> {
+    fn try_operate(&mut self, key: Key, operation: &Operation) -> Result<Effect, Rejection> {
         match *operation {
             Operation::Onboard { public_key, weight } => {
-                in_range((1..=MAX_WEIGHT).contains(&weight))?;
-                let sender = self.senders.onboard(public_key)?;
-                self.fit_piles();
-                self.set_weight(HolderId(sender.0), weight);
-                return Ok(Effect::Registered { sender });
+                return self.onboard(public_key, weight).map(|sender| Effect::Registered { sender });
             }
             Operation::OpenAccount { owner, deposit } => {
-                self.senders.check(owner)?;
-                in_range(self.ledger.accounts.len() < MAX_ACCOUNTS)?;
-                self.receive(deposit)?;
-                let account = self.ledger.open(owner);
-                self.fit_piles();
-                self.ledger.credit(&self.markets, account, deposit.0);
-                return Ok(Effect::Opened { account });
+                return self.open_account(owner, deposit).map(|account| Effect::Opened { account });
             }
+            Operation::Admin(ref admin) => return self.administer(key, admin),
             Operation::ListMarket(ref spec) => {
                 let market = self.markets.list(spec, self.now)?;
                 self.books.add_market();
                 self.ledger.watch.add_market();
                 return Ok(Effect::Listed { market });
             }
-            Operation::Deposit { account, amount } => {
-                self.ledger.owner(account)?;
-                self.receive(amount)?;
-                self.ledger.credit(&self.markets, account, amount.0);
-            }
+            Operation::Deposit { account, amount } => self.deposit(account, amount)?,
             Operation::FundInsurance { amount } => {
                 self.receive(amount)?;
                 self.totals.insurance += amount.0;
@@ -92,13 +81,49 @@ impl Engine {
         }
     }
 
+    pub(crate) fn onboard(&mut self, public_key: PublicKey, weight: u32) -> Result<SenderId, Rejection> {
+        in_range((1..=MAX_WEIGHT).contains(&weight))?;
+        self.check_unused(&public_key)?;
+        let sender = self.senders.onboard(public_key)?;
+        self.fit_piles();
+        self.set_weight(HolderId(sender.0), weight);
+        Ok(sender)
+    }
+
+    pub(crate) fn check_opening(&self, deposit: Money) -> Result<(), Rejection> {
+        in_range(self.ledger.accounts.len() < MAX_ACCOUNTS)?;
+        self.check_receivable(deposit)
+    }
+
+    pub(crate) fn open_account(&mut self, owner: SenderId, deposit: Money) -> Result<AccountId, Rejection> {
+        self.senders.check(owner)?;
+        if self.registry.is_retired(owner) {
+            return Err(Rejection::UnknownSender);
+        }
+        self.check_opening(deposit)?;
+        let account = self.ledger.open(owner);
+        self.registry.owned.insert((owner, account));
+        self.fit_piles();
+        self.deposit(account, deposit).map(|()| account)
+    }
+
+    pub(crate) fn deposit(&mut self, account: AccountId, amount: Money) -> Result<(), Rejection> {
+        self.ledger.owner(account)?;
+        self.receive(amount)?;
+        self.ledger.credit(&self.markets, account, amount.0);
+        Ok(())
+    }
+
+    fn check_receivable(&self, amount: Money) -> Result<(), Rejection> {
+        in_range((0..=MAX_DEPOSITS - self.totals.deposits).contains(&amount.0))
+    }
+
     fn receive(&mut self, amount: Money) -> Result<(), Rejection> {
-        in_range((0..=MAX_DEPOSITS - self.totals.deposits).contains(&amount.0))?;
+        self.check_receivable(amount)?;
         self.totals.deposits += amount.0;
         Ok(())
     }
 
-    /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
     pub(crate) fn withdraw(
         &mut self,
         sender: SenderId,
@@ -106,6 +131,17 @@ impl Engine {
         amount: Money,
     ) -> Result<(), Rejection> {
         self.check_owner(sender, account)?;
+        self.check_unfrozen(account)?;
+        self.take_out(account, amount, Cause::Withdrawal { number: 0 })
+    }
+
+    /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
+    pub(crate) fn take_out(
+        &mut self,
+        account: AccountId,
+        amount: Money,
+        _cause: Cause,
+    ) -> Result<(), Rejection> {
         in_range(amount.0 > 0)?;
         if self
             .ledger

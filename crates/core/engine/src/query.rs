@@ -29,7 +29,10 @@ impl Engine {
                 self.check_reader(asker, account).map(|()| self.open_orders(account, after))
             }
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
-            Query::Audit => Err(QueryError::Forbidden),
+            Query::Admin(ref query) if asker.reads_all() => {
+                self.admin_answer(query).map(Answer::Admin).ok_or(QueryError::NotFound)
+            }
+            Query::Audit | Query::Admin(_) => Err(QueryError::Forbidden),
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
             Query::Status | Query::Risk => return None,
             Query::Fate { .. }

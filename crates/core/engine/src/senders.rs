@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
-use crate::limits::{MAX_MINTED_PER_HOLDER, MAX_SENDERS};
+use crate::limits::{MAX_HOLDERS, MAX_MINTED, MAX_MINTED_PER_HOLDER, MINT_PARTS};
 use crate::store::{Keyed, Row, Table};
 use crate::timers::Timers;
 
@@ -33,6 +33,8 @@ impl Row for Sender {}
 pub struct Senders {
     pub table: Table<Sender>,
     pub switches: Timers<SenderId>,
+    /// How many of them are minted keys.
+    minted: usize,
 }
 
 impl Senders {
@@ -41,7 +43,8 @@ impl Senders {
         for (_, Sender { identity, dead_man, .. }) in table.iter() {
             dead_man.iter().for_each(|&at| switches.insert(identity.holder, at, identity.sender));
         }
-        Self { table, switches }
+        let minted = table.iter().map(|(_, sender)| sender.minted as usize).sum();
+        Self { table, switches, minted }
     }
 
     #[inline]
@@ -51,6 +54,10 @@ impl Senders {
 
     pub fn identify(&self, public_key: &PublicKey) -> Option<Identity> {
         self.table.by_id(*public_key).map(|row| row.identity)
+    }
+
+    pub fn first_key(&self, sender: SenderId) -> Option<PublicKey> {
+        self.table.get(sender.0).map(|row| row.public_key)
     }
 
     pub fn holder(&self, sender: SenderId) -> Option<HolderId> {
@@ -63,6 +70,9 @@ impl Senders {
 
     /// Registers a holder.
     pub fn onboard(&mut self, public_key: PublicKey) -> Result<SenderId, Rejection> {
+        if self.table.len() - self.minted >= MAX_HOLDERS {
+            return Err(Rejection::OutOfRange);
+        }
         self.register(public_key, HolderId(self.table.len() as u32))
     }
 
@@ -71,20 +81,18 @@ impl Senders {
         if !self.is_holder(HolderId(minter.0)) {
             return Err(Rejection::NotAuthorised);
         }
-        if self.table[minter.0].minted >= MAX_MINTED_PER_HOLDER {
+        if !may_mint(self.table[minter.0].minted, self.minted) {
             return Err(Rejection::OutOfRange);
         }
         let sender = self.register(public_key, HolderId(minter.0))?;
         self.table.update(minter.0, |row| row.minted += 1);
+        self.minted += 1;
         Ok(sender)
     }
 
     fn register(&mut self, public_key: PublicKey, holder: HolderId) -> Result<SenderId, Rejection> {
         if self.table.find(public_key).is_some() {
             return Err(Rejection::AlreadyExists);
-        }
-        if self.table.len() >= MAX_SENDERS {
-            return Err(Rejection::OutOfRange);
         }
         let identity = Identity { sender: SenderId(self.table.len() as u32), holder };
         let dead_man_key = Key::default();
@@ -124,5 +132,25 @@ impl Senders {
         let before = self.table.update(sender.0, |row| std::mem::replace(&mut row.dead_man, at));
         before.into_iter().for_each(|before| self.switches.remove(holder, before, sender));
         at.into_iter().for_each(|at| self.switches.insert(holder, at, sender));
+    }
+}
+
+/// Whether a holder that has minted `own` keys, of `all` in the venue, may mint another.
+fn may_mint(own: u32, all: usize) -> bool {
+    own < MAX_MINTED_PER_HOLDER && (own as usize) < MAX_MINTED.saturating_sub(all).div_ceil(MINT_PARTS)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn holders_that_mint_all_they_can_leave_room_for_a_newcomer() {
+        let mut all = 0;
+        for _ in 0..320 {
+            let minted = (0..).take_while(|&own| may_mint(own, all + own as usize)).count();
+            all += minted;
+        }
+        assert!((0..1_000).all(|own| may_mint(own, all + own as usize)), "{all} are minted");
     }
 }

@@ -1,7 +1,7 @@
 //! The state hash, and snapshots of the state that it covers.
 //!
 //! A snapshot is, in Borsh: the magic `TWSN`, a `u32` version, the newest header, the totals, the policy,
-//! the tables of senders, grants, fences, markets, accounts, positions and orders (each a `u32` count and
+//! the tables of senders, the registry, grants, fences, markets, accounts, positions and orders (each a `u32` count and
 //! its rows), the takes that wait, the key buckets, and last the digest of the header. The order of rows may differ between
 //! replicas, so compare snapshots by their headers and not by their bytes.
 
@@ -21,6 +21,7 @@ use crate::keys::{FrozenBucket, Keys};
 use crate::ledger::Ledger;
 use crate::market::{Market, Markets};
 use crate::order::Resting;
+use crate::registry::{Fact, Registry};
 use crate::senders::{Sender, Senders};
 use crate::store::{FrozenTable, Row, Sum, Table};
 use crate::takes::Waiting;
@@ -39,6 +40,7 @@ pub struct Snapshot {
     totals: Totals,
     policy: Policy,
     senders: FrozenTable<Sender>,
+    registry: FrozenTable<Fact>,
     grants: FrozenTable<Grant>,
     fences: FrozenTable<Fence>,
     markets: FrozenTable<Market>,
@@ -56,6 +58,7 @@ struct Saved {
     totals: Totals,
     policy: Policy,
     senders: Table<Sender>,
+    registry: Table<Fact>,
     grants: Table<Grant>,
     fences: Table<Fence>,
     markets: Table<Market>,
@@ -76,7 +79,7 @@ impl Snapshot {
     /// the tables they seldom change, so sharing them costs the engine little.
     pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
         let writer = &mut BufWriter::with_capacity(BUFFER_BYTES, writer);
-        (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.grants)
+        (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.registry, self.grants)
             .serialize(writer)?;
         (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
         (self.orders, self.waiting).serialize(writer)?;
@@ -86,7 +89,7 @@ impl Snapshot {
 }
 
 /// `sums` are those of the policy, the tables and the keys, in the order of a snapshot.
-fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 10]) -> Digest {
+fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 11]) -> Digest {
     Digest::of(&codec::encode(&(header.height, header.time, totals, sums)))
 }
 
@@ -103,6 +106,7 @@ impl Engine {
         let sums = [
             policy,
             self.senders.table.sum(),
+            self.registry.table.sum(),
             self.grants.table.sum(),
             self.fences.table.sum(),
             self.markets.table.sum(),
@@ -126,6 +130,7 @@ impl Engine {
             totals: self.totals.clone(),
             policy: self.policy.clone(),
             senders: self.senders.table.freeze(),
+            registry: self.registry.table.freeze(),
             grants: self.grants.table.freeze(),
             fences: self.fences.table.freeze(),
             markets: self.markets.table.freeze(),
@@ -168,6 +173,7 @@ impl Saved {
         let sums = [
             Sum::of(&self.policy),
             self.senders.sum(),
+            self.registry.sum(),
             self.grants.sum(),
             self.fences.sum(),
             self.markets.sum(),
@@ -189,6 +195,10 @@ impl Saved {
             policy: self.policy,
             keys: self.keys,
             senders: Senders::restore(self.senders),
+            registry: Registry::restore(
+                &self.registry,
+                self.accounts.iter().map(|(_, it)| (it.owner, it.id)),
+            ),
             grants: Grants::restore(&self.grants),
             fences: Fences::restore(&self.fences),
             ledger: Ledger::restore(&markets, self.accounts, &self.positions),

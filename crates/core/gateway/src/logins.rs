@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
-use tidewater_types::client::Reply;
+use tidewater_types::client::{NOT_REGISTERED, Reply};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::ToExecutor;
 use tidewater_types::venue::Identity;
@@ -116,7 +116,7 @@ impl Logins {
             } else if identity.is_some()
                 || time >= *final_at.get_or_insert_with(|| venue.beyond_the_present(now))
             {
-                finish(*connection, key, identity.ok_or("this public key is not registered"), sessions);
+                finish(*connection, key, identity.ok_or(NOT_REGISTERED), sessions);
                 self.logins_total += u64::from(identity.is_some());
             } else if venue.is_live(now) {
                 return true;

@@ -11,6 +11,7 @@ pub fn check(entry: &Entry, clock: UnixMillis) -> Result<(), Refusal> {
         return Err(Refusal::KeyInFuture);
     }
     let fault = match &entry.action {
+        _ if entry.sender == SenderId::READER => "the reader can send no message".to_owned(),
         // These two bypass admission, so from anyone else they would be a way round the fair share.
         Action::Operate(_) if entry.sender != SenderId::OPERATOR => {
             "only the operator may do this".to_owned()

@@ -9,7 +9,7 @@ use tidewater_types::units::{Catalog, format_micros, parse_micros};
 use tidewater_types::{self as wire, AccountId, HolderId, Price, PublicKey, SenderId, venue};
 use utoipa::ToSchema;
 
-use crate::{Decimal, Hex, Invalid, Key, Result, SelfTrade, Side, Terms, TimeInForce, each};
+use crate::{Admin, Decimal, Hex, Invalid, Key, Result, SelfTrade, Side, Terms, TimeInForce, each};
 
 /// Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -63,6 +63,10 @@ pub enum Action {
     Withdraw {
         account: u32,
         amount: Decimal,
+    },
+    /// Ends a minted key for good: it loses its orders and its logins. For its minter and the operator.
+    RetireKey {
+        agent: u32,
     },
     /// Oracle only: a price for each symbol.
     Prices {
@@ -119,6 +123,7 @@ pub enum Action {
         market: String,
         price: Option<Decimal>,
     },
+    Admin(Admin),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -227,6 +232,8 @@ impl Action {
             &Self::SetWeight { holder, weight } => {
                 operate(Operation::SetWeight { holder: HolderId(holder), weight })
             }
+            &Self::RetireKey { agent } => A::RetireKey { agent: SenderId(agent) },
+            Self::Admin(admin) => operate(Operation::Admin(admin.resolve()?)),
             Self::StopTrading {} => control(Control::StopTrading),
             Self::StartTrading {} => control(Control::StartTrading),
             &Self::Reopen { in_ms } => control(Control::Reopen { in_ms }),
@@ -270,6 +277,7 @@ impl Action {
             A::MintAgent { public_key, proof } => {
                 Self::MintAgent { public_key: Hex(public_key.0), proof: Hex(**proof) }
             }
+            A::RetireKey { agent } => Self::RetireKey { agent: agent.0 },
             A::Withdraw { account, amount } => {
                 Self::Withdraw { account: account.0, amount: (*amount).into() }
             }
@@ -299,6 +307,7 @@ impl Action {
             Operation::Halt { market } => Self::Halt { market: catalog.symbol(market)? },
             Operation::Resume { market } => Self::Resume { market: catalog.symbol(market)? },
             Operation::SetWeight { holder, weight } => Self::SetWeight { holder: holder.0, weight },
+            Operation::Admin(ref admin) => Self::Admin(admin.clone().into()),
             Operation::Control(Control::StopTrading) => Self::StopTrading {},
             Operation::Control(Control::StartTrading) => Self::StartTrading {},
             Operation::Control(Control::Reopen { in_ms }) => Self::Reopen { in_ms },

@@ -7,8 +7,8 @@ use tidewater_types::{Height, Price};
 use utoipa::ToSchema;
 
 use crate::{
-    Block, Budgets, Decimal, Fate, Fill, Header, MarketRisk, MarketSpec, OrderName, Problem, Result, Side,
-    Status, each,
+    AdminAnswer, Block, Budgets, Decimal, Fate, Fill, Header, MarketRisk, MarketSpec, OrderName, Problem,
+    Result, Side, Status, each,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -60,6 +60,7 @@ pub enum Answer {
     Risk {
         risk: Vec<MarketRisk>,
     },
+    Admin(AdminAnswer),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -211,6 +212,7 @@ impl Answer {
                 }
             }
             A::Status(status) => Self::Status { status: Status::describe(status, catalog)? },
+            A::Admin(answer) => Self::Admin(AdminAnswer::describe(answer, catalog)?),
             A::Risk(risk) => Self::Risk { risk: each(risk, |risk| MarketRisk::describe(risk, catalog))? },
             A::Error(error) => Self::Error { error: (*error).into() },
         })

@@ -5,6 +5,7 @@
 //! [`Catalog`](tidewater_types::units::Catalog) of the markets that the value names.
 
 mod action;
+mod admin;
 mod answer;
 mod names;
 mod outcome;
@@ -16,6 +17,7 @@ mod risk;
 mod text;
 
 pub use action::{Action, Budgets, MarketSpec, Order};
+pub use admin::{Activity, Admin, AdminAnswer, AdminQuery};
 pub use answer::{Account, Answer, Book, Level, Market, OpenOrder};
 pub use names::{Class, Rejection, SelfTrade, Side, TimeInForce};
 pub use outcome::{Effect, Fate, Outcome, Verdict};

@@ -62,5 +62,6 @@ twins! {
         StaleOracle,
         AlreadyExists,
         OutOfRange, Superseded, Reopening, Stopped, DisksFull, OpenInterest, Delisted, KeyInFuture,
+        Frozen, ReferenceUsed, UnknownReference,
     }
 }

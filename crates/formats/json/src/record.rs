@@ -136,6 +136,7 @@ pub enum Removal {
     Margin,
     Liquidation,
     Delisted,
+    Frozen,
 }
 
 impl From<&BlockHeader> for Header {
@@ -193,6 +194,7 @@ impl From<block::Removal> for Removal {
             R::Margin => Self::Margin,
             R::Liquidation => Self::Liquidation,
             R::Delisted => Self::Delisted,
+            R::Frozen => Self::Frozen,
         }
     }
 }

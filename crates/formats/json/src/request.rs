@@ -6,7 +6,7 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, Entry, Height, PublicKey, SenderId, query};
 use utoipa::ToSchema;
 
-use crate::{Action, Hex, Invalid, Key, OrderName, Result};
+use crate::{Action, AdminQuery, Hex, Invalid, Key, OrderName, Result};
 
 const DEFAULT_DEPTH: u16 = 20;
 
@@ -91,6 +91,8 @@ pub enum Query {
     Status,
     /// Each market's funding rate and limits.
     Risk,
+    /// Operator only.
+    Admin(AdminQuery),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -189,6 +191,7 @@ impl Query {
             Self::Policy => Q::Policy,
             Self::Status => Q::Status,
             Self::Risk => Q::Risk,
+            Self::Admin(ref query) => Q::Admin(query.clone().into()),
         })
     }
 
@@ -210,6 +213,7 @@ impl Query {
             Q::Policy => Self::Policy,
             Q::Status => Self::Status,
             Q::Risk => Self::Risk,
+            Q::Admin(ref query) => Self::Admin(query.clone().into()),
         })
     }
 }

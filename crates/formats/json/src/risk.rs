@@ -41,6 +41,8 @@ pub enum BalanceCause {
     },
     Penalty,
     Insurance,
+    /// The operator took a deposit back.
+    Reversal,
 }
 
 /// Changes to a market's terms. A term that is left out stays as it is.
@@ -118,6 +120,7 @@ impl BalanceCause {
                 Self::Funding { market: spec.symbol.clone(), size: Decimal(spec.format_lots(size)), rate_ppb }
             }
             C::Penalty => Self::Penalty,
+            C::Reversal => Self::Reversal,
             C::Insurance => Self::Insurance,
         })
     }

@@ -106,6 +106,10 @@ pub enum Action {
     Prices(Vec<(MarketId, Price)>),
     /// Operator only.
     Operate(Box<Operation>),
+    /// Ends a minted key for good: it loses its orders and its logins. For its minter and the operator.
+    RetireKey {
+        agent: SenderId,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -142,6 +146,7 @@ pub enum Operation {
     },
     SetBudgets(Budgets),
     Control(crate::risk::Control),
+    Admin(crate::admin::Admin),
 }
 
 /// A traffic type with a guaranteed part of capacity.
@@ -180,7 +185,9 @@ impl Action {
     #[inline]
     pub fn class(&self) -> Option<Class> {
         match self {
-            Self::Revoke { .. } | Self::CancelAll { .. } | Self::DeadMan { .. } => Some(Class::Exit),
+            Self::Revoke { .. } | Self::RetireKey { .. } | Self::CancelAll { .. } | Self::DeadMan { .. } => {
+                Some(Class::Exit)
+            }
             Self::Cancel { .. } => Some(Class::Cancel),
             Self::Place(order) | Self::Replace { order, .. } => {
                 Some(if order.time_in_force == TimeInForce::PostOnly { Class::Make } else { Class::Take })

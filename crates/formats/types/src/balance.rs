@@ -39,6 +39,8 @@ pub enum Cause {
     Penalty,
     /// The insurance fund paid towards a deficit.
     Insurance,
+    /// The operator took a deposit back.
+    Reversal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

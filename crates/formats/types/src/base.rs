@@ -6,10 +6,14 @@
 //! answer or an update that only a later query or topic can ask for passes as it is.
 
 use crate::action::{Operation, SelfTrade};
+use crate::admin::Admin;
+use crate::balance::{BalanceChange, Cause};
 use crate::block::{Block, Record, Removal};
 use crate::client::{Reply, Update, Verdict};
 use crate::query::{Answer, QueryError};
-use crate::{Action, Effect, Entry, Fate, Order, Outcome, Refusal, Rejection, TimeInForce, codec};
+use crate::{
+    Action, Effect, Entry, Fate, Key, Money, Order, Outcome, Refusal, Rejection, SenderId, TimeInForce, codec,
+};
 
 /// `reply` in the base protocol, or `None` if it has no place there.
 #[inline]
@@ -73,6 +77,9 @@ fn rejection(rejection: Rejection) -> Rejection {
         Rejection::Reopening | Rejection::Stopped | Rejection::DisksFull | Rejection::Delisted => {
             Rejection::Halted
         }
+        Rejection::Frozen => Rejection::NotAuthorised,
+        Rejection::ReferenceUsed => Rejection::AlreadyExists,
+        Rejection::UnknownReference => Rejection::OutOfRange,
         Rejection::OpenInterest | Rejection::KeyInFuture => Rejection::OutOfRange,
         Rejection::NotAuthorised
         | Rejection::UnknownAccount
@@ -110,6 +117,7 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Audit(_)
         | Answer::Status(_)
         | Answer::Risk(_)
+        | Answer::Admin(_)
         | Answer::Policy(_) => answer,
     }
 }
@@ -152,6 +160,16 @@ fn block(block: Block) -> Block {
 
 fn record(record: Record) -> Option<Record> {
     Some(match record {
+        // Whoever adds up an account's feed must see the money leave.
+        Record::Balance(BalanceChange { account, amount, cause: Cause::Reversal, .. }) => Record::Ran {
+            entry: Entry {
+                sender: SenderId::OPERATOR,
+                key: Key::default(),
+                action: Action::Withdraw { account, amount: Money(-amount.0) },
+            },
+            account: Some(account),
+            effect: Effect::Done,
+        },
         Record::Ran { entry, account, effect: it } => Record::Ran {
             entry: Entry { action: action(entry.action)?, ..entry },
             account,
@@ -172,7 +190,7 @@ fn record(record: Record) -> Option<Record> {
 
 fn removal(cause: Removal) -> Removal {
     match cause {
-        Removal::Delisted => Removal::CancelAll,
+        Removal::Delisted | Removal::Frozen => Removal::CancelAll,
         Removal::Replaced { .. }
         | Removal::CancelAll
         | Removal::DeadMan
@@ -191,6 +209,7 @@ fn action(action: Action) -> Option<Action> {
         Action::Place(it) => Action::Place(order(it)),
         Action::Replace { old, order: it } => Action::Replace { old, order: order(it) },
         Action::Operate(it) => Action::Operate(Box::new(operation(*it)?)),
+        Action::RetireKey { .. } => return None,
         Action::Cancel { .. }
         | Action::CancelAll { .. }
         | Action::DeadMan { .. }
@@ -218,7 +237,10 @@ fn order(order: Order) -> Order {
 
 fn operation(operation: Operation) -> Option<Operation> {
     match operation {
-        Operation::Control(_) => None,
+        Operation::Admin(Admin::Credit { account, amount, .. }) => {
+            Some(Operation::Deposit { account, amount })
+        }
+        Operation::Control(_) | Operation::Admin(_) => None,
         Operation::Onboard { .. }
         | Operation::OpenAccount { .. }
         | Operation::Deposit { .. }

@@ -151,4 +151,5 @@ pub enum Removal {
     Margin,
     Liquidation,
     Delisted,
+    Frozen,
 }

@@ -17,6 +17,8 @@ use crate::{
 };
 
 pub const PROTOCOL_VERSION: u16 = 1;
+/// The reason of a [`Reply::LoginFailed`] for a key that is unknown, replaced or retired.
+pub const NOT_REGISTERED: &str = "this public key is not registered";
 /// The longest frame that a client may send.
 pub const MAX_REQUEST_BYTES: usize = 16 * 1024;
 

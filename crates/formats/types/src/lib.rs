@@ -4,6 +4,7 @@
 //! one tag byte for an enum in order of declaration, and a `u32` length before a sequence.
 
 pub mod action;
+pub mod admin;
 pub mod balance;
 pub mod base;
 pub mod batch;

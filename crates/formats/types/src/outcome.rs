@@ -103,6 +103,12 @@ pub enum Rejection {
     Delisted,
     #[error("the key's creation time is more than 1 s ahead of the venue's clock")]
     KeyInFuture,
+    #[error("the operator has frozen the account")]
+    Frozen,
+    #[error("that reference has been used for this already, so no money moved")]
+    ReferenceUsed,
+    #[error("no deposit has that reference")]
+    UnknownReference,
 }
 
 /// Why one copy entered no batch. It says nothing of other copies of the key.

@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::admin::{AdminAnswer, AdminQuery};
 use crate::block::{Block, BlockHeader, Fill, OrderRef};
 use crate::risk::{MarketRisk, Status};
 use crate::venue::{MarketSpec, Policy};
@@ -47,6 +48,8 @@ pub enum Query {
     Status,
     /// Each market's funding rate and limits.
     Risk,
+    /// Operator only.
+    Admin(AdminQuery),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -74,6 +77,7 @@ pub enum Answer {
     Error(QueryError),
     Status(Status),
     Risk(Vec<MarketRisk>),
+    Admin(AdminAnswer),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

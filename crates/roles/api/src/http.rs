@@ -39,6 +39,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(header))
         .routes(routes!(block))
         .routes(routes!(audit))
+        .routes(routes!(key_owner))
         .routes(routes!(websocket::upgrade))
         .split_for_parts();
     let description = axum::body::Bytes::from(description.to_json().expect("a description is plain data"));
@@ -259,6 +260,12 @@ async fn status(caller: Caller) -> Answered {
 #[utoipa::path(get, path = "/v1/risk", responses(Answers))]
 async fn risk(caller: Caller) -> Answered {
     ask(caller, Query::Risk).await
+}
+
+/// The sender that has a public key, with its accounts. Operator only
+#[utoipa::path(get, path = "/v1/keys/{public_key}/sender", params(("public_key" = Hex, Path)), responses(Answers))]
+async fn key_owner(caller: Caller, Params(public_key, _): Params<Hex>) -> Answered {
+    ask(caller, Query::Admin(tidewater_json::AdminQuery::KeyOwner { public_key })).await
 }
 
 /// The newest block's header

@@ -132,8 +132,12 @@ class Link:
 
     async def _serve(self, connection: Connection) -> NoReturn:
         """Logs every sender in again, and then offers the connection until its gateway is unavailable."""
-        for reply in await asyncio.gather(*map(connection.login, self._keys.values())):
-            if not isinstance(reply, wire.LoggedIn):
+        keys = list(self._keys.values())
+        for key, reply in zip(keys, await asyncio.gather(*map(connection.login, keys)), strict=True):
+            if isinstance(reply, wire.LoginFailed) and reply.reason == "this public key is not registered":
+                # It was replaced or retired, which must not keep this client's other senders out.
+                del self._keys[key.public_key]
+            elif not isinstance(reply, wire.LoggedIn):
                 raise LeaveGateway(f"a login got {reply}")
         self._offer(connection)
         while True:

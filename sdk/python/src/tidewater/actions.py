@@ -4,6 +4,8 @@ from decimal import Decimal
 from typing import Literal, TypeAlias
 from uuid import UUID
 
+from msgspec import UNSET, UnsetType
+
 from ._tagged import Plain, Tagged
 
 Side: TypeAlias = Literal["buy", "sell"]
@@ -234,10 +236,39 @@ class Delist(Tagged):
         self.price = None if self.price is None else _plain(self.price)
 
 
+class RetireKey(Tagged):
+    """Ends a minted key for good: it loses its orders and its logins. For its minter and the operator."""
+
+    agent: int
+
+
+class Admin(Tagged):
+    """The operator's dealings with customers. The JSON API's manual says which fields each command takes."""
+
+    command: Literal[
+        "replace_key", "freeze", "enrol", "credit", "reverse", "pay_fees", "restrict", "disconnect"
+    ]
+    sender: int | UnsetType = UNSET
+    holder: int | UnsetType = UNSET
+    account: int | UnsetType = UNSET
+    public_key: str | UnsetType = UNSET
+    weight: int | UnsetType = UNSET
+    deposit: Decimal | UnsetType = UNSET
+    amount: Decimal | UnsetType = UNSET
+    reference: str | UnsetType = UNSET
+    frozen: bool | UnsetType = UNSET
+    to_insurance: bool | UnsetType = UNSET
+    per_second: int | None | UnsetType = UNSET
+
+    def __post_init__(self) -> None:
+        self.deposit = UNSET if self.deposit is UNSET else _plain(self.deposit)
+        self.amount = UNSET if self.amount is UNSET else _plain(self.amount)
+
+
 Action: TypeAlias = (
     Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
-    | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist
+    | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
 )  # fmt: skip
 
 
@@ -248,7 +279,7 @@ def traffic_class(action: Action) -> TrafficClass | None:
             return "cancel"
         case Place() | Replace():
             return "make" if action.order.time_in_force == "post_only" else "take"
-        case Revoke() | CancelAll() | DeadMan():
+        case Revoke() | RetireKey() | CancelAll() | DeadMan():
             return "exit"
         case Grant() | MintAgent() | Withdraw():
             return "take"

@@ -1,3 +1,4 @@
+mod admin;
 mod arrival;
 mod equivalence;
 mod generate;

@@ -137,6 +137,7 @@ impl Exchange {
                 ensure(self.senders[sender.0 as usize].1.0 == sender.0, NotAuthorised)?;
                 return self.register(public_key, sender.0);
             }
+            Action::RetireKey { .. } => unreachable!("`admin.rs` tests it, and nothing generates it"),
             Action::Withdraw { account, amount: Money(amount) } => {
                 ensure(amount > 0, OutOfRange)?;
                 ensure(
@@ -225,6 +226,7 @@ impl Exchange {
                 ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;
                 self.weigh(holder, weight);
             }
+            Operation::Admin(_) => unreachable!("`admin.rs` tests it, and nothing generates it"),
             Operation::Control(_) => return Err(OutOfRange),
             Operation::SetCapacity { per_second } => {
                 ensure(per_second != 0, OutOfRange)?;

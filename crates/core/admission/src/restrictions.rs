@@ -1,0 +1,60 @@
+//! Holders whom the operator holds to a rate of orders, however idle the venue is.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::peer::Throttle;
+use tidewater_types::{Class, HolderId, Micros};
+
+/// How much of its rate a holder can save up.
+const BURST_US: Micros = 100_000;
+const NEVER_RETRY_MS: u32 = 1_000;
+
+struct Limit {
+    per_second: u32,
+    /// When all that any replica admitted would be through at that rate.
+    paid_at_us: f64,
+}
+
+#[derive(Default)]
+pub struct Restrictions(BTreeMap<HolderId, Limit>);
+
+fn is_limited(class: Class) -> bool {
+    matches!(class, Class::Make | Class::Take)
+}
+
+impl Restrictions {
+    pub fn set(&mut self, limits: &[(HolderId, u32)]) {
+        let limit = |&(holder, per_second): &(HolderId, u32)| {
+            let unchanged = self.0.get(&holder).filter(|old| old.per_second == per_second);
+            (holder, Limit { per_second, paid_at_us: unchanged.map_or(0.0, |old| old.paid_at_us) })
+        };
+        self.0 = limits.iter().map(limit).collect();
+    }
+
+    pub fn rate_per_s(&self, holder: HolderId, class: Class) -> Option<u32> {
+        self.0.get(&holder).filter(|_| is_limited(class)).map(|limit| limit.per_second)
+    }
+
+    #[inline]
+    pub fn check(&self, now_us: Micros, holder: HolderId, class: Class) -> Result<(), Throttle> {
+        let Some(limit) = is_limited(class).then(|| self.0.get(&holder)).flatten() else { return Ok(()) };
+        let wait_us = limit.paid_at_us - (now_us + BURST_US) as f64;
+        let retry_after_ms = match limit.per_second {
+            0 => NEVER_RETRY_MS,
+            _ if wait_us > 0.0 => (wait_us / 1e3).ceil() as u32,
+            _ => return Ok(()),
+        };
+        Err(Throttle { rate_per_s: limit.per_second, retry_after_ms, ban_us: 0, rationed: false })
+    }
+
+    /// Counts what was admitted, here or at another replica.
+    #[inline]
+    pub fn charge(&mut self, now_us: Micros, holder: HolderId, class: Class, admitted: u32) {
+        if is_limited(class)
+            && let Some(limit) = self.0.get_mut(&holder)
+        {
+            let takes_us = 1e6 * f64::from(admitted) / f64::from(limit.per_second.max(1));
+            limit.paid_at_us = limit.paid_at_us.max(now_us as f64) + takes_us;
+        }
+    }
+}

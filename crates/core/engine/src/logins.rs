@@ -1,0 +1,99 @@
+//! Which key logs in as which sender, and how keys are replaced and retired.
+//!
+//! A key that has been registered once is never registered again, so one that stops working does so for good.
+
+use tidewater_types::admin::Logout;
+use tidewater_types::block::Removal;
+use tidewater_types::venue::Identity;
+use tidewater_types::{Effect, HolderId, Key, PublicKey, Rejection, SenderId};
+
+use crate::Engine;
+use crate::fences::Scope;
+use crate::limits::OPERATOR_HANDOVER_MS;
+use crate::registry::{Credential, Fact};
+
+impl Engine {
+    /// `None` also for a key that was replaced or retired.
+    pub fn identify(&self, public_key: &PublicKey) -> Option<Identity> {
+        self.key_owner(public_key).filter(|identity| self.is_current(identity.sender, public_key))
+    }
+
+    /// Whether the key was replaced or retired.
+    pub fn is_revoked(&self, public_key: &PublicKey) -> bool {
+        self.key_owner(public_key).is_some_and(|identity| !self.is_current(identity.sender, public_key))
+    }
+
+    /// The logouts since the last call. They stay in memory until taken.
+    pub fn take_logouts(&mut self) -> Vec<Logout> {
+        std::mem::take(&mut self.registry.logouts)
+    }
+
+    fn is_current(&self, sender: SenderId, public_key: &PublicKey) -> bool {
+        self.registry
+            .credential(sender)
+            .is_none_or(|newest| newest.public_key == *public_key && !newest.retired)
+    }
+
+    /// The sender that has this key, or once had it.
+    pub(crate) fn key_owner(&self, public_key: &PublicKey) -> Option<Identity> {
+        self.senders.identify(public_key).or_else(|| self.identity(self.registry.login(*public_key)?))
+    }
+
+    pub(crate) fn identity(&self, sender: SenderId) -> Option<Identity> {
+        let holder =
+            if sender == SenderId::READER { HolderId(sender.0) } else { self.senders.holder(sender)? };
+        Some(Identity { sender, holder })
+    }
+
+    /// The sender's newest key. The reader has none until the operator gives it one.
+    pub(crate) fn public_key(&self, sender: SenderId) -> Option<PublicKey> {
+        self.registry.credential(sender).map(|newest| newest.public_key).or(self.senders.first_key(sender))
+    }
+
+    pub(crate) fn check_unused(&self, public_key: &PublicKey) -> Result<(), Rejection> {
+        if self.key_owner(public_key).is_some() { Err(Rejection::AlreadyExists) } else { Ok(()) }
+    }
+
+    pub(crate) fn replace_key(
+        &mut self,
+        key: Key,
+        sender: SenderId,
+        public_key: PublicKey,
+    ) -> Result<(), Rejection> {
+        self.identity(sender)
+            .filter(|_| !self.registry.is_retired(sender))
+            .ok_or(Rejection::UnknownSender)?;
+        self.check_unused(&public_key)?;
+        if self.registry.credential(sender).is_some_and(|newest| key < newest.next_from) {
+            return Err(Rejection::Superseded);
+        }
+        let next_from =
+            if sender == SenderId::OPERATOR { Key::new(self.now + OPERATOR_HANDOVER_MS, 0) } else { key };
+        self.registry.logouts.extend(self.public_key(sender).map(Logout::Key));
+        self.registry.put(Fact::Login { public_key, sender });
+        self.registry.put(Fact::Credential(sender, Credential { public_key, retired: false, next_from }));
+        Ok(())
+    }
+
+    /// For the key's minter and the operator. The key's grants stay listed, and give it nothing.
+    pub(crate) fn retire_key(&mut self, sender: SenderId, agent: SenderId) -> Result<Effect, Rejection> {
+        let (holder, public_key) =
+            self.senders.holder(agent).zip(self.public_key(agent)).ok_or(Rejection::UnknownSender)?;
+        let is_minted = holder.0 != agent.0;
+        // Nobody could ever reach the money of a key that owns an account.
+        if !is_minted
+            || self.registry.accounts(agent).next().is_some()
+            || (sender.0 != holder.0 && sender != SenderId::OPERATOR)
+        {
+            return Err(Rejection::NotAuthorised);
+        }
+        if !self.registry.is_retired(agent) {
+            let credential = Credential { public_key, retired: true, next_from: Key::default() };
+            self.registry.put(Fact::Credential(agent, credential));
+            self.registry.logouts.push(Logout::Key(public_key));
+            self.grants.invalidate();
+        }
+        let scope = Scope { sender: Some(agent), account: None, market: None };
+        Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::Revoked) as u32 })
+    }
+}
