@@ -168,17 +168,19 @@ impl Ledger {
         self.classes[class as usize].refill.level_per_s * f64::from(weight_of(&self.weights, holder))
     }
 
-    /// The busiest holders of `class`, with what they offer a second.
-    pub fn busiest(&self, now_us: Micros, class: Class) -> impl Iterator<Item = (HolderId, f64)> {
+    pub fn busiest(&self, class: Class) -> impl Iterator<Item = HolderId> {
+        self.classes[class as usize].busiest.holders()
+    }
+
+    /// What the holder offers at all replicas.
+    pub fn offered_per_s(&self, now_us: Micros, id: HolderId, class: Class) -> f64 {
         let ledger = &self.classes[class as usize];
-        ledger.busiest.holders().filter_map(move |id| {
-            let holder = &ledger.holders.get((id.0 / self.shards) as usize)?.holder;
-            let mut counts = holder.slow;
-            if holder.slow_epoch != ledger.slow.epoch {
-                counts.shift(ledger.slow.epoch.wrapping_sub(holder.slow_epoch));
-            }
-            Some((id, f64::from(counts.old) / ledger.slow.age_s(now_us)))
-        })
+        let Some(Slot { holder, .. }) = ledger.holders.get((id.0 / self.shards) as usize) else { return 0.0 };
+        let mut counts = holder.slow;
+        if holder.slow_epoch != ledger.slow.epoch {
+            counts.shift(ledger.slow.epoch.wrapping_sub(holder.slow_epoch));
+        }
+        f64::from(counts.old) / ledger.slow.age_s(now_us)
     }
 
     /// Judges a copy offered here.

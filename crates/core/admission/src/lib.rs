@@ -15,9 +15,11 @@ mod gossip;
 mod lateness;
 mod ledger;
 mod report;
+mod restrictions;
 mod shedder;
 mod strain;
 mod table;
+mod throttled;
 mod window;
 
 use bytes::Bytes;
@@ -29,7 +31,9 @@ use control::{Controller, Limits};
 use gossip::{Demand, Flow, Source, Usage, Used};
 use lateness::Lateness;
 use ledger::Ledger;
+use restrictions::Restrictions;
 pub use shedder::{Offer, Shedder};
+use throttled::Throttled;
 
 /// The least time between two control steps. It grows with the shards, which all hear from each other.
 const STEP_US: Micros = 5_000;
@@ -47,6 +51,7 @@ pub struct Admission {
     /// Whether the same shard on other replicas has yet to hear of the newest limits.
     limits_are_news: bool,
     ledger: Ledger,
+    restrictions: Restrictions,
     controller: Controller,
     backlog_us: Micros,
     lateness: Lateness,
@@ -56,6 +61,7 @@ pub struct Admission {
     sibling_flow: Flow,
     /// What this worker itself has judged since it started.
     judged: Flow,
+    throttled: Throttled,
     siblings: Vec<Source<Demand>>,
     peers: [Source<Limits>; REPLICAS],
     nearest: Vec<ReplicaId>,
@@ -72,12 +78,14 @@ impl Admission {
             reported_us: 0,
             limits_are_news: false,
             ledger: Ledger::new(layout.shards, delay_us, u64::from(replica.0)),
+            restrictions: Restrictions::default(),
             controller: Controller::new(delay_us),
             backlog_us: 0,
             lateness: Lateness::new(layout.pace_us, step_us),
             shard_flow: Flow::default(),
             sibling_flow: Flow::default(),
             judged: Flow::default(),
+            throttled: Throttled::default(),
             siblings: (0..layout.shards).map(|_| Source::new(step_us)).collect(),
             peers: std::array::from_fn(|_| Source::new(step_us)),
             nearest: layout.nearest(replica),
@@ -88,6 +96,11 @@ impl Admission {
     pub fn set_policy(&mut self, policy: &Policy) {
         self.controller.set_policy(policy);
         self.ledger.set_weights(&policy.weights);
+    }
+
+    /// Holds each of these holders to so many messages a second in the classes `make` and `take` together.
+    pub fn set_restrictions(&mut self, limits: &[(HolderId, u32)]) {
+        self.restrictions.set(limits);
     }
 
     /// Says how far execution or replication trails. A lasting backlog lowers the capacity.
@@ -120,8 +133,18 @@ impl Admission {
         class: Class,
     ) -> Result<(), Throttle> {
         self.wake(now_us);
+        if let Err(throttle) = self.restrictions.check(now_us, holder, class) {
+            // It is no demand, since no level would admit it.
+            self.judged.count(class, 1, 0);
+            self.throttled.note(now_us, holder, class, 1);
+            return Err(throttle);
+        }
         let verdict = self.ledger.judge(now_us, holder, sender, class);
         let admitted = u32::from(verdict.is_ok());
+        self.restrictions.charge(now_us, holder, class, admitted);
+        if verdict.is_err() {
+            self.throttled.note(now_us, holder, class, 1);
+        }
         self.shard_flow.count(class, 1, admitted);
         self.judged.count(class, 1, admitted);
         verdict.map_err(|throttle| Throttle {
@@ -136,6 +159,7 @@ impl Admission {
         self.ledger.count_judged(Used { holder, sender, class, offered: copies, admitted: 0, relieved: 0 });
         self.shard_flow.count(class, copies, 0);
         self.judged.count(class, copies, 0);
+        self.throttled.note(now_us, holder, class, copies);
     }
 
     /// What to tell the same shard on the other replicas, if anything. Call it once a pace.
@@ -171,6 +195,7 @@ impl Admission {
         for used in &usage.used {
             let Used { class, offered, admitted, .. } = *used;
             self.ledger.charge(now_us, used);
+            self.restrictions.charge(now_us, used.holder, class, admitted);
             self.shard_flow.count(class, offered, admitted);
         }
     }
@@ -197,7 +222,12 @@ impl Admission {
 
     /// The messages a second that `holder` can have in each class, in the order of [`Class::ALL`].
     pub fn share(&self, holder: HolderId) -> [u32; 4] {
-        Class::ALL.map(|class| self.ledger.share_per_s(holder, class) as u32)
+        Class::ALL.map(|class| self.share_per_s(holder, class) as u32)
+    }
+
+    fn share_per_s(&self, holder: HolderId, class: Class) -> f64 {
+        let limit = self.restrictions.rate_per_s(holder, class).map_or(f64::MAX, f64::from);
+        self.ledger.share_per_s(holder, class).min(limit)
     }
 
     #[inline]

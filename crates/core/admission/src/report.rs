@@ -1,5 +1,7 @@
 //! What admission shows the operator.
 
+use std::cmp::Reverse;
+
 use tidewater_types::machine::{HolderLoad, Status};
 use tidewater_types::{Class, HolderId, Micros};
 
@@ -26,14 +28,22 @@ impl Admission {
             status.add("admission_admitted_per_s", &labels, load.admitted_per_s[index]);
             status.add("admission_level_per_s", &labels, limit.level_per_s);
             status.add("admission_limited", &labels, f64::from(limit.enforced));
-            status.holders.extend(self.ledger.busiest(now_us, class).map(|(holder, offered_per_s)| {
-                HolderLoad {
+        }
+        let mut throttled: Vec<_> = self.throttled.last_second(now_us).collect();
+        throttled.sort_unstable_by_key(|&(.., copies)| Reverse(copies));
+        throttled.truncate(LISTED);
+        let busiest =
+            Class::ALL.map(|class| self.ledger.busiest(class).map(move |holder| (holder, class, 0)));
+        for (holder, class, refused) in throttled.into_iter().chain(busiest.into_iter().flatten()) {
+            if !status.holders.iter().any(|listed| (listed.holder, listed.class) == (holder, class)) {
+                status.holders.push(HolderLoad {
                     holder,
                     class,
-                    offered_per_s,
-                    share_per_s: self.ledger.share_per_s(holder, class),
-                }
-            }));
+                    offered_per_s: self.ledger.offered_per_s(now_us, holder, class).max(refused.into()),
+                    throttled_per_s: refused.into(),
+                    share_per_s: self.share_per_s(holder, class),
+                });
+            }
         }
         status.holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
     }

@@ -148,6 +148,7 @@ impl Executor {
             }
         };
         self.notices.flush(self.runner.anchor.time, sealed, out);
+        crate::logouts::announce(&mut self.runner.engine, self.feed.is_caught_up(), &self.links, out);
         Ok(more)
     }
 
@@ -267,6 +268,7 @@ impl Machine for Executor {
             }
             ToExecutor::StoreSnapshot { base } => self.snapshots.cover(base),
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
+            ToExecutor::Recheck(keys) => crate::logouts::recheck(&self.runner.engine, from, keys, out),
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
             ToExecutor::Query { id, asker, query } => {
                 self.requests.queries.push(now.mono_us, Question { gateway: from, id, asker, query }, out);

@@ -15,6 +15,7 @@ mod executor;
 mod feed;
 mod follower;
 mod history;
+mod logouts;
 mod replica;
 mod runner;
 mod serve;

@@ -39,6 +39,9 @@ pub struct Logins {
     unasked: VecDeque<PublicKey>,
     /// The executor in use at the last turn. Another has not been asked about any key.
     asked: Option<NodeId>,
+    /// How far that executor has been asked whether keys that are logged in still work. The last one may
+    /// have failed before it said so.
+    rechecked: Option<PublicKey>,
     under_way: usize,
     pub logins_total: u64,
     /// Replicas take this gateway's word for traders only.
@@ -67,7 +70,7 @@ pub fn finish(
     session.logins -= 1;
     let reply = match result {
         Ok(identity) => {
-            sessions.log_in(connection, identity);
+            sessions.log_in(connection, public_key, identity);
             Reply::LoggedIn { public_key, identity }
         }
         Err(reason) => Reply::LoginFailed { public_key, reason: reason.to_owned() },
@@ -128,6 +131,11 @@ impl Logins {
         self.under_way -= before - logins.len();
     }
 
+    /// The link to the executor was lost for a moment, with whatever was on its way.
+    pub fn executor_changed(&mut self) {
+        self.asked = None;
+    }
+
     /// Says whether work is left for another turn.
     pub fn poll(
         &mut self,
@@ -140,6 +148,14 @@ impl Logins {
         if mem::replace(&mut self.asked, executor) != executor {
             self.unasked =
                 self.waiting.iter().filter(|(_, it)| !it.is_empty()).map(|(&key, _)| key).collect();
+            self.rechecked = Some(PublicKey([0; 32]));
+        }
+        if let (Some(executor), Some(after)) = (executor, self.rechecked) {
+            let keys: Vec<_> = sessions.keys_after(after).take(KEYS_PER_TURN).collect();
+            self.rechecked = keys.last().copied().filter(|_| keys.len() == KEYS_PER_TURN);
+            if !keys.is_empty() {
+                out.send(executor, ToExecutor::Recheck(keys));
+            }
         }
         let keys: Vec<_> = self.unasked.drain(..self.unasked.len().min(KEYS_PER_TURN)).collect();
         if let Some(executor) = executor.filter(|_| !keys.is_empty()) {

@@ -3,9 +3,10 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
+use tidewater_types::admin::Logout;
 use tidewater_types::client::Reply;
 use tidewater_types::venue::Identity;
-use tidewater_types::{HolderId, Micros, SenderId, base};
+use tidewater_types::{HolderId, Micros, PublicKey, SenderId, base};
 
 use crate::Map;
 use crate::limits::{
@@ -23,6 +24,7 @@ pub struct ConnectionId(pub u64);
 pub struct Session {
     pub challenge: [u8; 32],
     pub senders: Map<SenderId, HolderId>,
+    keys: Vec<PublicKey>,
     /// Copies that wait for a verdict.
     pub pending: u32,
     /// Logins under way.
@@ -52,6 +54,7 @@ pub struct Sessions {
     checks: BTreeSet<(Micros, ConnectionId)>,
     /// The checks of those on which nobody has logged in, and so the oldest first.
     strangers: BTreeSet<(Micros, ConnectionId)>,
+    logged_in: BTreeSet<(PublicKey, ConnectionId)>,
     per_holder: Map<HolderId, u32>,
     pub replies: Vec<(ConnectionId, Reply)>,
     /// Connections that have closed, and may still have subscriptions.
@@ -68,6 +71,7 @@ impl Sessions {
         let session = Session {
             challenge,
             senders: Map::default(),
+            keys: Vec::new(),
             pending: 0,
             logins: 0,
             bad_logins: 0,
@@ -88,7 +92,12 @@ impl Sessions {
         }
     }
 
-    pub fn log_in(&mut self, connection: ConnectionId, Identity { sender, holder }: Identity) {
+    pub fn log_in(
+        &mut self,
+        connection: ConnectionId,
+        key: PublicKey,
+        Identity { sender, holder }: Identity,
+    ) {
         let Some(session) = self.open.get_mut(&connection) else { return };
         if session.holder.is_none() {
             let count = self.per_holder.entry(holder).or_default();
@@ -100,6 +109,33 @@ impl Sessions {
             self.strangers.remove(&(session.check_at_us, connection));
         }
         session.senders.insert(sender, holder);
+        if self.logged_in.insert((key, connection)) {
+            session.keys.push(key);
+        }
+    }
+
+    /// Closes whole connections, and so ends their feeds too. Their other senders log in again.
+    pub fn log_out(&mut self, logout: Logout) {
+        let (mut connections, reason): (Vec<_>, _) = match logout {
+            Logout::Key(key) => {
+                let its = self.logged_in.range((key, ConnectionId(0))..=(key, ConnectionId(u64::MAX)));
+                (its.map(|&(_, id)| id).collect(), "logged out: a key was replaced or retired")
+            }
+            Logout::Holder(holder) => {
+                let its = self.open.iter().filter(|(_, it)| it.senders.values().any(|&of| of == holder));
+                (
+                    its.map(|(&id, _)| id).collect(),
+                    "logged out: the operator closed this holder's connections",
+                )
+            }
+        };
+        connections.sort_unstable();
+        connections.into_iter().for_each(|connection| self.dismiss(connection, reason));
+    }
+
+    /// The keys that are logged in and come after `key`, in order. One may be repeated.
+    pub fn keys_after(&self, key: PublicKey) -> impl Iterator<Item = PublicKey> {
+        self.logged_in.range((key, ConnectionId(u64::MAX))..).map(|&(key, _)| key)
     }
 
     /// Whether a queue of `total` logins, `own` of them this connection's, may take another of its. If
@@ -130,6 +166,7 @@ impl Sessions {
             if let Some(holder) = session.holder {
                 self.per_holder.entry(holder).and_modify(|count| *count -= 1);
             }
+            session.keys.iter().for_each(|&key| _ = self.logged_in.remove(&(key, connection)));
             self.closed.push(connection);
         }
     }

@@ -107,6 +107,9 @@ pub struct HolderLoad {
     pub holder: HolderId,
     pub class: Class,
     pub offered_per_s: f64,
+    /// What this one worker refused.
+    #[serde(default)]
+    pub throttled_per_s: f64,
     pub share_per_s: f64,
 }
 

@@ -81,6 +81,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::Shadow(_)
         | E::Identify(_)
         | E::LookUp(_)
+        | E::Recheck(_)
         | E::Query { .. }
         | E::StreamBlocks(_)
         | E::BlocksTaken(_) => true,

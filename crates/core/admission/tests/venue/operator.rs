@@ -57,3 +57,31 @@ fn a_throttle_the_share_query_and_the_status_agree_on_the_rate() {
     assert_near(cancels("admission_offered_per_s"), 200_000.0);
     assert_near(cancels("admission_admitted_per_s"), 20_000.0);
 }
+
+#[test]
+fn a_restricted_holder_is_held_to_its_rate_at_all_replicas_together_and_can_still_cancel() {
+    let abusers = Load::new(2..4, 3_000.0, [0.0, 1.0, 1.0, 1.0]).route(Route::Everywhere);
+    let mut cluster = Cluster::new(CONTINENTAL, 1_000_000, &[abusers]);
+    let limits = [(HolderId(2), 100), (HolderId(3), 0)];
+    cluster.workers.values_mut().for_each(|worker| worker.set_restrictions(&limits));
+    cluster.run_until(11_000);
+    let per_s = |holder, class| cluster.record.admitted_per_s(holder..holder + 1, class, 1_000..11_000);
+    assert_near(per_s(2, Class::Make) + per_s(2, Class::Take), 100.0);
+    assert_eq!(per_s(3, Class::Make) + per_s(3, Class::Take), 0.0);
+    assert_near(per_s(3, Class::Cancel), 500.0);
+}
+
+#[test]
+fn holders_that_are_throttled_at_a_low_rate_are_listed() {
+    let mut cluster = Cluster::new(CONTINENTAL, 220, &[Load::new(2..14, 360.0, CANCELS)]);
+    cluster.run_until(6_000);
+    let mut listed = Vec::new();
+    for (&id, worker) in &cluster.workers {
+        let mut status = Status::default();
+        worker.report(cluster.clock_us(id), &mut status);
+        listed.extend(status.holders);
+    }
+    for holder in 2..14 {
+        assert!(listed.iter().any(|load| load.holder.0 == holder && load.throttled_per_s > 0.0), "{holder}");
+    }
+}

@@ -62,6 +62,7 @@ impl Gateway {
             // The look-ups follow on the same connection, so no key falls between them and the notices.
             out.send(executor, ToExecutor::Attach(true));
             self.copies.executor_changed();
+            self.logins.executor_changed();
         }
         self.moved(change.left, change.joined);
         let shadow = self.routes.executors.standby();
@@ -132,6 +133,9 @@ impl Machine for Gateway {
                 for key in keys {
                     self.logins.identified(now, time, key, &self.venue, &mut self.sessions);
                 }
+            }
+            ToGateway::LogOut(logouts) => {
+                logouts.into_iter().for_each(|logout| self.sessions.log_out(logout))
             }
             ToGateway::Share { id, rates_per_s } => self.answer(now, id, Answer::Share(rates_per_s)),
             ToGateway::Answer { id, .. } if !self.queries.is_with(id, from) => {}

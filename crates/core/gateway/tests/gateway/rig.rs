@@ -353,6 +353,10 @@ impl Rig {
                 let time = self.blocks.last().map_or(0, |block| block.header.time);
                 self.hear(node, ToGateway::Identified { time, keys });
             }
+            Message::Executor(ToExecutor::Recheck(mut keys)) => {
+                keys.retain(|key| !self.identities.contains_key(key));
+                self.hear(node, ToGateway::LogOut(keys.into_iter().map(admin::Logout::Key).collect()));
+            }
             Message::Executor(ToExecutor::LookUp(keys)) => {
                 let notice = |(sender, key)| Notice { sender, key, fate: self.fate(node, sender, key) };
                 self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));

@@ -291,3 +291,14 @@ fn strangers_give_way_and_only_a_gateway_full_of_senders_refuses() {
     rig.settle();
     assert_eq!(complaint(&mut rig), (refused, busy));
 }
+
+#[test]
+fn a_key_that_was_revoked_while_the_executor_failed_is_logged_out_by_the_next() {
+    let mut rig = Rig::new();
+    rig.connect(OTHER, &[BOB]);
+    rig.identities.remove(&public(BOB));
+    rig.faults.insert(executor(0), Fault::Down);
+    rig.run_ms(100);
+    assert_eq!(complaint(&mut rig), (OTHER, "logged out: a key was replaced or retired".into()));
+    assert_eq!(rig.metric("gateway_connections"), 1.0);
+}

@@ -43,6 +43,8 @@ pub enum ToExecutor {
     /// lanes as well. The first to arrive answers the client, so one slow executor delays no quiet cancel.
     Shadow(bool),
     Identify(Vec<PublicKey>),
+    /// Keys that are logged in. Those that no longer work are named in a [`super::ToGateway::LogOut`].
+    Recheck(Vec<PublicKey>),
     /// Answered with [`super::ToGateway::Fates`].
     LookUp(Vec<(SenderId, Key)>),
     Query {

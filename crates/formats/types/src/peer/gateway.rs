@@ -2,6 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use crate::admin::Logout;
 use crate::block::{Block, BlockHeader};
 use crate::query::{Answer, QueryError};
 use crate::venue::Identity;
@@ -47,6 +48,8 @@ pub enum ToGateway {
         next: Height,
         reason: QueryError,
     },
+    /// From an executor or a follower, to each gateway with a link, as it runs what causes them.
+    LogOut(Vec<Logout>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
