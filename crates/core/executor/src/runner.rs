@@ -4,13 +4,14 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use tidewater_engine::Engine;
-use tidewater_types::GatewayId;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Notice, Replay, Step};
+use tidewater_types::{GatewayId, codec};
 
 /// Batches run together up to this size, since the engine overlaps the cache misses of those that do.
 const GROUP_BYTES: usize = 24 << 10;
@@ -25,12 +26,14 @@ pub struct Job {
     pub anchor: Arc<Anchor>,
     /// The header that the seal must make, if another node has made it before.
     pub expected: Option<BlockHeader>,
+    /// The part of the DAG that ordered the whole block, if the job is one.
+    pub dag: Option<Bytes>,
 }
 
 impl From<Arc<Replay>> for Job {
     fn from(replay: Arc<Replay>) -> Self {
-        let Replay { steps, anchor, header, .. } = Arc::unwrap_or_clone(replay);
-        Self { steps: steps.into(), quiet: 0, urgent: false, anchor, expected: Some(header) }
+        let Replay { steps, anchor, header, dag } = Arc::unwrap_or_clone(replay);
+        Self { steps: steps.into(), quiet: 0, urgent: false, anchor, expected: Some(header), dag: Some(dag) }
     }
 }
 
@@ -50,12 +53,14 @@ pub struct Runner {
     job: Option<Job>,
     /// The steps since the last seal.
     done: Vec<Step>,
+    /// The histories of the anchors since then.
+    histories: Vec<Bytes>,
     entries: Vec<Routed>,
 }
 
 impl Runner {
     pub fn new(engine: Engine, anchor: Arc<Anchor>) -> Self {
-        Self { engine, anchor, job: None, done: Vec::new(), entries: Vec::new() }
+        Self { engine, anchor, job: None, done: Vec::new(), histories: Vec::new(), entries: Vec::new() }
     }
 
     pub fn header(&self) -> BlockHeader {
@@ -78,6 +83,7 @@ impl Runner {
                 return Progress::SealDue;
             }
             self.anchor = job.anchor.clone();
+            self.histories.push(job.anchor.proof.history.clone());
             self.job = None;
             return Progress::Ran { entries: 0, urgent: false };
         }
@@ -109,7 +115,7 @@ impl Runner {
 
     /// Ends the job that said [`Progress::SealDue`].
     pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
-        let Job { anchor, expected, .. } = self.job.take().expect("a seal is due");
+        let Job { anchor, expected, dag, .. } = self.job.take().expect("a seal is due");
         self.engine.enter_epoch_of(anchor.height);
         let block = self.engine.seal(anchor.seal, notify);
         let header = block.header;
@@ -130,6 +136,9 @@ impl Runner {
             )));
         }
         self.anchor = anchor.clone();
-        Ok((block, Replay { steps: mem::take(&mut self.done), anchor, header, dag: Default::default() }))
+        self.histories.push(anchor.proof.history.clone());
+        let histories = mem::take(&mut self.histories);
+        let dag = dag.unwrap_or_else(|| codec::encode(&histories).into());
+        Ok((block, Replay { steps: mem::take(&mut self.done), anchor, header, dag }))
     }
 }

@@ -44,21 +44,22 @@ impl CatchUp {
 
     /// Asks the leader for what is missing or, with the leader out of reach, whoever is furthest ahead.
     pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
-        let patience_us = 4 * view.timing.silence_us;
+        let patience_us = 4 * view.timers.silence_us;
         if self.asked.is_some_and(|(_, asked_us)| now_us < asked_us + patience_us) {
             return;
         }
         let (term, after) = (view.chain.term(), view.chain.matched());
-        let peers = view.peers.heard(now_us).filter(|(_, vertex)| vertex.term == term);
-        let source = match peers.clone().find(|(replica, _)| *replica == term.leader) {
-            Some((leader, vertex)) => {
-                let leading = vertex.vote.term == term && vertex.incarnation == term.incarnation;
-                (self.gap || vertex.committed > after || (leading && vertex.vote.index > after))
-                    .then_some(leader)
+        let peers = view.peers.heard(now_us).filter(|it| it.term == term);
+        let source = match peers.clone().find(|it| it.author == term.leader) {
+            Some(leader) => {
+                let leading = leader.vote.term == term && leader.incarnation == term.incarnation;
+                (self.gap || leader.gossip.committed > after || (leading && leader.vote.index > after))
+                    .then_some(term.leader)
             }
             None => peers
-                .max_by_key(|(_, vertex)| vertex.committed)
-                .and_then(|(replica, vertex)| (vertex.committed > after).then_some(replica)),
+                .filter(|it| it.gossip.committed > after)
+                .max_by_key(|it| it.gossip.committed)
+                .map(|it| it.author),
         };
         let Some(source) = source else { return };
         // On a slow link the answer is still on its way, and each copy would queue behind it.
@@ -102,10 +103,17 @@ impl CatchUp {
 /// Answers a request. Only the leader's uncommitted anchors may be voted for, so others send none.
 pub fn answer(chain: &Chain, leading: bool, trading: bool, after: u64) -> ToPrimary {
     let committed = chain.committed().id.index;
-    let bytes = if trading { ANSWER_BYTES } else { STOPPED_ANSWER_BYTES };
-    let most = bytes / borsh::object_length(chain.base()).expect("an anchor fits in memory") + 2;
-    let anchors = chain.from(after.max(chain.base().id.index)).take(most);
-    let anchors = anchors.take_while(|anchor| leading || anchor.id.index <= committed).cloned().collect();
+    let mut bytes = if trading { ANSWER_BYTES } else { STOPPED_ANSWER_BYTES };
+    let mut anchors = Vec::new();
+    let offered =
+        chain.from(after.max(chain.base().id.index)).take_while(|it| leading || it.id.index <= committed);
+    for anchor in offered {
+        anchors.push(anchor.clone());
+        bytes = bytes.saturating_sub(borsh::object_length(anchor).expect("an anchor fits in memory"));
+        if bytes == 0 && anchors.len() > 1 {
+            break;
+        }
+    }
     ToPrimary::Anchors { term: chain.term(), base: chain.base().id.index, committed, anchors }
 }
 

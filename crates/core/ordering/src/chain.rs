@@ -13,23 +13,17 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_store::{Condition, Log, Position};
 use tidewater_types::batch::{Batch, LaneId};
-use tidewater_types::dag::{Anchor, AnchorId, Start, Term};
+use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 
+/// What a primary's log holds.
 #[derive(BorshSerialize, BorshDeserialize)]
-enum Record {
+pub enum Record {
     /// An anchor replaces any at or after its index. One that follows no earlier record starts the chain anew.
     V1 { term: Term, committed: u64, anchor: Option<Arc<Anchor>>, on_trust: Vec<LaneId> },
-    /// The next vote rests on these, which the workers had not synced.
+    /// Only an upgrade writes this: batches that the release kept here, which go back to the workers.
     BatchesV1(Vec<Batch>),
-}
-
-/// What a vote rests on, besides the workers' receipts.
-pub struct Grounds {
-    /// The lanes whose new batches this replica lacks, and four others hold.
-    pub on_trust: Vec<LaneId>,
-    pub unsynced: Vec<Batch>,
 }
 
 struct Accepted {
@@ -49,14 +43,14 @@ pub struct Chain {
     /// Up to here the chain is known to match the current leader's.
     matched: u64,
     committed: u64,
-    unsynced: VecDeque<(Position, Term, AnchorId, u64)>,
-    synced: (Term, AnchorId),
+    unsynced: VecDeque<(Position, Term, (AnchorId, Link), u64)>,
+    synced: (Term, (AnchorId, Link)),
     synced_committed: u64,
 }
 
 impl Chain {
-    /// Returns the chain on `disk`, and whether the disk looks whole. `recall` gets the batches that were
-    /// logged with votes.
+    /// Returns the chain on `disk`, and whether the disk looks whole. `recall` gets any batches that an
+    /// upgrade left.
     pub fn open(disk: Box<dyn Disk>, shards: u8, mut recall: impl FnMut(Batch)) -> io::Result<(Self, bool)> {
         let genesis = || {
             let anchor = Arc::new(Anchor::genesis(shards));
@@ -82,7 +76,7 @@ impl Chain {
         if !rooted {
             (accepted, committed) = (genesis(), 0);
         }
-        let synced = (term, accepted[accepted.len() - 1].anchor.id);
+        let synced = (term, name(&accepted[accepted.len() - 1].anchor));
         let (offered, unsynced) = Default::default();
         let chain = Self {
             log,
@@ -105,7 +99,12 @@ impl Chain {
 
     /// The term and the vote that are on the disk, and so may be told to others.
     pub fn synced(&self) -> (Term, AnchorId) {
-        self.synced
+        (self.synced.0, self.synced.1.0)
+    }
+
+    /// The vertex of that vote's anchor.
+    pub fn voted_vertex(&self) -> Link {
+        self.synced.1.1
     }
 
     pub fn synced_committed(&self) -> u64 {
@@ -192,15 +191,12 @@ impl Chain {
         self.write(Some(base), Vec::new());
     }
 
-    /// Votes for the offered anchors, in order, while `vote(before, anchor)` finds grounds.
-    pub fn accept_while(&mut self, mut vote: impl FnMut(&Anchor, &Anchor) -> Option<Grounds>) {
+    /// Votes for the offered anchors, in order, while `vote(before, anchor)` gives the lanes to take on trust.
+    pub fn accept_while(&mut self, mut vote: impl FnMut(&Anchor, &Anchor) -> Option<Vec<LaneId>>) {
         while let Some(next) = self.offered.front()
-            && let Some(Grounds { on_trust, unsynced }) =
+            && let Some(on_trust) =
                 vote(self.get(next.id.index - 1).expect("an offered anchor has its parent"), next)
         {
-            if !unsynced.is_empty() {
-                self.log.append(&Record::BatchesV1(unsynced));
-            }
             let anchor = self.offered.pop_front();
             self.write(anchor, on_trust);
         }
@@ -262,8 +258,12 @@ impl Chain {
         if let Record::V1 { anchor: Some(anchor), on_trust, .. } = record {
             splice(&mut self.accepted, Accepted { anchor, position, on_trust });
         }
-        self.unsynced.push_back((position, self.term, self.accepted().id, self.committed));
+        self.unsynced.push_back((position, self.term, name(self.accepted()), self.committed));
     }
+}
+
+fn name(anchor: &Anchor) -> (AnchorId, Link) {
+    (anchor.id, anchor.proof.vertex)
 }
 
 fn splice(chain: &mut VecDeque<Accepted>, next: Accepted) {

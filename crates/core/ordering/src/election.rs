@@ -1,27 +1,41 @@
-//! When to stand for leader, and when to hand over. [`crate::quorum::elects`] decides who has won.
+//! Whom to promise the next term to, and when to hand over. [`crate::quorum::elects`] decides who has won.
+//!
+//! A takeover has two steps, and nobody asks for either. Replicas state their suspicions. One that sees enough
+//! of them to elect a successor promises that successor's term, at once and for good.
 
-use tidewater_types::dag::{Standing, Start, Term, Vertex};
+use tidewater_types::dag::{AnchorId, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
-use crate::peers::ballot;
-use crate::quorum::{Candidate, elects};
+use crate::peers::Heard;
+use crate::quorum::{Ballot, Candidate, elects};
+use crate::suspicion::Suspicion;
 use crate::view::View;
 
-/// A leader that failed lets others stand first for this many silences.
-const DISGRACE: u64 = 20;
+/// A leader that failed lets others go first for this many silences.
+const BACK_OFF: u64 = 20;
 /// What a stuck worker, or a failed term, adds to a replica's cost.
 const HANDICAP_US: Micros = 10_000_000;
+/// What stalls add, if they are long enough to cost a leader its term.
+const LIMP_US: Micros = 200_000;
 /// A leader hands over once another has been better placed for this long.
 const OUTCLASSED_US: Micros = 400_000;
 
+/// A replica that would win the next term. The least goes first.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Successor {
+    is_cold: bool,
+    is_handicapped: bool,
+    rank: usize,
+    term: Term,
+}
+
 #[derive(Default)]
 pub struct Election {
-    /// When an anchor last committed or a term began.
-    progress_us: Micros,
-    leaderless_since_us: Option<Micros>,
-    /// Since when enough replicas would have elected this one.
+    suspicion: Suspicion,
+    suspecting_since_us: Option<Micros>,
+    /// Since when this replica has known whom to promise.
     viable_since_us: Option<Micros>,
-    disgraced_until_us: Micros,
+    backing_off_until_us: Micros,
     outclassed_since_us: Option<Micros>,
     /// A committed anchor whose batches this replica's workers may still lack, and since when.
     awaited: (u64, Micros),
@@ -32,7 +46,6 @@ pub struct Election {
     promised: ([Option<(Incarnation, Standing)>; REPLICAS], Micros),
     /// This replica has led the current term, and may not do so twice.
     won: bool,
-    resigned: bool,
 }
 
 impl Election {
@@ -41,16 +54,18 @@ impl Election {
     }
 
     pub fn note_term(&mut self, now_us: Micros) {
-        (self.progress_us, self.outclassed_since_us, self.viable_since_us) = (now_us, None, None);
-        (self.won, self.resigned, self.promised) = Default::default();
+        self.suspicion.note_term(now_us);
+        (self.outclassed_since_us, self.viable_since_us, self.won, self.promised) = Default::default();
     }
 
     pub fn note_win(&mut self, now_us: Micros) {
-        (self.progress_us, self.won, self.resigned) = (now_us, true, false);
+        self.suspicion.note_win(now_us);
+        self.won = true;
     }
 
-    pub fn note_commit(&mut self, now_us: Micros) {
-        (self.progress_us, self.leaderless_since_us, self.forced) = (now_us, None, false);
+    pub fn note_commit(&mut self) {
+        self.suspicion.note_commit();
+        (self.suspecting_since_us, self.forced, self.settle_for_six) = (None, false, false);
     }
 
     pub fn note_holdings(&mut self, now_us: Micros, view: &View) {
@@ -61,123 +76,126 @@ impl Election {
 
     /// This replica's workers have fallen so far behind that it skipped batches.
     pub fn note_skip(&mut self, now_us: Micros, view: &View) {
-        self.disgraced_until_us = self.disgraced_until_us.max(now_us + view.timing.silence_us);
+        self.backing_off_until_us = self.backing_off_until_us.max(now_us + view.timers.silence_us);
     }
 
-    /// This replica has stepped down for lack of progress.
-    pub fn disgrace(&mut self, now_us: Micros, view: &View) {
-        self.resigned = true;
-        self.disgraced_until_us = now_us + DISGRACE * view.timing.silence_us;
+    pub fn suspects(&self, now_us: Micros, view: &View) -> bool {
+        self.suspicion.suspects(now_us, view)
     }
 
-    /// Whether the current term's leader is gone, has given up, gets nothing committed, or has named
-    /// batches that cannot be had.
-    pub fn is_leaderless(&self, now_us: Micros, view: &View) -> bool {
-        let term = view.chain.term();
-        let gone = if term.leader == view.me {
-            term.incarnation != view.incarnation || self.resigned
-        } else {
-            !view.peers.is_linked(term.leader)
-                || view.peers.vertex(term.leader).is_some_and(|vertex| {
-                    vertex.term >= term && (vertex.incarnation != term.incarnation || vertex.leaderless)
-                })
-        };
-        // A first commit takes the promises' round trip as well as its own.
-        let settling = view.chain.committed().id.term != term;
-        let allowed_us = view.timing.silence_us * if settling { 2 } else { 1 };
-        // What a worker says just after a commit or a promise may be from before it.
-        let starved = view.holdings.is_starved() && now_us > self.progress_us + view.timing.report_us;
-        term.number == 0 || gone || starved || now_us > self.progress_us + allowed_us
+    /// When silence alone would start a suspicion.
+    pub fn wake_us(&self, now_us: Micros, view: &View) -> Micros {
+        Some(self.suspicion.silent_us(view)).filter(|&at_us| at_us > now_us).unwrap_or(Micros::MAX)
+    }
+
+    /// Gives up a term of this replica's own that is going nowhere. Returns whether it has just done so.
+    pub fn resign(&mut self, now_us: Micros, view: &View) -> bool {
+        let resigns = is_own_term(view) && !self.suspicion.resigned && self.suspects(now_us, view);
+        if resigns {
+            self.suspicion.resigned = true;
+            self.backing_off_until_us = now_us + BACK_OFF * view.timers.silence_us;
+        }
+        resigns
     }
 
     /// What it would cost the venue for this replica to lead.
     pub fn cost_us(&self, now_us: Micros, view: &View) -> u32 {
-        let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
+        let timers = &view.timers;
+        let since_us = now_us.saturating_sub(timers.absence_us);
         let stuck = usize::from(view.layout.shards) - view.holdings.heard_since(since_us).count();
-        // A worker that hears no peers still reports, but cannot tell a leader when to seal.
-        let deaf = now_us > self.awaited.1 + view.timing.worker_silence_us + view.timing.round_trip_us;
-        let alone = self.is_alone(now_us, view);
-        let handicaps =
-            stuck as u64 + u64::from(deaf) + u64::from(alone) + u64::from(now_us < self.disgraced_until_us);
-        u32::try_from(view.peers.cost_us(now_us, &view.layout) + handicaps * HANDICAP_US).unwrap_or(u32::MAX)
+        // A worker that hears no peers still reports, but its leader could overlap none of its lanes.
+        let deaf = now_us > self.awaited.1 + timers.absence_us + timers.round_trip_us;
+        let handicaps = stuck as u64
+            + u64::from(deaf)
+            + u64::from(self.is_alone(now_us, view))
+            + u64::from(now_us < self.backing_off_until_us);
+        let limp_us = if view.stalls.recent_us(now_us) > timers.most_suspicion_us { LIMP_US } else { 0 };
+        let cost_us = view.peers.cost_us(now_us, &view.layout) + limp_us + handicaps * HANDICAP_US;
+        u32::try_from(cost_us).unwrap_or(u32::MAX)
     }
 
     /// Votes that the others have not joined may be for batches that they cannot get. A leader with
     /// those in its chain would get nothing committed either.
     fn is_alone(&self, now_us: Micros, view: &View) -> bool {
         view.chain.accepted().id.index > view.chain.committed().id.index
-            && now_us > self.progress_us + view.timing.report_us
-            && self.is_leaderless(now_us, view)
+            && self.suspicion.is_reported(now_us, view)
+            && self.suspects(now_us, view)
     }
 
-    /// The term to stand in, if this replica should stand now. It stands only when it expects to win,
-    /// so a replica that is cut off never unseats a working leader.
-    pub fn stand(&mut self, now_us: Micros, view: &View) -> Option<Term> {
+    /// The term to promise now, if there is one. It is always one that should be won, so a replica that is cut
+    /// off never unseats a working leader.
+    pub fn next_term(&mut self, now_us: Micros, view: &View) -> Option<Term> {
         let term = view.chain.term();
-        let next = Term { number: term.number + 1, leader: view.me, incarnation: view.incarnation };
-        let invited = view.peers.vertex(term.leader).is_some_and(|leader| {
-            leader.term == term && leader.successor == Some(view.me) && view.ballot().vote >= leader.vote
+        let invited = view.peers.newest(term.leader).is_some_and(|leader| {
+            leader.term == term
+                && leader.gossip.successor == Some(view.me)
+                && view.ballot().vote >= leader.vote
         });
         if invited {
-            self.settle_for_six = false;
-            return Some(next);
+            return Some(Term { number: term.number + 1, leader: view.me, incarnation: view.incarnation });
         }
-        let may_stand = self.is_leaderless(now_us, view) && view.history.may_lead(&view.chain);
-        let place = may_stand.then(|| self.place(now_us, view)).flatten();
-        let Some(place) = place else {
+        let successors = self.successors(now_us, view);
+        // Only its candidate knows whether a cold start may go ahead, so there each stands for itself, in turn.
+        let choice = (0..).zip(successors).find(|(_, it)| !it.is_cold || it.term.leader == view.me);
+        let Some((place, successor)) = choice else {
             self.viable_since_us = None;
             return None;
         };
-        let turn_us = place * (view.timing.round_trip_us + 2 * view.timing.heartbeat_us);
-        (now_us >= *self.viable_since_us.get_or_insert(now_us) + turn_us).then_some(next)
+        // One with a handicap may have the longest chain, and be able to win before its rivals are.
+        let turn_us = view.timers.round_trip_us + 2 * view.timers.heartbeat_us;
+        let wait_us = place.max(u64::from(successor.is_handicapped)) * turn_us;
+        (now_us >= *self.viable_since_us.get_or_insert(now_us) + wait_us).then_some(successor.term)
     }
 
-    /// How many replicas should stand before this one, or `None` if it could not win.
-    fn place(&mut self, now_us: Micros, view: &View) -> Option<u64> {
-        let willing = view.peers.heard(now_us).filter(|(_, vertex)| {
-            vertex.leaderless && vertex.edges[view.me.index()].incarnation == view.incarnation
-        });
-        let mut supporters = [None; REPLICAS];
-        supporters[view.me.index()] = Some(view.ballot());
-        for (replica, vertex) in willing.clone() {
-            if hears(vertex, view) {
-                supporters[replica.index()] = Some(ballot(vertex));
-            }
+    /// Those whom the current suspicions would elect, best first.
+    fn successors(&mut self, now_us: Micros, view: &View) -> Vec<Successor> {
+        let term = view.chain.term();
+        let others = view.peers.recent(now_us).filter(|it| it.gossip.suspects && it.term == term);
+        let own = self.suspects(now_us, view).then(|| view.ballot());
+        if own.is_some() {
+            let since_us = *self.suspecting_since_us.get_or_insert(now_us);
+            self.settle_for_six = now_us >= since_us + view.timers.seventh_us;
         }
-        let since_us = *self.leaderless_since_us.get_or_insert(now_us);
-        self.settle_for_six = now_us >= since_us + view.timing.seventh_us;
-        let members = &view.chain.accepted().members;
-        let wins =
-            |standing, vote| match elects(&supporters, members, Candidate { vote, ..self.candidate(view) }) {
-                Some(Start::Warm) => standing == Standing::Active,
-                start => start.is_some(),
-            };
-        let rank = (self.cost_us(now_us, view), view.me);
-        let rivals = willing
-            .filter(|(replica, vertex)| (vertex.cost, *replica) < rank && wins(vertex.standing, vertex.vote));
-        // One that has failed may have the longest chain, and be able to win before its rivals are.
-        // So may one that is alone. With the leader still there, the batches are what is wrong.
-        let leader = view.chain.term().leader;
-        let present = leader == view.me || view.peers.heard(now_us).any(|(replica, _)| replica == leader);
-        let least = u64::from(now_us < self.disgraced_until_us || present && self.is_alone(now_us, view));
-        wins(view.standing, view.ballot().vote).then(|| least.max(rivals.count() as u64))
+        if others.clone().count() + usize::from(own.is_some()) < QUORUM {
+            return Vec::new();
+        }
+        let may_lead = view.history.may_lead(&view.chain);
+        let own_offer = own.filter(|_| may_lead).map(|own| (view.me, own, self.cost_us(now_us, view)));
+        let offers = others.clone().map(|it| (it.author, it.ballot(), it.gossip.cost)).chain(own_offer);
+        let order = view.chain.committed().successors;
+        let successor = |(leader, ballot, cost_us): (ReplicaId, Ballot, u32)| {
+            let mut supporters = [None; REPLICAS];
+            supporters[view.me.index()] = own;
+            for other in others.clone().filter(|it| hears(it, leader, ballot.incarnation, view)) {
+                supporters[other.author.index()] = Some(other.ballot());
+            }
+            let start =
+                elects(&supporters, &view.chain.accepted().members, self.candidate(ballot.vote, view))?;
+            (start != Start::Warm || ballot.standing == Standing::Active).then(|| Successor {
+                is_cold: start != Start::Warm,
+                is_handicapped: Micros::from(cost_us) >= HANDICAP_US,
+                rank: order.iter().position(|&it| it == leader).unwrap_or(REPLICAS),
+                term: Term { number: term.number + 1, leader, incarnation: ballot.incarnation },
+            })
+        };
+        let mut successors: Vec<Successor> = offers.filter_map(successor).collect();
+        successors.sort_unstable();
+        successors
     }
 
     /// Whether the promises so far have elected this replica in its own term.
     pub fn count(&mut self, now_us: Micros, view: &View) -> Option<Start> {
-        let term = view.chain.term();
-        let standing = term.leader == view.me && term.incarnation == view.incarnation;
-        if !standing || view.ballot().term != term || view.ballot().vote != view.chain.tip().id || self.won {
+        let (term, own) = (view.chain.term(), view.ballot());
+        if !is_own_term(view) || own.term != term || own.vote != view.chain.tip().id || self.won {
             return None;
         }
         // Votes can pass this one's while it stands. The others need not wait to find out that it has lost.
         let behind = view
             .peers
             .heard(now_us)
-            .filter(|(_, vertex)| vertex.vote <= view.ballot().vote && hears(vertex, view));
-        self.resigned |= behind.count() + 1 < QUORUM;
-        let promises =
-            view.peers.ballots(view.ballot()).map(|ballot| ballot.filter(|ballot| ballot.term == term));
+            .filter(|it| it.vote <= own.vote && hears(it, view.me, view.incarnation, view));
+        self.suspicion.resigned |= behind.count() + 1 < QUORUM;
+        let promises = view.peers.ballots(own).map(|ballot| ballot.filter(|ballot| ballot.term == term));
         let standings = promises.map(|ballot| ballot.map(|ballot| (ballot.incarnation, ballot.standing)));
         if standings != self.promised.0 {
             self.promised = (standings, now_us);
@@ -186,26 +204,22 @@ impl Election {
         let mut others = ReplicaId::all().filter(|&it| it != view.me && promises[it.index()].is_some());
         let settle_for_six = self.settle_for_six
             && others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
-        elects(
-            &promises,
-            &view.chain.accepted().members,
-            Candidate { settle_for_six, ..self.candidate(view) },
-        )
+        let candidate = Candidate { settle_for_six, ..self.candidate(own.vote, view) };
+        elects(&promises, &view.chain.accepted().members, candidate)
+            .filter(|_| view.history.may_lead(&view.chain))
     }
 
     /// For a leader: the replica that should take over, if one has been better placed for a while.
-    pub fn successor(&mut self, now_us: Micros, view: &View) -> Option<ReplicaId> {
+    pub fn better_placed(&mut self, now_us: Micros, view: &View) -> Option<ReplicaId> {
         let own_us = u64::from(self.cost_us(now_us, view));
-        let margin_us = 8_000 + view.timing.round_trip_us / 4;
+        let margin_us = 8_000 + view.timers.round_trip_us / 4;
         let committed = view.chain.committed().id;
         let best = view
             .peers
-            .heard(now_us)
-            .filter(|(_, vertex)| vertex.standing == Standing::Active && vertex.vote.term == committed.term)
-            .filter(|(_, vertex)| {
-                vertex.vote.index + view.timing.silence_us / view.timing.pace_us >= committed.index
-            })
-            .map(|(replica, vertex)| (u64::from(vertex.cost), replica))
+            .recent(now_us)
+            .filter(|it| it.standing == Standing::Active && it.vote.term == committed.term)
+            .filter(|it| it.vote.index + view.timers.silence_us / view.timers.pace_us >= committed.index)
+            .map(|it| (u64::from(it.gossip.cost), it.author))
             .min()
             .filter(|&(cost_us, _)| cost_us + margin_us < own_us && committed.term == view.chain.term());
         let Some((cost_us, replica)) = best else {
@@ -217,9 +231,9 @@ impl Election {
             .then_some(replica)
     }
 
-    fn candidate(&self, view: &View) -> Candidate {
+    fn candidate(&self, vote: AnchorId, view: &View) -> Candidate {
         Candidate {
-            vote: view.ballot().vote,
+            vote,
             unborn: view.chain.is_unborn(),
             settle_for_six: self.settle_for_six,
             forced: self.forced,
@@ -227,9 +241,16 @@ impl Election {
     }
 }
 
-/// A replica that has not heard this one for a long while will not hear it stand.
-fn hears(vertex: &Vertex, view: &View) -> bool {
-    u64::from(vertex.edges[view.me.index()].held_us) < view.timing.silence_us
+fn is_own_term(view: &View) -> bool {
+    let term = view.chain.term();
+    term.leader == view.me && term.incarnation == view.incarnation
+}
+
+/// A replica that has not heard a candidate for a long while would not hear it lead.
+fn hears(replica: &Heard, candidate: ReplicaId, incarnation: Incarnation, view: &View) -> bool {
+    let echo = replica.gossip.echoes[candidate.index()];
+    replica.author == candidate
+        || echo.incarnation == incarnation && Micros::from(echo.held_us) < view.timers.absence_us
 }
 
 #[cfg(test)]

@@ -19,6 +19,7 @@ pub struct Feed {
     told_base: u64,
     executed: u64,
     snapshot: u64,
+    disk_low: bool,
     /// When each run of anchors that the executor has yet to finish was committed.
     unexecuted: VecDeque<(u64, Micros)>,
 }
@@ -32,9 +33,13 @@ impl Feed {
         self.sent = None;
     }
 
-    pub fn record(&mut self, index: u64, snapshot: u64) {
-        (self.executed, self.snapshot) = (index, snapshot);
+    pub fn record(&mut self, index: u64, snapshot: u64, disk_low: bool) {
+        (self.executed, self.snapshot, self.disk_low) = (index, snapshot, disk_low);
         while self.unexecuted.pop_front_if(|(last, _)| *last <= index).is_some() {}
+    }
+
+    pub fn is_disk_low(&self) -> bool {
+        self.disk_low
     }
 
     pub fn executed(&self) -> u64 {

@@ -1,17 +1,17 @@
 //! What this replica holds of each lane, and what its workers need to hear in return.
 
 use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
 
-use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
+use tidewater_dag::{quorum_reaches, receipt};
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut, Term};
 use tidewater_types::peer::{LaneProgress, Receipt};
+use tidewater_types::planted::Bug;
+use tidewater_types::vertex::Watermark;
 use tidewater_types::{Incarnation, Micros, ReplicaId, Shard};
 
-use crate::chain::{Chain, Grounds};
-use crate::custody::Custody;
+use crate::chain::Chain;
 use crate::peers::Peers;
-use crate::quorum::quorum_reaches;
 
 const REMEMBERED_RUNS: usize = 16;
 
@@ -22,12 +22,12 @@ struct Worker {
     opened: bool,
     starved: bool,
     heard_us: Micros,
+    watermark: Watermark,
     receipts: BTreeMap<LaneId, Receipt>,
 }
 
 pub struct Holdings {
     workers: Vec<Worker>,
-    custody: Custody,
     /// The last run of each worker to be heard from, and the runs that it has displaced.
     runs: Vec<Vec<Incarnation>>,
     /// Lanes that have ended since the base: the last anchor that names each, and its tip there.
@@ -39,10 +39,9 @@ pub struct Holdings {
 }
 
 impl Holdings {
-    pub fn new(shards: u8, custody: Custody) -> Self {
+    pub fn new(shards: u8) -> Self {
         Self {
             workers: (0..shards).map(|_| Worker::default()).collect(),
-            custody,
             runs: vec![Vec::new(); usize::from(shards)],
             ended: Vec::new(),
             searched: 0,
@@ -53,10 +52,8 @@ impl Holdings {
     /// A worker whose link has changed may come back with another disk, so its receipts are void.
     pub fn forget(&mut self, shard: Shard) {
         self.workers[usize::from(shard.0)] = Worker::default();
-        self.custody.doubt(shard);
     }
 
-    /// Returns the batches that the worker must be given back.
     pub fn record(
         &mut self,
         now_us: Micros,
@@ -64,7 +61,7 @@ impl Holdings {
         incarnation: Incarnation,
         opened: bool,
         receipts: &[Receipt],
-    ) -> Vec<Batch> {
+    ) {
         let runs = &mut self.runs[usize::from(shard.0)];
         if !runs.contains(&incarnation) {
             runs.drain(..runs.len().saturating_sub(REMEMBERED_RUNS));
@@ -78,16 +75,15 @@ impl Holdings {
                 _ => _ = worker.receipts.insert(receipt.lane, *receipt),
             }
         }
-        self.custody.settle(shard, |lane| worker.receipts.get(&lane).map_or(0, |receipt| receipt.tip.seq))
     }
 
-    /// Keeps a batch that its worker has yet to sync, unless the worker's disk is far behind. Returns
-    /// what its receipt will be.
-    pub fn note_arrival(&mut self, batch: Batch) -> Option<Receipt> {
-        let Batch { lane, tip, mark, .. } = batch;
-        let (receipt, synced) =
-            (Receipt { lane, tip, mark, bytes: batch.body.len() as u32 }, self.tip(lane).seq);
-        self.custody.take(batch, synced).then_some(receipt)
+    /// Returns whether its mark has moved.
+    pub fn note_watermark(&mut self, shard: Shard, watermark: Watermark) -> bool {
+        std::mem::replace(&mut self.workers[usize::from(shard.0)].watermark, watermark).mark != watermark.mark
+    }
+
+    pub fn watermarks(&self) -> Vec<Watermark> {
+        self.workers.iter().map(|worker| worker.watermark).collect()
     }
 
     pub fn note_starved(&mut self, shard: Shard, starved: bool) {
@@ -111,7 +107,7 @@ impl Holdings {
 
     /// The running workers, for the leader to open lanes for. One that has been replaced and is still
     /// alive shows as down, since its lanes must never open twice. So does one that has been silent
-    /// since `since_us`, so that a new leader does not wait for its marks all over again.
+    /// since `since_us`, so that no seal waits for it.
     pub fn incarnations(&self, replica: ReplicaId, cut: &Cut, since_us: Micros) -> Vec<Incarnation> {
         let current = |(shard, (worker, runs)): (u8, (&Worker, &Vec<Incarnation>))| {
             let lane = LaneId {
@@ -150,29 +146,23 @@ impl Holdings {
         receipts
     }
 
-    /// The furthest tip of `lane` that four replicas have given receipts for.
-    pub fn certified(&self, peers: &Peers, lane: LaneId, cut: &Cut) -> Tip {
-        let others = ReplicaId::all().filter_map(|replica| peers.receipt(replica, lane, cut));
-        let tips = others.chain([self.tip(lane)]).map(|tip| (tip.seq, tip.digest));
-        quorum_reaches(tips).map_or_else(Tip::default, |(seq, digest)| Tip { seq, digest })
+    /// How far four replicas have given receipts for `lane`.
+    fn certified(&self, peers: &Peers, lane: LaneId, cut: &Cut) -> u64 {
+        let others = peers.all().filter_map(|it| receipt(it, lane, cut));
+        quorum_reaches(others.chain([self.tip(lane)]).map(|tip| tip.seq)).unwrap_or(0)
     }
 
-    /// The batches of `lane` up to `tip` that `before` does not name and the worker has not synced.
-    fn unsynced(&self, before: &Anchor, lane: LaneId, tip: Tip) -> RangeInclusive<u64> {
-        before.cut.tip(lane).unwrap_or_default().seq.max(self.tip(lane).seq) + 1..=tip.seq
-    }
-
-    /// The lanes to which `anchor` adds batches that this replica lacks.
+    /// The lanes to which `anchor` adds batches that this replica has not synced.
     pub fn lacking<'a>(
         &'a self,
         before: &'a Anchor,
         anchor: &'a Anchor,
     ) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
-        anchor.cut.lanes().filter(|&(lane, tip)| !self.custody.holds(lane, self.unsynced(before, lane, tip)))
+        tidewater_dag::moved(before, anchor).filter(|&(lane, tip)| tip.seq > self.tip(lane).seq)
     }
 
-    /// Allows a vote if each batch that `anchor` adds is on a worker's disk, can be logged with the vote, or
-    /// is certified without this replica. If four replicas vote on these terms, four hold every batch.
+    /// Allows a vote if each batch that `anchor` adds is on a worker's disk, or is certified without this replica,
+    /// and gives the lanes of the second kind. If four replicas vote on these terms, four hold every batch.
     ///
     /// Four votes of the current `term` certify as well as four receipts. A cold start has no receipts that
     /// count, and would otherwise wait for a wiped replica to fetch every lane from its beginning.
@@ -182,14 +172,13 @@ impl Holdings {
         term: Term,
         before: &Anchor,
         anchor: &Anchor,
-    ) -> Option<Grounds> {
-        let is_seconded = || anchor.id.index <= peers.seconded(term);
+    ) -> Option<Vec<LaneId>> {
         let trust = |(lane, tip): (LaneId, Tip)| {
-            (tip.seq <= self.certified(peers, lane, &anchor.cut).seq || is_seconded()).then_some(lane)
+            let is_certified = tip.seq <= self.certified(peers, lane, &anchor.cut);
+            (is_certified || anchor.id.index <= peers.seconded(term) || Bug::VoteWithoutBatches.is_planted())
+                .then_some(lane)
         };
-        let on_trust = self.lacking(before, anchor).map(trust).collect::<Option<_>>()?;
-        let kept = |(lane, tip)| self.custody.batches(lane, self.unsynced(before, lane, tip));
-        Some(Grounds { on_trust, unsynced: anchor.cut.lanes().flat_map(kept).cloned().collect() })
+        self.lacking(before, anchor).map(trust).collect()
     }
 
     /// How many batches up to `anchor` the running workers have yet to sync.
@@ -201,10 +190,6 @@ impl Holdings {
             .filter(|(lane, _)| self.workers[usize::from(lane.shard.0)].incarnation.0 != 0)
             .map(|(lane, tip)| tip.seq.saturating_sub(self.tip(lane).seq))
             .sum()
-    }
-
-    pub fn prune(&mut self, base: &Anchor) {
-        self.custody.prune(base);
     }
 
     /// Keeps the list of ended lanes in step with the chain.
@@ -229,7 +214,7 @@ impl Holdings {
                 committed: committed.then_some(tip.seq),
                 named: 0,
                 held: std::array::from_fn(|replica| {
-                    let vertex = peers.vertex(ReplicaId(replica as u8));
+                    let vertex = peers.newest(ReplicaId(replica as u8));
                     vertex.and_then(|vertex| vertex.receipts.tip(lane)).map_or(0, |tip| tip.seq)
                 }),
             });

@@ -1,215 +1,163 @@
-//! Writing anchors: who belongs, which lanes are open, and when to seal a block.
-//!
-//! Nothing here bears on safety. A bad choice can only fail to get votes, or cost time or fairness.
+//! Writing anchors. `tidewater-dag` says what each holds; this gathers its history, and decides when to write.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
 
-use tidewater_types::batch::{LaneId, LaneKind, Tip};
-use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term, WorkerTips};
-use tidewater_types::machine::Now;
-use tidewater_types::marks::Marks;
+use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer};
+use tidewater_types::dag::{Anchor, Constants, Link, Proof, Start};
 use tidewater_types::peer::Receipt;
-use tidewater_types::{Epoch, Height, Incarnation, Micros, QUORUM, Shard};
+use tidewater_types::planted::Bug;
+use tidewater_types::timers::Timers;
+use tidewater_types::vertex::Vertex;
+use tidewater_types::{Micros, REPLICAS, ReplicaId, UnixMillis};
 
-use crate::caution::{Caution, Regard};
-use crate::clock::Clock;
-use crate::cutter::Cutter;
-use crate::timing::Timing;
+use crate::overlap::Overlap;
 use crate::view::View;
 
-/// Block `h` holds all that arrived before its gateway published `h - 2`, so a message that arrived
-/// after block `g` was published is in block `g + 3` at the latest.
-const MARK_DISTANCE: u64 = 2;
+/// The most vertices of one replica that wait for an anchor. Each says all that those before it did.
+const MOST_WAITING: usize = 16;
+/// Verifying can start at every such block.
+const SEQUENCER_EVERY_BLOCKS: u64 = 16;
 
 pub struct Leader {
-    term: Term,
-    start: Start,
-    epoch: Epoch,
-    cutter: Cutter,
-    /// By the place of a lane in a cut, so that a restarted worker inherits its record.
-    marks: Marks<(usize, LaneKind)>,
-    caution: Caution,
+    sequencer: Sequencer,
+    overlap: Overlap,
+    writer: HistoryWriter,
+    /// Each replica's vertices that no anchor has brought yet.
+    waiting: [VecDeque<Arc<Vertex>>; REPLICAS],
+    /// The newest of each that the open block's history has.
+    written: [Link; REPLICAS],
+    /// The next anchor is the first of its block, or of the term.
+    is_first: bool,
+    successors: [ReplicaId; REPLICAS],
     proposed_us: Option<Micros>,
-    sealed_us: Micros,
-    /// The open block was half way to its limit when this term began. A new leader has seen no lane fall
-    /// silent, so that is its only sign of a fault.
-    inherited_late: bool,
 }
 
 impl Leader {
     /// The open block began at `sealed_us`.
     pub fn new(now_us: Micros, sealed_us: Micros, start: Start, view: &View) -> Self {
-        // After a handover the block runs on. After an outage it is overdue, but must still wait for marks.
-        let Timing { longest_block_us, shortest_block_us, cautious_block_us, round_trip_us, .. } =
-            view.timing;
+        // After a takeover the block runs on. After an outage it is overdue, but must still wait for watermarks.
+        let Timers { longest_block_us, shortest_block_us, round_trip_us, .. } = view.timers;
         let outage = now_us - sealed_us > longest_block_us + 2 * round_trip_us + shortest_block_us;
-        let sealed_us =
-            if outage { now_us.saturating_sub(shortest_block_us.max(cautious_block_us)) } else { sealed_us };
-        let mut leader = Self {
-            term: view.chain.term(),
-            start,
-            epoch: view.history.epoch_of_term(start, &view.chain),
-            cutter: Cutter::new(now_us, view),
-            marks: Marks::new(view.timing.patience_us),
-            caution: Caution::default(),
+        let sealed_us = if outage { now_us.saturating_sub(shortest_block_us) } else { sealed_us };
+        let epoch = view.history.epoch_of_term(start, &view.chain);
+        Self {
+            sequencer: Sequencer::new(start, epoch, sealed_us, view.chain.tip()),
+            overlap: Overlap::new(now_us, view),
+            writer: HistoryWriter::default(),
+            waiting: Default::default(),
+            written: Default::default(),
+            is_first: true,
+            successors: successors(now_us, view),
             proposed_us: None,
-            sealed_us,
-            inherited_late: now_us - sealed_us > longest_block_us / 2,
-        };
-        if outage {
-            leader.caution.begin(now_us, &view.timing);
         }
-        leader
     }
 
-    pub fn note_receipts(&mut self, now_us: Micros, receipts: &[Receipt]) {
-        self.cutter.note_receipts(now_us, receipts);
+    pub fn note_arrivals(&mut self, now_us: Micros, receipts: &[Receipt], view: &View) {
+        self.overlap.note_arrivals(now_us, receipts, view);
     }
 
-    pub fn late_lanes(&self) -> usize {
-        self.marks.late()
+    /// Takes a vertex of any replica, unless it is an anchor of this term.
+    pub fn note_vertex(&mut self, vertex: Arc<Vertex>) {
+        let waiting = &mut self.waiting[vertex.author.index()];
+        waiting.drain(..waiting.len().saturating_sub(MOST_WAITING - 1));
+        waiting.push_back(vertex);
     }
 
-    /// The earliest time for the next anchor.
-    pub fn due_us(&self, view: &View) -> Micros {
-        self.proposed_us.map_or(0, |proposed_us| proposed_us + view.timing.pace_us)
+    /// A term's first anchor links to every promise, however old.
+    pub fn has_proposed(&self) -> bool {
+        self.proposed_us.is_some()
+    }
+
+    /// Whether an anchor may be written now. Running far ahead of the votes would only give the next leader
+    /// more to settle.
+    pub fn is_due(&self, now_us: Micros, view: &View) -> bool {
+        let in_flight = view.chain.tip().id.index - view.chain.committed().id.index;
+        self.proposed_us.is_none_or(|proposed_us| {
+            now_us >= proposed_us + view.timers.pace_us
+                && in_flight * view.timers.pace_us <= view.timers.silence_us
+        })
+    }
+
+    /// When time alone may next make for an anchor.
+    pub fn wake_us(&self, now_us: Micros, view: &View) -> Micros {
+        let (timers, sealed_us) = (&view.timers, self.sequencer.sealed_us());
+        let times_us = [
+            self.proposed_us.unwrap_or(0) + timers.pace_us,
+            if self.overlap.is_holding() { now_us + timers.pace_us } else { 0 },
+            sealed_us + timers.shortest_block_us,
+            sealed_us + timers.idle_block_us,
+        ];
+        times_us.into_iter().filter(|&at_us| at_us > now_us).min().unwrap_or(Micros::MAX)
     }
 
     /// Whether a successor would take office before the open block must be sealed. If not, that comes first.
     pub fn can_leave(&self, now_us: Micros, view: &View) -> bool {
-        now_us - self.sealed_us < view.timing.leaving_us()
+        now_us.saturating_sub(self.sequencer.sealed_us()) < view.timers.leaving_us()
     }
 
-    /// The next anchor, if it is time for one and there is anything to say.
-    pub fn propose(&mut self, now: Now, view: &View, clock: &mut Clock) -> Option<Arc<Anchor>> {
-        let (now_us, timing, before) = (now.mono_us, view.timing, view.chain.tip());
-        // Running far ahead of the votes would only give the next leader more to settle.
-        let in_flight = before.id.index - view.chain.committed().id.index;
-        let crowded = self.proposed_us.is_some() && in_flight * timing.pace_us > timing.silence_us;
-        if now_us < self.due_us(view) || crowded {
+    /// Makes `own` an anchor, if that would order, seal or change anything. Returns it with its proof.
+    pub fn propose(&mut self, own: &mut Vertex, time: UnixMillis, view: &View) -> Option<Arc<Anchor>> {
+        let (now_us, timers, parent) = (own.round, &view.timers, view.chain.tip());
+        let mut linked: Linked = [None; REPLICAS];
+        let mut history = Vec::new();
+        for (replica, link) in ReplicaId::all().zip(own.links).filter(|(_, link)| *link != Link::default()) {
+            let (waiting, newest) = (&self.waiting[replica.index()], view.peers.newest(replica));
+            let unwritten = newest.filter(|_| waiting.is_empty() && self.written[replica.index()] != link);
+            history.extend(waiting.iter().chain(unwritten.map(|it| &it.vertex)).cloned());
+            linked[replica.index()] = newest.map(|it| &*it.vertex);
+        }
+        linked[view.me.index()] = Some(own);
+        if Bug::IgnoreAnEdge.is_planted() {
+            linked[(view.me.index() + 1) % REPLICAS] = None;
+        }
+
+        let pressed = now_us.saturating_sub(self.sequencer.sealed_us()) > timers.longest_block_us / 2;
+        let overdue = pressed.then(|| tidewater_dag::needed_mark(parent.height));
+        let cancels = &self.overlap.advance(now_us, view, &linked, overdue);
+        let constants = Constants {
+            overlap: !view.is_strict,
+            lane_patience_us: timers.lane_patience_us,
+            shortest_block_us: timers.shortest_block_us,
+            idle_block_us: timers.idle_block_us,
+            longest_block_us: timers.longest_block_us,
+            outage_us: timers.outage_us(),
+        };
+        let choices =
+            Choices { time: time.max(parent.time), constants, successors: self.successors, cancels };
+        let mut sequencer = self.sequencer.clone();
+        let anchor = sequencer.next(parent, &history, own, &linked, choices);
+        let gist = |it: &Anchor| (it.height, it.members, it.start, it.rules);
+        if self.has_proposed() && anchor.cut == parent.cut && gist(&anchor) == gist(parent) {
             return None;
         }
-        let mut anchor = Anchor::clone(before);
-        self.admit_members(now_us, view, &mut anchor);
-        if self.start == Start::Warm {
-            let pressed = now_us - self.sealed_us > timing.longest_block_us / 2;
-            let overdue = pressed.then(|| Height((before.height.0 + 1).saturating_sub(MARK_DISTANCE)));
-            self.cutter.advance(now_us, view, overdue, self.is_wary(now_us, view), &mut anchor.cut);
-            self.open_lanes(now_us, view, &mut anchor);
-        }
-        if self.may_seal(now_us, view, &anchor) || before.height.epoch() < self.epoch {
-            anchor.height = Height(before.height.0 + 1).in_epoch(self.epoch);
-            anchor.seal.trading = self.start == Start::Warm;
-            anchor.seal.outage_ms = (4 * timing.round_trip_us / 1_000).max(1_000) as u32;
-            (self.sealed_us, self.inherited_late) = (now_us, false);
-        }
-        let overdue =
-            self.proposed_us.is_none_or(|proposed_us| now_us >= proposed_us + 2 * timing.heartbeat_us);
-        if anchor == **before && !overdue {
-            return None;
-        }
-        anchor.id = AnchorId { term: self.term, index: before.id.index + 1 };
-        anchor.parent = before.id.term;
-        anchor.time = before.time.max(clock.read(now_us, view.peers.clocks(now, &view.layout), before.time));
-        anchor.start = self.start;
-        self.proposed_us = Some(now_us);
-        Some(Arc::new(anchor))
-    }
 
-    /// A batch that is named early can be lost with its few holders, and dropping it takes an election.
-    /// There is no time for one while a fault is already holding the seal back.
-    fn is_wary(&self, now_us: Micros, view: &View) -> bool {
-        let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
-        let mut lanes = view.chain.tip().cut.lanes().filter(|(id, _)| id.kind == LaneKind::Cancels);
-        self.caution.is_on(now_us)
-            || self.inherited_late
-            || self.is_behind(now_us, &view.timing)
-            || lanes.any(|(id, _)| {
-                self.cutter.is_silent(id, since_us) && self.marks.waits_for(&(id.worker_index(), id.kind))
-            })
-    }
-
-    /// Between continents that election takes three of the four round trips that a block may last. So a
-    /// block that has run long has no time for one, even once its cause is gone. A burst is no such cause.
-    fn is_behind(&self, now_us: Micros, timing: &Timing) -> bool {
-        timing.spans_continents()
-            && now_us - self.sealed_us > timing.shortest_block_us * 4 / 3
-            && !self.cutter.is_pacing()
-    }
-
-    /// Names each restarted primary's new incarnation, and ends a cold start once four are caught up.
-    fn admit_members(&mut self, now_us: Micros, view: &View, anchor: &mut Anchor) {
-        anchor.members[view.me.index()] = view.incarnation;
-        let mut active = usize::from(view.standing == Standing::Active);
-        for (replica, vertex) in view.peers.heard(now_us).filter(|(_, vertex)| vertex.term == self.term) {
-            let member = &mut anchor.members[replica.index()];
-            match vertex.standing {
-                Standing::Active => active += usize::from(*member == vertex.incarnation),
-                Standing::Blank | Standing::Recovering => *member = vertex.incarnation,
-            }
+        own.anchor = Some(Box::new(anchor.clone()));
+        let is_start = self.is_first && parent.height.0.is_multiple_of(SEQUENCER_EVERY_BLOCKS);
+        let before = (is_start || !self.has_proposed()).then_some(&self.sequencer);
+        let proof = Proof { vertex: own.link(), history: self.writer.write(before, &history, own) };
+        (self.sequencer, self.proposed_us, self.written) = (sequencer, Some(now_us), own.links);
+        self.waiting.iter_mut().for_each(VecDeque::clear);
+        self.is_first = anchor.height != parent.height;
+        if self.is_first {
+            let trailing_ms = anchor.time.saturating_sub(anchor.seal.complete);
+            tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, "sealing");
+            (self.writer, self.written) = Default::default();
+            self.successors = successors(now_us, view);
         }
-        if active >= QUORUM {
-            self.start = Start::Warm;
-        }
-    }
-
-    /// Gives each restarted worker new lanes. Its old ones end where the anchor before left them.
-    fn open_lanes(&mut self, now_us: Micros, view: &View, anchor: &mut Anchor) {
-        let own =
-            view.holdings.incarnations(view.me, &anchor.cut, now_us.saturating_sub(view.timing.patience_us));
-        // A vertex that votes in this term is newer than any that an earlier leader acted on.
-        let others = view.peers.heard(now_us).filter(|(replica, vertex)| {
-            vertex.vote.term == self.term && vertex.incarnation == anchor.members[replica.index()]
-        });
-        let announced = others.map(|(replica, vertex)| (replica, &vertex.workers)).chain([(view.me, &own)]);
-        for (replica, workers) in announced {
-            for (shard, &incarnation) in (0..).map(Shard).zip(workers) {
-                let lane = LaneId { shard, replica, kind: LaneKind::Cancels, incarnation };
-                let worker = &mut anchor.cut.0[lane.worker_index()];
-                if incarnation != Incarnation(0) && incarnation != worker.incarnation {
-                    *worker = WorkerTips { incarnation, tips: Default::default() };
-                }
-            }
-        }
-        self.cutter.forget_ended(&anchor.cut);
-    }
-
-    fn may_seal(&mut self, now_us: Micros, view: &View, anchor: &Anchor) -> bool {
-        // Marks come from this replica's own receipts, so a shard whose worker is stuck has none.
-        let since_us = now_us.saturating_sub(view.timing.worker_silence_us);
-        let shards: Vec<Shard> = view.holdings.heard_since(since_us).collect();
-        let others: Vec<_> = view.peers.active(now_us).collect();
-        for (id, tip) in anchor.cut.lanes() {
-            let running = id.replica == view.me
-                || others.iter().any(|(replica, vertex)| {
-                    *replica == id.replica && vertex.workers[usize::from(id.shard.0)] == id.incarnation
-                });
-            let waited_for = self.start == Start::Warm && running && shards.contains(&id.shard);
-            // A lane that the leader itself holds back is not late.
-            let mark = mark_of(self.cutter.nameable(id), tip).filter(|_| waited_for);
-            self.marks.set((id.worker_index(), id.kind), mark);
-        }
-        self.marks.lowest(now_us);
-        let mut waited =
-            anchor.cut.lanes().filter(|(id, _)| self.marks.waits_for(&(id.worker_index(), id.kind)));
-        let covered = waited.all(|(id, tip)| {
-            mark_of(self.cutter.named(id), tip).is_none_or(|mark| mark.0 + MARK_DISTANCE > anchor.height.0)
-        });
-        let regards = anchor.cut.lanes().map(|(id, tip)| match mark_of(self.cutter.nameable(id), tip) {
-            None => Regard::Unmarked,
-            Some(_) if self.marks.waits_for(&(id.worker_index(), id.kind)) => Regard::WaitedFor,
-            Some(mark) => Regard::Late(mark),
-        });
-        let shortest_us = self.caution.shortest_block_us(now_us, regards, &view.timing);
-        let open_us = now_us - self.sealed_us;
-        open_us >= if covered { shortest_us } else { view.timing.longest_block_us }
+        Some(Arc::new(Anchor { proof, ..anchor }))
     }
 }
 
-/// A lane that has batches, but no receipt here yet, may hold anything.
-fn mark_of(receipt: Option<Receipt>, named: Tip) -> Option<Height> {
-    receipt.map_or((named.seq > 0).then_some(Height(0)), |receipt| receipt.mark)
+/// The others by what it would cost for them to lead, but with the second in another region than the first.
+fn successors(now_us: Micros, view: &View) -> [ReplicaId; REPLICAS] {
+    let mut order: [ReplicaId; REPLICAS] = std::array::from_fn(|replica| ReplicaId(replica as u8));
+    let cost_us =
+        |replica| view.peers.recent(now_us).find(|it| it.author == replica).map(|it| it.gossip.cost);
+    order.sort_by_key(|&replica| cost_us(replica).unwrap_or(u32::MAX));
+    let region = |replica: ReplicaId| view.layout.regions[replica.index()];
+    if let Some(elsewhere) = order.iter().position(|&replica| region(replica) != region(order[0])) {
+        order[1..=elsewhere].rotate_right(1);
+    }
+    order
 }
-
-#[cfg(test)]
-mod tests;

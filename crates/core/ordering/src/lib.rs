@@ -1,33 +1,36 @@
-//! The primary: it orders batch digests, and sends other primaries nothing else.
+//! The primary: it orders batch digests, and never sees a batch.
 //!
-//! Each primary sends a stream of vertices, without waiting for anyone's round. One of them, the
-//! leader, puts an anchor in each of its vertices: a cut of every lane. A primary votes for an anchor
-//! once the batches that it names are on its replica's disks, so four votes both certify the batches
-//! and commit their order. Every primary counts the votes for itself.
+//! Each primary writes a chain of vertices, without waiting for anyone's round. A vertex carries its replica's
+//! receipts, and links to the newest vertex of each other replica. The leader's vertices are anchors, and
+//! `tidewater-dag` works out what each orders. A link to an anchor is a vote, and four commit it. Every primary
+//! counts them for itself.
 //!
-//! No primary trusts its own disk. After every start it counts for nothing until the others have
-//! committed an anchor that names its new incarnation. `docs/ordering.md` has the whole argument.
+//! Terms and recovery follow Viewstamped Replication (Liskov and Cowling, 2012). No primary trusts its own disk:
+//! after every start it counts for nothing until the others have committed an anchor that names its new
+//! incarnation. `docs/ordering.md` has the whole argument.
 
 mod catch_up;
-mod caution;
 mod chain;
 mod clock;
-mod custody;
-mod cutter;
+mod commits;
 mod divergence;
 mod election;
 mod feed;
 mod history;
 mod holdings;
 mod leader;
+mod overlap;
 mod pacer;
 mod peers;
 mod primary;
+mod pruning;
 pub mod quorum;
 mod report;
-mod reprieve;
+mod speaker;
+mod stalls;
 mod stranded;
-mod timing;
+mod suspicion;
 mod view;
 
+pub use chain::Record;
 pub use primary::Primary;

@@ -1,128 +1,186 @@
-//! The newest vertex of every replica, and what the DAG's edges say of the links between them.
+//! The newest vertex of every other replica, and what is known of the links to them.
 
-use tidewater_types::batch::{LaneId, Tip};
-use tidewater_types::dag::{Cut, Edge, Standing, Term, Vertex};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use tidewater_dag::quorum_reaches;
+use tidewater_types::dag::{Link, Standing, Term};
+use tidewater_types::delta::Differ;
 use tidewater_types::machine::Now;
+use tidewater_types::planted::Bug;
+use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
-use tidewater_types::{Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis};
+use tidewater_types::vertex::{Echo, Gossip, Vertex};
+use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId, UnixMillis};
 
-use crate::quorum::{Ballot, quorum_reaches};
-use crate::timing::Timing;
+use crate::quorum::Ballot;
 
 /// A round trip is the shortest seen in this window and the one before, so queues do not inflate it.
 const ROUND_TRIP_WINDOW_US: Micros = 200_000;
 
+/// A vertex, and what came beside it.
+pub struct Heard {
+    pub vertex: Arc<Vertex>,
+    pub gossip: Gossip,
+}
+
+impl Deref for Heard {
+    type Target = Vertex;
+
+    fn deref(&self) -> &Vertex {
+        &self.vertex
+    }
+}
+
+impl Heard {
+    pub fn ballot(&self) -> Ballot {
+        Ballot { incarnation: self.incarnation, standing: self.standing, term: self.term, vote: self.vote }
+    }
+
+    pub fn link(&self) -> Link {
+        Link { incarnation: self.incarnation, round: self.round, digest: self.gossip.digest }
+    }
+}
+
 #[derive(Default)]
 struct Peer {
-    vertex: Option<Box<Vertex>>,
+    differ: Differ,
+    newest: Option<Heard>,
     received_us: Micros,
     linked: bool,
-    /// When the newest of our vertices that it has named was sent.
-    heard_us: Option<Micros>,
+    /// When the newest of our vertices that it has echoed was sent.
+    echoed_us: Option<Micros>,
     round_trips_us: [Option<Micros>; 2],
     window: u64,
+}
+
+impl Peer {
+    fn round_trip_us(&self) -> Option<Micros> {
+        self.round_trips_us.into_iter().flatten().min()
+    }
 }
 
 pub struct Peers {
     me: ReplicaId,
     incarnation: Incarnation,
-    timing: Timing,
+    pub timers: Timers,
     peers: [Peer; REPLICAS],
 }
 
 impl Peers {
-    pub fn new(me: ReplicaId, incarnation: Incarnation, timing: Timing) -> Self {
-        Self { me, incarnation, timing, peers: Default::default() }
+    pub fn new(me: ReplicaId, incarnation: Incarnation, timers: Timers) -> Self {
+        Self { me, incarnation, timers, peers: Default::default() }
     }
 
     /// This replica has taken a new incarnation, which nobody has heard yet.
     pub fn reincarnate(&mut self, incarnation: Incarnation) {
         self.incarnation = incarnation;
-        self.peers.iter_mut().for_each(|peer| peer.heard_us = None);
+        self.peers.iter_mut().for_each(|peer| peer.echoed_us = None);
     }
 
     pub fn set_link(&mut self, replica: ReplicaId, up: bool) {
         let peer = &mut self.peers[replica.index()];
-        (peer.linked, peer.heard_us) = (up, None);
+        (peer.linked, peer.echoed_us, peer.differ) = (up, None, Differ::default());
     }
 
-    pub fn record(&mut self, now_us: Micros, replica: ReplicaId, vertex: Box<Vertex>) {
-        let peer = &mut self.peers[replica.index()];
-        let edge = vertex.edges[self.me.index()];
-        if edge.incarnation == self.incarnation {
-            peer.heard_us = Some(edge.round);
+    /// Reads the next difference on the link from `replica`. A new link begins with a whole vertex.
+    pub fn decode(&mut self, replica: ReplicaId, mut difference: &[u8]) -> Option<Heard> {
+        let (gossip, vertex): (_, Arc<Vertex>) =
+            self.peers[replica.index()].differ.read(&mut difference).ok()?;
+        (vertex.author == replica).then_some(Heard { vertex, gossip })
+    }
+
+    pub fn record(&mut self, now_us: Micros, heard: Heard) {
+        let (peer, echo) = (&mut self.peers[heard.author.index()], heard.gossip.echoes[self.me.index()]);
+        if echo.incarnation == self.incarnation {
+            peer.echoed_us = Some(echo.round);
             if peer.window != now_us / ROUND_TRIP_WINDOW_US {
                 peer.window = now_us / ROUND_TRIP_WINDOW_US;
                 peer.round_trips_us = [None, peer.round_trips_us[0]];
             }
-            let round_trip_us = now_us.saturating_sub(edge.round + u64::from(edge.held_us));
+            let round_trip_us = now_us.saturating_sub(echo.round + u64::from(echo.held_us));
             peer.round_trips_us[0] =
                 Some(peer.round_trips_us[0].map_or(round_trip_us, |least| least.min(round_trip_us)));
         }
-        (peer.vertex, peer.received_us) = (Some(vertex), now_us);
+        (peer.newest, peer.received_us) = (Some(heard), now_us);
     }
 
     /// The newest vertex of another replica, however old.
-    pub fn vertex(&self, replica: ReplicaId) -> Option<&Vertex> {
-        self.peers[replica.index()].vertex.as_deref()
+    pub fn newest(&self, replica: ReplicaId) -> Option<&Heard> {
+        self.peers[replica.index()].newest.as_ref()
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Heard> + Clone {
+        self.peers.iter().filter_map(|peer| peer.newest.as_ref())
+    }
+
+    pub fn received_us(&self, replica: ReplicaId) -> Micros {
+        self.peers[replica.index()].received_us
+    }
+
+    /// Half the measured round trip to `replica`.
+    pub fn one_way_us(&self, replica: ReplicaId) -> Option<Micros> {
+        Some(self.peers[replica.index()].round_trip_us()? / 2)
     }
 
     /// Whether the newest vertex of `replica` was written after `since_us`.
     pub fn has_spoken_since(&self, replica: ReplicaId, since_us: Micros) -> bool {
-        self.peers[replica.index()].heard_us.is_some_and(|heard_us| heard_us > since_us)
+        self.peers[replica.index()].echoed_us.is_some_and(|echoed_us| echoed_us > since_us)
     }
 
     pub fn is_linked(&self, replica: ReplicaId) -> bool {
         self.peers[replica.index()].linked
     }
 
-    /// The other replicas that hear this one and are heard by it, promptly.
-    pub fn live(&self, now_us: Micros) -> impl Iterator<Item = (ReplicaId, &Vertex)> + Clone {
-        ReplicaId::all().zip(&self.peers).filter_map(move |(replica, peer)| {
-            let prompt = peer.heard_us? + self.timing.silence_us + self.timing.round_trip_us > now_us;
-            let recent = peer.received_us + self.timing.silence_us > now_us;
-            Some((replica, peer.vertex.as_deref().filter(|_| prompt && recent)?))
-        })
+    fn those(&self, test: impl Fn(&Peer) -> bool + Clone) -> impl Iterator<Item = &Heard> + Clone {
+        self.peers.iter().filter(move |peer| test(peer)).filter_map(|peer| peer.newest.as_ref())
     }
 
-    /// The other replicas that are heard from, however slowly.
-    pub fn heard(&self, now_us: Micros) -> impl Iterator<Item = (ReplicaId, &Vertex)> + Clone {
-        ReplicaId::all().zip(&self.peers).filter_map(move |(replica, peer)| {
-            let recent = peer.linked && peer.received_us + self.timing.silence_us > now_us;
-            Some((replica, peer.vertex.as_deref().filter(|_| recent)?))
-        })
+    /// The replicas that are not absent. One whose link has just closed stays until its gateways have had time
+    /// to send its cancels elsewhere.
+    pub fn present(&self, now_us: Micros) -> impl Iterator<Item = &Heard> + Clone {
+        self.those(move |peer| peer.received_us + self.timers.absence_us > now_us)
     }
 
-    pub fn active(&self, now_us: Micros) -> impl Iterator<Item = (ReplicaId, &Vertex)> + Clone {
-        self.live(now_us).filter(|(_, vertex)| vertex.standing == Standing::Active)
+    /// Those of them that have a link.
+    pub fn recent(&self, now_us: Micros) -> impl Iterator<Item = &Heard> + Clone {
+        self.present(now_us).filter(|it| self.is_linked(it.author))
+    }
+
+    /// The replicas that are heard from, however slowly.
+    pub fn heard(&self, now_us: Micros) -> impl Iterator<Item = &Heard> + Clone {
+        self.those(move |peer| peer.linked && peer.received_us + self.timers.silence_us > now_us)
+    }
+
+    /// The replicas that hear this one and are heard by it, promptly.
+    pub fn live(&self, now_us: Micros) -> impl Iterator<Item = &Heard> + Clone {
+        let since_us = now_us.saturating_sub(self.timers.silence_us + self.timers.round_trip_us);
+        self.heard(now_us).filter(move |it| self.has_spoken_since(it.author, since_us))
+    }
+
+    pub fn active(&self, now_us: Micros) -> impl Iterator<Item = &Heard> + Clone {
+        self.live(now_us).filter(|it| it.standing == Standing::Active)
     }
 
     /// Everyone's newest ballot, with `own` for this replica.
     pub fn ballots(&self, own: Ballot) -> [Option<Ballot>; REPLICAS] {
-        let mut ballots = self.peers.each_ref().map(|peer| peer.vertex.as_deref().map(ballot));
+        let mut ballots = self.peers.each_ref().map(|peer| peer.newest.as_ref().map(Heard::ballot));
         ballots[self.me.index()] = Some(own);
         ballots
     }
 
-    /// Another replica's receipt for `lane`. It counts only if it came from the run of that replica's
-    /// worker that `cut` names: an earlier run's disk may have been lost since.
-    pub fn receipt(&self, replica: ReplicaId, lane: LaneId, cut: &Cut) -> Option<Tip> {
-        let vertex = self.vertex(replica).filter(|vertex| vertex.standing == Standing::Active)?;
-        let worker = cut.0[LaneId { replica, ..lane }.worker_index()].incarnation;
-        vertex.receipts.tip(lane).filter(|_| vertex.workers[usize::from(lane.shard.0)] == worker)
-    }
-
     /// The index up to which four other replicas, in any standing, have voted for the chain of `term`.
     pub fn seconded(&self, term: Term) -> u64 {
-        let votes = self.peers.iter().filter_map(|peer| Some(peer.vertex.as_ref()?.vote));
-        quorum_reaches(votes.filter(|vote| vote.term == term).map(|vote| vote.index)).unwrap_or(0)
+        let votes = self.all().filter(|it| it.vote.term == term).map(|it| it.vote.index);
+        let alone = votes.clone().max().filter(|_| Bug::SecondWithOne.is_planted());
+        quorum_reaches(alone.into_iter().flat_map(|index| [index; QUORUM]).chain(votes)).unwrap_or(0)
     }
 
-    pub fn edges(&self, now_us: Micros) -> [Edge; REPLICAS] {
+    pub fn echoes(&self, now_us: Micros) -> [Echo; REPLICAS] {
         self.peers.each_ref().map(|peer| {
-            peer.vertex.as_ref().map_or_else(Edge::default, |vertex| Edge {
-                incarnation: vertex.incarnation,
-                round: vertex.round,
+            peer.newest.as_ref().map_or_else(Echo::default, |it| Echo {
+                incarnation: it.incarnation,
+                round: it.round,
                 held_us: u32::try_from(now_us - peer.received_us).unwrap_or(u32::MAX),
             })
         })
@@ -130,31 +188,22 @@ impl Peers {
 
     /// The sum of this replica's round trips, with a fixed price for each replica out of reach.
     pub fn cost_us(&self, now_us: Micros, layout: &Layout) -> Micros {
-        let reachable = self.live(now_us).map(|(replica, _)| {
-            let measured = self.peers[replica.index()].round_trips_us.into_iter().flatten().min();
+        let reachable = self.live(now_us).map(|it| {
+            let measured_us = self.peers[it.author.index()].round_trip_us().unwrap_or(0);
             // What the loops themselves add to a round trip says nothing of a replica's place.
-            let overhead_us = 4_000 + 2 * self.timing.pace_us;
-            measured.unwrap_or(0).saturating_sub(overhead_us).max(layout.round_trip_us(self.me, replica))
+            let overhead_us = 4_000 + 2 * self.timers.pace_us;
+            measured_us.saturating_sub(overhead_us).max(layout.round_trip_us(self.me, it.author))
         });
         let unreachable = REPLICAS - 1 - reachable.clone().count();
-        reachable.sum::<Micros>() + unreachable as u64 * (self.timing.silence_us + self.timing.round_trip_us)
+        reachable.sum::<Micros>() + unreachable as u64 * (self.timers.silence_us + self.timers.round_trip_us)
     }
 
     /// This replica's clock and those of the live ones, each run forward from its last vertex.
     pub fn clocks(&self, now: Now, layout: &Layout) -> Vec<UnixMillis> {
-        let others = self.live(now.mono_us).map(|(replica, vertex)| {
-            let held_us = now.mono_us - self.peers[replica.index()].received_us;
-            vertex.clock + (held_us + layout.round_trip_us(self.me, replica) / 2) / 1_000
+        let others = self.live(now.mono_us).map(|it| {
+            let held_us = now.mono_us - self.received_us(it.author);
+            it.gossip.clock + (held_us + layout.round_trip_us(self.me, it.author) / 2) / 1_000
         });
         others.chain([now.wall_ms]).collect()
-    }
-}
-
-pub fn ballot(vertex: &Vertex) -> Ballot {
-    Ballot {
-        incarnation: vertex.incarnation,
-        standing: vertex.standing,
-        term: vertex.term,
-        vote: vertex.vote,
     }
 }

@@ -3,9 +3,9 @@
 //! They take one ballot and one member for each replica, however many there are, so that the model
 //! checker can run them at a small size. The comments speak of seven.
 
+use tidewater_types::Incarnation;
 use tidewater_types::dag::{AnchorId, Standing, Start, Term};
 use tidewater_types::planted::Bug;
-use tidewater_types::{Incarnation, QUORUM};
 
 /// The part of a vertex that is counted. All of it was on the author's disk before it was sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -90,11 +90,4 @@ fn of_members<'a>(
 
 fn count<'a>(ballots: impl Iterator<Item = &'a Ballot>, standing: Standing) -> usize {
     ballots.filter(|ballot| ballot.standing == standing).count()
-}
-
-/// The highest value that four of `values` reach.
-pub(crate) fn quorum_reaches<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
-    let mut values: Vec<T> = values.into_iter().collect();
-    values.sort_unstable();
-    values.iter().rev().nth(QUORUM - 1).copied()
 }

@@ -13,10 +13,9 @@ impl Primary {
             waiting_for: self.waiting_for(now_us).or_else(|| self.clock.complaint()),
             ..Status::default()
         };
-        let late_lanes = if let Role::Leading(leader) = &self.role { leader.late_lanes() } else { 0 };
-        let sent: u64 = self.vertex_sizes.values().sum();
+        let sent: u64 = self.speaker.sizes.values().sum();
         let mut counted = 0;
-        let median = self.vertex_sizes.iter().find(|&(_, count)| {
+        let median = self.speaker.sizes.iter().find(|&(_, count)| {
             counted += count;
             2 * counted >= sent
         });
@@ -28,12 +27,12 @@ impl Primary {
             ("committed_height", chain.committed().height.0),
             ("oldest_anchor", chain.base().id.index),
             ("live_replicas", view.peers.live(now_us).count() as u64 + 1),
-            ("late_lanes", late_lanes as u64),
+            ("late_lanes", chain.committed().absent.len() as u64),
             ("vertices_total", sent),
             ("consensus_message_bytes_p50", median.map_or(0, |(&size, _)| size as u64)),
             (
                 "consensus_message_bytes_max",
-                self.vertex_sizes.keys().next_back().map_or(0, |&size| size as u64),
+                self.speaker.sizes.keys().next_back().map_or(0, |&size| size as u64),
             ),
             ("log_bytes", chain.disk_bytes()),
         ] {
@@ -41,7 +40,12 @@ impl Primary {
         }
         status.add("clock_error_seconds", &[], self.clock.error_seconds());
         status.add("venue_time_seconds", &[], chain.committed().time as f64 / 1e3);
-        status.add("commit_idle_seconds", &[], (now_us - self.committed.1) as f64 / 1e6);
+        status.add("stall_seconds", &[], view.stalls.recent_us(now_us) as f64 / 1e6);
+        status.add(
+            "commit_idle_seconds",
+            &[],
+            (now_us - view.commits.committed_us().min(now_us)) as f64 / 1e6,
+        );
         status.add("execution_backlog_seconds", &[], self.feed.backlog_us(now_us) as f64 / 1e6);
         status
     }
@@ -49,8 +53,8 @@ impl Primary {
     fn waiting_for(&self, now_us: Micros) -> Option<String> {
         let (view, chain) = (&self.view, &self.view.chain);
         let others = view.peers.heard(now_us);
-        if self.election.is_leaderless(now_us, view) {
-            let standings = others.map(|(_, vertex)| vertex.standing).chain([view.standing]);
+        if self.election.suspects(now_us, view) {
+            let standings = others.map(|it| it.standing).chain([view.standing]);
             let count = |standing| standings.clone().filter(|&other| other == standing).count();
             if standings.clone().count() == REPLICAS - 1 && count(Standing::Active) == QUORUM - 1 {
                 return Some(
@@ -72,7 +76,7 @@ impl Primary {
         if view.standing == Standing::Active {
             return lacks_snapshot.then(|| "a snapshot that covers what its workers have dropped".into());
         }
-        let newest = others.map(|(_, vertex)| vertex.committed).max().unwrap_or(0);
+        let newest = others.map(|it| it.gossip.committed).max().unwrap_or(0);
         Some(format!(
             "catching up: {} anchors to fetch, {} to execute and {} batches to store{}{}",
             newest.saturating_sub(chain.committed().id.index),

@@ -16,7 +16,7 @@ pub fn first(now_us: Micros, view: &View) -> Option<u64> {
     // A worker that is down has lost nothing, for all that is known.
     let running: Vec<_> = view.holdings.heard_since(0).collect();
     let held_elsewhere = |lane, tip: Tip| {
-        let mut receipts = view.peers.heard(now_us).filter_map(|(_, vertex)| vertex.receipts.tip(lane));
+        let mut receipts = view.peers.heard(now_us).filter_map(|vertex| vertex.receipts.tip(lane));
         receipts.any(|held| held.seq >= tip.seq)
     };
     view.chain.uncommitted_votes().find_map(|(before, anchor, on_trust)| {

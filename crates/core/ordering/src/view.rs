@@ -1,22 +1,29 @@
 //! All that one replica knows. The election and the leader read it; the primary changes it.
 
 use tidewater_types::dag::Standing;
+use tidewater_types::planted::Bug;
+use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
 
 use crate::chain::Chain;
+use crate::commits::Commits;
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::peers::Peers;
 use crate::quorum::{Ballot, commits};
-use crate::timing::Timing;
+use crate::stalls::Stalls;
 
 pub struct View {
     pub me: ReplicaId,
     pub incarnation: Incarnation,
     pub standing: Standing,
     pub layout: Layout,
-    pub timing: Timing,
+    /// Every batch is certified before this replica proposes it, cancels too.
+    pub is_strict: bool,
+    pub timers: Timers,
+    pub commits: Commits,
+    pub stalls: Stalls,
     pub chain: Chain,
     pub(crate) history: History,
     pub peers: Peers,
@@ -26,9 +33,35 @@ pub struct View {
 }
 
 impl View {
+    pub fn new(
+        me: ReplicaId,
+        incarnation: Incarnation,
+        standing: Standing,
+        layout: Layout,
+        chain: Chain,
+    ) -> Self {
+        let timers = Timers::of(&layout);
+        Self {
+            me,
+            incarnation,
+            standing,
+            is_strict: false,
+            timers,
+            commits: Commits::new(0, &chain),
+            stalls: Stalls::default(),
+            peers: Peers::new(me, incarnation, timers),
+            holdings: Holdings::new(layout.shards),
+            backlog_us: 0,
+            history: History::default(),
+            layout,
+            chain,
+        }
+    }
+
     /// This replica's own ballot, as far as it is on the disk.
     pub fn ballot(&self) -> Ballot {
-        let (term, vote) = self.chain.synced();
+        let unsynced = (self.chain.term(), self.chain.accepted().id);
+        let (term, vote) = if Bug::VoteBeforeSync.is_planted() { unsynced } else { self.chain.synced() };
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
     }
 
@@ -37,8 +70,7 @@ impl View {
         let (term, matched) = (self.chain.term(), self.chain.matched());
         let ballots = self.peers.ballots(self.ballot());
         // What was committed in this term or before it is in this leader's chain.
-        let vertices = ReplicaId::all().filter_map(|replica| self.peers.vertex(replica));
-        let claimed = vertices.filter(|vertex| vertex.term <= term).map(|vertex| vertex.committed).max();
+        let claimed = self.peers.all().filter(|it| it.term <= term).map(|it| it.gossip.committed).max();
         let known = claimed.unwrap_or(0).min(matched).max(self.chain.committed().id.index);
         // Votes are cumulative, so only the anchors that they name need testing.
         let voted = ballots.iter().flatten().map(|ballot| ballot.vote.index.min(matched));

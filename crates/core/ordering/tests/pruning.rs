@@ -1,11 +1,11 @@
-use std::sync::Arc;
-
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
-use tidewater_types::dag::{Anchor, AnchorId, Edge, Standing, Start, Term, Vertex};
+use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term};
+use tidewater_types::delta::Differ;
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{Message, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
+use tidewater_types::vertex::{Echo, Gossip, Vertex};
 use tidewater_types::{Incarnation, NodeId, ReplicaId};
 
 const ME: ReplicaId = ReplicaId(0);
@@ -15,29 +15,22 @@ const LAGGARD: ReplicaId = ReplicaId(6);
 const ROUND_TRIP_MS: u64 = 200;
 
 /// A vertex of a replica that has committed the first anchor.
-fn vertex(now: Now, standing: Standing, snapshot: u64) -> ToPrimary {
+fn vertex(now: Now, author: ReplicaId, standing: Standing, snapshot: u64) -> ToPrimary {
     let id = AnchorId { term: TERM, index: 1 };
-    let anchor = Anchor { id, start: Start::Warm, ..Anchor::genesis(1) };
-    ToPrimary::Vertex(Box::new(Vertex {
-        incarnation: RUN,
+    let anchor = Some(Box::new(Anchor { id, start: Start::Warm, ..Anchor::genesis(1) }));
+    let vertex = Vertex {
         round: now.mono_us,
-        edges: [Edge { incarnation: RUN, round: now.mono_us, held_us: 0 }; 7],
         standing,
         term: TERM,
         vote: id,
-        committed: 1,
-        leaderless: false,
-        cost: 0,
-        successor: None,
-        clock: now.wall_ms,
-        workers: vec![RUN],
-        receipts: anchor.cut.clone(),
-        snapshot,
-        base: 0,
-        backlog_us: 0,
-        checkpoint: Default::default(),
-        anchor: Some(Arc::new(anchor)),
-    }))
+        anchor,
+        ..Vertex::empty(author, RUN, 1)
+    };
+    let echoes = [Echo { incarnation: RUN, round: now.mono_us, held_us: 0 }; 7];
+    let gossip = Gossip { echoes, committed: 1, clock: now.wall_ms, snapshot, ..Gossip::default() };
+    let mut difference = Vec::new();
+    Differ::default().write(0, &(gossip, vertex), &mut difference);
+    ToPrimary::Vertex { difference: difference.into(), history: Default::default() }
 }
 
 /// When a primary lets its workers drop an anchor that the snapshots of all but the laggard cover.
@@ -53,7 +46,7 @@ fn pruned_after_ms(laggard: Option<(Standing, u64)>) -> u64 {
             let Some((standing, snapshot)) = says else { continue };
             let from = NodeId::Primary(replica);
             primary.handle_link(now, from, true, &mut out);
-            primary.handle_message(now, from, vertex(now, standing, snapshot).into(), &mut out);
+            primary.handle_message(now, from, vertex(now, replica, standing, snapshot).into(), &mut out);
         }
         let (height, header) = Default::default();
         let executed = ToPrimary::Executed { index: 1, height, header, snapshot: 1, disk_low: false };

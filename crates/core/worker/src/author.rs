@@ -8,30 +8,22 @@ use tidewater_types::{Height, Micros};
 
 /// A batch is cut early at this size.
 const FULL_BYTES: usize = 128 << 10;
-/// An idle lane still writes this often, so that its health is known before anyone depends on it.
-const PROBE_US: Micros = 50_000;
 
 pub struct Author {
     pub lane: LaneId,
-    pace_us: Micros,
     body: Vec<u8>,
     tip: Tip,
-    mark: Option<Height>,
-    cut_us: Micros,
     /// Each uncommitted batch's place, time and size.
     uncommitted: VecDeque<(u64, Micros, usize)>,
     uncommitted_bytes: usize,
 }
 
 impl Author {
-    pub fn new(lane: LaneId, pace_us: Micros) -> Self {
+    pub fn new(lane: LaneId) -> Self {
         Self {
             lane,
-            pace_us,
             body: Vec::new(),
             tip: Tip::default(),
-            mark: None,
-            cut_us: 0,
             uncommitted: VecDeque::new(),
             uncommitted_bytes: 0,
         }
@@ -46,14 +38,13 @@ impl Author {
         self.body.len() >= FULL_BYTES
     }
 
-    /// When the next batch is due, given the mark that it would carry.
-    pub fn due_us(&self, mark: Option<Height>) -> Micros {
-        if !self.body.is_empty() || mark != self.mark {
-            self.cut_us + self.pace_us
-        } else {
-            // A lane that is stuck has shown its health already.
-            self.cut_us + PROBE_US * (1 + self.uncommitted.len() as u64 / 64)
-        }
+    pub fn is_empty(&self) -> bool {
+        self.body.is_empty()
+    }
+
+    /// The batch that holds the newest entry, or will.
+    pub fn newest_seq(&self) -> u64 {
+        self.tip.seq + u64::from(!self.is_empty())
     }
 
     pub fn cut(&mut self, now_us: Micros, since: u64, mark: Option<Height>) -> Batch {
@@ -61,7 +52,7 @@ impl Author {
         self.uncommitted.push_back((batch.tip.seq, now_us, self.body.len()));
         self.uncommitted_bytes += self.body.len();
         self.body.clear();
-        (self.tip, self.mark, self.cut_us) = (batch.tip, mark, now_us);
+        self.tip = batch.tip;
         batch
     }
 

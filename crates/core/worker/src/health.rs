@@ -3,7 +3,7 @@
 use tidewater_types::Micros;
 use tidewater_types::batch::LaneKind;
 use tidewater_types::peer::Progress;
-use tidewater_types::venue::Layout;
+use tidewater_types::timers::Timers;
 
 use crate::author::Author;
 
@@ -22,22 +22,19 @@ pub enum Condition {
 pub struct Health {
     /// A batch that has waited this long while others commit is lagging.
     lag_limit_us: Micros,
-    /// Longer than a change of leader takes.
-    idle_limit_us: Micros,
-    /// When an anchor last committed, as far as this worker has heard from a primary that is caught up.
+    /// Since when a commit has been waited for, as far as this worker has heard from a primary that is caught up.
     commit_us: Option<Micros>,
     /// When commits last stood still. A batch's wait before then was not this lane's fault.
     stalled_us: Micros,
 }
 
 impl Health {
-    pub fn new(layout: &Layout) -> Self {
-        let lag_limit_us = 60_000 + 2 * layout.longest_round_trip_us() + 10 * layout.pace_us;
-        Self { lag_limit_us, idle_limit_us: 2 * lag_limit_us, commit_us: None, stalled_us: 0 }
+    pub fn new(timers: &Timers) -> Self {
+        Self { lag_limit_us: timers.lagging_us, commit_us: None, stalled_us: 0 }
     }
 
-    pub fn record(&mut self, now_us: Micros, progress: &Progress) {
-        self.stalled_us = self.stalled_us(now_us);
+    pub fn record(&mut self, now_us: Micros, progress: &Progress, timers: &Timers) {
+        (self.stalled_us, self.lag_limit_us) = (self.stalled_us(now_us), timers.lagging_us);
         self.commit_us = progress.active.then(|| now_us.saturating_sub(progress.idle_us));
     }
 
@@ -67,15 +64,17 @@ impl Health {
             return Condition::Unavailable("a primary that is caught up");
         };
         let (idle_us, lag_us) = (now_us - commit_us, self.lag_us(now_us, authors));
+        // Longer than a takeover takes.
+        let idle_limit_us = 2 * self.lag_limit_us;
         if !open {
             Condition::Unavailable("its lanes to be opened")
-        } else if idle_us > self.idle_limit_us + GIVE_UP_US {
+        } else if idle_us > idle_limit_us + GIVE_UP_US {
             Condition::Unavailable("a quorum")
         } else if lag_us > self.lag_limit_us + GIVE_UP_US
             || authors.iter().any(|author| author.waiting_bytes() > MAX_WAITING_BYTES)
         {
             Condition::Unavailable("its batches to reach a quorum")
-        } else if idle_us > self.idle_limit_us {
+        } else if idle_us > idle_limit_us {
             Condition::Slow("a quorum")
         } else if lag_us > self.lag_limit_us {
             Condition::Slow("its batches to reach a quorum")

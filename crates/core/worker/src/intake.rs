@@ -3,7 +3,6 @@
 use tidewater_admission::Admission;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::machine::Now;
-use tidewater_types::marks::Marks;
 use tidewater_types::peer::{Decline, Submission};
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::Layout;
@@ -14,6 +13,7 @@ use crate::heavy::Heavy;
 use crate::hedges::Hedges;
 use crate::seen::Seen;
 use crate::sweeps::Sweeps;
+use crate::watermark::Arrivals;
 
 /// An encoded [`Routed`] starts with its gateway and its stamp, which are no part of the message.
 const ARRIVAL_BYTES: usize = size_of::<GatewayId>() + size_of::<Stamp>();
@@ -21,7 +21,7 @@ const ARRIVAL_BYTES: usize = size_of::<GatewayId>() + size_of::<Stamp>();
 pub struct Intake {
     pub admission: Admission,
     pub authors: [Author; 3],
-    pub marks: Marks<GatewayId>,
+    pub arrivals: Arrivals,
     pub seen: Seen,
     pub duplicates: u64,
     pub hedges: Hedges,
@@ -32,17 +32,11 @@ pub struct Intake {
 
 impl Intake {
     pub fn new(replica: ReplicaId, shard: Shard, layout: &Layout, incarnation: Incarnation) -> Self {
-        let author = |kind| {
-            // Orders wait for the seal anyway, so they can do with fewer batches.
-            let pace_us = layout.pace_us * if kind == LaneKind::Orders { 2 } else { 1 };
-            Author::new(LaneId { shard, replica, kind, incarnation }, pace_us)
-        };
+        let author = |kind| Author::new(LaneId { shard, replica, kind, incarnation });
         Self {
             admission: Admission::new(layout, replica, shard),
             authors: LaneKind::ALL.map(author),
-            // Shorter than the leader's patience with a lane, so one slow gateway does not cost the
-            // others theirs.
-            marks: Marks::new(70_000 + layout.longest_round_trip_us() + 4 * layout.pace_us),
+            arrivals: Arrivals::default(),
             seen: Seen::new(incarnation.0),
             duplicates: 0,
             hedges: Hedges::new(layout, replica),
@@ -63,7 +57,7 @@ impl Intake {
     ) -> Result<(), Decline> {
         let (now_us, entry) = (now.mono_us, &copy.entry);
         self.scratch.clear();
-        let stamp = Stamp::at(now.wall_ms.saturating_sub(u64::from(copy.age_us) / 1_000));
+        let stamp = Stamp::at(self.arrivals.time(now_us.saturating_sub(copy.age_us.into())));
         codec::append(&mut self.scratch, &(gateway, stamp, entry));
         let print = self.seen.print(&self.scratch[ARRIVAL_BYTES..]);
         if !copy.insist && self.seen.contains(entry.key, print) {

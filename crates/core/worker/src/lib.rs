@@ -14,6 +14,7 @@ mod repair;
 mod seen;
 mod shelf;
 mod sweeps;
+mod watermark;
 mod worker;
 
 pub use worker::Worker;

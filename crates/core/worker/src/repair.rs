@@ -12,6 +12,8 @@ use crate::shelf::Shelf;
 
 /// A named batch is usually on its way from its author. Ask for it only after this long.
 const GRACE_US: Micros = 8_000;
+/// The same for one that others hold and no anchor names yet. It cannot be certified until it is fetched.
+const UNNAMED_GRACE_US: Micros = 100_000;
 /// On top of the round trip.
 const TIMEOUT_US: Micros = 60_000;
 /// The turns that a request and its answer wait for, at both ends.
@@ -54,8 +56,9 @@ impl Repair {
     }
 
     /// What a late worker lacks is most likely unread in its own sockets, and its peers are as slow to answer.
-    pub fn set_lateness(&mut self, late_us: Micros) {
-        self.slack_us = LATE_TURNS * late_us;
+    /// `slow_us` is how much longer round trips have proved than the layout says.
+    pub fn set_lateness(&mut self, late_us: Micros, slow_us: Micros) {
+        self.slack_us = LATE_TURNS * late_us + slow_us;
     }
 
     pub fn is_linked_to_all(&self) -> bool {
@@ -79,14 +82,21 @@ impl Repair {
         for listed in lanes {
             let (lane, from) = (listed.lane, shelf.tip(listed.lane) + 1);
             let gap_end = shelf.gap_end(lane);
-            let to = gap_end.unwrap_or(listed.named);
+            let held = self.nearest.iter().filter(|(other, _)| self.linked[other.index()]);
+            let held = held.map(|(other, _)| listed.held[other.index()]).max().unwrap_or(0);
+            let is_named = listed.named >= from;
+            let to = gap_end.unwrap_or(if is_named { listed.named } else { held });
             if to < from {
                 continue;
             }
             // A batch behind a gap, or from an author out of reach, is not on its way.
             let coming = gap_end.is_none() && self.linked[lane.replica.index()];
-            let ask_us = now_us + if coming { GRACE_US + self.slack_us } else { 0 };
+            let grace_us = if is_named { GRACE_US } else { UNNAMED_GRACE_US };
+            let ask_us = now_us + if coming { grace_us + self.slack_us } else { 0 };
             let need = self.needs.entry(lane).or_insert(Need { through: to, ask_us, failures: 0 });
+            if need.failures == 0 {
+                need.ask_us = need.ask_us.min(ask_us);
+            }
             if now_us < need.ask_us || self.asked.contains_key(&lane) {
                 continue;
             }

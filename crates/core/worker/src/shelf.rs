@@ -9,6 +9,7 @@ use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Progress, Receipt};
+use tidewater_types::planted::Bug;
 use tidewater_types::{Height, Micros};
 
 /// Batches that have arrived ahead of a gap.
@@ -163,6 +164,10 @@ impl Shelf {
             }
             let position = self.log.append(&Record::BatchV1(batch.clone()));
             lane.slots.push_back(Slot { position, digest: batch.tip.digest, mark: batch.mark });
+            if Bug::ReceiptBeforeSync.is_planted() {
+                lane.synced = (batch.tip, batch.mark);
+                self.changed.entry(id).or_default();
+            }
             let bytes = batch.body.len() as u32;
             self.unsynced.push_back((position, batch, bytes));
         }
@@ -253,7 +258,9 @@ impl Shelf {
             if let Some(lane) =
                 self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
             {
-                lane.synced = (batch.tip, batch.mark);
+                if batch.tip.seq > lane.synced.0.seq {
+                    lane.synced = (batch.tip, batch.mark);
+                }
                 let bytes = self.changed.entry(batch.lane).or_default();
                 *bytes = bytes.saturating_add(added);
             }

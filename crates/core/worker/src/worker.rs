@@ -7,10 +7,12 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
-    Decline, LaneProgress, Message, Progress, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
+    Decline, LaneProgress, Message, Progress, Receipt, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
 };
+use tidewater_types::planted::Bug;
+use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Incarnation, Micros, NodeId, ReplicaId, Shard};
+use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
 
 use crate::health::{Condition, Health};
 use crate::hunger::Hunger;
@@ -26,9 +28,6 @@ const FETCH_GAP_US: Micros = 400;
 /// The longest that a peer pauses between two dials.
 const LINKING_US: Micros = 200_000;
 const MAX_FETCHES: usize = 1_024;
-/// A cancel batch up to this size is shown to the primary, which can log it with its vote. A larger one
-/// would slow that sync.
-const SHOWN_BYTES: usize = 8 << 10;
 
 struct Fetch {
     asker: NodeId,
@@ -41,7 +40,9 @@ pub struct Worker {
     replica: ReplicaId,
     shard: Shard,
     incarnation: Incarnation,
-    pace_us: Micros,
+    timers: Timers,
+    /// The longest round trip that the layout gives.
+    given_round_trip_us: Micros,
     intake: Intake,
     shelf: Shelf,
     repair: Repair,
@@ -57,8 +58,10 @@ pub struct Worker {
     /// The executors that want each batch as it arrives, and the batches that they are owed.
     streams: BTreeSet<NodeId>,
     arrived: Vec<Batch>,
-    /// Cancel batches for the primary.
-    to_show: Vec<Batch>,
+    /// While the primary leads: the cancel batches that have arrived since it was last told.
+    to_show: Option<Vec<Receipt>>,
+    /// The mark that the primary last heard.
+    mark_told: Option<Height>,
     fetches: VecDeque<Fetch>,
     /// Lanes are cut together, at most once a pace, so that their batches share a packet.
     cut_due_us: Micros,
@@ -92,19 +95,21 @@ impl Worker {
             replica,
             shard,
             incarnation,
-            pace_us: layout.pace_us,
+            timers: Timers::of(&layout),
+            given_round_trip_us: layout.longest_round_trip_us(),
             intake: Intake::new(replica, shard, &layout, incarnation),
             shelf: Shelf::open(disk)?,
             repair: Repair::new(replica, &layout),
             hunger: Hunger::new(replica, &layout),
-            health: Health::new(&layout),
+            health: Health::new(&Timers::of(&layout)),
             since: None,
             lanes: Vec::new(),
             owed: Vec::new(),
             gateways: BTreeSet::new(),
             streams: BTreeSet::new(),
             arrived: Vec::new(),
-            to_show: Vec::new(),
+            to_show: None,
+            mark_told: None,
             fetches: VecDeque::new(),
             cut_due_us: 0,
             stream_due_us: 0,
@@ -138,7 +143,7 @@ impl Worker {
         match (from, message) {
             (NodeId::Gateway(gateway), ToWorker::Submit { copies, mark }) => {
                 self.submit(now, gateway, &copies, out);
-                self.intake.marks.set(gateway, mark);
+                self.intake.arrivals.note(now_us, gateway, mark);
             }
             (NodeId::Gateway(_), ToWorker::Shed(shed)) => {
                 shed.into_iter().for_each(|shed| self.intake.admission.count_shed(now_us, shed))
@@ -174,7 +179,8 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Hoards(hoards)) => self.intake.sweeps.set_hoards(&hoards),
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 self.follow(now_us, *progress)?;
-                self.repair.set_lateness(self.intake.admission.late_us());
+                let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
+                self.repair.set_lateness(self.intake.admission.late_us(), slow_us);
                 self.repair.ask(now_us, &self.lanes, &self.shelf, out);
             }
             (NodeId::Primary(_), ToWorker::Returned(batch)) => self.receive(now_us, batch, false)?,
@@ -226,16 +232,28 @@ impl Worker {
 
     /// For a batch that has just been stored, and is not committed.
     fn pass_on(&mut self, batch: Batch) {
-        self.shelf.surcharge(&batch, self.intake.sweeps.charge(&batch));
-        let is_in_log = self.shelf.tip(batch.lane) >= batch.tip.seq;
-        if batch.lane.kind == LaneKind::Cancels && batch.body.len() <= SHOWN_BYTES && is_in_log {
-            self.to_show.push(batch.clone());
+        let extra_bytes = self.intake.sweeps.charge(&batch);
+        self.shelf.surcharge(&batch, extra_bytes);
+        let Batch { lane, tip, mark, .. } = batch;
+        if let Some(to_show) = &mut self.to_show
+            && lane.kind != LaneKind::Orders
+            && self.shelf.tip(lane) >= tip.seq
+        {
+            to_show.push(Receipt {
+                lane,
+                tip,
+                mark,
+                bytes: extra_bytes.saturating_add(batch.body.len() as u32),
+            });
         }
         self.arrived.push(batch);
     }
 
     fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
-        self.health.record(now_us, &progress);
+        self.timers = Timers::new(self.timers.pace_us, progress.round_trip_us);
+        self.health.record(now_us, &progress, &self.timers);
+        self.intake.arrivals.clock.sample(now_us, progress.stamp_clock_us);
+        self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
         self.intake.seen.advance(progress.time);
         self.shelf.prune(&progress)?;
         if self.since.is_none() {
@@ -261,33 +279,67 @@ impl Worker {
     }
 
     /// Cuts the batches that are due, and returns when the next is.
-    fn cut_batches(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
+    fn cut_batches(
+        &mut self,
+        now_us: Micros,
+        mark: Option<Height>,
+        out: &mut Outbox,
+    ) -> Result<Micros, Halt> {
         let Some(since) = self.since else { return Ok(Micros::MAX) };
-        let mark = self.intake.hedges.hold_back(self.intake.marks.lowest(now_us));
         let round = now_us >= self.cut_due_us;
-        let mut due_us = Micros::MAX;
         for kind in 0..self.intake.authors.len() {
             let author = &mut self.intake.authors[kind];
-            if author.is_full() || round && author.due_us(mark) <= now_us {
+            if author.is_full() || round && !author.is_empty() {
                 let batch = author.cut(now_us, since, mark);
                 self.shelf.store(&batch)?;
                 self.pass_on(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
                 if round {
-                    self.cut_due_us = now_us + self.pace_us;
+                    self.cut_due_us = now_us + self.timers.pace_us;
                 }
                 // Usage rides in the same packets.
                 if now_us >= self.usage_due_us {
                     self.share_usage(now_us, out);
                 }
             }
-            due_us = due_us.min(self.intake.authors[kind].due_us(mark));
         }
-        Ok(due_us.max(self.cut_due_us))
+        Ok(if self.intake.authors.iter().all(|author| author.is_empty()) {
+            Micros::MAX
+        } else {
+            self.cut_due_us
+        })
+    }
+
+    /// Tells the primary what has been synced and what has arrived, if anything has.
+    fn report(
+        &mut self,
+        now_us: Micros,
+        mark: Option<Height>,
+        is_due: bool,
+        out: &mut Outbox,
+    ) -> io::Result<()> {
+        let (primary, lanes) = (NodeId::Primary(self.replica), self.shelf.take_receipts()?);
+        if let Some(to_show) = self.to_show.as_mut().filter(|to_show| !to_show.is_empty()) {
+            out.send(primary, ToPrimary::Arrived(std::mem::take(to_show)));
+        }
+        if is_due || !lanes.is_empty() || mark != self.mark_told {
+            self.mark_told = mark;
+            let seqs = self.intake.authors.each_ref().map(|author| author.newest_seq());
+            let receipts = ToPrimary::Receipts {
+                incarnation: self.incarnation,
+                opened: self.since.is_some(),
+                pruned: self.shelf.pruned(),
+                starved: self.hunger.is_starved(now_us, &self.shelf),
+                watermark: self.intake.arrivals.watermark(now_us, mark, seqs, &self.timers),
+                lanes,
+            };
+            out.send(primary, receipts);
+        }
+        Ok(())
     }
 
     fn share_usage(&mut self, now_us: Micros, out: &mut Outbox) {
-        self.usage_due_us = now_us + self.pace_us;
+        self.usage_due_us = now_us + self.timers.pace_us;
         if let Some(usage) = self.intake.admission.take_usage(now_us) {
             out.multicast(self.peers(), ToWorker::Usage(usage));
         }
@@ -332,7 +384,7 @@ impl Machine for Worker {
         }
     }
 
-    fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
+    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
         match peer {
             NodeId::Primary(_) => {
                 self.health.lose_primary();
@@ -343,7 +395,7 @@ impl Machine for Worker {
             NodeId::Gateway(gateway) if up => _ = self.gateways.insert(gateway),
             NodeId::Gateway(gateway) => {
                 self.gateways.remove(&gateway);
-                self.intake.marks.set(gateway, None);
+                self.intake.arrivals.note(now.mono_us, gateway, None);
             }
             NodeId::Executor(_) | NodeId::Follower(_) => _ = self.streams.remove(&peer),
         }
@@ -360,34 +412,20 @@ impl Machine for Worker {
             self.peers().take(self.replica.index()).for_each(|peer| out.dial(peer));
         }
         self.intake.admission.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
-        let lanes = self.shelf.take_receipts()?;
         let heartbeat = now_us >= self.heartbeat_due_us;
-        if heartbeat || !lanes.is_empty() {
-            out.send(
-                primary,
-                ToPrimary::Receipts {
-                    incarnation: self.incarnation,
-                    opened: self.since.is_some(),
-                    pruned: self.shelf.pruned(),
-                    starved: self.hunger.is_starved(now_us, &self.shelf),
-                    lanes,
-                },
-            );
-        }
         self.take_hedges(now, out);
-        let batch_due_us = self.cut_batches(now_us, out)?;
-        if !self.to_show.is_empty() {
-            out.send(primary, ToPrimary::Arrived(std::mem::take(&mut self.to_show)));
-        }
-        let sync_due_us = self.shelf.sync(now_us, self.pace_us);
+        let mark = self.intake.hedges.hold_back(self.intake.arrivals.mark(now_us, &self.timers));
+        let batch_due_us = self.cut_batches(now_us, mark, out)?;
+        self.report(now_us, mark, heartbeat, out)?;
+        let sync_due_us = self.shelf.sync(now_us, self.timers.pace_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
-            self.stream_due_us = now_us + self.pace_us;
+            self.stream_due_us = now_us + self.timers.pace_us;
             out.multicast(
                 self.streams.iter().copied(),
                 ToExecutor::Batches(std::mem::take(&mut self.arrived)),
             );
         }
-        if now_us >= self.usage_due_us + self.pace_us {
+        if now_us >= self.usage_due_us + self.timers.pace_us {
             self.share_usage(now_us, out);
         }
         if let Some(demand) = self.intake.admission.tick(now_us) {
@@ -415,7 +453,7 @@ impl Machine for Worker {
         let condition = self.condition(now.mono_us);
         if let Condition::Slow(cause) | Condition::Unavailable(cause) = condition {
             status.waiting_for = Some(format!("{cause}; {missing} committed batches to fetch"));
-        } else if !self.owed.is_empty() {
+        } else if !self.owed.is_empty() && !Bug::RejoinWithoutBatches.is_planted() {
             status.waiting_for = Some(format!("{missing} committed batches to fetch"));
         }
         status.add("lanes_healthy", &[], f64::from(u8::from(condition == Condition::Healthy)));
@@ -426,7 +464,7 @@ impl Machine for Worker {
         );
         status.add("turn_lateness_seconds", &[], self.intake.admission.late_us() as f64 / 1e6);
         status.add("missing_batches", &[], missing as f64);
-        status.add("late_gateways", &[], self.intake.marks.late() as f64);
+        status.add("late_gateways", &[], self.intake.arrivals.late() as f64);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
         status.add("log_bytes", &[], self.shelf.disk_bytes() as f64);
         self.intake.admission.report(now.mono_us, &mut status);

@@ -1,13 +1,11 @@
-//! Vertices and anchors: what primaries tell each other. They name batches and never carry them, and
-//! their size depends only on the number of workers.
-
-use std::sync::Arc;
+//! Terms, cuts and anchors: the order that the DAG of [vertices](crate::vertex) gives.
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use bytes::Bytes;
 
 use crate::batch::{LaneId, LaneKind, Tip};
 use crate::seal::{Rules, Seal};
-use crate::{Digest, Height, Incarnation, Micros, REPLICAS, ReplicaId, Shard, UnixMillis};
+use crate::{Height, Incarnation, Micros, REPLICAS, ReplicaId, Shard, UnixMillis};
 
 /// One replica's turn at writing anchors. The incarnation keeps a restarted leader from reusing a term.
 #[derive(
@@ -54,6 +52,13 @@ impl Cut {
         })
     }
 
+    /// Moves `lane` on to `tip`, unless it is there already.
+    pub fn raise(&mut self, lane: LaneId, tip: Tip) {
+        if self.tip(lane).is_some_and(|held| held.seq < tip.seq) {
+            self.0[lane.worker_index()].tips[lane.kind as usize] = tip;
+        }
+    }
+
     /// The tip of `lane`, or `None` if the cut names another incarnation of its worker.
     pub fn tip(&self, lane: LaneId) -> Option<Tip> {
         let worker = self.0.get(lane.worker_index())?;
@@ -91,6 +96,12 @@ pub struct Anchor {
     pub rules: Rules,
     /// The terms of the seal at `height`.
     pub seal: Seal,
+    /// Who takes over from this anchor's author, best first.
+    pub successors: [ReplicaId; REPLICAS],
+    pub constants: Constants,
+    /// The workers that have gateways and are not waited for, by their places in the cut.
+    pub absent: Vec<u16>,
+    pub proof: Proof,
 }
 
 impl Anchor {
@@ -106,18 +117,43 @@ impl Anchor {
             cut: Cut::empty(shards),
             rules: Rules::CURRENT,
             seal: Seal::default(),
+            successors: std::array::from_fn(|replica| ReplicaId(replica as u8)),
+            constants: Constants::default(),
+            absent: Vec::new(),
+            proof: Proof::default(),
         }
     }
 }
 
-/// An edge of the DAG: the newest vertex that the author held from one replica.
+/// An edge of the DAG. The default links to nothing.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Edge {
+pub struct Link {
     pub incarnation: Incarnation,
-    /// That vertex's `round`.
     pub round: Micros,
-    /// How long the author had held it, so that the other end can work out the round trip.
-    pub held_us: u32,
+    /// The first 64 bits of the vertex's BLAKE3 hash.
+    pub digest: u64,
+}
+
+/// The settings that went into an anchor. They travel with it, so that no replica's own enter the order.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Constants {
+    /// Whether cancel lanes may be taken further than they are certified.
+    pub overlap: bool,
+    /// These are as in [`Timers`](crate::timers::Timers).
+    pub lane_patience_us: Micros,
+    pub shortest_block_us: Micros,
+    pub idle_block_us: Micros,
+    pub longest_block_us: Micros,
+    pub outage_us: Micros,
+}
+
+/// The part of the DAG from which an anchor was worked out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Proof {
+    /// The anchor's own vertex. A link to it is a vote.
+    pub vertex: Link,
+    /// That vertex, after those of its history that no earlier anchor has brought. `tidewater-dag` reads it.
+    pub history: Bytes,
 }
 
 /// How far a primary's memory can be trusted.
@@ -129,40 +165,4 @@ pub enum Standing {
     Recovering,
     /// It has rejoined and caught up, and has forgotten nothing since.
     Active,
-}
-
-/// All that a primary has to say, so a lost vertex is made good by the next.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Vertex {
-    pub incarnation: Incarnation,
-    /// The author's monotonic clock. Replicas do not wait for each other's rounds.
-    pub round: Micros,
-    pub edges: [Edge; REPLICAS],
-    pub standing: Standing,
-    /// The highest term that the author has promised, on disk.
-    pub term: Term,
-    /// The newest anchor on the author's disk: its vote for that anchor and all before it.
-    pub vote: AnchorId,
-    pub committed: u64,
-    /// The author sees no leader making progress.
-    pub leaderless: bool,
-    /// What it would cost the venue for the author to lead, in microseconds of round trips.
-    pub cost: u32,
-    /// A leader names the replica that should take over.
-    pub successor: Option<ReplicaId>,
-    pub clock: UnixMillis,
-    /// The incarnation of each of the author's workers, or 0 for one that is down.
-    pub workers: Vec<Incarnation>,
-    /// The author's receipts: how far each lane is synced to its workers' disks.
-    pub receipts: Cut,
-    /// The anchor that the author's newest stored snapshot covers.
-    pub snapshot: u64,
-    /// The oldest anchor that the author keeps. Snapshots on a quorum cover it.
-    pub base: u64,
-    /// How far the author's executor trails its commits.
-    pub backlog_us: u32,
-    /// A recent block and the hash of its header.
-    pub checkpoint: (Height, Digest),
-    /// A leader's new anchor.
-    pub anchor: Option<Arc<Anchor>>,
 }

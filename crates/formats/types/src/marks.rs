@@ -1,35 +1,32 @@
 //! Waiting for the slowest of several marks, with bounded patience.
 //!
 //! A mark says that all that arrived before some block was published has been passed on. A worker
-//! waits for its gateways' marks, and the leader for its lanes'.
+//! waits for its gateways' marks, and a seal for the workers'.
 
 use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::{Height, Micros};
 
 /// One that was given up on is waited for again after keeping up for this many times the patience.
 const PROBATION: u64 = 2;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Member {
     mark: Height,
     /// Set once it has been given up on: when it last trailed by most of the patience.
     last_late_us: Option<Micros>,
 }
 
-#[derive(Debug)]
-pub struct Marks<K> {
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Marks<K: Ord> {
     members: BTreeMap<K, Member>,
     /// When the front of the field reached each mark, as far back as the patience and one more.
     reached: VecDeque<(Height, Micros)>,
-    patience_us: Micros,
 }
 
 impl<K: Ord> Marks<K> {
-    pub fn new(patience_us: Micros) -> Self {
-        Self { members: BTreeMap::new(), reached: VecDeque::new(), patience_us }
-    }
-
     /// Records a member's mark. `None` takes it out.
     pub fn set(&mut self, member: K, mark: Option<Height>) {
         match mark {
@@ -42,7 +39,7 @@ impl<K: Ord> Marks<K> {
 
     /// The lowest mark still waited for. Lateness counts from when the leading half passed a member,
     /// so nobody is given up on for a delay that all of them share.
-    pub fn lowest(&mut self, now_us: Micros) -> Option<Height> {
+    pub fn lowest(&mut self, now_us: Micros, patience_us: Micros) -> Option<Height> {
         let mut marks: Vec<Height> = self.members.values().map(|member| member.mark).collect();
         let middle = marks.len() / 2;
         marks.sort_unstable();
@@ -50,16 +47,16 @@ impl<K: Ord> Marks<K> {
         if self.reached.back().is_none_or(|&(mark, _)| mark < front) {
             self.reached.push_back((front, now_us));
         }
-        while self.reached.get(1).is_some_and(|&(_, at_us)| at_us + self.patience_us < now_us) {
+        while self.reached.get(1).is_some_and(|&(_, at_us)| at_us + patience_us < now_us) {
             self.reached.pop_front();
         }
         for member in self.members.values_mut() {
             let passed = self.reached.iter().find(|&&(mark, _)| mark > member.mark);
             let late_us = passed.map_or(0, |&(_, at_us)| now_us - at_us);
             member.last_late_us = match member.last_late_us {
-                None => (late_us > self.patience_us).then_some(now_us),
-                Some(_) if late_us > self.patience_us * 3 / 4 => Some(now_us),
-                Some(at_us) => (now_us < at_us + PROBATION * self.patience_us).then_some(at_us),
+                None => (late_us > patience_us).then_some(now_us),
+                Some(_) if late_us > patience_us * 3 / 4 => Some(now_us),
+                Some(at_us) => (now_us < at_us + PROBATION * patience_us).then_some(at_us),
             };
         }
         self.members.values().filter(|member| member.last_late_us.is_none()).map(|member| member.mark).min()

@@ -16,8 +16,8 @@ pub struct Replay {
     /// The anchor that sealed the block.
     pub anchor: Arc<Anchor>,
     pub header: BlockHeader,
-    /// The part of the DAG that ordered the block. No result depends on it, and replicas may hold different
-    /// certificates for one batch.
+    /// The part of the DAG that ordered the block: the [history](crate::dag::Proof::history) of each of its anchors,
+    /// as a Borsh sequence. It holds the certificates, and is outside the block's hash.
     pub dag: Bytes,
 }
 

@@ -11,6 +11,7 @@
 //! | `nemesis` | faults, and the limits that the fault model sets them |
 //! | `clients` | traders, and the history that they record |
 //! | `witness` | what no client sees: every replica's commits and blocks |
+//! | `proofs` | works each committed anchor out again from its history |
 
 mod agenda;
 mod clients;
@@ -18,6 +19,7 @@ mod nemesis;
 mod network;
 mod node;
 mod outcome;
+mod proofs;
 mod scenario;
 mod story;
 mod witness;

@@ -134,7 +134,11 @@ impl Node {
         };
         self.program = Some(match self.id {
             NodeId::Primary(replica) => {
-                Program::Primary(Primary::open(replica, layout, incarnation, disk)?.into())
+                let mut primary = Primary::open(replica, layout, incarnation, disk)?;
+                if scenario.is_strict {
+                    primary.certify_first();
+                }
+                Program::Primary(primary.into())
             }
             NodeId::Worker(replica, shard) => {
                 Program::Worker(Worker::open(replica, shard, layout, incarnation, disk)?.into())

@@ -51,6 +51,8 @@ pub struct Scenario {
     /// The replica that each gateway stands beside.
     pub homes: Vec<ReplicaId>,
     pub followers: u16,
+    /// Cancels too are certified before they are proposed.
+    pub is_strict: bool,
     pub capacity: u32,
     /// The most that a message or a sync takes beyond its least.
     pub jitter_us: Micros,
@@ -83,6 +85,7 @@ impl Scenario {
             retention,
             homes: [0..3, 3..5, 5..7].map(|region| ReplicaId(random.random_range(region))).into(),
             followers: pick(random, &[0, 0, 0, 1]),
+            is_strict: seed % 7 == 6,
             capacity: if profile == Profile::Overload { 2000 } else { Policy::default().capacity },
             jitter_us: if profile.judges_service() { 300 } else { pick(random, &[300, 2 * MS, 10 * MS]) },
         }

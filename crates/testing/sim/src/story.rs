@@ -220,6 +220,7 @@ impl Story<'_> {
             }
             world.clients.audited.is_some()
         })?;
+        self.wait_for("a certificate for every batch", |world, _| world.witness.proofs.is_drained())?;
         // A message that was only acknowledged runs in the block that was open, or soon after.
         let last = self.world.clients.highest.max(self.world.witness.newest.height).0 + 2;
         self.wait_for("every executor to reach the last block", |world, nemesis| {

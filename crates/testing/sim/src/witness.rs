@@ -7,13 +7,16 @@ use std::sync::Arc;
 
 use tidewater_check::history::{BlockRecorder, Event, Recorder, Stream};
 use tidewater_types::block::BlockHeader;
-use tidewater_types::dag::{Anchor, Standing, Start, Term, Vertex};
-use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToPrimary, ToWorker};
+use tidewater_types::dag::{Anchor, Standing, Start, Term};
+use tidewater_types::delta::Differ;
+use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToWorker};
+use tidewater_types::vertex::{Gossip, Vertex};
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId};
 
 use crate::MS;
 use crate::node::EPOCH_MS;
 use crate::outcome::Coverage;
+use crate::proofs::Proofs;
 use crate::world::Failure;
 
 /// Executors take the witness for a gateway, and stream their blocks to it with no delay.
@@ -26,6 +29,8 @@ pub struct Witness {
     anchors: BTreeMap<u64, (NodeId, Arc<Anchor>)>,
     /// The run and term of each primary whose last vertex said that it had not caught up.
     recovering: BTreeMap<ReplicaId, (Incarnation, Term)>,
+    differs: BTreeMap<ReplicaId, Differ>,
+    pub proofs: Proofs,
     headers: BTreeMap<Height, BlockHeader>,
     /// Each executor's and follower's newest block.
     pub heights: BTreeMap<NodeId, Height>,
@@ -45,10 +50,12 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new() -> Self {
+    pub fn new(shards: u8) -> Self {
         Self {
             anchors: BTreeMap::new(),
             recovering: BTreeMap::new(),
+            differs: BTreeMap::new(),
+            proofs: Proofs::new(Anchor::genesis(shards)),
             headers: BTreeMap::new(),
             heights: BTreeMap::new(),
             proposing: Term::default(),
@@ -108,9 +115,11 @@ impl Witness {
         match message {
             Message::Executor(ToExecutor::Committed { anchors, .. }) => {
                 anchors.iter().for_each(|anchor| self.committed(from, anchor, coverage));
-            }
-            Message::Primary(ToPrimary::Vertex(vertex)) if vertex.anchor.is_some() => {
-                self.proposing = self.proposing.max(vertex.term);
+                while let Some((_, anchor)) = self.anchors.get(&self.proofs.next_index())
+                    && self.failure.is_none()
+                {
+                    self.failure = self.proofs.check(anchor, coverage).err();
+                }
             }
             Message::Executor(ToExecutor::StateOffer(StateOffer::Ready { .. })) => {
                 coverage.count("snapshots lent")
@@ -123,12 +132,14 @@ impl Witness {
     }
 
     /// Takes every vertex, heard or not.
-    pub fn vertex(&mut self, replica: ReplicaId, vertex: &Vertex) {
-        self.check_standing(replica, vertex);
-        self.vertices.insert(replica, vertex.clone());
-        if vertex.anchor.is_some() {
-            self.proposal.clone_from(&vertex.anchor);
+    pub fn vertex(&mut self, replica: ReplicaId, mut difference: &[u8]) {
+        let read = self.differs.entry(replica).or_default().read(&mut difference);
+        let (_, vertex): (Gossip, Vertex) = read.expect("a primary writes whole differences");
+        self.check_standing(replica, &vertex);
+        if let Some(anchor) = &vertex.anchor {
+            (self.proposing, self.proposal) = (self.proposing.max(vertex.term), Some(anchor.clone().into()));
         }
+        self.vertices.insert(replica, vertex);
     }
 
     /// A replica that says that it has caught up must hold the batches that were committed before it

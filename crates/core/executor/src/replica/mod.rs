@@ -265,7 +265,7 @@ impl Feed for ReplicaFeed {
         self.taken = anchor.clone();
         self.blocked_us = None;
         self.sources.iter_mut().for_each(Source::made_progress);
-        Some(Job { steps, quiet, urgent, anchor, expected: None })
+        Some(Job { steps, quiet, urgent, anchor, expected: None, dag: None })
     }
 
     fn poll(&mut self, runner: &mut Runner, snapshot: u64, context: &mut Context) -> Micros {

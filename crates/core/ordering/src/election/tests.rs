@@ -1,12 +1,9 @@
 use tidewater_store::FakeDisk;
-use tidewater_types::dag::Edge;
 use tidewater_types::venue::Layout;
+use tidewater_types::vertex::{Echo, Gossip, Vertex};
 
 use super::*;
 use crate::chain::Chain;
-use crate::holdings::Holdings;
-use crate::peers::Peers;
-use crate::timing::Timing;
 
 /// A replica that stands in term 1, and hears nobody.
 fn candidate() -> View {
@@ -17,61 +14,32 @@ fn candidate() -> View {
     chain.sync();
     disk.settle();
     chain.collect_syncs().unwrap();
-    let timing = Timing::new(&layout);
-    let (peers, holdings) = (Peers::new(me, incarnation, timing), Holdings::new(1, Default::default()));
-    View {
-        me,
-        incarnation,
-        standing: Standing::Active,
-        layout,
-        timing,
-        chain,
-        peers,
-        holdings,
-        history: Default::default(),
-        backlog_us: 0,
-    }
+    View::new(me, incarnation, Standing::Active, layout, chain)
 }
 
 #[test]
 fn a_candidate_without_support_gives_up_but_leads_if_it_wins_after_all() {
     let (view, mut election) = (candidate(), Election::default());
-    assert!(!election.is_leaderless(1, &view));
+    assert!(!election.suspects(1, &view));
     assert_eq!(election.count(1, &view), None);
-    assert!(election.is_leaderless(1, &view));
+    assert!(election.suspects(1, &view));
     election.note_win(2);
-    assert!(!election.is_leaderless(2, &view));
+    assert!(!election.suspects(2, &view));
 }
 
 /// Whether a candidate gives up, if three replicas could support it and one last heard it this long ago.
 fn gives_up(held_us: u32) -> bool {
     let (mut view, mut election) = (candidate(), Election::default());
     for (replica, held_us) in [(1, 0), (2, 0), (3, held_us)] {
-        let vertex = Vertex {
-            incarnation: Incarnation(2),
-            round: 1,
-            edges: [Edge { incarnation: view.incarnation, round: 0, held_us }; REPLICAS],
-            standing: Standing::Active,
-            term: Term::default(),
-            vote: view.ballot().vote,
-            committed: 0,
-            leaderless: true,
-            cost: 0,
-            successor: None,
-            clock: 0,
-            workers: Vec::new(),
-            receipts: view.chain.tip().cut.clone(),
-            snapshot: 0,
-            base: 0,
-            backlog_us: 0,
-            checkpoint: Default::default(),
-            anchor: None,
-        };
+        let vertex =
+            Vertex { standing: Standing::Active, ..Vertex::empty(ReplicaId(replica), Incarnation(2), 1) };
+        let echoes = [Echo { incarnation: view.incarnation, round: 0, held_us }; REPLICAS];
+        let gossip = Gossip { echoes, suspects: true, ..Gossip::default() };
         view.peers.set_link(ReplicaId(replica), true);
-        view.peers.record(1, ReplicaId(replica), Box::new(vertex));
+        view.peers.record(1, Heard { vertex: vertex.into(), gossip });
     }
     assert_eq!(election.count(1, &view), None);
-    election.is_leaderless(1, &view)
+    election.suspects(1, &view)
 }
 
 #[test]

@@ -14,7 +14,18 @@ fn progress(base: u64) -> Progress {
     };
     let floor = Tip { seq: base, digest: 0 };
     let lanes = vec![LaneProgress { lane, floor, committed: Some(base), named: base, held: [0; 7] }];
-    Progress { base, committed: base, time: 0, idle_us: 0, backlog_us: 0, active: true, lanes }
+    Progress {
+        base,
+        committed: base,
+        time: 0,
+        stamp_clock_us: 0,
+        idle_us: 0,
+        round_trip_us: 0,
+        leading: false,
+        backlog_us: 0,
+        active: true,
+        lanes,
+    }
 }
 
 #[test]

@@ -5,24 +5,20 @@ use std::sync::Arc;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
-use crate::batch::{Batch, LaneId, Tip};
-use crate::dag::{Anchor, Vertex};
+use crate::batch::{LaneId, Tip};
+use crate::dag::Anchor;
+use crate::vertex::Watermark;
 use crate::{Digest, Height, Incarnation};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToPrimary {
-    Vertex(Box<Vertex>),
+    /// A [`Vertex`](crate::vertex::Vertex) and its gossip, as a [difference](crate::delta) from the sender's
+    /// last. An anchor comes with its history, so that no voter has to wait for a third replica.
+    Vertex { difference: Bytes, history: Bytes },
     /// From a primary that lacks the anchors after this index.
-    NeedAnchors {
-        after: u64,
-    },
+    NeedAnchors { after: u64 },
     /// A run of the sender's chain, from the index asked for or from `base`, the oldest that it keeps.
-    Anchors {
-        term: crate::dag::Term,
-        base: u64,
-        committed: u64,
-        anchors: Vec<Arc<Anchor>>,
-    },
+    Anchors { term: crate::dag::Term, base: u64, committed: u64, anchors: Vec<Arc<Anchor>> },
     /// From a worker: the lanes whose synced tips have moved. After a link comes up, all of them. A tip of
     /// 0 says that the worker has let go of the lane. `opened` says that it has had lanes of its own.
     /// It has dropped the batches of the anchors up to `pruned`. It is `starved` if an uncommitted anchor
@@ -32,16 +28,15 @@ pub enum ToPrimary {
         opened: bool,
         pruned: u64,
         starved: bool,
+        watermark: Watermark,
         lanes: Vec<Receipt>,
     },
-    /// From a worker: small batches of cancel lanes that have entered its log, and are not synced yet.
-    Arrived(Vec<Batch>),
+    /// From the leader's workers: the receipts that they will give for cancel batches that have just arrived.
+    Arrived(Vec<Receipt>),
     /// From a worker, to pass on to the replica's other workers.
     Demand(Bytes),
     /// From the executor: send [`ToExecutor::Committed`] for every anchor after this index.
-    Follow {
-        after: u64,
-    },
+    Follow { after: u64 },
     /// From the executor, as it runs anchors and after each stored snapshot.
     Executed {
         index: u64,

@@ -18,7 +18,7 @@ pub enum ToWorker {
     AskShare { id: u64, holder: HolderId },
     /// From the batch's author, as it is made.
     Batch { batch: Batch },
-    /// From its primary: a batch that an earlier [`ToPrimary::Arrived`] held, and that a crash may have lost.
+    /// From its primary, after an upgrade: a batch that the release kept in the primary's log.
     Returned(Batch),
     /// From the same shard on another replica: what its holders were admitted and refused.
     Usage(Bytes),
@@ -74,8 +74,14 @@ pub struct Progress {
     pub base: u64,
     pub committed: u64,
     pub time: UnixMillis,
-    /// How long ago an anchor last committed.
+    /// What the clock that stamps messages reads, in Unix microseconds.
+    pub stamp_clock_us: Micros,
+    /// How long a commit has been waited for.
     pub idle_us: Micros,
+    /// The round trip to set timers by.
+    pub round_trip_us: Micros,
+    /// The primary leads, and wants to hear of cancel batches before they are synced.
+    pub leading: bool,
     /// How far execution trails commits on most replicas.
     pub backlog_us: Micros,
     /// The replica has caught up.

@@ -47,7 +47,7 @@ impl Nemesis {
         if world.random.random() {
             self.start_the_good_disks_last(world, &order)?;
         } else {
-            self.strand_an_order(world)?;
+            self.strand_a_cancel(world)?;
         }
         self.wait_until_clear(world)
     }
@@ -67,9 +67,9 @@ impl Nemesis {
         Ok(())
     }
 
-    /// As [`Self::strand_an_anchor`], but it waits until both have voted for orders that nobody else holds.
-    /// Cancels will not do, since a primary's log gives them back.
-    fn strand_an_order(&mut self, world: &mut World) -> Result<(), Failure> {
+    /// As [`Self::strand_an_anchor`], but it waits until both have voted for cancels that nobody else holds.
+    /// Orders will not do, since they are certified before they are proposed.
+    fn strand_a_cancel(&mut self, world: &mut World) -> Result<(), Failure> {
         for _ in 0..8 {
             let leader = world.witness.leader();
             let homes: Vec<_> = world.scenario.homes.iter().copied().filter(|&home| home != leader).collect();
@@ -81,7 +81,7 @@ impl Nemesis {
             while world.now_us() < self.clear_us {
                 let witness = &world.witness;
                 let mut anchors = [bait, witness.proposal.clone()].into_iter().flatten();
-                bait = anchors.find(|anchor| names_orders_of_only(world, anchor, &pair));
+                bait = anchors.find(|anchor| names_cancels_of_only(world, anchor, &pair));
                 let votes = pair.map(|replica| witness.vertices[&replica].vote);
                 if bait.as_ref().is_some_and(|anchor| {
                     votes.iter().all(|vote| vote.term == anchor.id.term && vote.index >= anchor.id.index)
@@ -282,12 +282,12 @@ impl Nemesis {
     }
 }
 
-/// Whether `anchor` names a batch of shard 0's orders for which no replica but these has a receipt.
-fn names_orders_of_only(world: &World, anchor: &Anchor, holders: &[ReplicaId]) -> bool {
+/// Whether `anchor` names a batch of shard 0's cancels for which no replica but these has a receipt.
+fn names_cancels_of_only(world: &World, anchor: &Anchor, holders: &[ReplicaId]) -> bool {
     let others = world.witness.vertices.iter().filter(|(replica, _)| !holders.contains(replica));
-    let mut orders =
-        anchor.cut.lanes().filter(|(lane, _)| lane.kind == LaneKind::Orders && lane.shard == Shard(0));
-    orders.any(|(lane, tip)| {
+    let mut cancels =
+        anchor.cut.lanes().filter(|(lane, _)| lane.kind == LaneKind::Cancels && lane.shard == Shard(0));
+    cancels.any(|(lane, tip)| {
         others.clone().all(|(_, vertex)| vertex.receipts.tip(lane).is_some_and(|held| held.seq < tip.seq))
     })
 }

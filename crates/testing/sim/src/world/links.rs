@@ -1,7 +1,7 @@
 //! Making, using and losing links.
 
 use rand::Rng;
-use tidewater_types::peer::{Message, ToPrimary};
+use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 
 use super::{Event, World};
@@ -76,11 +76,6 @@ impl World<'_> {
                 self.give(from, |machine, now, out| machine.handle_message(now, witness::ID, reply, out));
             }
             return;
-        }
-        if let (NodeId::Primary(replica), Message::Primary(ToPrimary::Vertex(vertex))) =
-            (self.nodes[from].id, &message)
-        {
-            self.witness.vertex(replica, vertex);
         }
         let peer = self.index(to);
         let Some(session) = self.network.path(from, peer).session else { return };

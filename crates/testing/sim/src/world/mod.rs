@@ -5,6 +5,7 @@ mod links;
 use rand::Rng;
 use tidewater_gateway::ConnectionId;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
+use tidewater_types::peer::Message;
 use tidewater_types::peer::ToPrimary;
 use tidewater_types::{GatewayId, Micros, NodeId, ReplicaId};
 
@@ -57,7 +58,7 @@ impl<'a> World<'a> {
             nodes,
             clients: Clients::new(scenario, &mut random),
             random,
-            witness: Witness::new(),
+            witness: Witness::new(scenario.layout.shards),
             coverage: Coverage::default(),
             diary: Vec::new(),
             agenda: Agenda::new(),
@@ -302,6 +303,13 @@ impl<'a> World<'a> {
             match command {
                 Command::Send(to, message) => self.send(index, to, message),
                 Command::Multicast(peers, message) => {
+                    if let (
+                        NodeId::Primary(replica),
+                        Message::Primary(ToPrimary::Vertex { difference, .. }),
+                    ) = (self.nodes[index].id, &message)
+                    {
+                        self.witness.vertex(replica, difference);
+                    }
                     let copies = std::iter::repeat_n(message, peers.len());
                     peers.into_iter().zip(copies).for_each(|(to, message)| self.send(index, to, message));
                 }

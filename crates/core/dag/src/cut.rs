@@ -1,0 +1,62 @@
+//! What the vertices that an anchor links to say of members and lanes.
+//!
+//! Receipts are cumulative, so a replica's newest vertex stands for its whole chain.
+
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::dag::{Anchor, Cut, Standing};
+use tidewater_types::planted::Bug;
+use tidewater_types::vertex::Vertex;
+use tidewater_types::{QUORUM, REPLICAS};
+
+/// An anchor's own vertex and those that it links to, by replica.
+pub type Linked<'a> = [Option<&'a Vertex>; REPLICAS];
+
+/// The highest value that four of `values` reach. There is at most one for each replica.
+pub fn quorum_reaches<T: Ord + Copy>(values: impl IntoIterator<Item = T>) -> Option<T> {
+    let mut highest = [None; REPLICAS];
+    highest.iter_mut().zip(values).for_each(|(place, value)| *place = Some(value));
+    highest.sort_unstable();
+    highest[REPLICAS - QUORUM]
+}
+
+/// A replica's receipt for `lane`. It counts only from the run of its worker that `cut` names, since an
+/// earlier run's disk may have been lost.
+pub fn receipt(vertex: &Vertex, lane: LaneId, cut: &Cut) -> Option<Tip> {
+    let worker = cut.0[LaneId { replica: vertex.author, ..lane }.worker_index()].incarnation;
+    let counts = vertex.standing == Standing::Active && vertex.workers[usize::from(lane.shard.0)] == worker;
+    vertex.receipts.tip(lane).filter(|_| counts && worker.0 != 0)
+}
+
+/// The furthest tip of `lane` that has four receipts in `linked`.
+pub fn certified(linked: &Linked, lane: LaneId, cut: &Cut) -> Tip {
+    let receipts = linked.iter().flatten().filter_map(|vertex| receipt(vertex, lane, cut));
+    let tips = receipts.map(|tip| (tip.seq, tip.digest));
+    let spare = Bug::CertifyWithThree.is_planted().then(|| tips.clone().max()).flatten();
+    quorum_reaches(spare.into_iter().chain(tips))
+        .map_or_else(Tip::default, |(seq, digest)| Tip { seq, digest })
+}
+
+/// Whether four replicas have given receipts for all that `cut` takes of the worker at `place`, from whichever
+/// runs. A worker's lanes end only then, so that the stored history has a certificate for each of their batches.
+pub(crate) fn is_proved(linked: &Linked, place: usize, cut: &Cut) -> bool {
+    let mut lanes = cut.lanes().skip(place * LaneKind::ALL.len()).take(LaneKind::ALL.len());
+    lanes.all(|(lane, tip)| {
+        let held = linked.iter().flatten().filter_map(|vertex| Some(vertex.receipts.tip(lane)?.seq));
+        tip.seq <= quorum_reaches(held).unwrap_or(0)
+    })
+}
+
+/// The lanes that `anchor` takes further than `parent` did, with their new tips.
+pub fn moved<'a>(parent: &'a Anchor, anchor: &'a Anchor) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
+    anchor.cut.lanes().filter(|&(lane, tip)| tip.seq > parent.cut.tip(lane).map_or(0, |tip| tip.seq))
+}
+
+/// The same in the order that they run: cancel lanes before order lanes, and each worker has its turn at
+/// being first.
+pub fn batches(parent: &Anchor, anchor: &Anchor) -> Vec<(LaneId, Tip)> {
+    let mut lanes: Vec<(LaneId, Tip)> = moved(parent, anchor).collect();
+    let workers = anchor.cut.0.len();
+    let first = (anchor.id.index % workers as u64) as usize;
+    lanes.sort_unstable_by_key(|(lane, _)| (lane.kind, (lane.worker_index() + workers - first) % workers));
+    lanes
+}

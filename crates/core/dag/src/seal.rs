@@ -1,0 +1,133 @@
+//! When a block may end, going by the watermarks in the anchors' histories.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::dag::{Anchor, Cut, WorkerTips};
+use tidewater_types::marks::Marks;
+use tidewater_types::planted::Bug;
+use tidewater_types::stamp::TICK_MS;
+use tidewater_types::vertex::{Vertex, Watermark};
+use tidewater_types::{Height, Incarnation, Micros, REPLICAS, UnixMillis};
+
+use crate::cut::Linked;
+
+/// Block `h` holds all that arrived before its gateway published `h - 2`, so a message that arrived
+/// after block `g` was published is in block `g + 3` at the latest.
+const MARK_DISTANCE: u64 = 2;
+/// Watermarks remembered for a worker whose batches are not being ordered.
+const MOST_PENDING: usize = 256;
+
+/// The watermarks of one run of a worker.
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+struct Track {
+    incarnation: Incarnation,
+    /// Those whose batches the cut does not reach yet, oldest first.
+    pending: VecDeque<Watermark>,
+    /// The newest whose batches it does reach.
+    covered: Watermark,
+}
+
+impl Track {
+    fn newest(&self) -> &Watermark {
+        self.pending.back().unwrap_or(&self.covered)
+    }
+}
+
+fn reaches(worker: &WorkerTips, watermark: &Watermark) -> bool {
+    worker.tips.iter().zip(watermark.seqs).all(|(tip, seq)| tip.seq >= seq)
+}
+
+/// How far the present workers' input has been ordered.
+pub(crate) struct Coverage {
+    /// The end of the newest whole tick that every one of them is complete up to.
+    pub complete: UnixMillis,
+    /// Whether the open block holds all that it must.
+    pub is_enough: bool,
+    pub absent: Vec<u16>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Watermarks {
+    /// By the worker's place in the cut.
+    tracks: Vec<Track>,
+    marks: Marks<u16>,
+    /// For each recent mark, the latest stamp of what it speaks of. Takes with that stamp run only once every
+    /// worker is complete up to it.
+    stamps: BTreeMap<Height, UnixMillis>,
+}
+
+impl Watermarks {
+    /// Takes in a vertex of the history of the anchor that follows `parent`.
+    pub(crate) fn observe(&mut self, vertex: &Vertex, parent: &Anchor) {
+        self.tracks.resize_with(parent.cut.0.len(), Track::default);
+        let places = (vertex.author.index()..parent.cut.0.len()).step_by(REPLICAS);
+        for ((place, &incarnation), &watermark) in places.zip(&vertex.workers).zip(&vertex.watermarks) {
+            let track = &mut self.tracks[place];
+            if incarnation != parent.cut.0[place].incarnation {
+                continue;
+            }
+            if track.incarnation != incarnation {
+                *track = Track { incarnation, ..Track::default() };
+            }
+            let first = track.newest().mark.map_or(0, |mark| mark.0 + 1).max(needed_mark(parent.height).0);
+            for mark in first..=watermark.mark.map_or(0, |mark| mark.0).min(parent.height.0) {
+                let stamp = self.stamps.entry(Height(mark)).or_default();
+                *stamp = watermark.marked.max(*stamp);
+            }
+            track.pending.pop_back_if(|last| last.seqs == watermark.seqs);
+            track.pending.truncate(MOST_PENDING - 1);
+            track.pending.push_back(watermark);
+        }
+    }
+
+    /// `anchor` has its cut and its time. `certified` is as far as it could have gone.
+    pub(crate) fn cover(
+        &mut self,
+        now_us: Micros,
+        anchor: &Anchor,
+        certified: &Cut,
+        linked: &Linked,
+    ) -> Coverage {
+        self.tracks.resize_with(anchor.cut.0.len(), Track::default);
+        for (place, (track, worker)) in (0..).zip(self.tracks.iter_mut().zip(&anchor.cut.0)) {
+            let (shard, replica) = (usize::from(place) / REPLICAS, usize::from(place) % REPLICAS);
+            let running = track.incarnation == worker.incarnation
+                && worker.incarnation.0 != 0
+                && linked[replica].is_some_and(|vertex| vertex.workers[shard] == worker.incarnation);
+            while let Some(watermark) = track.pending.pop_front_if(|first| reaches(worker, first)) {
+                track.covered = watermark;
+            }
+            // A worker whose heavy cancels the leader holds back is not late.
+            let delivered =
+                track.pending.iter().rev().find(|it| reaches(&certified.0[usize::from(place)], it));
+            let mark = delivered.unwrap_or(&track.covered).mark.unwrap_or_default();
+            let has_gateways = track.newest().mark.is_some() || track.covered.mark.is_some();
+            self.marks.set(place, (running && has_gateways).then_some(mark));
+        }
+        self.marks.lowest(now_us, anchor.constants.lane_patience_us);
+
+        let tracks = (0..).zip(&self.tracks);
+        let present =
+            tracks.clone().filter(|(place, _)| self.marks.waits_for(place)).map(|(_, it)| it.covered);
+        let time = present.clone().map(|covered| covered.time).min().unwrap_or(anchor.time).min(anchor.time);
+        let complete = ((time + 1) / TICK_MS * TICK_MS).saturating_sub(1);
+        let needed = needed_mark(anchor.height);
+        self.stamps = self.stamps.split_off(&needed);
+        // A stamp from before the clock was set back is never reached.
+        let stamp = self.stamps.get(&needed).copied().filter(|&stamp| stamp <= anchor.time + 1_000);
+        let is_marked = present.clone().all(|covered| covered.mark.unwrap_or_default() >= needed);
+        let absent = tracks.filter(|(place, it)| it.newest().mark.is_some() && !self.marks.waits_for(place));
+        Coverage {
+            complete,
+            is_enough: is_marked && stamp.is_none_or(|stamp| stamp <= complete)
+                || Bug::SealWithoutMarks.is_planted(),
+            absent: absent.map(|(place, _)| place).collect(),
+        }
+    }
+}
+
+/// The mark that the block after `height` waits for.
+pub fn needed_mark(height: Height) -> Height {
+    Height((height.0 + 1).saturating_sub(MARK_DISTANCE))
+}

@@ -1,0 +1,191 @@
+//! Works out each anchor of a term from the one before, and from the vertices in its history.
+
+use std::sync::Arc;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::batch::LaneKind;
+use tidewater_types::dag::{Anchor, AnchorId, Constants, Cut, Proof, Standing, Start, WorkerTips};
+use tidewater_types::seal::{Rules, Seal};
+use tidewater_types::vertex::Vertex;
+use tidewater_types::{Epoch, Height, Micros, QUORUM, REPLICAS, ReplicaId, UnixMillis};
+
+use crate::cut::{Linked, certified, is_proved, moved};
+use crate::seal::Watermarks;
+
+/// All that is left to the leader. Its anchor shows what it chose.
+pub struct Choices<'a> {
+    pub time: UnixMillis,
+    pub constants: Constants,
+    pub successors: [ReplicaId; REPLICAS],
+    /// How far it would take each cancel lane: as far as its replica holds it, or for heavy cancels as far as the
+    /// executors have room for. The other lanes are not read.
+    pub cancels: &'a Cut,
+}
+
+/// What one term's anchors hand on to each other.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Sequencer {
+    start: Start,
+    /// The lowest epoch in which this term may seal.
+    epoch: Epoch,
+    /// When the open block began, by the leader's rounds.
+    sealed_us: Micros,
+    /// The open block has batches.
+    is_busy: bool,
+    /// No take that has been ordered has a later stamp.
+    ordered: UnixMillis,
+    /// The last anchor that changed each replica's primary or workers.
+    changed: [u64; REPLICAS],
+    /// This term has sealed the last block of older rules.
+    ended_old_rules: bool,
+    watermarks: Watermarks,
+}
+
+impl Sequencer {
+    /// For a term that was won under `start`, and whose first anchor follows `parent`.
+    pub fn new(start: Start, epoch: Epoch, sealed_us: Micros, parent: &Anchor) -> Self {
+        Self {
+            start,
+            epoch,
+            sealed_us,
+            is_busy: true,
+            ordered: parent.time,
+            changed: [0; REPLICAS],
+            ended_old_rules: false,
+            watermarks: Watermarks::default(),
+        }
+    }
+
+    pub fn start(&self) -> Start {
+        self.start
+    }
+
+    pub fn sealed_us(&self) -> Micros {
+        self.sealed_us
+    }
+
+    /// The anchor that `own` makes. `history` holds the vertices that no earlier anchor has brought, and `linked`
+    /// the newest of each replica, `own` included.
+    pub fn next(
+        &mut self,
+        parent: &Anchor,
+        history: &[Arc<Vertex>],
+        own: &Vertex,
+        linked: &Linked,
+        choices: Choices,
+    ) -> Anchor {
+        history
+            .iter()
+            .map(|it| &**it)
+            .chain([own])
+            .for_each(|vertex| self.watermarks.observe(vertex, parent));
+        let mut anchor = Anchor {
+            id: AnchorId { term: own.term, index: parent.id.index + 1 },
+            parent: parent.id.term,
+            time: choices.time,
+            successors: choices.successors,
+            constants: choices.constants,
+            proof: Proof::default(),
+            ..parent.clone()
+        };
+        self.admit_members(own, linked, &mut anchor);
+        if parent.rules != Rules::CURRENT && !std::mem::replace(&mut self.ended_old_rules, true) {
+            self.seal(own, linked, anchor.time, &mut anchor);
+            return anchor;
+        }
+        anchor.rules = Rules::CURRENT;
+        let mut furthest = parent.cut.clone();
+        if self.start == Start::Warm {
+            advance_lanes(parent, linked, choices.cancels, &mut anchor, &mut furthest);
+            self.open_lanes(own, linked, &mut anchor);
+        }
+        for (lane, _) in moved(parent, &anchor) {
+            self.is_busy = true;
+            self.ordered = if lane.kind == LaneKind::Orders { anchor.time } else { self.ordered };
+        }
+
+        let coverage = self.watermarks.cover(own.round, &anchor, &furthest, linked);
+        let Constants { shortest_block_us, idle_block_us, longest_block_us, .. } = anchor.constants;
+        let is_idle = self.start == Start::Warm && !self.is_busy && self.ordered <= parent.seal.complete;
+        let least_us = match (coverage.is_enough, is_idle) {
+            (true, false) => shortest_block_us,
+            (true, true) => idle_block_us,
+            (false, _) => longest_block_us,
+        };
+        anchor.absent = coverage.absent;
+        if own.round >= self.sealed_us + least_us || parent.height.epoch() < self.epoch {
+            // A worker that is waited for again takes nothing back, unless the clock has been set back.
+            let before = Some(parent.seal.complete).filter(|&before| before <= anchor.time);
+            self.seal(own, linked, coverage.complete.max(before.unwrap_or(0)), &mut anchor);
+        }
+        anchor
+    }
+
+    fn seal(&mut self, own: &Vertex, linked: &Linked, complete: UnixMillis, anchor: &mut Anchor) {
+        let with_room = linked.iter().flatten().filter(|vertex| !vertex.disk_low).count();
+        anchor.height = Height(anchor.height.0 + 1).in_epoch(self.epoch);
+        anchor.seal = Seal {
+            complete,
+            draw: own.links.iter().fold(0, |draw, link| draw ^ link.digest),
+            trading: self.start == Start::Warm,
+            outage_ms: (anchor.constants.outage_us / 1_000) as u32,
+            disks_full: with_room < QUORUM.min(linked.iter().flatten().count()),
+        };
+        (self.sealed_us, self.is_busy) = (own.round, false);
+        self.ordered = self.ordered.min(anchor.time);
+    }
+
+    /// Names each restarted primary's new incarnation, and ends a cold start once four are caught up.
+    fn admit_members(&mut self, own: &Vertex, linked: &Linked, anchor: &mut Anchor) {
+        let mut active = 0;
+        for vertex in linked.iter().flatten().filter(|vertex| vertex.term == own.term) {
+            let (replica, is_active) = (vertex.author.index(), vertex.standing == Standing::Active);
+            if anchor.members[replica] != vertex.incarnation && (!is_active || vertex.author == own.author) {
+                (anchor.members[replica], self.changed[replica]) = (vertex.incarnation, anchor.id.index);
+            }
+            active += usize::from(is_active && anchor.members[replica] == vertex.incarnation);
+        }
+        if active >= QUORUM {
+            self.start = Start::Warm;
+        }
+        anchor.start = self.start;
+    }
+
+    /// Gives each restarted worker new lanes. Its old ones end where the anchor before left them.
+    ///
+    /// A primary stops announcing a worker once its chain has ended that worker's lanes. So one that is behind is
+    /// not listened to, or a lane could open twice.
+    fn open_lanes(&mut self, own: &Vertex, linked: &Linked, anchor: &mut Anchor) {
+        for vertex in linked.iter().flatten() {
+            let replica = vertex.author.index();
+            let is_current = vertex.vote.term == own.term && vertex.vote.index >= self.changed[replica];
+            if vertex.incarnation != anchor.members[replica] || !(is_current || vertex.author == own.author) {
+                continue;
+            }
+            for (place, &incarnation) in (replica..).step_by(REPLICAS).zip(&vertex.workers) {
+                let is_new = incarnation.0 != 0 && incarnation != anchor.cut.0[place].incarnation;
+                if is_new && is_proved(linked, place, &anchor.cut) {
+                    anchor.cut.0[place] = WorkerTips { incarnation, tips: Default::default() };
+                    self.changed[replica] = anchor.id.index;
+                }
+            }
+        }
+    }
+}
+
+/// Orders go exactly as far as they are certified, and cancels at least as far. `furthest` also takes the heavy
+/// cancels that are certified and held back.
+fn advance_lanes(parent: &Anchor, linked: &Linked, cancels: &Cut, anchor: &mut Anchor, furthest: &mut Cut) {
+    for (lane, _) in parent.cut.lanes() {
+        let certified = certified(linked, lane, &parent.cut);
+        let chosen = cancels.tip(lane).unwrap_or_default();
+        let chosen = if anchor.constants.overlap || chosen.seq < certified.seq { chosen } else { certified };
+        let tip = match lane.kind {
+            LaneKind::Cancels if chosen.seq > certified.seq => chosen,
+            LaneKind::HeavyCancels => chosen,
+            LaneKind::Cancels | LaneKind::Orders => certified,
+        };
+        anchor.cut.raise(lane, tip);
+        furthest.raise(lane, if tip.seq > certified.seq { tip } else { certified });
+    }
+}

@@ -1,0 +1,85 @@
+//! Works stored anchors out again from their histories.
+
+use bytes::Bytes;
+use tidewater_types::dag::{Anchor, AnchorId, Proof, Standing, Start};
+use tidewater_types::{QUORUM, ReplicaId};
+
+use crate::history::{History, HistoryReader};
+use crate::sequencer::{Choices, Sequencer};
+
+/// Takes the histories of consecutive anchors, from the first of any block.
+pub struct Verifier {
+    reader: HistoryReader,
+    parent: Anchor,
+    /// Unknown until a history brings it, which is within a few blocks.
+    sequencer: Option<Sequencer>,
+    /// How many anchors have been worked out again.
+    pub derived: u64,
+}
+
+impl Verifier {
+    /// `parent` is the anchor before the first that will be checked.
+    pub fn new(parent: Anchor) -> Self {
+        Self { reader: HistoryReader::default(), parent, sequencer: None, derived: 0 }
+    }
+
+    /// The newest anchor that has been checked.
+    pub fn newest(&self) -> &Anchor {
+        &self.parent
+    }
+
+    /// Checks the next anchor, and says why it fails.
+    pub fn check(&mut self, history: &Bytes) -> Result<(), String> {
+        let index = self.parent.id.index + 1;
+        let history = self.reader.read(history).map_err(|error| format!("anchor {index}: {error}"))?;
+        self.derive(&history).map_err(|cause| format!("anchor {index}: {cause}"))?;
+        self.parent = history.anchor;
+        Ok(())
+    }
+
+    fn derive(&mut self, history: &History) -> Result<(), String> {
+        let (anchor, parent, (own, _)) = (&history.anchor, &self.parent, &history.own);
+        if (AnchorId { term: anchor.parent, index: anchor.id.index.wrapping_sub(1) }) != parent.id {
+            return Err("it does not follow the anchor before".into());
+        }
+        if history.linked.iter().flatten().any(|vertex| vertex.receipts.0.len() != parent.cut.0.len()) {
+            return Err("it has another number of workers".into());
+        }
+        let leader = parent.id.term.leader;
+        let mut votes =
+            history.vertices.iter().filter(|it| it.vote == parent.id && it.term == parent.id.term);
+        if votes.any(|vote| vote.author != leader && vote.links[leader.index()] != parent.proof.vertex) {
+            return Err("a vote in its history does not link to its anchor".into());
+        }
+        if anchor.id.term != parent.id.term {
+            let sequencer = history.sequencer.as_ref().ok_or("it begins a term without a sequencer")?;
+            check_promises(history, parent, sequencer.start())?;
+        } else if history.sequencer.as_ref().zip(self.sequencer.as_ref()).is_some_and(|(a, b)| a != b) {
+            return Err("its sequencer does not follow from the anchors before".into());
+        }
+        self.sequencer = history.sequencer.clone().or(self.sequencer.take());
+        let Some(sequencer) = &mut self.sequencer else { return Ok(()) };
+        let Anchor { time, constants, successors, .. } = *anchor;
+        let choices = Choices { time, constants, successors, cancels: &anchor.cut };
+        let derived = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);
+        self.derived += 1;
+        if derived.cut != anchor.cut {
+            Err("its cut does not follow from its history".into())
+        } else if derived != (Anchor { proof: Proof::default(), ..anchor.clone() }) {
+            Err("its seal or its members do not follow from its history".into())
+        } else {
+            Ok(())
+        }
+    }
+}
+
+/// A term's first anchor links to four promises, none of which states a newer vote than its parent.
+fn check_promises(history: &History, parent: &Anchor, start: Start) -> Result<(), String> {
+    let promises =
+        ReplicaId::all().filter_map(|replica| history.linked[replica.index()].as_ref()).filter(|it| {
+            let is_member =
+                it.standing == Standing::Active && parent.members[it.author.index()] == it.incarnation;
+            it.term == history.anchor.id.term && it.vote <= parent.id && (is_member || start != Start::Warm)
+        });
+    if promises.count() >= QUORUM { Ok(()) } else { Err("it begins a term without four promises".into()) }
+}

@@ -1,0 +1,79 @@
+//! How long anchors take to commit here, and how long the next has been waited for.
+
+use std::collections::VecDeque;
+
+use tidewater_types::Micros;
+use tidewater_types::timers::Timers;
+use tidewater_types::venue::Layout;
+
+use crate::chain::Chain;
+
+/// The usual time is the shortest of this window and the one before, so that one stall does not count.
+const WINDOW_US: Micros = 200_000;
+/// Syncs and turns of the loop may add this much to two round trips before the venue counts as slow.
+const SLACK_US: Micros = 30_000;
+
+#[derive(Default)]
+pub struct Commits {
+    index: u64,
+    committed_us: Micros,
+    /// When the uncommitted anchors of this term came, each with the last index that came then.
+    pending: VecDeque<(u64, Micros)>,
+    shortest_us: [Option<Micros>; 2],
+    window_us: Micros,
+}
+
+impl Commits {
+    pub fn new(now_us: Micros, chain: &Chain) -> Self {
+        Self { index: chain.committed().id.index, committed_us: now_us, ..Self::default() }
+    }
+
+    /// A new term may drop the anchors that are waiting.
+    pub fn note_term(&mut self) {
+        self.pending.clear();
+    }
+
+    /// Returns whether an anchor has committed since the last call.
+    pub fn follow(&mut self, now_us: Micros, chain: &Chain) -> bool {
+        let (committed, tip) = (chain.committed().id.index, chain.tip().id);
+        if tip.term == chain.term() && tip.index > self.pending.back().map_or(committed, |&(last, _)| last) {
+            self.pending.push_back((tip.index, now_us));
+        }
+        let settled = std::iter::from_fn(|| self.pending.pop_front_if(|(last, _)| *last <= committed)).last();
+        if let Some((_, came_us)) = settled {
+            if now_us >= self.window_us + WINDOW_US {
+                let before_us = self.shortest_us[0].filter(|_| now_us < self.window_us + 2 * WINDOW_US);
+                (self.shortest_us, self.window_us) = ([None, before_us], now_us);
+            }
+            let took_us = now_us - came_us;
+            self.shortest_us[0] = Some(self.shortest_us[0].map_or(took_us, |least| least.min(took_us)));
+        }
+        let is_news = committed > self.index;
+        if is_news {
+            (self.index, self.committed_us) = (committed, now_us);
+        }
+        is_news
+    }
+
+    /// The timers for a venue as slow as this one has proved to be.
+    pub fn timers(&self, layout: &Layout) -> Timers {
+        let (usual_us, given_us) =
+            (self.shortest_us.into_iter().flatten().min(), layout.longest_round_trip_us());
+        let slow_us = usual_us.filter(|&usual_us| usual_us > 2 * (given_us + layout.pace_us) + SLACK_US);
+        Timers::new(layout.pace_us, slow_us.unwrap_or(given_us))
+    }
+
+    /// How long a commit has been due, counting from no earlier than `since_us`. With nothing waiting, the next
+    /// is due with the next idle block.
+    pub fn waited_us(&self, now_us: Micros, since_us: Micros, timers: &Timers) -> Micros {
+        let since_us = since_us.max(self.committed_us);
+        now_us.saturating_sub(match self.pending.front() {
+            Some(&(_, came_us)) => came_us.max(since_us),
+            None => since_us + timers.idle_block_us,
+        })
+    }
+
+    pub fn committed_us(&self) -> Micros {
+        self.committed_us
+    }
+}

@@ -1,0 +1,138 @@
+//! How far the leader would take each cancel lane before it is certified.
+//!
+//! A cancel's proof may overlap the vote: a replica votes for such a tip only once it holds it, or has seen four
+//! receipts, so four votes imply a certificate. Cancels are proposed as they arrive here. Heavy cancels are
+//! proposed oldest first, as fast as the executors run them.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tidewater_dag::{Linked, certified};
+use tidewater_types::batch::{LaneId, LaneKind, Tip};
+use tidewater_types::dag::Cut;
+use tidewater_types::peer::Receipt;
+use tidewater_types::{Height, Micros, QUORUM};
+
+use crate::pacer::Pacer;
+use crate::view::View;
+
+/// Receipts remembered for a lane that cannot be proposed.
+const MAX_WAITING_RECEIPTS: usize = 1024;
+
+#[derive(Default)]
+struct Lane {
+    /// The batches that have arrived and are not proposed yet, and when each was sent.
+    waiting: VecDeque<(Micros, Receipt)>,
+    /// The newest that has arrived.
+    arrived: u64,
+    /// The newest that has been let through.
+    taken: Tip,
+    /// How far the lane may be proposed.
+    limit: u64,
+    /// How far it had come when the term began. That may be why the last term ended.
+    inherited: u64,
+    /// Since when four other replicas have held more of it than this one.
+    behind_us: Option<Micros>,
+}
+
+pub struct Overlap {
+    lanes: BTreeMap<LaneId, Lane>,
+    pacer: Pacer,
+    /// The pacer left heavy cancels waiting last time.
+    is_holding: bool,
+}
+
+impl Overlap {
+    pub fn new(now_us: Micros, view: &View) -> Self {
+        let pacer = Pacer::new(now_us, view.timers.pace_us);
+        let mut overlap = Self { lanes: BTreeMap::new(), pacer, is_holding: false };
+        for (id, tip) in view.chain.tip().cut.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
+            overlap.note_arrivals(now_us, view.holdings.receipt(id).copied().as_slice(), view);
+            let lane = overlap.lanes.entry(id).or_default();
+            lane.inherited = lane.arrived.max(tip.seq);
+        }
+        overlap
+    }
+
+    pub fn is_holding(&self) -> bool {
+        self.is_holding
+    }
+
+    /// A batch comes up when it arrives, and again when it is synced.
+    pub fn note_arrivals(&mut self, now_us: Micros, receipts: &[Receipt], view: &View) {
+        for receipt in receipts.iter().filter(|receipt| receipt.lane.kind != LaneKind::Orders) {
+            let lane = self.lanes.entry(receipt.lane).or_default();
+            if receipt.tip.seq > lane.arrived {
+                let sent_us = now_us.saturating_sub(view.peers.one_way_us(receipt.lane.replica).unwrap_or(0));
+                lane.arrived = receipt.tip.seq;
+                lane.waiting.truncate(MAX_WAITING_RECEIPTS - 1);
+                lane.waiting.push_back((sent_us, *receipt));
+            }
+        }
+    }
+
+    /// The parent's cut, with its cancel lanes moved on. Heavy cancels with a mark up to `overdue` are not
+    /// paced: the seal cannot wait for them any longer.
+    pub fn advance(&mut self, now_us: Micros, view: &View, linked: &Linked, overdue: Option<Height>) -> Cut {
+        let mut cut = view.chain.tip().cut.clone();
+        self.lanes.retain(|&lane, _| cut.tip(lane).is_some());
+        self.set_limits(now_us, view, linked, &mut cut);
+
+        // Gateways leave an executor that is far behind, so one sick replica need not slow the venue.
+        let others = view.peers.active(now_us).map(|it| Micros::from(it.gossip.backlog_us));
+        let mut backlogs_us: Vec<Micros> = others.chain([view.backlog_us]).collect();
+        backlogs_us.sort_unstable();
+        backlogs_us.pop_if(|backlog_us| *backlog_us > view.timers.lane_patience_us);
+        self.pacer.refill(now_us, backlogs_us.pop().unwrap_or(0), self.is_holding);
+
+        // Light cancels sort first, and are never held back.
+        while let Some(((kind, _), lane)) = (self.lanes.iter_mut())
+            .filter_map(|(id, lane)| {
+                let (sent_us, _) = lane.waiting.front().filter(|(_, it)| it.tip.seq <= lane.limit)?;
+                Some(((id.kind, *sent_us), lane))
+            })
+            .min_by_key(|(order, _)| *order)
+        {
+            let (_, receipt) = lane.waiting[0];
+            let is_free = kind == LaneKind::Cancels || overdue.is_some() && receipt.mark <= overdue;
+            if !is_free && !self.pacer.has_credit() {
+                self.is_holding = true;
+                return cut;
+            }
+            lane.waiting.pop_front();
+            lane.taken = receipt.tip;
+            self.pacer.spend(receipt.bytes);
+            cut.raise(receipt.lane, receipt.tip);
+        }
+        self.is_holding = false;
+        cut
+    }
+
+    fn set_limits(&mut self, now_us: Micros, view: &View, linked: &Linked, cut: &mut Cut) {
+        let (parent, committed) = (&view.chain.tip().cut, &view.chain.committed().cut);
+        for (id, proposed) in parent.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
+            let others = linked.iter().flatten().filter(|vertex| vertex.author != view.me);
+            let held =
+                others.filter_map(|vertex| tidewater_dag::receipt(vertex, id, parent)).map(|tip| tip.seq);
+            let keeping_up =
+                held.clone().filter(|&seq| seq >= committed.tip(id).unwrap_or_default().seq).count();
+            let certified = certified(linked, id, parent);
+            let lane = self.lanes.entry(id).or_default();
+            // Every vote waits for a batch that is not certified. So it must be known to have left its author,
+            // and enough replicas must be taking its lane in.
+            lane.limit = if view.is_strict || certified.seq < lane.inherited || keeping_up + 1 < QUORUM {
+                certified.seq
+            } else if id.replica == view.me {
+                held.max().unwrap_or(0)
+            } else {
+                u64::MAX
+            };
+            while lane.waiting.pop_front_if(|(_, receipt)| receipt.tip.seq <= proposed.seq).is_some() {}
+            cut.raise(id, lane.taken);
+            // With this replica's worker behind or down, the others' receipts must do, though they skip the pacer.
+            lane.behind_us = (certified.seq > lane.arrived).then(|| lane.behind_us.unwrap_or(now_us));
+            if lane.behind_us.is_some_and(|since_us| now_us >= since_us + view.timers.heartbeat_us) {
+                cut.raise(id, certified);
+            }
+        }
+    }
+}

@@ -1,0 +1,78 @@
+//! Whether this replica suspects the leader of its term. A suspicion binds nobody, and ends with its cause.
+
+use tidewater_types::{Micros, QUORUM};
+
+use crate::view::View;
+
+/// Patience doubles with each term that commits nothing, this many times at most.
+const MOST_DOUBLINGS: u32 = 4;
+
+#[derive(Default)]
+pub struct Suspicion {
+    /// When this term was promised, or won.
+    term_us: Micros,
+    /// The terms that have been promised since the last commit.
+    terms: u32,
+    /// This replica has given its own term up.
+    pub resigned: bool,
+}
+
+impl Suspicion {
+    pub fn note_term(&mut self, now_us: Micros) {
+        (self.term_us, self.terms, self.resigned) = (now_us, self.terms.saturating_add(1), false);
+    }
+
+    pub fn note_win(&mut self, now_us: Micros) {
+        (self.term_us, self.resigned) = (now_us, false);
+    }
+
+    pub fn note_commit(&mut self) {
+        self.terms = 0;
+    }
+
+    /// Whether the leader is gone, has given up, is silent, gets nothing committed, or has proposed batches
+    /// that cannot be had.
+    pub fn suspects(&self, now_us: Micros, view: &View) -> bool {
+        let (term, timers) = (view.chain.term(), &view.timers);
+        let since_us = self.term_us.max(view.stalls.woke_us());
+        let gone = if term.leader == view.me {
+            let deaf =
+                view.peers.recent(now_us).count() + 1 < QUORUM && now_us > since_us + timers.absence_us;
+            term.incarnation != view.incarnation || self.resigned || deaf
+        } else {
+            !view.peers.is_linked(term.leader)
+                || now_us >= self.silent_us(view)
+                || view.peers.newest(term.leader).is_some_and(|it| {
+                    it.term >= term && (it.incarnation != term.incarnation || it.gossip.suspects)
+                })
+        };
+        let allowed_us = timers.silence_us << (self.doublings() + u32::from(is_settling(view)));
+        let stuck = view.commits.waited_us(now_us, since_us, timers) > allowed_us;
+        term.number == 0 || gone || stuck || view.holdings.is_starved() && self.is_reported(now_us, view)
+    }
+
+    /// When the leader will have been silent for too long, going by its recent stalls.
+    pub fn silent_us(&self, view: &View) -> Micros {
+        let (leader, timers) = (view.chain.term().leader, &view.timers);
+        let stall_us = view.peers.newest(leader).map_or(0, |it| Micros::from(it.gossip.stall_us));
+        let patience_us = (timers.heartbeat_us + 2 * stall_us)
+            .clamp(timers.least_suspicion_us, timers.most_suspicion_us)
+            + if is_settling(view) { timers.round_trip_us } else { 0 };
+        view.peers.received_us(leader).max(self.term_us).max(view.stalls.woke_us())
+            + (patience_us << self.doublings())
+    }
+
+    fn doublings(&self) -> u32 {
+        self.terms.saturating_sub(1).min(MOST_DOUBLINGS)
+    }
+
+    /// What a worker says just after a commit or a promise may be from before it.
+    pub fn is_reported(&self, now_us: Micros, view: &View) -> bool {
+        now_us > self.term_us.max(view.commits.committed_us()) + view.timers.report_us
+    }
+}
+
+/// A term's first commit takes the promises' round trip as well as its own.
+fn is_settling(view: &View) -> bool {
+    view.chain.committed().id.term != view.chain.term()
+}

@@ -1,0 +1,54 @@
+//! Holds each committed anchor to its history: it must follow from it, and its batches must be certified there.
+
+use tidewater_dag::{Certificates, HistoryReader, Verifier, moved};
+use tidewater_types::QUORUM;
+use tidewater_types::batch::LaneKind;
+use tidewater_types::dag::Anchor;
+
+use crate::outcome::Coverage;
+use crate::world::Failure;
+
+pub struct Proofs {
+    verifier: Verifier,
+    reader: HistoryReader,
+    certificates: Certificates,
+}
+
+impl Proofs {
+    pub fn new(genesis: Anchor) -> Self {
+        Self {
+            verifier: Verifier::new(genesis),
+            reader: Default::default(),
+            certificates: Default::default(),
+        }
+    }
+
+    pub fn next_index(&self) -> u64 {
+        self.verifier.newest().id.index + 1
+    }
+
+    pub fn check(&mut self, anchor: &Anchor, coverage: &mut Coverage) -> Result<(), Failure> {
+        let (parent, index) = (self.verifier.newest().clone(), anchor.id.index);
+        self.verifier.check(&anchor.proof.history)?;
+        if self.verifier.newest() != anchor {
+            return Err(format!("anchor {index} is not the one in its history"));
+        }
+        let history = self.reader.read(&anchor.proof.history).map_err(|error| error.to_string())?;
+        for (lane, tip) in moved(&parent, anchor) {
+            let held = history.linked.iter().flatten().filter_map(|vertex| vertex.receipts.tip(lane));
+            let is_certified = held.filter(|held| held.seq >= tip.seq).count() >= QUORUM;
+            if !is_certified && (lane.kind == LaneKind::Orders || !anchor.constants.overlap) {
+                return Err(format!("uncertified: anchor {index} takes {lane:?} beyond its fourth receipt"));
+            }
+            coverage.count(if is_certified { "tips certified first" } else { "tips overlapped" });
+        }
+        self.certificates.push(&parent, &history);
+        while self.certificates.pop().is_some() {}
+        Ok(())
+    }
+
+    /// After a drain, every batch has its certificate in the stored history.
+    pub fn is_drained(&self) -> bool {
+        self.certificates.waiting().is_none()
+    }
+}
