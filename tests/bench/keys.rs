@@ -137,6 +137,7 @@ fn every_key_and_event_does_what_it_says() {
     );
 
     let (mut gateways, mut disconnections) = (BTreeMap::<_, BTreeSet<u16>>::new(), 0);
+    let mut reread = 0;
     let mut dues_us = BTreeMap::<_, Vec<_>>::new();
     for stream in &history.events {
         let note = |event| {
@@ -145,6 +146,7 @@ fn every_key_and_event_does_what_it_says() {
                     gateways.entry(group_of[&sent.entry.sender]).or_default().insert(sent.gateway.0);
                     dues_us.entry((sent.entry.sender, sent.entry.key)).or_default().push(sent.due_us);
                 }
+                Event::Reread { block: Some(_), .. } => reread += 1,
                 Event::Disconnected { at_us, .. } if at_us < facts.end_us => disconnections += 1,
                 _ => {}
             }
@@ -155,6 +157,7 @@ fn every_key_and_event_does_what_it_says() {
     assert_eq!(gateways[&Some(0)].len(), 7);
     assert_eq!((&gateways[&Some(1)], &gateways[&Some(2)]), (&[5, 6].into(), &[4].into()));
     assert!(disconnections >= 4);
+    assert!(reread > count(&report["blocks"]), "set-up's blocks are read again too");
 
     // The last keys' retries are due after the measured time, so the history has them and the report does not.
     let is_measured = |due_us: &&u64| (facts.start_us..facts.end_us).contains(*due_us);

@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const SAFETY: [&str; 9] = [
+const SAFETY: [&str; 10] = [
     "lost",
     "unanswered",
     "refused_but_executed",
@@ -23,6 +23,7 @@ const SAFETY: [&str; 9] = [
     "cancel_missed",
     "revocation",
     "money",
+    "forgotten",
 ];
 
 /// A workload file in a folder of its own.

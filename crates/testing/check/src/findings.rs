@@ -18,6 +18,7 @@ pub enum Promise {
     CancelMissed,
     Revocation,
     Money,
+    Forgotten,
     WronglyThrottled,
     Late,
     Unfair,
@@ -25,7 +26,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Self; 13] = [
+    pub const ALL: [Self; 14] = [
         Self::Lost,
         Self::Unanswered,
         Self::RefusedButExecuted,
@@ -35,6 +36,7 @@ impl Promise {
         Self::CancelMissed,
         Self::Revocation,
         Self::Money,
+        Self::Forgotten,
         Self::WronglyThrottled,
         Self::Late,
         Self::Unfair,
@@ -52,6 +54,7 @@ impl Promise {
             Self::CancelMissed => "cancel_missed",
             Self::Revocation => "revocation",
             Self::Money => "money",
+            Self::Forgotten => "forgotten",
             Self::WronglyThrottled => "wrongly_throttled",
             Self::Late => "late",
             Self::Unfair => "unfair",

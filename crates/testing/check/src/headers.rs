@@ -58,6 +58,11 @@ impl Headers {
         }
     }
 
+    /// When clients first saw this block, or else the next that they saw.
+    pub fn first_seen_from(&self, height: Height) -> Option<Micros> {
+        self.by_height.range(height..).next().map(|(_, sighting)| sighting.at_us)
+    }
+
     /// The blocks that first arrived in the measured time, and when.
     pub fn measured(&self, run: &Run) -> Vec<(Micros, Height)> {
         let all = self.by_height.iter().map(|(&height, sighting)| (sighting.at_us, height));

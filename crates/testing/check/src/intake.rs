@@ -10,7 +10,7 @@ use tidewater_types::{Action, Class, Fate, Height, Micros};
 
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
-use crate::history::{ConnectionId, CopyId, Event, Sent, Stream, invalid};
+use crate::history::{ConnectionId, CopyId, Event, Reread, Sent, Stream, invalid};
 use crate::records::{CopyNumber, End, Evidence, KeyRecord, Kind, Offer, Transmission};
 use crate::run::{Run, SECOND_US};
 use crate::spill::{Spill, SpillWriter};
@@ -21,6 +21,7 @@ pub(crate) struct Summary {
     pub copies: u32,
     pub headers: Headers,
     pub audits: Vec<Audit>,
+    pub rereads: Vec<(Height, Option<Reread>)>,
     pub findings: Findings,
 }
 
@@ -85,6 +86,7 @@ impl Intake<'_> {
                 self.summary.headers.add(at_us, source, header, &mut self.summary.findings)
             }
             Event::Audited(audit) => self.summary.audits.push(*audit),
+            Event::Reread { height, block } => self.summary.rereads.push((height, block)),
             Event::Diverted { copy, from } => {
                 let open = self.open.get_mut(&copy);
                 open.ok_or_else(|| invalid(format!("copy {} is diverted, but is not open", copy.0)))?
@@ -152,6 +154,7 @@ impl Intake<'_> {
                 copy: copy.number,
                 holder: sender.holder,
                 class,
+                cost: 1,
                 admitted,
                 throttled: copy.end == End::Throttled,
                 served: self.run.is_served(sender),

@@ -9,6 +9,7 @@
 //!    judges each stretch of overload.
 //! 3. `keys` puts all that is known of each key side by side, and judges it.
 
+mod capacity;
 mod chain;
 mod fairness;
 mod faults;
@@ -29,10 +30,12 @@ use std::io;
 
 use rayon::prelude::*;
 
+pub use chain::insolvent;
 pub use findings::Promise;
 pub use history::History;
 pub use report::Report;
 
+use capacity::Capacity;
 use findings::Findings;
 use headers::Headers;
 use history::Stream;
@@ -65,18 +68,22 @@ pub fn check(history: &History) -> io::Result<Report> {
     let (streams, (chain, mut findings)) = (streams?, chain?);
     findings.merge(order_findings?);
     let copies: Vec<u32> = streams.iter().map(|stream| stream.copies).collect();
-    let (mut headers, mut audits) = (Headers::default(), Vec::new());
+    let (mut headers, mut audits, mut rereads) = (Headers::default(), Vec::new(), Vec::new());
     for stream in streams {
         findings.merge(stream.findings);
         headers.merge(stream.headers, &mut findings);
         audits.extend(stream.audits);
+        rereads.extend(stream.rereads);
     }
     headers.compare(&chain, &mut findings);
     headers.check_gaps(&run, &mut findings);
+    chain::check_rereading(&chain, &rereads, &mut findings);
+    chain::check_solvency(&audits, &mut findings);
+    let capacity = Capacity::new(&run, &chain, &headers);
 
     let judge_shares = || -> io::Result<(Shares, Findings)> {
-        let shares = Shares::find(&run, &copies, &by_second)?;
-        let findings = fairness::check(&run, &shares, &by_second)?;
+        let shares = Shares::find(&run, &capacity, &copies, &by_second)?;
+        let findings = fairness::check(&run, &capacity, &shares, &by_second)?;
         Ok((shares, findings))
     };
     let (shares, money_findings) = rayon::join(judge_shares, || chain::replay_money(blocks, audits));

@@ -177,6 +177,7 @@ pub(crate) struct Offer {
     pub copy: CopyNumber,
     pub holder: HolderId,
     pub class: Class,
+    pub cost: u32,
     pub admitted: bool,
     pub throttled: bool,
     /// Its group is marked as served.

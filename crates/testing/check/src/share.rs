@@ -7,6 +7,7 @@ use foldhash::HashMap;
 use rayon::prelude::*;
 use tidewater_types::{Class, HolderId, Micros};
 
+use crate::capacity::Capacity;
 use crate::records::{CopyNumber, Offer};
 use crate::run::{CONTEXT_SECONDS, Run, SECOND_US};
 use crate::spill::Spill;
@@ -23,10 +24,16 @@ pub(crate) struct Shares {
 
 impl Shares {
     /// `copies` says how many each stream holds.
-    pub fn find(run: &Run, copies: &[u32], by_second: &Spill<Offer>) -> io::Result<Self> {
+    pub fn find(
+        run: &Run,
+        capacity: &Capacity,
+        copies: &[u32],
+        by_second: &Spill<Offer>,
+    ) -> io::Result<Self> {
         let bits = |&copies: &u32| (0..copies.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
         let mut shares = Self { within: copies.iter().map(bits).collect(), throttled: Vec::new() };
-        let seconds = (0..run.seconds()).into_par_iter().map(|second| shares.judge(run, second, by_second));
+        let seconds =
+            (0..run.seconds()).into_par_iter().map(|second| shares.judge(run, capacity, second, by_second));
         shares.throttled = seconds.collect::<io::Result<Vec<_>>>()?.concat();
         Ok(shares)
     }
@@ -40,7 +47,13 @@ impl Shares {
     }
 
     /// Judges the copies of one second, and says in which of its tenths each class throttled.
-    fn judge(&self, run: &Run, second: usize, by_second: &Spill<Offer>) -> io::Result<[[bool; 4]; 10]> {
+    fn judge(
+        &self,
+        run: &Run,
+        capacity: &Capacity,
+        second: usize,
+        by_second: &Spill<Offer>,
+    ) -> io::Result<[[bool; 4]; 10]> {
         let start_us = second as u64 * SECOND_US;
         let mut throttled = [[false; 4]; 10];
         let mut idle = IdleTest::new(start_us);
@@ -54,15 +67,17 @@ impl Shares {
                 }
             })?;
         }
-        let is_idle = idle.finish(run.facts.capacity);
+        let is_idle = idle.finish(capacity);
         let crowds = Class::ALL.map(|class| Crowd::new(run, class, &holders));
         for (&(holder, class), activity) in &mut holders {
-            let budget = f64::from(run.facts.capacity) * f64::from(run.facts.budgets[class as usize]) / 100.0;
-            let weighted_budget = budget * f64::from(run.weight(holder));
             activity.recent.sort_unstable();
             for (index, &(sent_us, copy, served)) in activity.recent.iter().enumerate() {
                 let under_floor = || {
-                    let rate_per_s = weighted_budget / crowds[class as usize].weight(sent_us) as f64;
+                    // Where the capacity changes, the copy must be within its share of every figure that bears on it.
+                    let least = capacity.least_per_s(sent_us.saturating_sub(SECOND_US)..sent_us + TENTH_US);
+                    let budget = f64::from(least) * f64::from(run.facts.budgets[class as usize]) / 100.0;
+                    let rate_per_s = budget * f64::from(run.weight(holder))
+                        / crowds[class as usize].weight(sent_us) as f64;
                     keeps_to(rate_per_s, &activity.recent[..=index])
                 };
                 if sent_us >= start_us && (served || is_idle(sent_us) || under_floor()) {
@@ -170,10 +185,13 @@ impl IdleTest {
         self.offered[((sent_us + CONTEXT_US - self.start_us) / 1000) as usize] += 1;
     }
 
-    fn finish(self, capacity: u32) -> impl Fn(Micros) -> bool {
+    fn finish(self, capacity: &Capacity) -> impl Fn(Micros) -> bool + use<> {
         let offered = running_totals(self.offered.into_iter());
         let windows = offered.windows(Self::WINDOW_MS + 1).map(|totals| totals[Self::WINDOW_MS] - totals[0]);
-        let busy = running_totals(windows.map(|copies| u64::from(copies * 20 > capacity.into())));
+        let busy = running_totals(windows.zip(0..).map(|(offered, ms): (u64, u64)| {
+            let start_us = (self.start_us + ms * 1000).saturating_sub(CONTEXT_US);
+            u64::from(2.0 * offered as f64 > capacity.total(start_us..start_us + TENTH_US))
+        }));
         move |sent_us| {
             let first = ((sent_us - self.start_us) / 1000) as usize;
             busy[first] == busy[first + 2 * Self::CONTEXT_MS - Self::WINDOW_MS + 2]

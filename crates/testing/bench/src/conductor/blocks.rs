@@ -1,11 +1,11 @@
-//! Records whole blocks from height 1.
+//! Reads whole blocks from height 1.
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, ensure};
-use tidewater_check::history::BlockRecorder;
 use tidewater_client::{Client, Options, Subscription};
+use tidewater_types::block::Block;
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::{GatewayId, Height};
 use tokio::sync::watch;
@@ -23,7 +23,6 @@ pub(super) struct BlockReader {
     pub site: Arc<Site>,
     /// Tried in turn.
     pub gateways: Vec<GatewayId>,
-    pub recorder: BlockRecorder,
     /// The last block that is wanted, once the run has one.
     pub last: watch::Receiver<Option<Height>>,
     /// How long it goes on without a new block, once `last` is known.
@@ -31,32 +30,34 @@ pub(super) struct BlockReader {
 }
 
 impl BlockReader {
-    /// The inner error says why the record stops short. The file is whole either way.
-    pub async fn run(mut self) -> Result<Result<()>> {
+    /// Hands over each block in order. An error says why they stop short.
+    pub async fn run(self, mut take: impl FnMut(&Block)) -> Result<()> {
         let (mut next, mut progressed) = (Height(1), Instant::now());
-        let mut result = Ok(());
         for gateway in self.gateways.clone().into_iter().cycle() {
             let before = next;
-            let Err(error) = self.read_from(gateway, &mut next).await else { break };
+            let Err(error) = self.read_from(gateway, &mut next, &mut take).await else { break };
             if next > before || self.last.borrow().is_none() {
                 progressed = Instant::now();
             } else if progressed.elapsed() > self.patience {
-                result = Err(error.context(format!("no gateway gave block {next}")));
-                break;
+                return Err(error.context(format!("no gateway gave block {next}")));
             }
             sleep(Duration::from_millis(100)).await;
         }
-        self.recorder.finish()?;
-        Ok(result)
+        Ok(())
     }
 
-    async fn read_from(&mut self, gateway: GatewayId, next: &mut Height) -> Result<()> {
+    async fn read_from(
+        &self,
+        gateway: GatewayId,
+        next: &mut Height,
+        take: &mut impl FnMut(&Block),
+    ) -> Result<()> {
         let options = Options { patience: ANSWERING, ..self.site.options([gateway]) };
         let operator = log_in(options, self.site.operator_key()?).await?;
         let mut blocks = operator.subscribe(Topic::Blocks, Some(*next)).await?;
         while self.last.borrow().is_none_or(|last| *next <= last) {
             if let Update::Block { block, .. } = next_update(operator.client(), &mut blocks).await? {
-                self.recorder.record(&block);
+                take(&block);
                 *next = Height(block.header.height.0 + 1);
             }
         }

@@ -9,11 +9,12 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
-use tidewater_check::history::{BlockRecorder, Event, Recorder};
+use tidewater_check::history::{BlockRecorder, Event, Recorder, Reread};
 use tidewater_types::action::Operation;
+use tidewater_types::block::Block;
 use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::venue::Policy;
-use tidewater_types::{Action, GatewayId, Height, Micros, ReplicaId};
+use tidewater_types::{Action, GatewayId, Height, MarketId, Micros, ReplicaId};
 use tidewater_workload::{Population, Workload};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
@@ -30,6 +31,8 @@ use crate::{Roster, Site, clock, facts, headers, host};
 pub const LEAD_IN_US: Micros = 1_000_000;
 /// How long the venue gets to serve again after the last fault.
 const RECOVERY: Duration = Duration::from_secs(30);
+/// How long liquidations get to finish: the longest reopening, in which there are none, and then some.
+const LIQUIDATING: Duration = Duration::from_secs(75);
 
 /// The conductor's whole step, for a venue whose faults come from elsewhere.
 pub fn run(site: &Arc<Site>, population: &Population, history: &Path, start_us: Micros) -> Result<()> {
@@ -55,6 +58,7 @@ pub(crate) struct Conductor {
     site: Arc<Site>,
     history: PathBuf,
     capacity: Option<u32>,
+    markets: Vec<MarketId>,
     oracle: Oracle,
     /// Empty once the record is closed.
     events: Arc<Mutex<Option<Recorder>>>,
@@ -93,6 +97,7 @@ impl Conductor {
             site: site.clone(),
             history: history.into(),
             capacity: workload.venue.capacity,
+            markets: roster.markets.clone(),
             oracle: runtime.block_on(Oracle::start(site, workload, roster))?,
             events,
             last_block: watch::Sender::new(None),
@@ -121,17 +126,30 @@ impl Conductor {
     }
 
     /// Audits the venue, once every generator has drained, and records the blocks up to the audit.
-    pub fn finish(self) -> Result<()> {
-        let audit = self.runtime.block_on(self.audit()).context("the venue gave no audit after the run")?;
-        self.last_block.send_replace(Some(audit.height));
+    /// Then it reads them all again.
+    pub fn finish(mut self) -> Result<()> {
+        let audit =
+            self.runtime.block_on(self.final_audit()).context("the venue gave no audit after the run")?;
+        let last = audit.height;
+        self.last_block.send_replace(Some(last));
         record(&self.events, &Event::Audited(Box::new(audit)));
-        self.runtime.block_on(self.block_readers.join_all()).into_iter().collect::<Result<()>>()?;
+        let readers = std::mem::take(&mut self.block_readers);
+        self.runtime.block_on(readers.join_all()).into_iter().collect::<Result<()>>()?;
+        let reread = |block: &Block| {
+            record(
+                &self.events,
+                &Event::Reread { height: block.header.height, block: Some(Reread::of(block)) },
+            )
+        };
+        if self.runtime.block_on(self.reader(self.site.gateways().collect(), RECOVERY).run(reread)).is_err() {
+            record(&self.events, &Event::Reread { height: last, block: None });
+        }
         let recorder = self.events.lock().expect("recording does not panic").take();
         recorder.map(Recorder::finish).transpose()?;
         Ok(())
     }
 
-    /// Blocks are read as they come, since a busy venue does not keep them all.
+    /// Blocks are read as they come, so that a venue which forgets them can still be judged.
     fn read_blocks(&mut self, every_replica: bool) -> Result<()> {
         self.spawn_reader(
             "venue",
@@ -148,20 +166,35 @@ impl Conductor {
         Ok(())
     }
 
+    fn reader(&self, gateways: Vec<GatewayId>, patience: Duration) -> BlockReader {
+        BlockReader { site: self.site.clone(), gateways, last: self.last_block.subscribe(), patience }
+    }
+
     fn spawn_reader(&mut self, name: &str, gateways: Vec<GatewayId>, must_be_whole: bool) -> Result<()> {
-        let reader = BlockReader {
-            site: self.site.clone(),
-            gateways,
-            recorder: BlockRecorder::create(&self.history, name)?,
-            last: self.last_block.subscribe(),
-            patience: if must_be_whole { RECOVERY } else { Duration::from_secs(1) },
-        };
+        let reader = self.reader(gateways, if must_be_whole { RECOVERY } else { Duration::from_secs(1) });
+        let mut recorder = BlockRecorder::create(&self.history, name)?;
         let task = async move {
-            let whole = reader.run().await?;
+            let whole = reader.run(|block| recorder.record(block)).await;
+            recorder.finish()?;
             if must_be_whole { whole } else { Ok(()) }
         };
         self.block_readers.spawn_on(task, self.runtime.handle());
         Ok(())
+    }
+
+    /// The venue has drained once nobody is left to liquidate, or it has had the time.
+    async fn final_audit(&self) -> Result<Audit> {
+        let began = Instant::now();
+        loop {
+            let audit = self.audit().await?;
+            let is_stale = audit.markets.iter().any(|it| it.stale && self.markets.contains(&it.id));
+            let is_settled = !is_stale && tidewater_check::insolvent(&audit).next().is_none();
+            if is_settled || began.elapsed() > LIQUIDATING {
+                ensure!(!is_stale, "its prices stayed stale");
+                return Ok(audit);
+            }
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
     }
 
     async fn audit(&self) -> Result<Audit> {

@@ -3,14 +3,20 @@
 mod authority;
 mod money;
 mod orders;
+mod rereading;
+mod solvency;
 
 use std::io;
 
+use tidewater_types::action::Operation;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
 use tidewater_types::{Action, Digest, Effect, Entry, Height, Order, Outcome, TimeInForce};
 
 pub(crate) use money::replay_money;
 pub(crate) use orders::replay_orders;
+pub(crate) use rereading::check_rereading;
+pub(crate) use solvency::check_solvency;
+pub use solvency::insolvent;
 
 use crate::findings::{Findings, Promise};
 use crate::headers;
@@ -29,11 +35,17 @@ pub(crate) struct BlockSummary {
     pub header: BlockHeader,
     pub entries: u64,
     pub duplicates: u64,
+    /// The capacity that it commits, if it changes that.
+    pub capacity: Option<u32>,
 }
 
 impl Chain {
     pub fn block(&self, height: Height) -> Option<&BlockSummary> {
         self.blocks.get(usize::try_from(height.0.checked_sub(1)?).ok()?)
+    }
+
+    pub fn blocks(&self) -> impl Iterator<Item = &BlockSummary> {
+        self.blocks.iter()
     }
 
     pub fn height(&self) -> Height {
@@ -86,7 +98,8 @@ pub(crate) fn index(
             });
         }
         check_order(height, records, &mut findings);
-        let mut summary = BlockSummary { header: block.header, entries: 0, duplicates: 0 };
+        let capacity = records.iter().rev().find_map(committed_capacity);
+        let mut summary = BlockSummary { header: block.header, entries: 0, duplicates: 0, capacity };
         for (record, position) in records.iter().zip(first..) {
             match *record {
                 Record::Ran { ref entry, effect, .. } => {
@@ -123,6 +136,15 @@ pub(crate) fn index(
         })?;
     }
     Ok((chain, findings))
+}
+
+fn committed_capacity(record: &Record) -> Option<u32> {
+    match record {
+        Record::Ran {
+            entry: Entry { action: Action::Operate(operation), .. }, effect: Effect::Done, ..
+        } if let Operation::SetCapacity { per_second } = **operation => Some(per_second),
+        _ => None,
+    }
 }
 
 fn check_body(block: &Block, findings: &mut Findings) {

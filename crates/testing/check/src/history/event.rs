@@ -1,10 +1,10 @@
 //! What a client saw. All times are microseconds on one clock that the whole history shares.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::block::BlockHeader;
+use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::client::Verdict;
 use tidewater_types::query::Audit;
-use tidewater_types::{Entry, Fate, GatewayId, Height, Key, Micros, NodeId, SenderId};
+use tidewater_types::{Digest, Entry, Fate, GatewayId, Height, Key, Micros, NodeId, SenderId};
 
 /// A copy's place among the [`Event::Sent`] of its stream, from 0.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
@@ -26,6 +26,19 @@ pub struct Sent {
     /// The newest sealed height that this process had received from that gateway.
     pub seen: Height,
     pub entry: Entry,
+}
+
+/// The hashes of a block as it was read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Reread {
+    pub header: Digest,
+    pub body: Digest,
+}
+
+impl Reread {
+    pub fn of(block: &Block) -> Self {
+        Self { header: block.header.digest(), body: Digest::of(&block.body) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -63,5 +76,10 @@ pub enum Event {
     Diverted {
         copy: CopyId,
         from: GatewayId,
+    },
+    /// After the run a block was asked for again, and given or not. So was every block below it.
+    Reread {
+        height: Height,
+        block: Option<Reread>,
     },
 }

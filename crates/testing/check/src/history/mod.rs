@@ -13,7 +13,7 @@ mod stream;
 use std::path::Path;
 use std::{fs, io};
 
-pub use event::{ConnectionId, CopyId, Event, Sent};
+pub use event::{ConnectionId, CopyId, Event, Reread, Sent};
 pub use facts::{Burst, Expect, Facts, Fault, Gateway, Group, Resources, Sender};
 pub use host::Host;
 pub use recorder::{BlockRecorder, Recorder};

@@ -1,7 +1,7 @@
 use tidewater_check::Promise::{
     self, BlockOrder, CancelMissed, Diverged, ExecutedTwice, Lost, RefusedButExecuted, Revocation, Unanswered,
 };
-use tidewater_check::history::{ConnectionId, Event, Fault};
+use tidewater_check::history::{ConnectionId, Event, Fault, Reread};
 use tidewater_types::block::{BlockHeader, Record, Removal};
 use tidewater_types::client::Verdict;
 use tidewater_types::*;
@@ -237,4 +237,37 @@ fn one_unit_of_money_or_one_lot_out_of_place_is_caught() {
             spoil(&mut script.audit);
         });
     }
+}
+
+#[test]
+fn negative_equity_at_a_fresh_price_is_caught() {
+    // The maker is short one lot from 100, which is worth 2 for each tick, and has 1,000,000.
+    let at_mark = |mark, stale| {
+        let mut script = Script::new();
+        let resting = script.run(T, MAKER, quote(), RESTS);
+        script.take(2 * T, &resting);
+        (script.audit.markets[0].mark, script.audit.markets[0].stale) = (Price(mark), stale);
+        script
+    };
+    at_mark(500_100, false).holds();
+    at_mark(500_101, false).breaks(Promise::Money);
+    at_mark(500_101, true).holds();
+}
+
+#[test]
+fn a_block_that_is_missing_or_changed_after_the_run_is_forgotten() {
+    let reread = |spoil: fn(&mut Vec<(Height, Option<Reread>)>)| {
+        let mut script = Script::new();
+        let mut read = script.blocks().iter().map(|it| (it.header.height, Some(Reread::of(it)))).collect();
+        spoil(&mut read);
+        script.events.extend(read.into_iter().map(|(height, block)| Event::Reread { height, block }));
+        script
+    };
+    reread(|_| ()).holds();
+    reread(|read| _ = read.remove(0)).breaks(Promise::Forgotten);
+    reread(|read| read[500].1 = None).breaks(Promise::Forgotten);
+    reread(|read| read[500].1 = read[499].1).breaks(Promise::Forgotten);
+    reread(|read| read[500].1.as_mut().unwrap().body = Digest([1; 32])).breaks(Promise::Forgotten);
+    let stopped_short = reread(|read| *read = vec![read[0], (Height(BLOCKS), None)]);
+    assert_eq!(stopped_short.report().violations[&Promise::Forgotten], BLOCKS - 1);
 }

@@ -11,7 +11,7 @@ use tidewater_check::{History, Promise, Report, check};
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::block::{Block, BlockHeader, Fill, OrderRef, Party, Record};
 use tidewater_types::client::Verdict;
-use tidewater_types::query::{Audit, PositionView};
+use tidewater_types::query::{Audit, MarketView, PositionView};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
@@ -25,6 +25,7 @@ pub const AGENT: SenderId = SenderId(4);
 pub const QUIET: SenderId = SenderId(5);
 pub const ACCOUNTS: [AccountId; 2] = [AccountId(0), AccountId(1)];
 pub const RESTS: Effect = Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(1) };
+pub const DONE: Effect = Effect::Cancelled { market: None, size: Size(0) };
 pub const THROTTLED: Verdict =
     Verdict::Refused(Refusal::Throttled { class: Class::Cancel, rate_per_s: 1, retry_after_ms: 1 });
 const DEPOSIT: i128 = 1_000_000;
@@ -140,6 +141,9 @@ impl Script {
             taker_fee_ppm: 0,
             price: PRICE,
         };
+        let (id, mark) = (MarketId(0), PRICE);
+        self.audit.markets =
+            vec![MarketView { id, spec: spec.clone(), mark, halted: false, stale: false, open_interest: 0 }];
         let open = |owner, account| {
             (Operation::OpenAccount { owner, deposit: Money(DEPOSIT) }, Effect::Opened { account })
         };
@@ -200,6 +204,14 @@ impl Script {
         let entry = self.entry(at_us, sender, action);
         self.run_in(next(at_us), at_us, &entry, effect);
         entry
+    }
+
+    pub fn operate(&mut self, at_us: Micros, operation: Operation) {
+        self.run(at_us, SenderId::OPERATOR, Action::Operate(Box::new(operation)), Effect::Done);
+    }
+
+    pub fn commit_capacity(&mut self, at_us: Micros, per_second: u32) {
+        self.operate(at_us, Operation::SetCapacity { per_second });
     }
 
     /// The taker buys one lot from this quote, for 200 and a fee of 3.
@@ -292,6 +304,12 @@ impl Script {
     #[track_caller]
     pub fn breaks(&self, promise: Promise) {
         assert_breaks_only(&self.report(), promise);
+    }
+}
+
+pub fn burst(script: &mut Script, at_us: Micros, sender: SenderId, copies: u64) {
+    for _ in 0..copies {
+        script.run(at_us, sender, junk_cancel(), DONE);
     }
 }
 

@@ -1,19 +1,12 @@
-use tidewater_check::Promise::{Late, Stalled, Unfair, WronglyThrottled};
-use tidewater_check::history::{ConnectionId, Event, Expect, Fault};
+use tidewater_check::Promise::{Late, Stalled, WronglyThrottled};
+use tidewater_check::history::{Event, Expect, Fault};
 use tidewater_types::client::Verdict;
 use tidewater_types::*;
 
 use crate::script::*;
 
 const T: Micros = 1000 * MS;
-const DONE: Effect = Effect::Cancelled { market: None, size: Size(0) };
 const UNAVAILABLE: Verdict = Verdict::Refused(Refusal::Unavailable);
-
-fn burst(script: &mut Script, at_us: Micros, sender: SenderId, copies: u64) {
-    for _ in 0..copies {
-        script.run(at_us, sender, junk_cancel(), DONE);
-    }
-}
 
 /// The maker sends `admitted` cancels at once, and one more that is throttled.
 fn throttled_after(admitted: u64, prepare: impl FnOnce(&mut Script)) -> Script {
@@ -176,73 +169,6 @@ fn waiting_in_a_socket_is_late_beyond_one_message_in_a_thousand() {
     };
     with_delayed(1).holds();
     with_delayed(2).breaks(Late);
-}
-
-/// Two holders each offer 2,000 cancels a second until the run ends, and get this many in each 100 ms.
-fn overload(admitted: [u64; 2]) -> Script {
-    let mut script = Script::new();
-    script.facts.end_us = 6 * T;
-    for at_us in (T..6 * T).step_by(100 * MS as usize) {
-        for (sender, admitted) in [MAKER, TAKER].into_iter().zip(admitted) {
-            burst(&mut script, at_us, sender, admitted);
-            (admitted..200).for_each(|_| drop(script.refuse(at_us, sender, THROTTLED)));
-        }
-    }
-    script
-}
-
-#[test]
-fn overload_must_fill_the_capacity_and_no_more() {
-    overload([45, 45]).holds();
-    overload([55, 55]).holds();
-    overload([44, 44]).breaks(Unfair);
-    overload([56, 56]).breaks(Unfair);
-}
-
-/// The contract as worded asks here for more than any venue can give. See `docs/promises.md`.
-#[test]
-fn overload_that_stops_dead_within_the_run_counts_as_unfair() {
-    let mut script = overload([50, 50]);
-    script.facts.end_us = 10 * T;
-    script.breaks(Unfair);
-}
-
-#[test]
-fn overload_must_be_split_by_weight() {
-    overload([54, 46]).holds();
-    overload([56, 44]).breaks(Unfair);
-    for (admitted, fair) in [([50, 50], false), ([66, 34], true)] {
-        let mut script = overload(admitted);
-        script.facts.weights.push((HolderId(MAKER.0), 2));
-        if fair { script.holds() } else { script.breaks(Unfair) }
-    }
-}
-
-#[test]
-fn a_copy_whose_reply_was_lost_used_share_if_a_look_up_found_that_it_ran() {
-    let with_unheard = |admitted: [u64; 2]| {
-        let mut script = overload(admitted);
-        for at_us in (T..6 * T).step_by(5 * MS as usize) {
-            let entry = script.entry(at_us, MAKER, junk_cancel());
-            let outcome = Outcome { height: next(at_us), effect: DONE };
-            let fate = Fate::Ran { content: entry.action.fingerprint(), outcome };
-            script.send(at_us, &entry);
-            script.execute(outcome.height, &entry, DONE);
-            script.events.push(Event::LookedUp { sender: MAKER, key: entry.key, at_us: at_us + T, fate });
-        }
-        script.events.push(Event::Disconnected { connection: ConnectionId(0), at_us: 7 * T });
-        script
-    };
-    with_unheard([30, 50]).holds();
-    with_unheard([50, 50]).breaks(Unfair);
-}
-
-#[test]
-fn a_fault_excuses_unfairness() {
-    let mut script = overload([60, 30]);
-    script.breaks(Unfair);
-    script.facts.faults.push(fault(&[0]));
-    script.holds();
 }
 
 #[test]

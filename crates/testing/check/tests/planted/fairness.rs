@@ -1,0 +1,187 @@
+use tidewater_check::Promise::{Unfair, WronglyThrottled};
+use tidewater_check::history::{ConnectionId, Event};
+use tidewater_types::*;
+
+use crate::script::*;
+
+const T: Micros = 1000 * MS;
+
+/// Two holders each offer 2,000 cancels a second until the run ends, and get this many in each 100 ms.
+fn overload(admitted: [u64; 2]) -> Script {
+    traffic(|_| admitted.map(|admitted| (200, admitted)))
+}
+
+/// For each 100 ms from 1 s to 6 s, what two holders offer and what they get. The last 2 s are the last
+/// window that is judged.
+fn traffic(offered_and_admitted: impl Fn(Micros) -> [(u64, u64); 2]) -> Script {
+    let mut script = Script::new();
+    script.facts.end_us = 6 * T;
+    for at_us in (T..6 * T).step_by(100 * MS as usize) {
+        for (sender, (offered, admitted)) in [MAKER, TAKER].into_iter().zip(offered_and_admitted(at_us)) {
+            burst(&mut script, at_us, sender, admitted);
+            for number in 0..offered - admitted {
+                script.refuse(at_us + number % 10 * 10 * MS, sender, THROTTLED);
+            }
+        }
+    }
+    script
+}
+
+fn offer(script: &mut Script, at_us: Micros, sender: SenderId, offered: u64, admitted: u64) {
+    burst(script, at_us, sender, admitted);
+    (admitted..offered).for_each(|_| drop(script.refuse(at_us, sender, THROTTLED)));
+}
+
+#[test]
+fn overload_must_fill_the_capacity_and_no_more() {
+    overload([45, 45]).holds();
+    overload([55, 55]).holds();
+    overload([44, 44]).breaks(Unfair);
+    overload([56, 56]).breaks(Unfair);
+}
+
+#[test]
+fn overload_must_be_split_by_weight() {
+    overload([54, 46]).holds();
+    overload([56, 44]).breaks(Unfair);
+    for (admitted, fair) in [([50, 50], false), ([66, 34], true)] {
+        let mut script = overload(admitted);
+        script.facts.weights.push((HolderId(MAKER.0), 2));
+        if fair { script.holds() } else { script.breaks(Unfair) }
+    }
+}
+
+#[test]
+fn a_copy_whose_reply_was_lost_used_share_if_a_look_up_found_that_it_ran() {
+    let with_unheard = |admitted: [u64; 2]| {
+        let mut script = overload(admitted);
+        for at_us in (T..6 * T).step_by(5 * MS as usize) {
+            let entry = script.entry(at_us, MAKER, junk_cancel());
+            let outcome = Outcome { height: next(at_us), effect: DONE };
+            let fate = Fate::Ran { content: entry.action.fingerprint(), outcome };
+            script.send(at_us, &entry);
+            script.execute(outcome.height, &entry, DONE);
+            script.events.push(Event::LookedUp { sender: MAKER, key: entry.key, at_us: at_us + T, fate });
+        }
+        script.events.push(Event::Disconnected { connection: ConnectionId(0), at_us: 7 * T });
+        script
+    };
+    with_unheard([30, 50]).holds();
+    with_unheard([50, 50]).breaks(Unfair);
+}
+
+#[test]
+fn a_fault_excuses_unfairness() {
+    let mut script = overload([60, 30]);
+    script.breaks(Unfair);
+    script.facts.faults.push(fault(&[0]));
+    script.holds();
+}
+
+/// The 100 ms that starts this many tenths before the end, and those after it.
+fn is_in_last(tenths: u64, at_us: Micros) -> bool {
+    at_us >= 6 * T - tenths * 100 * MS
+}
+
+#[test]
+fn overload_that_stops_dead_is_fair() {
+    let mut script = overload([50, 50]);
+    script.facts.end_us = 10 * T;
+    script.holds();
+}
+
+#[test]
+fn a_lull_of_over_200_ms_lowers_the_least_to_nine_tenths_of_the_dues() {
+    let with_lull = |tenths, admitted| {
+        traffic(|at_us| [if is_in_last(tenths, at_us) { (0, 0) } else { (200, admitted) }; 2])
+    };
+    with_lull(3, 50).holds();
+    with_lull(3, 44).breaks(Unfair);
+    // Two idle slices are no exception: 18 full ones are then just enough.
+    with_lull(2, 50).holds();
+    with_lull(2, 49).breaks(Unfair);
+    // A lull is not only silence, and what is offered in it is due.
+    let thin =
+        |admitted| traffic(|at_us| [if is_in_last(10, at_us) { (50, admitted) } else { (200, 50) }; 2]);
+    thin(50).holds();
+    assert!(thin(39).report().violations[&Unfair] > 0);
+}
+
+#[test]
+fn a_lull_may_begin_inside_a_slice() {
+    let stopping_at = |last_us: Micros| {
+        let mut script = traffic(|at_us| [if is_in_last(3, at_us) { (0, 0) } else { (200, 50) }; 2]);
+        for sender in [MAKER, TAKER] {
+            offer(&mut script, 5700 * MS, sender, 100, 46);
+            offer(&mut script, last_us, sender, 100, 0);
+        }
+        script
+    };
+    stopping_at(5789 * MS).holds();
+    stopping_at(5790 * MS).breaks(Unfair);
+}
+
+/// The holders that are found to have had the wrong part in the window from 4 s, which is the only one judged.
+fn wronged(taker_gone_tenths: u64, taker_was_throttled: bool, together: [u64; 2]) -> u64 {
+    let script = traffic(|at_us| match at_us {
+        ..2_000_000 => [(0, 0); 2],
+        _ if is_in_last(taker_gone_tenths, at_us) => [(200, 100), (0, 0)],
+        _ if is_in_last(20, at_us) && !taker_was_throttled => {
+            [(200, together[0]), (together[1], together[1])]
+        }
+        _ => together.map(|admitted| (200, admitted)),
+    });
+    script.report().violations[&Unfair]
+}
+
+#[test]
+fn beside_a_holder_that_eases_off_another_gets_from_its_part_to_its_sliced_part() {
+    // The maker's part is 1,000. With the taker gone for 1 s its sliced part is 1,500, so it may get 1,655.
+    assert_eq!(wronged(10, true, [65, 35]), 0);
+    assert_eq!(wronged(10, true, [66, 34]), 1);
+    // Gone for 300 ms, it may get from 895 to 1,270.
+    assert_eq!([34, 35, 57, 58].map(|got| wronged(3, true, [got, 100 - got])), [1, 0, 0, 1]);
+    // 200 ms is no exception, so it may get 1,100.
+    assert_eq!([50, 51].map(|got| wronged(2, true, [got, 100 - got])), [0, 1]);
+    // Nor is a holder that was never throttled: the maker's part is then 1,000, and it gets 912 or 895.
+    assert_eq!([36, 35].map(|got| wronged(3, false, [got, 100 - got])), [0, 1]);
+}
+
+#[test]
+fn the_committed_capacity_is_followed_down_to_the_floor() {
+    let committed = |per_second, floor, admitted| {
+        let mut script = overload([admitted; 2]);
+        script.facts.capacity_floor = floor;
+        script.commit_capacity(0, per_second);
+        script
+    };
+    committed(600, Some(500), 30).holds();
+    committed(600, Some(500), 26).breaks(Unfair);
+    committed(600, Some(500), 34).breaks(Unfair);
+    committed(600, Some(800), 35).breaks(Unfair);
+    committed(600, Some(800), 36).holds();
+    committed(600, None, 44).breaks(Unfair);
+    committed(600, None, 45).holds();
+}
+
+#[test]
+fn shares_and_slices_follow_a_change_of_capacity() {
+    let halved_at_4_s = |later| {
+        let mut script = traffic(|at_us| [(200, if at_us < 4 * T { 50 } else { later }); 2]);
+        script.facts.capacity_floor = Some(100);
+        script.commit_capacity(4 * T - 10 * MS, 500);
+        script
+    };
+    halved_at_4_s(25).holds();
+    halved_at_4_s(50).breaks(Unfair);
+    // A lone holder's floor is then 23 cancels at once, and the venue is idle up to 25.
+    let throttled_after = |admitted| {
+        let mut script = Script::new();
+        script.facts.capacity_floor = Some(100);
+        script.commit_capacity(0, 500);
+        offer(&mut script, 5 * T, MAKER, admitted + 1, admitted);
+        script
+    };
+    throttled_after(24).breaks(WronglyThrottled);
+    throttled_after(25).holds();
+}
