@@ -5,8 +5,10 @@
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut, Standing};
 use tidewater_types::planted::Bug;
+use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{QUORUM, REPLICAS};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// An anchor's own vertex and those that it links to, by replica.
 pub type Linked<'a> = [Option<&'a Vertex>; REPLICAS];
@@ -51,12 +53,22 @@ pub fn moved<'a>(parent: &'a Anchor, anchor: &'a Anchor) -> impl Iterator<Item =
     anchor.cut.lanes().filter(|&(lane, tip)| tip.seq > parent.cut.tip(lane).map_or(0, |tip| tip.seq))
 }
 
-/// The same in the order that they run: cancel lanes before order lanes, and each worker has its turn at
-/// being first.
+/// The same in the order that they run: cancel lanes before order lanes, and the workers shuffled, so that no
+/// shard wins more ties than another. The release's rules had them take turns at being first.
 pub fn batches(parent: &Anchor, anchor: &Anchor) -> Vec<(LaneId, Tip)> {
     let mut lanes: Vec<(LaneId, Tip)> = moved(parent, anchor).collect();
-    let workers = anchor.cut.0.len();
-    let first = (anchor.id.index % workers as u64) as usize;
-    lanes.sort_unstable_by_key(|(lane, _)| (lane.kind, (lane.worker_index() + workers - first) % workers));
+    let (workers, index) = (anchor.cut.0.len() as u64, anchor.id.index);
+    lanes.sort_by_cached_key(|(lane, _)| {
+        let worker = lane.worker_index() as u64;
+        let turn = (worker + workers - index % workers) % workers;
+        (
+            lane.kind,
+            if anchor.rules == Rules::CURRENT {
+                xxh3_64_with_seed(&worker.to_le_bytes(), index)
+            } else {
+                turn
+            },
+        )
+    });
     lanes
 }

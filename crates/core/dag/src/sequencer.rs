@@ -90,7 +90,9 @@ impl Sequencer {
         };
         self.admit_members(own, linked, &mut anchor);
         if parent.rules != Rules::CURRENT && !std::mem::replace(&mut self.ended_old_rules, true) {
-            self.seal(own, linked, anchor.time, &mut anchor);
+            // What waited in that block runs as of before the stop, and the new rules then see the outage.
+            anchor.time = parent.time;
+            self.seal(own, linked, parent.time, &mut anchor);
             return anchor;
         }
         anchor.rules = Rules::CURRENT;
