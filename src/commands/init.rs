@@ -13,11 +13,15 @@ pub struct Args {
     /// Where to write. If it already holds a venue, that venue's keys are kept
     #[arg(long)]
     dir: PathBuf,
+    /// Give this host's nodes new keys, and shut out their old ones: for a new machine at the same
+    /// address, or a key that has leaked
+    #[arg(long, value_name = "HOST")]
+    replace: Vec<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = Folder::new(args.dir);
-    let cluster = HostList::load(&args.hosts)?.provision(&folder)?;
+    let (cluster, changes) = HostList::load(&args.hosts)?.provision_replacing(&folder, &args.replace)?;
     print("Copy each folder to its host, and there run `tidewater node NAME --dir FOLDER` for each name:\n")?;
     for (host, nodes) in cluster.nodes_by_host() {
         let processes = nodes.iter().filter(|node| !matches!(node, NodeId::Executor(_)));
@@ -26,5 +30,14 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     print(format_args!("\nClients need {} and the gateways' addresses.", folder.ca_certificate().display()))?;
     print(format_args!("Keep {} off the hosts: it controls the venue.", folder.secrets().display()))?;
+    match changes.as_deref() {
+        None => {}
+        Some([]) => print("\nNo node has changed.")?,
+        Some(changes) => {
+            print("\nWhat changed. Copy cluster.toml to every host, and its whole folder to each that is named here.")?;
+            print("Restart one replica at a time. Nodes that are not named need no restart.\n")?;
+            changes.iter().try_for_each(|change| print(format_args!("  {change}")))?;
+        }
+    }
     Ok(ExitCode::SUCCESS)
 }

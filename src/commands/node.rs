@@ -13,6 +13,8 @@ use crate::memory;
 
 /// Touching memory can take most of a machine for a second, so a node first gets the venue going again.
 const RESTART: Duration = Duration::from_secs(3);
+/// `EX_CONFIG`, for a node that would only stop again, or do harm.
+const DO_NOT_RESTART: u8 = 78;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -21,7 +23,7 @@ pub struct Args {
     /// The folder with cluster.toml and this node's certificate. Its data goes there too
     #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
     dir: PathBuf,
-    /// For a primary, once: start the venue although too few replicas remain to prove that it is safe
+    /// For a primary, once: start the venue in a new epoch, although too few replicas remain to prove that it is safe
     #[arg(long)]
     force_start: bool,
     #[arg(long, hide = true)]
@@ -45,10 +47,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
-    if let Err(error) = tidewater_node::run(&cluster, args.name.0, options) {
-        tracing::error!("{error:#}");
-    }
-    Ok(ExitCode::FAILURE)
+    let Err(error) = tidewater_node::run(&cluster, args.name.0, options) else { return Ok(ExitCode::FAILURE) };
+    tracing::error!("{error:#}");
+    Ok(if tidewater_node::needs_a_person(&error) { ExitCode::from(DO_NOT_RESTART) } else { ExitCode::FAILURE })
 }
 
 /// One JSON object a line, or plain text for a person at a terminal.

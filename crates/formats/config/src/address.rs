@@ -1,6 +1,6 @@
 use std::fmt;
 use std::io;
-use std::net::{IpAddr, Ipv6Addr, SocketAddr, ToSocketAddrs};
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr, SocketAddr, ToSocketAddrs};
 use std::str::FromStr;
 
 use rustls::pki_types::ServerName;
@@ -37,9 +37,28 @@ impl Address {
         self.port
     }
 
+    pub(crate) fn set_port(&mut self, port: u16) {
+        self.port = port;
+    }
+
     /// Whether no other machine can reach it.
     pub fn is_loopback(&self) -> bool {
         is_loopback(&self.host)
+    }
+
+    /// Where to listen so that others reach this address. Debian gives a machine's own name the address
+    /// 127.0.1.1, which no other machine can reach, so `instead` is asked for another.
+    pub fn resolve_own(&self, instead: impl FnOnce() -> io::Result<IpAddr>) -> io::Result<SocketAddr> {
+        self.choose_own((self.host.as_str(), self.port).to_socket_addrs()?, instead)
+    }
+
+    fn choose_own(
+        &self,
+        found: impl IntoIterator<Item = SocketAddr>,
+        instead: impl FnOnce() -> io::Result<IpAddr>,
+    ) -> io::Result<SocketAddr> {
+        let is_meant = |it: &SocketAddr| self.is_loopback() || it.ip() != Ipv4Addr::new(127, 0, 1, 1);
+        found.into_iter().find(is_meant).map_or_else(|| Ok(SocketAddr::new(instead()?, self.port)), Ok)
     }
 
     /// Blocks while a host name is looked up.
@@ -88,5 +107,22 @@ impl TryFrom<String> for Address {
 impl From<Address> for String {
     fn from(address: Address) -> Self {
         address.to_string()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_node_never_listens_on_the_loopback_address_of_its_own_name() {
+        let own = |address: &str, found: &[&str]| {
+            let found = found.iter().map(|it| it.parse().unwrap());
+            let instead = || Ok(Ipv4Addr::UNSPECIFIED.into());
+            address.parse::<Address>().unwrap().choose_own(found, instead).unwrap().to_string()
+        };
+        assert_eq!(own("tw-1:7000", &["127.0.1.1:7000"]), "0.0.0.0:7000");
+        assert_eq!(own("tw-1:7000", &["127.0.1.1:7000", "10.0.0.1:7000"]), "10.0.0.1:7000");
+        assert_eq!(own("127.0.1.1:7000", &["127.0.1.1:7000"]), "127.0.1.1:7000");
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use tidewater_types::retention::Retention;
-use tidewater_types::{FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
+use tidewater_types::{Epoch, FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::{Address, ClusterFile, HostList, Mistake};
 
@@ -23,8 +23,13 @@ pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
         region(replica.region, &file.round_trips_ms, format!("replica[{index}].region"))?;
         workers(replica.workers.len(), file.shards, format!("replica[{index}].worker"))?;
     }
+    let followers: Vec<FollowerId> = file.follower_ids().collect();
+    rising("gateway", file.gateway_ids().map(|id| id.0).collect())?;
+    rising("follower", followers.iter().map(|id| id.0).collect())?;
+    let epoch = file.restore.as_ref().map(|restore| restore.epoch).unwrap_or_default();
+    Mistake::unless(epoch <= Epoch::LAST, "restore.epoch", format!("the limit is {}", Epoch::LAST))?;
     for (index, it) in file.gateways.iter().enumerate() {
-        gateway(index, it.home, it.follower, file.followers.len())?;
+        gateway(index, it.home, it.follower.is_none_or(|id| followers.contains(&id)), &it.names)?;
     }
     for (index, follower) in file.followers.iter().enumerate() {
         region(follower.region, &file.round_trips_ms, format!("follower[{index}].region"))?;
@@ -34,7 +39,7 @@ pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
             // Feeding only from lower numbers rules out a ring of followers that no replica feeds.
             let feeds = match upstream.0 {
                 NodeId::Executor(replica) => replica.index() < REPLICAS,
-                NodeId::Follower(other) => usize::from(other.0) < index,
+                NodeId::Follower(other) => followers[..index].contains(&other),
                 _ => false,
             };
             Mistake::unless(feeds, format!("{key}[{place}]"), "must be an executor or an earlier follower")?;
@@ -61,7 +66,7 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
         }
     }
     for (index, it) in list.gateways.iter().enumerate() {
-        gateway(index, it.home, it.follower, list.followers.len())?;
+        gateway(index, it.home, it.follower.is_none_or(|id| usize::from(id.0) < list.followers.len()), &it.names)?;
         host(&it.host, format!("gateway[{index}].host"))?;
     }
     for (index, follower) in list.followers.iter().enumerate() {
@@ -117,6 +122,13 @@ fn counts(replicas: usize, gateways: usize, followers: usize) -> Result<(), Mist
     Mistake::unless(followers <= MAX_EDGE_NODES, "follower", format!("the limit is {MAX_EDGE_NODES}"))
 }
 
+fn rising(table: &str, numbers: Vec<u16>) -> Result<(), Mistake> {
+    (1..numbers.len()).try_for_each(|index| {
+        let problem = format!("must be above {}, the number of the one before", numbers[index - 1]);
+        Mistake::unless(numbers[index] > numbers[index - 1], format!("{table}[{index}].number"), problem)
+    })
+}
+
 fn region(region: u8, round_trips_ms: &[Vec<f64>], key: String) -> Result<(), Mistake> {
     let regions = round_trips_ms.len();
     let problem = format!("must be below {regions}, the number of rows in round_trips_ms");
@@ -130,13 +142,18 @@ fn workers(found: usize, shards: u8, key: String) -> Result<(), Mistake> {
 fn gateway(
     index: usize,
     home: ReplicaId,
-    follower: Option<FollowerId>,
-    followers: usize,
+    follower_exists: bool,
+    names: &[String],
 ) -> Result<(), Mistake> {
     let problem = format!("must be a replica's number, below {REPLICAS}");
     Mistake::unless(home.index() < REPLICAS, format!("gateway[{index}].home"), problem)?;
-    let exists = follower.is_none_or(|id| usize::from(id.0) < followers);
-    Mistake::unless(exists, format!("gateway[{index}].follower"), "there is no such follower")
+    for (place, name) in names.iter().enumerate() {
+        let key = format!("gateway[{index}].names[{place}]");
+        Address::new(name, 1).map_err(|problem| Mistake { key: key.clone(), problem })?;
+        let is_a_nodes = name.trim_end_matches('.').to_ascii_lowercase().ends_with(".tidewater");
+        Mistake::unless(!is_a_nodes, key, "names under .tidewater are those of nodes")?;
+    }
+    Mistake::unless(follower_exists, format!("gateway[{index}].follower"), "there is no such follower")
 }
 
 /// No address may be used twice. Admin addresses are left out: each host has its own loopback.

@@ -8,7 +8,7 @@ use std::path::Path;
 use crate::Error;
 
 /// Replaces the file at `path`. A reader, or a crash, sees the old content or the new.
-pub(crate) fn replace(path: &Path, text: &str) -> Result<(), Error> {
+pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
     let draft = path.with_extension("draft");
     let replace = || {
         make_folder(parent(path), 0o777)?;
@@ -27,6 +27,14 @@ pub(crate) fn create_secret(path: &Path, text: &str) -> Result<(), Error> {
         File::open(parent(path))?.sync_all()
     };
     create().map_err(Error::at(path))
+}
+
+/// Removes a file, if it is there.
+pub(crate) fn remove(path: &Path) -> Result<(), Error> {
+    match fs::remove_file(path) {
+        Err(error) if error.kind() != io::ErrorKind::NotFound => Err(Error::at(path)(error)),
+        _ => Ok(()),
+    }
 }
 
 fn fill(mut file: File, text: &str) -> io::Result<()> {

@@ -1,4 +1,5 @@
-//! The cluster file. Replicas, gateways and followers are numbered from 0 in the order written.
+//! The cluster file. Replicas are numbered from 0 in the order written, and so are gateways and followers
+//! that have no `number`.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -6,7 +7,7 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
-use tidewater_types::{Digest, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec};
+use tidewater_types::{Digest, Epoch, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec};
 
 use crate::{Address, Error, Folder, check, durable, keys, read_toml};
 
@@ -33,12 +34,26 @@ pub struct ClusterFile {
     pub genesis: GenesisKeys,
     #[serde(default)]
     pub history: Retention,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub restore: Option<Restore>,
+    /// The oldest certificate that each node may show. See [`Self::admits`].
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub generations: BTreeMap<NodeName, u32>,
     #[serde(rename = "replica")]
     pub replicas: Vec<Replica>,
     #[serde(default, rename = "gateway", skip_serializing_if = "Vec::is_empty")]
     pub gateways: Vec<Gateway>,
     #[serde(default, rename = "follower", skip_serializing_if = "Vec::is_empty")]
     pub followers: Vec<Follower>,
+}
+
+/// The last restore that the operator began.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Restore {
+    pub epoch: Epoch,
+    /// The hash of the one backup that hosts may restore in that epoch.
+    pub backup: String,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -72,6 +87,9 @@ pub struct Worker {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Gateway {
+    /// Always there once the file is loaded.
+    #[serde(default)]
+    pub number: Option<GatewayId>,
     /// The replica that it uses while that one is healthy, and whose region it is in.
     pub home: ReplicaId,
     /// For the binary protocol.
@@ -85,19 +103,25 @@ pub struct Gateway {
     /// See [`Self::is_private`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub private: Option<bool>,
+    /// Other names and addresses by which clients reach it, as through NAT or a load balancer.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub names: Vec<String>,
 }
 
 impl Gateway {
     /// Whether it faces no internet, so that replicas take its word for the operator and the oracle.
-    /// Unless the file says, that holds only for one that listens on loopback.
+    /// Unless the file says, that holds only for one that listens on loopback and has no other name.
     pub fn is_private(&self) -> bool {
-        self.private.unwrap_or(self.clients.is_loopback() && self.http.is_loopback())
+        self.private.unwrap_or(self.names.is_empty() && self.clients.is_loopback() && self.http.is_loopback())
     }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Follower {
+    /// Always there once the file is loaded.
+    #[serde(default)]
+    pub number: Option<FollowerId>,
     pub region: u8,
     pub address: Address,
     pub admin: Address,
@@ -109,7 +133,7 @@ pub struct Follower {
 }
 
 /// A node as files and commands spell it, such as `worker-3-1`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(try_from = "String", into = "String")]
 pub struct NodeName(pub NodeId);
 
@@ -121,6 +145,9 @@ impl ClusterFile {
     pub fn load(path: &Path) -> Result<Self, Error> {
         let mut file: Self = read_toml(path, VERSION, check::cluster)?;
         file.folder = Folder::new(path.parent().unwrap_or(Path::new("")));
+        let (gateways, followers): (Vec<_>, Vec<_>) = (file.gateway_ids().collect(), file.follower_ids().collect());
+        file.gateways.iter_mut().zip(gateways).for_each(|(it, id)| it.number = Some(id));
+        file.followers.iter_mut().zip(followers).for_each(|(it, id)| it.number = Some(id));
         Ok(file)
     }
 
@@ -152,15 +179,37 @@ impl ClusterFile {
         Digest::of(&codec::encode(&(self.genesis(), self.shards)))
     }
 
+    /// A hash of the settings that nodes should share, and that they read only when they start.
+    pub fn settings_digest(&self) -> Digest {
+        let Layout { regions, round_trips_us, pace_us, .. } = self.layout();
+        Digest::of(&codec::encode(&(regions, round_trips_us, pace_us)))
+    }
+
+    /// In the order of the entries. One with no number follows the one before.
+    pub fn gateway_ids(&self) -> impl Iterator<Item = GatewayId> {
+        numbered(self.gateways.iter().map(|it| it.number.map(|id| id.0))).map(GatewayId)
+    }
+
+    pub fn follower_ids(&self) -> impl Iterator<Item = FollowerId> {
+        numbered(self.followers.iter().map(|it| it.number.map(|id| id.0))).map(FollowerId)
+    }
+
+    pub(crate) fn gateway_index(&self, id: GatewayId) -> Option<usize> {
+        self.gateways.binary_search_by_key(&Some(id), |it| it.number).ok()
+    }
+
+    pub(crate) fn follower_index(&self, id: FollowerId) -> Option<usize> {
+        self.followers.binary_search_by_key(&Some(id), |it| it.number).ok()
+    }
+
     pub fn nodes(&self) -> impl Iterator<Item = NodeId> + use<> {
         let shards = self.shards;
         let replicas = ReplicaId::all().flat_map(move |replica| {
             let workers = (0..shards).map(move |shard| NodeId::Worker(replica, Shard(shard)));
             [NodeId::Primary(replica), NodeId::Executor(replica)].into_iter().chain(workers)
         });
-        let gateways = (0..self.gateways.len() as u16).map(|index| NodeId::Gateway(GatewayId(index)));
-        let followers = (0..self.followers.len() as u16).map(|index| NodeId::Follower(FollowerId(index)));
-        replicas.chain(gateways).chain(followers)
+        let edge = self.gateway_ids().map(NodeId::Gateway).chain(self.follower_ids().map(NodeId::Follower));
+        replicas.chain(edge.collect::<Vec<_>>())
     }
 
     /// The nodes that are processes: all but the executors, which run inside their primaries.
@@ -171,20 +220,16 @@ impl ClusterFile {
     pub fn nodes_by_host(&self) -> BTreeMap<&str, Vec<NodeId>> {
         let mut hosts = BTreeMap::<_, Vec<_>>::new();
         for node in self.nodes() {
-            let address = match node {
-                NodeId::Gateway(id) => Some(&self.gateway(id).clients),
-                _ => self.peer_address(node),
-            };
-            hosts
-                .entry(address.expect("every node of the file has an address").host())
-                .or_default()
-                .push(node);
+            hosts.entry(self.host(node)).or_default().push(node);
         }
         hosts
     }
 
     pub fn contains(&self, node: NodeId) -> bool {
-        self.nodes().any(|other| other == node)
+        match node {
+            NodeId::Gateway(id) => self.gateway_index(id).is_some(),
+            _ => self.peer_address(node).is_some(),
+        }
     }
 
     /// Where other nodes dial `node`. Nobody dials a gateway.
@@ -196,7 +241,7 @@ impl ClusterFile {
                 Some(&self.replicas.get(replica.index())?.workers.get(usize::from(shard.0))?.address)
             }
             NodeId::Gateway(_) => None,
-            NodeId::Follower(id) => Some(&self.followers.get(usize::from(id.0))?.address),
+            NodeId::Follower(id) => Some(&self.followers[self.follower_index(id)?].address),
         }
     }
 
@@ -212,17 +257,24 @@ impl ClusterFile {
         }
     }
 
+    pub fn host(&self, node: NodeId) -> &str {
+        match node {
+            NodeId::Gateway(id) => self.gateway(id).clients.host(),
+            _ => self.peer_address(node).expect("the file has this node").host(),
+        }
+    }
+
     pub fn gateway(&self, id: GatewayId) -> &Gateway {
-        &self.gateways[usize::from(id.0)]
+        &self.gateways[self.gateway_index(id).expect("the file has this gateway")]
     }
 
     /// False for a gateway that the file lacks.
     pub fn is_private(&self, id: GatewayId) -> bool {
-        self.gateways.get(usize::from(id.0)).is_some_and(Gateway::is_private)
+        self.gateway_index(id).is_some_and(|index| self.gateways[index].is_private())
     }
 
     pub fn follower(&self, id: FollowerId) -> &Follower {
-        &self.followers[usize::from(id.0)]
+        &self.followers[self.follower_index(id).expect("the file has this follower")]
     }
 
     pub fn region(&self, node: NodeId) -> u8 {
@@ -234,6 +286,14 @@ impl ClusterFile {
             NodeId::Follower(id) => self.follower(id).region,
         }
     }
+}
+
+fn numbered(numbers: impl Iterator<Item = Option<u16>>) -> impl Iterator<Item = u16> {
+    numbers.scan(0, |next: &mut u16, number| {
+        let number = number.unwrap_or(*next);
+        *next = number.saturating_add(1);
+        Some(number)
+    })
 }
 
 impl std::str::FromStr for NodeName {

@@ -8,6 +8,7 @@ use tidewater_types::NodeId;
 /// cluster.toml  ca.pem     public, and the same on every host
 /// certs/NODE.pem  .key     each node's own, on its host only
 /// secrets/NAME.key         the authority's, operator's and oracle's keys; no node needs them
+/// marks/NODE/              what each node knows of the venue's past, whatever becomes of its data
 /// data/NODE/  logs/NODE.log
 /// ```
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -65,6 +66,10 @@ impl Folder {
 
     pub fn data(&self, node: NodeId) -> PathBuf {
         self.0.join(format!("data/{node}"))
+    }
+
+    pub fn marks(&self, node: NodeId) -> PathBuf {
+        self.0.join(format!("marks/{node}"))
     }
 
     pub fn log(&self, node: NodeId) -> PathBuf {

@@ -1,18 +1,17 @@
 //! The host list: the short description of a venue that a cluster file and keys are made from.
 
-use std::collections::{HashMap, HashSet};
-use std::fs;
+use std::collections::HashSet;
 use std::path::Path;
 
 use serde::Deserialize;
 use tidewater_types::retention::Retention;
-use tidewater_types::{FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
+use tidewater_types::{FollowerId, GatewayId, Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::address::is_loopback;
-use crate::tls::Authority;
+use crate::revise::{self, Likeness};
 use crate::{
-    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, VERSION, Worker,
-    check, durable, keys, read_toml,
+    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION, Worker,
+    check, keys, read_toml,
 };
 
 /// How many followers one node feeds while all is well.
@@ -60,6 +59,15 @@ pub struct GatewayHost {
     pub follower: Option<FollowerId>,
     /// See [`Gateway::is_private`].
     pub private: Option<bool>,
+    /// See [`Gateway::names`].
+    #[serde(default)]
+    pub names: Vec<String>,
+}
+
+impl GatewayHost {
+    fn is_private(&self) -> bool {
+        self.private.unwrap_or(self.names.is_empty() && is_loopback(&self.host))
+    }
 }
 
 #[derive(Clone, Debug, Deserialize)]
@@ -83,54 +91,16 @@ impl HostList {
     /// The operator and the oracle need a private gateway. A list without any gets one in each region, on
     /// the host of its first replica, which faces no internet either.
     fn with_private_gateways(mut self) -> Self {
-        if !self.gateways.iter().any(|it| it.private.unwrap_or(is_loopback(&it.host))) {
+        if !self.gateways.iter().any(GatewayHost::is_private) {
             let mut regions = HashSet::new();
             for (home, replica) in ReplicaId::all().zip(&self.replicas) {
                 if regions.insert(replica.region) {
                     let host = replica.host.clone();
-                    self.gateways.push(GatewayHost { home, host, follower: None, private: Some(true) });
+                    self.gateways.push(GatewayHost { home, host, follower: None, private: Some(true), names: Vec::new() });
                 }
             }
         }
         self
-    }
-
-    /// Writes the cluster file, the authority and the operator's and oracle's keys in `folder`, and
-    /// under `hosts/` a folder for each host with only its own secrets. Keys that exist are kept, so
-    /// running it again after an edit describes the same venue.
-    pub fn provision(&self, folder: &Folder) -> Result<ClusterFile, Error> {
-        let mut next_ports = HashMap::new();
-        let cluster = self.plan(folder, |host| {
-            let next = next_ports.entry(host.to_owned()).or_insert(self.first_port);
-            let port = *next;
-            *next = port.checked_add(1).ok_or(format!("{host} has run out of ports"))?;
-            Ok(port)
-        })?;
-        if let Ok(before) = ClusterFile::load(&folder.cluster_file())
-            && before.shards != cluster.shards
-        {
-            let problem =
-                format!("this venue has {} shards, and can never have another number", before.shards);
-            return Err(Error::at(&folder.cluster_file())(problem));
-        }
-        let authority = Authority::open(folder)?;
-        let ca = fs::read_to_string(folder.ca_certificate()).map_err(Error::at(&folder.ca_certificate()))?;
-        cluster.save(folder)?;
-        for (host, nodes) in cluster.nodes_by_host() {
-            let own = folder.host(host);
-            cluster.save(&own)?;
-            durable::replace(&own.ca_certificate(), &ca)?;
-            nodes.iter().try_for_each(|&node| authority.issue(&cluster, node, &own))?;
-            // A node that has moved to another host leaves no key behind in this one's folder.
-            for gone in cluster.nodes().filter(|node| !nodes.contains(node)) {
-                for path in
-                    [own.certificate(gone), own.certificate_key(gone)].iter().filter(|path| path.exists())
-                {
-                    fs::remove_file(path).map_err(Error::at(path))?;
-                }
-            }
-        }
-        Ok(cluster)
     }
 
     /// The cluster file for `folder`, with a port from `next_port` for each listener on a host. It
@@ -138,8 +108,19 @@ impl HostList {
     pub fn plan(
         &self,
         folder: &Folder,
+        next_port: impl FnMut(&str) -> Result<u16, String>,
+    ) -> Result<ClusterFile, Error> {
+        self.plan_after(None, folder, next_port)
+    }
+
+    /// Gateways and followers keep the numbers that they had `before`.
+    pub(crate) fn plan_after(
+        &self,
+        before: Option<&ClusterFile>,
+        folder: &Folder,
         mut next_port: impl FnMut(&str) -> Result<u16, String>,
     ) -> Result<ClusterFile, Error> {
+        let (genesis, restore) = identity(folder)?;
         let mut address = |host: &str, admin: bool| {
             let shown = if admin && !self.open_admin { "127.0.0.1" } else { host };
             next_port(host)
@@ -153,7 +134,9 @@ impl HostList {
             pace_us: self.pace_us,
             round_trips_ms: self.round_trips_ms.clone(),
             emulate: false,
-            genesis: genesis_keys(folder)?,
+            genesis,
+            restore,
+            generations: Default::default(),
             history: self.history,
             replicas: Vec::new(),
             gateways: Vec::new(),
@@ -170,29 +153,54 @@ impl HostList {
             }
             cluster.replicas.push(Replica { region: *region, primary, executor, admin, workers });
         }
-        for &GatewayHost { home, ref host, follower, private } in &self.gateways {
-            let (clients, http, admin) = (address(host, false)?, address(host, false)?, address(host, true)?);
-            cluster.gateways.push(Gateway { home, clients, http, admin, follower, private });
+        let (gateway_numbers, follower_numbers) = self.numbers(before);
+        for (it, number) in self.gateways.iter().zip(gateway_numbers) {
+            let GatewayHost { home, host, follower, private, names } = it.clone();
+            let (clients, http, admin) = (address(&host, false)?, address(&host, false)?, address(&host, true)?);
+            let follower = follower.map(|place| FollowerId(follower_numbers[usize::from(place.0)]));
+            let number = Some(GatewayId(number));
+            cluster.gateways.push(Gateway { number, home, clients, http, admin, follower, private, names });
         }
-        for (index, &FollowerHost { region, ref host, archive }) in self.followers.iter().enumerate() {
+        for (&FollowerHost { region, ref host, archive }, &number) in self.followers.iter().zip(&follower_numbers) {
             let (address, admin) = (address(host, false)?, address(host, true)?);
-            cluster.followers.push(Follower {
-                region,
-                address,
-                admin,
-                upstreams: self.upstreams(index),
-                archive,
-            });
+            let (upstreams, number) = (self.upstreams(region, number, &follower_numbers), Some(FollowerId(number)));
+            cluster.followers.push(Follower { number, region, address, admin, upstreams, archive });
         }
+        cluster.gateways.sort_by_key(|it| it.number);
+        cluster.followers.sort_by_key(|it| it.number);
         Ok(cluster)
+    }
+
+    /// Of the gateways and of the followers, in the order of this list.
+    fn numbers(&self, before: Option<&ClusterFile>) -> (Vec<u16>, Vec<u16>) {
+        let (mut gateways, mut followers, mut unused) = (Vec::new(), Vec::new(), (0, 0));
+        if let Some(file) = before {
+            for (id, it) in file.gateway_ids().zip(&file.gateways) {
+                gateways.push((id.0, Likeness { private: it.is_private(), host: it.clients.host(), place: it.home.0 }));
+            }
+            for (id, it) in file.follower_ids().zip(&file.followers) {
+                followers.push((id.0, Likeness { private: false, host: it.address.host(), place: it.region }));
+            }
+            for node in file.nodes().chain(file.generations.keys().map(|name| name.0)) {
+                match node {
+                    NodeId::Gateway(id) => unused.0 = id.0.saturating_add(1).max(unused.0),
+                    NodeId::Follower(id) => unused.1 = id.0.saturating_add(1).max(unused.1),
+                    _ => {}
+                }
+            }
+        }
+        let listed = self.gateways.iter().map(|it| Likeness { private: it.is_private(), host: &it.host, place: it.home.0 });
+        let gateways = revise::numbers(&gateways, &listed.collect::<Vec<_>>(), unused.0);
+        let listed = self.followers.iter().map(|it| Likeness { private: false, host: &it.host, place: it.region });
+        (gateways, revise::numbers(&followers, &listed.collect::<Vec<_>>(), unused.1))
     }
 
     /// A region's followers form two trees, each fed by one executor. Each follower can fall back on
     /// its parent's neighbour, and then on its parent's cousin, so no node is ever asked by more than twelve.
-    fn upstreams(&self, follower: usize) -> Vec<NodeName> {
-        let region = self.followers[follower].region;
-        let earlier: Vec<usize> =
-            (0..follower).filter(|&other| self.followers[other].region == region).collect();
+    fn upstreams(&self, region: u8, number: u16, numbers: &[u16]) -> Vec<NodeName> {
+        let neighbours = self.followers.iter().zip(numbers).filter(|(it, _)| it.region == region);
+        let mut earlier: Vec<u16> = neighbours.map(|(_, &other)| other).filter(|&other| other < number).collect();
+        earlier.sort_unstable();
         let place = earlier.len();
 
         let distance_ms = |replica: &ReplicaId| {
@@ -206,16 +214,17 @@ impl HostList {
         let cousin = parent.and_then(|parent| parent.checked_sub(2)).map(|child| (child ^ FAN_OUT) + 2);
         let parents = [parent, parent.map(|parent| parent ^ 1), cousin];
         let parents =
-            parents.into_iter().flatten().map(|parent| NodeId::Follower(FollowerId(earlier[parent] as u16)));
+            parents.into_iter().flatten().map(|parent| NodeId::Follower(FollowerId(earlier[parent])));
         parents.chain(replicas.into_iter().map(NodeId::Executor)).take(3).map(NodeName).collect()
     }
 }
 
-/// A venue keeps its genesis keys even if their secret halves have been moved somewhere safer.
-fn genesis_keys(folder: &Folder) -> Result<GenesisKeys, Error> {
+/// A venue keeps its genesis keys even if their secret halves have been moved somewhere safer, and the
+/// record of its last restore.
+fn identity(folder: &Folder) -> Result<(GenesisKeys, Option<Restore>), Error> {
     if folder.cluster_file().exists() {
-        return Ok(ClusterFile::load(&folder.cluster_file())?.genesis);
+        return ClusterFile::load(&folder.cluster_file()).map(|file| (file.genesis, file.restore));
     }
     let public = |path: &Path| keys::read_or_generate(path).map(|key| keys::public(&key));
-    Ok(GenesisKeys { operator: public(&folder.operator_key())?, oracle: public(&folder.oracle_key())? })
+    Ok((GenesisKeys { operator: public(&folder.operator_key())?, oracle: public(&folder.oracle_key())? }, None))
 }

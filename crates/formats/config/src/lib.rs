@@ -2,12 +2,16 @@
 
 mod address;
 mod check;
-mod durable;
+pub mod durable;
 mod error;
 mod file;
 mod folder;
 mod hosts;
 pub mod keys;
+mod listeners;
+mod members;
+mod provision;
+mod revise;
 mod text;
 pub mod tls;
 mod toml_file;
@@ -15,9 +19,11 @@ mod topology;
 
 pub use address::Address;
 pub use error::Error;
-pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, NodeName, Replica, VERSION, Worker};
+pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION, Worker};
 pub use folder::Folder;
 pub use hosts::{FollowerHost, GatewayHost, HostList, ReplicaHosts};
+pub use members::Outcast;
+pub use revise::Change;
 pub use text::read_text;
 pub use toml_file::{Mistake, read_toml};
 pub use topology::Topology;

@@ -1,7 +1,7 @@
 //! The venue's certificate authority, and TLS 1.3 settings for its nodes and clients.
 //!
-//! A node's certificate carries its name, such as `worker-3-1.tidewater`, and no address, so it stays
-//! good on a new machine. Certificates are valid from 2000 to 9999: a wrong clock must never cut a
+//! A node's certificate carries its name, such as `worker-3-1.tidewater`, and after generation 0 also one
+//! like `g2.worker-3-1.tidewater`. Certificates are valid from 2000 to 9999: a wrong clock must never cut a
 //! replica off.
 
 use std::fs;
@@ -14,9 +14,10 @@ use rcgen::{
 };
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, ServerName, UnixTime};
 use rustls::server::danger::ClientCertVerifier;
 use rustls::server::{ParsedCertificate, WebPkiClientVerifier};
+use rustls::sign::CertifiedKey;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig};
 use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, NodeId};
@@ -30,50 +31,82 @@ pub fn node_name(node: NodeId) -> ServerName<'static> {
     format!("{node}.tidewater").try_into().expect("a node's name is a valid DNS name")
 }
 
-/// Whether a certificate that TLS has already verified was issued to `node`.
-pub fn names_node(certificate: &CertificateDer<'_>, node: NodeId) -> bool {
-    ParsedCertificate::try_from(certificate)
-        .is_ok_and(|parsed| rustls::client::verify_server_name(&parsed, &node_name(node)).is_ok())
+fn generation_name(node: NodeId, generation: u32) -> String {
+    if generation == 0 { format!("{node}.tidewater") } else { format!("g{generation}.{node}.tidewater") }
+}
+
+fn carries(certificate: &CertificateDer<'_>, name: &str) -> bool {
+    let (Ok(parsed), Ok(name)) = (ParsedCertificate::try_from(certificate), ServerName::try_from(name)) else {
+        return false;
+    };
+    rustls::client::verify_server_name(&parsed, &name).is_ok()
+}
+
+/// Whether a certificate that TLS has already verified was issued to `node` in that generation.
+pub fn names_node(certificate: &CertificateDer<'_>, node: NodeId, generation: u32) -> bool {
+    carries(certificate, &generation_name(node, generation))
+}
+
+/// Whether the certificate in the cluster file's folder is the one that the file asks of `node`.
+pub fn is_current(cluster: &ClusterFile, node: NodeId) -> Result<bool, Error> {
+    Ok(names_node(&certificates(&cluster.folder.certificate(node))?[0], node, cluster.generation(node)))
 }
 
 /// Issues nodes' certificates.
 pub struct Authority {
     issuer: Issuer<'static, KeyPair>,
+    verifier: Arc<dyn ClientCertVerifier>,
 }
 
 impl Authority {
-    /// Opens the authority in `folder`, after making one if there is none.
+    /// Opens the authority in `folder`, after making one if there is none. Its key alone is enough.
     pub fn open(folder: &Folder) -> Result<Self, Error> {
         let (certificate_path, key_path) = (folder.ca_certificate(), folder.ca_key());
         let mut params = params("Tidewater venue authority", Vec::new()).map_err(Error::at(&key_path))?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
 
-        if !certificate_path.exists() {
-            let key = generate_key().map_err(Error::at(&key_path))?;
-            let certificate = params.self_signed(&key).map_err(Error::at(&certificate_path))?;
-            durable::create_secret(&key_path, &key.serialize_pem())?;
-            durable::replace(&certificate_path, &certificate.pem())?;
+        if !certificate_path.exists() && !key_path.exists() {
+            durable::create_secret(&key_path, &generate_key().map_err(Error::at(&key_path))?.serialize_pem())?;
         }
         let pem = fs::read_to_string(&key_path).map_err(Error::at(&key_path))?;
         let key = KeyPair::from_pem(&pem).map_err(Error::at(&key_path))?;
-        Ok(Self { issuer: Issuer::new(params, key) })
+        let own = params.self_signed(&key).map_err(Error::at(&certificate_path))?;
+        if !certificate_path.exists() {
+            durable::replace(&certificate_path, &own.pem())?;
+        }
+        let public_key = |der| ParsedCertificate::try_from(der).ok().map(|it| it.subject_public_key_info());
+        if public_key(&certificates(&certificate_path)?[0]) != public_key(own.der()) {
+            let problem = format!("it is not the key of {}", certificate_path.display());
+            return Err(Error::at(&key_path)(problem));
+        }
+        Ok(Self { issuer: Issuer::new(params, key), verifier: verifier(&certificate_path)? })
     }
 
-    /// Writes a key and a certificate for `node` into `folder`, unless it has them already.
-    pub fn issue(&self, cluster: &ClusterFile, node: NodeId, folder: &Folder) -> Result<(), Error> {
+    /// Whether `folder` holds a certificate of this authority for `node`, with its key and all of `names`.
+    fn has_issued(&self, folder: &Folder, node: NodeId, names: &[String]) -> bool {
+        credentials(folder, node).is_ok_and(|(chain, key)| {
+            self.verifier.verify_client_cert(&chain[0], &[], UnixTime::now()).is_ok()
+                && names.iter().all(|name| carries(&chain[0], name))
+                && CertifiedKey::from_der(chain, key, &provider()).is_ok()
+        })
+    }
+
+    /// Writes a key and a certificate for `node` into `folder`, unless it has good ones. Returns whether it did.
+    pub fn issue(&self, cluster: &ClusterFile, node: NodeId, folder: &Folder) -> Result<bool, Error> {
         let (certificate_path, key_path) = (folder.certificate(node), folder.certificate_key(node));
-        if certificate_path.exists() {
-            return Ok(());
-        }
-        let mut names = vec![node_name(node).to_str().into_owned()];
+        let mut names = vec![generation_name(node, 0), generation_name(node, cluster.generation(node))];
         if let NodeId::Gateway(id) = node {
             let gateway = cluster.gateway(id);
             names.extend([GATEWAY_NAME, gateway.clients.host(), gateway.http.host()].map(str::to_owned));
             if gateway.http.host() == "127.0.0.1" {
                 names.push("localhost".to_owned());
             }
-            names.dedup();
+            names.extend_from_slice(&gateway.names);
+        }
+        names.dedup();
+        if self.has_issued(folder, node, &names) {
+            return Ok(false);
         }
         let mut params = params(&node.to_string(), names).map_err(Error::at(&certificate_path))?;
         params.use_authority_key_identifier_extension = true;
@@ -83,8 +116,9 @@ impl Authority {
 
         let key = generate_key().map_err(Error::at(&key_path))?;
         let certificate = params.signed_by(&key, &self.issuer).map_err(Error::at(&certificate_path))?;
+        durable::remove(&key_path)?;
         durable::create_secret(&key_path, &key.serialize_pem())?;
-        durable::replace(&certificate_path, &certificate.pem())
+        durable::replace(&certificate_path, &certificate.pem()).map(|()| true)
     }
 }
 
@@ -121,9 +155,11 @@ pub fn peer_client_config(folder: &Folder, node: NodeId) -> Result<Arc<ClientCon
 
 /// For the links that `node` accepts. The other end must show a certificate of the venue.
 pub fn peer_server_config(folder: &Folder, node: NodeId) -> Result<Arc<ServerConfig>, Error> {
-    let ca = folder.ca_certificate();
-    let verifier = WebPkiClientVerifier::builder_with_provider(roots(&ca)?, provider()).build();
-    server_config(folder, node, verifier.map_err(Error::at(&ca))?)
+    server_config(folder, node, verifier(&folder.ca_certificate())?)
+}
+
+fn verifier(ca: &Path) -> Result<Arc<dyn ClientCertVerifier>, Error> {
+    WebPkiClientVerifier::builder_with_provider(roots(ca)?, provider()).build().map_err(Error::at(ca))
 }
 
 fn client_builder(ca: &Path) -> Result<ConfigBuilder<ClientConfig, rustls::client::WantsClientCert>, Error> {

@@ -9,7 +9,7 @@ use std::fmt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::Height;
+use crate::{Height, NodeId};
 
 /// Three centuries of blocks, at a hundred a second.
 const HEIGHTS_PER_EPOCH: u64 = 1_000_000_000_000;
@@ -92,5 +92,48 @@ impl Height {
     pub fn plus(self, distance: u32) -> Self {
         let (epochs, blocks) = (distance >> BLOCK_BITS, distance % (1 << BLOCK_BITS));
         Self(self.0 + u64::from(epochs) * HEIGHTS_PER_EPOCH + u64::from(blocks))
+    }
+}
+
+/// Where a node stands in the venue's history. Nodes link only within one epoch.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Lineage {
+    pub epoch: Epoch,
+    /// Part of the hash of the backup that was last restored, or 0.
+    pub backup: u32,
+    /// The node's data is good from this epoch on. It is lower than `epoch` if the node took part in a
+    /// forced start, and so holds nothing that the start discarded.
+    pub since: Epoch,
+    /// A block of the epoch is known to be committed. For epoch 0, the venue is known to have traded.
+    pub begun: bool,
+}
+
+impl Lineage {
+    pub fn is_with(self, other: Self) -> bool {
+        (self.epoch, self.backup) == (other.epoch, other.backup)
+    }
+
+    /// Whether the venue is known to have a past.
+    pub fn is_born(self) -> bool {
+        self.begun || self.epoch > Epoch(0)
+    }
+
+    /// What `me` becomes on hearing of `theirs` from `peer`.
+    pub fn after_hearing(self, me: NodeId, peer: NodeId, theirs: Self) -> Self {
+        // A gateway's key may be stolen, and a follower knows only what it was told.
+        let Some(replica) = peer.replica() else { return self };
+        if self.is_with(theirs) {
+            return Self { begun: self.begun || theirs.begun, ..self };
+        }
+        let afresh = Self { since: theirs.epoch, ..theirs };
+        match (me, peer) {
+            _ if theirs.epoch <= self.epoch => self,
+            // A replica's parts go where their primary goes, and keep their data if it kept its own.
+            (NodeId::Executor(own) | NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
+                if theirs.since <= self.epoch { Self { since: self.since, ..theirs } } else { afresh }
+            }
+            (NodeId::Primary(_), NodeId::Primary(_)) | (NodeId::Gateway(_) | NodeId::Follower(_), _) if theirs.begun => afresh,
+            _ => self,
+        }
     }
 }

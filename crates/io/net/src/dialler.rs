@@ -2,14 +2,15 @@
 
 use std::collections::BTreeMap;
 use std::net::SocketAddr;
-use std::time::SystemTime;
-use std::{fs, io, thread};
+use std::time::Instant;
+use std::{io, thread};
 
-use crossbeam_channel::{Receiver, Sender, bounded};
+use crossbeam_channel::{Receiver, RecvTimeoutError, Sender, bounded};
 use tidewater_config::ClusterFile;
 use tidewater_types::{Micros, NodeId};
 
 use crate::Wake;
+use crate::address_book::{AddressBook, WATCH_EVERY};
 
 const FIRST_PAUSE_US: Micros = 5_000;
 const LONGEST_PAUSE_US: Micros = 200_000;
@@ -38,21 +39,36 @@ pub(crate) struct Dialler {
     next_us: Micros,
     questions: Sender<NodeId>,
     answers: Receiver<(NodeId, io::Result<SocketAddr>)>,
+    cluster_files: Receiver<ClusterFile>,
 }
 
 impl Dialler {
     pub(crate) fn new(cluster: &ClusterFile, wake: Wake) -> io::Result<Self> {
         let (questions, asked) = bounded(MAX_LOOK_UPS);
         let (answer, answers) = bounded(MAX_LOOK_UPS);
-        let mut book = AddressBook { cluster: cluster.clone(), modified: None };
+        let (publish, cluster_files) = bounded(1);
+        let (mut book, mut watch_at) = (AddressBook::new(cluster), Instant::now());
         thread::Builder::new().name("addresses".to_owned()).spawn(move || {
-            for peer in asked {
-                if answer.send((peer, book.look_up(peer))).is_ok() {
-                    wake();
+            loop {
+                if Instant::now() >= watch_at {
+                    watch_at = Instant::now() + WATCH_EVERY;
+                    if book.settled().is_some_and(|cluster| publish.send(cluster).is_ok()) {
+                        wake();
+                    }
+                }
+                match asked.recv_deadline(watch_at) {
+                    Ok(peer) if answer.send((peer, book.look_up(peer))).is_ok() => wake(),
+                    Err(RecvTimeoutError::Timeout) => {}
+                    _ => return,
                 }
             }
         })?;
-        Ok(Self { wanted: BTreeMap::new(), next_us: Micros::MAX, questions, answers })
+        Ok(Self { wanted: BTreeMap::new(), next_us: Micros::MAX, questions, answers, cluster_files })
+    }
+
+    /// The cluster file, if it has changed.
+    pub(crate) fn new_cluster_file(&self) -> Option<ClusterFile> {
+        self.cluster_files.try_recv().ok()
     }
 
     /// The first dial is at `at_us`, unless the peer has a link `up` already.
@@ -136,27 +152,5 @@ impl Wanted {
         self.stage = Stage::Pausing { until_us };
         self.pause_us = (2 * self.pause_us).min(LONGEST_PAUSE_US);
         until_us
-    }
-}
-
-/// Follows edits to the cluster file, so that a machine can be replaced at another address.
-struct AddressBook {
-    cluster: ClusterFile,
-    modified: Option<SystemTime>,
-}
-
-impl AddressBook {
-    fn look_up(&mut self, peer: NodeId) -> io::Result<SocketAddr> {
-        let path = self.cluster.folder.cluster_file();
-        let modified = fs::metadata(&path).and_then(|metadata| metadata.modified()).ok();
-        if modified != self.modified {
-            self.modified = modified;
-            match ClusterFile::load(&path) {
-                Ok(cluster) => self.cluster = cluster,
-                Err(error) => tracing::warn!(%error, "keeping the addresses that were read before"),
-            }
-        }
-        let address = self.cluster.peer_address(peer);
-        address.ok_or_else(|| io::Error::other("the cluster file has no address for it"))?.resolve()
     }
 }

@@ -13,11 +13,12 @@ use tidewater_config::{ClusterFile, tls};
 use tidewater_types::client::{append_frame, split_frame};
 use tidewater_types::{Digest, Micros, NodeId};
 
+use crate::admission::{Admission, Credentials, Incumbent, Refusal};
 use crate::poller::{BOTH_WAYS, Owner};
-use crate::{Readiness, TlsStream, socket};
+use crate::{Readiness, TlsStream, mono_us, socket};
 
 /// Raised with each change to what nodes send each other.
-const PROTOCOL_VERSION: u16 = 6;
+const PROTOCOL_VERSION: u16 = 7;
 const MAX_GREETING_BYTES: usize = 256;
 const MAX_GREETINGS: usize = 4096;
 const PATIENCE_US: Micros = 3_000_000;
@@ -26,7 +27,9 @@ const PATIENCE_US: Micros = 3_000_000;
 struct Hello {
     version: u16,
     venue: Digest,
-    from: NodeId,
+    from: Credentials,
+    /// Why the end that was dialled will not have the link.
+    refusal: Option<Refusal>,
     /// The dialler's random name for the pair of connections. The other end sends 0.
     link: u64,
     /// Whether this is the pair's bulk connection.
@@ -39,13 +42,13 @@ struct Greeting {
     /// The peer that was dialled, and what it was told. `None` if the connection was accepted.
     dialled: Option<(NodeId, Hello)>,
     /// Set once the other end has proved who it is: that peer, and the dialler's greeting.
-    greeted: Option<(NodeId, Hello)>,
+    greeted: Option<(Credentials, Hello)>,
 }
 
 pub(crate) enum Greeted {
     /// The urgent connection, then the bulk one.
     Pair {
-        peer: NodeId,
+        peer: Credentials,
         dialled: bool,
         streams: [TlsStream; 2],
     },
@@ -53,7 +56,8 @@ pub(crate) enum Greeted {
 }
 
 pub(crate) struct Greeter {
-    hello: Hello,
+    pub admission: Admission,
+    venue: Digest,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     listener: Option<TcpListener>,
@@ -68,14 +72,18 @@ impl Greeter {
         let client = tls::peer_client_config(&cluster.folder, me).map_err(io::Error::other)?;
         let server = tls::peer_server_config(&cluster.folder, me).map_err(io::Error::other)?;
         let mut listener =
-            cluster.peer_address(me).map(|address| socket::listen(address.resolve()?)).transpose()?;
+            cluster.peer_address(me).map(|address| socket::listen(cluster.listen_address(address, true)?)).transpose()?;
         if let Some(listener) = &mut listener {
             registry.register(listener, Owner::Listener.token(), Interest::READABLE)?;
         }
-        let hello =
-            Hello { version: PROTOCOL_VERSION, venue: cluster.venue_id(), from: me, link: 0, bulk: false };
+        let (admission, venue) = (Admission::new(cluster, me, mono_us()), cluster.venue_id());
         let (greetings, last_refusal) = Default::default();
-        Ok(Self { hello, client, server, listener, callers_wait: false, greetings, last_refusal })
+        Ok(Self { admission, venue, client, server, listener, callers_wait: false, greetings, last_refusal })
+    }
+
+    fn hello(&self, now_us: Micros) -> Hello {
+        let from = self.admission.credentials(now_us);
+        Hello { version: PROTOCOL_VERSION, venue: self.venue, from, refusal: None, link: 0, bulk: false }
     }
 
     pub(crate) fn notice_caller(&mut self) {
@@ -100,7 +108,7 @@ impl Greeter {
             let socket = TcpStream::connect(address)?;
             socket::detect_silence(&socket)?;
             let stream = TlsStream::connect(socket, self.client.clone(), tls::node_name(peer))?;
-            self.begin(stream, Some((peer, Hello { link, bulk, ..self.hello })), registry, now_us)?;
+            self.begin(stream, Some((peer, Hello { link, bulk, ..self.hello(now_us) })), registry, now_us)?;
         }
         Ok(())
     }
@@ -117,7 +125,8 @@ impl Greeter {
         self.greetings.iter().map(|(_, greeting)| due(greeting)).min().unwrap_or(Micros::MAX)
     }
 
-    pub(crate) fn poll(&mut self, registry: &Registry, now_us: Micros) -> Vec<Greeted> {
+    /// `incumbent` gives the process that holds a peer's link.
+    pub(crate) fn poll(&mut self, registry: &Registry, now_us: Micros, incumbent: impl Fn(NodeId) -> Option<Incumbent>) -> Vec<Greeted> {
         // After an error, such as too many open files, the callers are tried again next turn.
         if self.callers_wait
             && let Err(error) = self.accept(registry, now_us)
@@ -127,8 +136,9 @@ impl Greeter {
         let mut results = Vec::new();
         let slots: Vec<usize> = self.greetings.iter().map(|(slot, _)| slot).collect();
         for slot in slots {
+            let mine = self.hello(now_us);
             let Some(greeting) = self.greetings.get_mut(slot) else { continue };
-            match greeting.advance(&self.hello, now_us) {
+            match greeting.advance(mine, &mut self.admission, &incumbent, now_us) {
                 Ok(()) => results.extend(self.pair(slot)),
                 Err(error) => match self.greetings.remove(slot).dialled {
                     Some((peer, _)) => {
@@ -166,7 +176,9 @@ impl Greeter {
         registry: &Registry,
         now_us: Micros,
     ) -> io::Result<()> {
-        append_frame(stream.outbound(), &dialled.map_or(self.hello, |(_, hello)| hello));
+        if let Some((_, hello)) = &dialled {
+            append_frame(stream.outbound(), hello);
+        }
         let entry = self.greetings.vacant_entry();
         registry.register(&mut stream, Owner::Greeting(entry.key()).token(), BOTH_WAYS)?;
         entry.insert(Greeting { stream, deadline_us: now_us + PATIENCE_US, dialled, greeted: None });
@@ -177,7 +189,7 @@ impl Greeter {
     fn pair(&mut self, slot: usize) -> Option<Greeted> {
         let (peer, hello) = self.greetings[slot].greeted?;
         let is_twin =
-            |(other, its): (NodeId, Hello)| other == peer && its.link == hello.link && its.bulk != hello.bulk;
+            |(other, its): (Credentials, Hello)| other.node == peer.node && its.link == hello.link && its.bulk != hello.bulk;
         let (twin, _) = self.greetings.iter().find(|(_, greeting)| greeting.greeted.is_some_and(is_twin))?;
         let dialled = self.greetings[slot].dialled.is_some();
         let slots = if hello.bulk { [twin, slot] } else { [slot, twin] };
@@ -194,26 +206,57 @@ impl Greeter {
 }
 
 impl Greeting {
-    fn advance(&mut self, mine: &Hello, now_us: Micros) -> io::Result<()> {
+    fn advance(
+        &mut self,
+        mine: Hello,
+        admission: &mut Admission,
+        incumbent: impl Fn(NodeId) -> Option<Incumbent>,
+        now_us: Micros,
+    ) -> io::Result<()> {
         if now_us >= self.deadline_us {
             return Err(io::Error::new(ErrorKind::TimedOut, "the handshake timed out"));
         }
         if self.greeted.is_some() {
             return Ok(());
         }
-        // Our greeting goes out before theirs is judged, so that both ends can log a mismatch.
         let open = self.stream.receive().and_then(|()| self.stream.flush());
         let mut bytes = self.stream.received();
         let Some(frame) = split_frame(&mut bytes, MAX_GREETING_BYTES).map_err(io::Error::other)? else {
             return open;
         };
-        let theirs = self.judge(frame, mine)?;
-        self.stream.consume(self.stream.received().len() - bytes.len());
-        self.greeted = self.dialled.or(Some((theirs.from, theirs)));
+        let (theirs, used) = (self.identify(frame, &mine), self.stream.received().len() - bytes.len());
+        // Whoever answers at the address that was dialled is no duplicate.
+        let refusal = theirs.as_ref().ok().and_then(|theirs| {
+            let incumbent = incumbent(theirs.from.node).filter(|_| self.dialled.is_none());
+            admission.judge(&theirs.from, incumbent, now_us).err()
+        });
+        if self.dialled.is_none() {
+            // It is sent whatever the verdict, so that both ends can log a mismatch.
+            append_frame(self.stream.outbound(), &Hello { refusal, ..mine });
+            self.stream.flush()?;
+        }
+        let theirs = theirs?;
+        let peer = theirs.from.node;
+        match (refusal, theirs.refusal.filter(|_| self.dialled.is_some())) {
+            (Some(Refusal::OtherEpoch), _) => {
+                let (epoch, own) = (theirs.from.lineage.epoch, mine.from.lineage.epoch);
+                let other = if epoch == own { " of another restore" } else { "" };
+                return Err(io::Error::other(format!("{peer} is in epoch {epoch}{other}, and this node in {own}")));
+            }
+            (Some(refusal), _) => return Err(io::Error::other(format!("{peer} is shut out: {refusal}"))),
+            (None, Some(refusal)) => {
+                admission.note_refusal(peer, refusal, now_us);
+                return Err(io::Error::other(format!("it shuts this node out: {refusal}")));
+            }
+            (None, None) => {}
+        }
+        self.stream.consume(used);
+        self.greeted = Some((theirs.from, self.dialled.map_or(theirs, |(_, hello)| hello)));
         open
     }
 
-    fn judge(&self, frame: &[u8], mine: &Hello) -> io::Result<Hello> {
+    /// Reads a greeting, and holds it against the certificate.
+    fn identify(&self, frame: &[u8], mine: &Hello) -> io::Result<Hello> {
         let version = u16::deserialize(&mut &frame[..])?;
         if version != mine.version {
             return Err(io::Error::other(format!(
@@ -222,11 +265,12 @@ impl Greeting {
             )));
         }
         let theirs = Hello::try_from_slice(frame)?;
-        let peer = theirs.from;
+        let Credentials { node: peer, generation, .. } = theirs.from;
         if theirs.venue != mine.venue {
             return Err(io::Error::other(format!("{peer}'s cluster file has other genesis keys or shards")));
         }
-        if !self.stream.peer_certificate().is_some_and(|certificate| tls::names_node(certificate, peer)) {
+        let is_named = self.stream.peer_certificate().is_some_and(|it| tls::names_node(it, peer, generation));
+        if !is_named || self.dialled.is_some_and(|(dialled, _)| dialled != peer) {
             return Err(io::Error::other(format!("it claims to be {peer}, and has another's certificate")));
         }
         Ok(theirs)

@@ -2,9 +2,11 @@
 //!
 //! A link is two connections, so that urgent messages never wait behind bulk ones. Each carries frames
 //! of a little-endian `u32` length and a Borsh value. The first frame each way is a greeting, which
-//! starts with the `u16` protocol version. Every later one is a `u64` due time, which is 0 unless the
+//! starts with the `u16` protocol version; the end that was dialled answers with its verdict in it. Every later one is a `u64` due time, which is 0 unless the
 //! network is emulated, and a [`Message`](tidewater_types::peer::Message).
 
+mod address_book;
+mod admission;
 mod clock;
 mod dialler;
 mod emulation;
@@ -16,6 +18,7 @@ mod priority;
 mod socket;
 mod stream;
 
+pub use admission::News;
 pub use clock::{mono_us, now};
 pub use emulation::{Faults, Limp};
 pub use net::{Event, Net, TURNS_PER_PACE};

@@ -8,6 +8,7 @@ use tidewater_types::client::split_frame;
 use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 
+use crate::admission::{Credentials, Incumbent};
 use crate::emulation::Path;
 use crate::socket::SILENCE_LIMIT;
 use crate::{Event, Readiness, TlsStream};
@@ -34,6 +35,7 @@ pub(crate) struct Link {
     pub peer: NodeId,
     /// This end dialled it.
     pub dialled: bool,
+    pub holder: Incumbent,
     path: Path,
     deaf_since_us: Micros,
     /// When the link goes down, and why.
@@ -42,10 +44,16 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(peer: NodeId, dialled: bool, path: Path, streams: [TlsStream; 2]) -> Self {
+    pub(crate) fn new(credentials: Credentials, dialled: bool, path: Path, streams: [TlsStream; 2], now_us: Micros) -> Self {
         let channels =
             streams.map(|stream| Channel { stream, held: VecDeque::new(), held_bytes: 0, flush_us: 0 });
-        Self { peer, dialled, path, deaf_since_us: 0, end: None, channels }
+        let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };
+        Self { peer: credentials.node, dialled, holder, path, deaf_since_us: 0, end: None, channels }
+    }
+
+    /// The process at the other end, unless it is known to have hung up.
+    pub(crate) fn incumbent(&self) -> Option<Incumbent> {
+        self.end.is_none().then_some(self.holder)
     }
 
     pub(crate) fn set_path(&mut self, path: Path, now_us: Micros) {
@@ -55,7 +63,10 @@ impl Link {
         self.path = path;
     }
 
-    pub(crate) fn notice(&mut self, channel: usize, readiness: Readiness) {
+    pub(crate) fn notice(&mut self, channel: usize, readiness: Readiness, now_us: Micros) {
+        if readiness.readable && !readiness.closed {
+            self.holder.heard_us = now_us;
+        }
         self.channels[channel].stream.notice(readiness);
     }
 

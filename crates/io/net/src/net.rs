@@ -7,16 +7,18 @@ use foldhash::HashMap;
 use mio::Registry;
 use slab::Slab;
 use tidewater_config::ClusterFile;
+use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Command, Outbox};
 use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId, codec};
 
+use crate::admission::Credentials;
 use crate::dialler::Dialler;
 use crate::emulation::{Distant, Emulation};
 use crate::greeter::{Greeted, Greeter};
 use crate::link::{BULK, Link, URGENT};
 use crate::poller::{BOTH_WAYS, Owner, Poller};
-use crate::{Faults, Readiness, TlsStream, Wake, mono_us};
+use crate::{Faults, News, Readiness, TlsStream, Wake, mono_us};
 
 /// A wake-up costs far more than a message does, so a busy loop takes its input this many times a pace.
 pub const TURNS_PER_PACE: u64 = 4;
@@ -91,6 +93,35 @@ impl Net {
         self.sent_bytes
     }
 
+    /// Greetings of replaced, removed or duplicate nodes that were turned away.
+    pub fn refused_links(&self) -> u64 {
+        self.greeter.admission.refused
+    }
+
+    /// Linked peers that started with other settings in their cluster files.
+    pub fn peers_with_other_settings(&self) -> usize {
+        let differs = |link: &Link| self.greeter.admission.has_other_settings(&link.holder.credentials);
+        self.links.iter().filter(|(_, link)| differs(link)).count()
+    }
+
+    /// Call it after each [`Self::wait`].
+    pub fn take_news(&mut self) -> Vec<News> {
+        std::mem::take(&mut self.greeter.admission.news)
+    }
+
+    /// Ends the links to other epochs.
+    pub fn set_lineage(&mut self, lineage: Lineage) {
+        self.greeter.admission.set_lineage(lineage);
+        self.review_links(mono_us());
+    }
+
+    fn review_links(&mut self, now_us: Micros) {
+        let review = |link: &Link| Some((link.peer, self.greeter.admission.review(&link.holder.credentials).err()?));
+        for (peer, refusal) in self.links.iter().filter_map(|(_, link)| review(link)).collect::<Vec<_>>() {
+            self.close(peer, &io::Error::other(refusal), now_us);
+        }
+    }
+
     /// When the last sleep ended.
     pub fn woke_us(&self) -> Micros {
         self.woke_us
@@ -147,13 +178,17 @@ impl Net {
                 Owner::Greeting(slot) => self.greeter.notice(slot, readiness),
                 Owner::Link { slot, channel } => {
                     if let Some(link) = self.links.get_mut(slot) {
-                        link.notice(channel, readiness);
+                        link.notice(channel, readiness, now_us);
                     }
                 }
             }
             false
         });
 
+        if let Some(cluster) = self.dialler.new_cluster_file() {
+            self.greeter.admission.set_cluster_file(cluster);
+            self.review_links(now_us);
+        }
         self.connect(now_us);
         for channel in [URGENT, BULK] {
             for (_, link) in &mut self.links {
@@ -202,11 +237,12 @@ impl Net {
                 self.dialler.dial_failed(peer, &error, now_us);
             }
         }
-        for greeted in self.greeter.poll(self.poller.registry(), now_us) {
+        let incumbent = |peer| self.links[*self.slots.get(&peer)?].incumbent();
+        for greeted in self.greeter.poll(self.poller.registry(), now_us, incumbent) {
             match greeted {
                 Greeted::Pair { peer, dialled, streams } => {
                     if let Err(error) = self.open_link(peer, dialled, streams, now_us) {
-                        self.dialler.dial_failed(peer, &error, now_us);
+                        self.dialler.dial_failed(peer.node, &error, now_us);
                     }
                 }
                 Greeted::DialFailed(peer, error) => self.dialler.dial_failed(peer, &error, now_us),
@@ -216,11 +252,14 @@ impl Net {
 
     fn open_link(
         &mut self,
-        peer: NodeId,
+        credentials: Credentials,
         dialled: bool,
         mut streams: [TlsStream; 2],
         now_us: Micros,
     ) -> io::Result<()> {
+        let peer = credentials.node;
+        // The epoch or the cluster file may have changed since the first of the two greetings.
+        self.greeter.admission.review(&credentials).map_err(io::Error::other)?;
         let path = self.emulation.path(peer);
         if path.cut {
             return Err(io::ErrorKind::HostUnreachable.into());
@@ -231,7 +270,10 @@ impl Net {
             let registry = self.distant.registry(path.delay_us)?.unwrap_or(self.poller.registry());
             registry.register(stream, Owner::Link { slot, channel }.token(), BOTH_WAYS)?;
         }
-        self.links.insert(Link::new(peer, dialled, path, streams));
+        self.links.insert(Link::new(credentials, dialled, path, streams, now_us));
+        if self.greeter.admission.has_other_settings(&credentials) {
+            tracing::warn!(%peer, "its cluster file has another pace, other regions or other round trips");
+        }
         // A peer dials again only when its end of the old link is gone.
         self.close(peer, &io::Error::other("a new link replaces it"), now_us);
         self.slots.insert(peer, slot);

@@ -89,14 +89,14 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
             .enumerate()
             .map(|(number, home)| {
                 let private = (options.public_gateway == Some(number)).then_some(false);
-                GatewayHost { home, host: host(), follower: None, private }
+                GatewayHost { home, host: host(), follower: None, private, names: Vec::new() }
             })
             .collect(),
         followers: regions.map(|region| FollowerHost { region, host: host(), archive: false }).collect(),
     };
     let cluster = ClusterFile { emulate: true, ..hosts.plan(folder, |_| ports.take())? };
     let authority = Authority::open(folder)?;
-    cluster.nodes().try_for_each(|node| authority.issue(&cluster, node, folder))?;
+    cluster.nodes().try_for_each(|node| authority.issue(&cluster, node, folder).map(drop))?;
     cluster.save(folder)?;
     Ok(cluster)
 }

@@ -10,7 +10,8 @@ use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tidewater_config::{Address, NodeName};
+use tidewater_config::{ClusterFile, NodeName};
+use tidewater_types::NodeId;
 use tidewater_types::machine::Status;
 use tokio::net::TcpListener;
 use tokio::time::{sleep, timeout};
@@ -33,8 +34,8 @@ pub struct Report {
 
 type Remotes = State<Arc<[Remote]>>;
 
-pub(crate) fn listen(address: &Address) -> Result<TcpListener> {
-    let address = address.resolve().with_context(|| format!("cannot resolve {address}"))?;
+pub(crate) fn listen(cluster: &ClusterFile, node: NodeId) -> Result<TcpListener> {
+    let address = cluster.listen_address(cluster.admin_address(node), false)?;
     Ok(TcpListener::from_std(tidewater_net::listen(address)?.into())?)
 }
 

@@ -1,38 +1,145 @@
-//! A node's data folder: one process at a time, and only ever for one node of one venue.
+//! A node's data folder: one process at a time, and only ever for one node of one venue, in one epoch.
+//!
+//! Its marks are names and not content, so that a damaged disk cannot lock a node out.
 
 use std::fs::{self, DirBuilder, File, TryLockError};
+use std::io;
 use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::ClusterFile;
-use tidewater_types::NodeId;
+use tidewater_types::epoch::Lineage;
+use tidewater_types::{Epoch, NodeId};
 
 const OWNER_PREFIX: &str = "owner-";
+const EPOCH_PREFIX: &str = "epoch-";
+const DISCARDED_PREFIX: &str = "discarded-epoch-";
+/// Files gather here on their way to a `discarded-epoch-` folder, so that a crash splits nothing.
+const DISCARDING: &str = "discarding";
 
-/// Makes the folder if need be, and locks it until the returned file is dropped.
-pub(crate) fn claim(cluster: &ClusterFile, node: NodeId) -> Result<Option<File>> {
-    if matches!(node, NodeId::Gateway(_)) {
-        return Ok(None);
-    }
-    let path = cluster.folder.data(node);
-    let claim = || {
-        DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
-        let folder = File::open(&path)?;
-        match folder.try_lock() {
-            Err(TryLockError::WouldBlock) => bail!("another process is running {node} on it"),
-            other => other?,
-        }
+/// It is locked until it is dropped.
+pub(crate) struct Data {
+    pub path: PathBuf,
+    owner: String,
+    folder: File,
+}
 
-        // The mark is a name and not content, so that a damaged disk cannot lock a node out.
-        let owner = format!("{OWNER_PREFIX}{node}-of-{:.16}", cluster.venue_id());
-        for entry in fs::read_dir(&path)? {
-            let name = entry?.file_name().to_string_lossy().into_owned();
-            if name.starts_with(OWNER_PREFIX) && name != owner {
-                bail!("it belongs to another node or venue: it is marked {name}, not {owner}");
+impl Data {
+    /// Makes the folder if need be.
+    pub(crate) fn lock(cluster: &ClusterFile, node: NodeId) -> Result<Self> {
+        let path = cluster.folder.data(node);
+        let lock = || {
+            DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+            let folder = File::open(&path)?;
+            match folder.try_lock() {
+                Err(TryLockError::WouldBlock) => bail!("another process is running {node} on it"),
+                other => other?,
             }
+            Ok(folder)
+        };
+        let folder = lock().with_context(|| format!("cannot use {}", path.display()))?;
+        Ok(Self { owner: format!("{OWNER_PREFIX}{node}-of-{:.16}", cluster.venue_id()), path, folder })
+    }
+
+    /// Fails unless the folder is this node's, or new.
+    pub(crate) fn check_owner(&self) -> Result<()> {
+        let (names, Self { path, owner, .. }) = (names(&self.path)?, self);
+        if let Some(name) = names.iter().find(|&name| name.starts_with(OWNER_PREFIX) && name != owner) {
+            bail!(
+                "{} belongs to another node or venue: it is marked {name}, not {owner}. To put a copy of one \
+                 replica back on all, use `tidewater restore`",
+                path.display()
+            );
         }
-        File::create(path.join(owner))?;
-        Ok(Some(folder))
+        ensure!(
+            names.contains(owner) || !contents(path)?.iter().any(|name| path.join(name).is_file()),
+            "{} was put here by hand, since it has no mark of its owner. Starting on it could use heights again, \
+             and let a discarded history win. Unpack the backup somewhere else and run `tidewater restore FOLDER`, \
+             as docs/operations.md says",
+            path.display()
+        );
+        Ok(())
+    }
+
+    /// Makes the folder fit `lineage`: data that the epoch may have discarded is moved out of the way.
+    pub(crate) fn enter(&self, lineage: Lineage) -> Result<()> {
+        let held = self::lineage(&self.path)?;
+        if held.epoch < lineage.since || held.backup != lineage.backup {
+            self.discard()?;
+        }
+        self.mark(lineage)
+    }
+
+    pub(crate) fn mark(&self, lineage: Lineage) -> Result<()> {
+        let mark = || {
+            File::create(self.path.join(&self.owner))?;
+            set_name(&self.path, EPOCH_PREFIX, &format!("{}-{:08x}", lineage.epoch, lineage.backup))?;
+            self.folder.sync_all()
+        };
+        mark().with_context(|| format!("cannot mark {}", self.path.display()))
+    }
+
+    /// Moves the contents to a folder inside this one, where `tidewater verify` can still read them.
+    pub(crate) fn discard(&self) -> Result<Option<PathBuf>> {
+        let discard = || -> io::Result<Option<PathBuf>> {
+            let (gathered, epoch) = (self.path.join(DISCARDING), lineage(&self.path)?.epoch);
+            let strange = |name: &String| name.starts_with(OWNER_PREFIX) && *name != self.owner;
+            for name in contents(&self.path)?.into_iter().chain(names(&self.path)?.into_iter().filter(strange)) {
+                fs::create_dir_all(&gathered)?;
+                fs::rename(self.path.join(&name), gathered.join(&name))?;
+            }
+            if !gathered.exists() {
+                return Ok(None);
+            }
+            let mut name = format!("{DISCARDED_PREFIX}{epoch}");
+            while self.path.join(&name).exists() {
+                name.push_str("-again");
+            }
+            File::open(&gathered)?.sync_all()?;
+            fs::rename(&gathered, self.path.join(&name))?;
+            self.folder.sync_all()?;
+            tracing::warn!(folder = %self.path.join(&name).display(), "set aside the data of an epoch that has ended");
+            Ok(Some(self.path.join(name)))
+        };
+        discard().with_context(|| format!("cannot set aside the data in {}", self.path.display()))
+    }
+}
+
+/// What the marks in `folder` say of its data. A folder with no mark is of epoch 0.
+pub(crate) fn lineage(folder: &Path) -> io::Result<Lineage> {
+    let parse = |text: String| {
+        let (epoch, backup) = text.split_once('-')?;
+        let (epoch, backup) = (Epoch(epoch.parse().ok()?), u32::from_str_radix(backup, 16).ok()?);
+        Some(Lineage { epoch, backup, since: epoch, begun: false })
     };
-    claim().with_context(|| format!("cannot use {}", path.display()))
+    Ok(get_name(folder, EPOCH_PREFIX)?.and_then(parse).unwrap_or_default())
+}
+
+/// The names of what a node has stored in `folder`.
+pub(crate) fn contents(folder: &Path) -> io::Result<Vec<String>> {
+    let others = [OWNER_PREFIX, EPOCH_PREFIX, DISCARDED_PREFIX, DISCARDING, "lost+found", "."];
+    Ok(names(folder)?.into_iter().filter(|name| !others.iter().any(|it| name.starts_with(it))).collect())
+}
+
+/// In order.
+pub(crate) fn names(folder: &Path) -> io::Result<Vec<String>> {
+    let names = fs::read_dir(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned()));
+    let mut names: Vec<String> = names.collect::<io::Result<_>>()?;
+    names.sort_unstable();
+    Ok(names)
+}
+
+/// The rest of the name of the file in `folder` that starts with `prefix`.
+pub(crate) fn get_name(folder: &Path, prefix: &str) -> io::Result<Option<String>> {
+    Ok(names(folder)?.iter().find_map(|name| Some(name.strip_prefix(prefix)?.to_owned())))
+}
+
+/// Renames that file, or makes it. A crash leaves the old name or the new.
+pub(crate) fn set_name(folder: &Path, prefix: &str, rest: &str) -> io::Result<()> {
+    let path = |rest: &str| folder.join(format!("{prefix}{rest}"));
+    match get_name(folder, prefix)? {
+        Some(old) => fs::rename(path(&old), path(rest)),
+        None => File::create(path(rest)).map(drop),
+    }
 }

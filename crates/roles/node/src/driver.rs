@@ -1,16 +1,16 @@
 //! Runs one state machine against real links and a real clock.
 
-use std::io;
-
 use anyhow::{Context, Result};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use tidewater_config::ClusterFile;
-use tidewater_net::{Event, Faults, Net, Wake, mono_us, now};
+use tidewater_net::{Event, Faults, Net, News, Wake, mono_us, now};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::oneshot;
 
+use crate::epochs::Epochs;
 use crate::guard::Guard;
+use crate::stop::Stop;
 
 const MAX_REQUESTS: usize = 64;
 
@@ -46,6 +46,9 @@ impl Remote {
 pub(crate) struct Driver {
     pub net: Net,
     pub out: Outbox,
+    pub epochs: Epochs,
+    /// What may explain why the machine is not ready, until it is.
+    pub hint: Option<String>,
     requests: Receiver<Request>,
     guard: Guard,
     turns: Turns,
@@ -73,12 +76,13 @@ impl Turns {
 }
 
 impl Driver {
-    pub(crate) fn open(cluster: &ClusterFile, node: NodeId, core: Option<usize>) -> Result<(Self, Remote)> {
-        let net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
+    pub(crate) fn open(cluster: &ClusterFile, node: NodeId, core: Option<usize>, epochs: Epochs) -> Result<(Self, Remote)> {
+        let mut net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
+        net.set_lineage(epochs.lineage);
         let (sender, requests) = bounded(MAX_REQUESTS);
         let remote = Remote { node, requests: sender, wake: net.waker() };
         let guard = Guard::new(cluster);
-        Ok((Self { net, out: Outbox::default(), requests, guard, turns: Turns::default(), core }, remote))
+        Ok((Self { net, out: Outbox::default(), epochs, hint: None, requests, guard, turns: Turns::default(), core }, remote))
     }
 
     /// The whole loop, for a machine with no sockets of its own.
@@ -104,7 +108,7 @@ impl Driver {
     }
 
     /// Sleeps until `deadline_us` at the latest, and hands the machine what its peers have sent.
-    pub(crate) fn wait(&mut self, machine: &mut impl Machine, deadline_us: Micros) -> io::Result<Now> {
+    pub(crate) fn wait(&mut self, machine: &mut impl Machine, deadline_us: Micros) -> Result<Now> {
         if let Some(core) = self.core.take()
             && let Err(error) = crate::confine(&[core])
         {
@@ -123,11 +127,46 @@ impl Driver {
                 Event::Link { peer, up } => machine.handle_link(now, peer, up, &mut self.out),
             }
         }
+        self.net.take_news().into_iter().try_for_each(|news| self.heed(news))?;
         Ok(now)
     }
 
-    fn status(&self, machine: &impl Machine, now: Now) -> Status {
+    fn heed(&mut self, news: News) -> Result<()> {
+        match news {
+            News::Lineage(peer, theirs) => {
+                self.change_epochs(|epochs| epochs.hear(peer, theirs))?;
+                let mine = self.epochs.lineage;
+                if !mine.is_with(theirs) && peer.replica().is_some() {
+                    let other = if mine.epoch == theirs.epoch { " of another restore" } else { "" };
+                    self.hint = Some(format!("{peer} is in epoch {}{other}, and this node in {}", theirs.epoch, mine.epoch));
+                }
+            }
+            News::Refused(reason) => self.hint = Some(reason),
+            News::Expelled(reason) => return Err(Stop::ForGood(reason).into()),
+            News::ClusterFile(cluster) => self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) },
+        }
+        Ok(())
+    }
+
+    /// Has the links follow whatever `change` does.
+    pub(crate) fn change_epochs(&mut self, change: impl FnOnce(&mut Epochs) -> Result<()>) -> Result<()> {
+        let before = self.epochs.lineage;
+        change(&mut self.epochs)?;
+        if self.epochs.lineage != before {
+            self.net.set_lineage(self.epochs.lineage);
+        }
+        Ok(())
+    }
+
+    fn status(&mut self, machine: &impl Machine, now: Now) -> Status {
         let mut status = machine.status(now);
+        match (&mut status.waiting_for, &self.hint) {
+            (Some(waiting_for), Some(hint)) => *waiting_for = format!("{waiting_for}. {hint}"),
+            _ => self.hint = None,
+        }
+        status.add("epoch", &[], self.epochs.lineage.epoch.0.into());
+        status.add("refused_links_total", &[], self.net.refused_links() as f64);
+        status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);
         status.add("links", &[], self.net.link_count() as f64);
         status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
         status.add("authority_violations_total", &[], self.guard.violations as f64);

@@ -25,7 +25,7 @@ use crate::Driver;
 const MAX_MARK_DELAY_US: Micros = 20_000;
 
 pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> anyhow::Result<()> {
-    let config = &cluster.gateways[usize::from(id.0)];
+    let config = cluster.gateway(id);
     let tls = tls::gateway_config(&cluster.folder, id)?;
     let certificate = tls::gateway_certificate_hash(&cluster.folder, id)?;
     let mut gateway =
@@ -34,14 +34,15 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
         gateway.face_the_public();
     }
 
+    let listen = |address| listen(cluster.listen_address(address, !config.is_private())?);
     let wake = driver.net.waker();
-    let mut sockets = Sockets::open(listen(config.clients.resolve()?)?, tls.clone(), wake.clone())?;
+    let mut sockets = Sockets::open(listen(&config.clients)?, tls.clone(), wake.clone())?;
     let pool = Pool::spawn(&wake)?;
     let (bridge, port) = tidewater_bridge::new(move || wake());
     let mut bridged = Bridged::new(port);
     let (arrivals, callers) = tokio::sync::mpsc::channel(houses::MAX_ARRIVALS);
     let house = houses::Json { arrivals, behind: sockets.behind() };
-    doorman::spawn(listen(config.http.resolve()?)?, tls.clone(), house)?;
+    doorman::spawn(listen(&config.http)?, tls.clone(), house)?;
     let _api = tidewater_api::serve(callers, tls, certificate, bridge)?;
 
     let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);

@@ -4,29 +4,28 @@
 //! Any gateway speaks for traders, and reads whole blocks, from which it makes their feeds. Only a private
 //! one speaks for the operator, the oracle and the reader. None takes part in replication.
 
-use tidewater_config::{ClusterFile, Gateway};
+use tidewater_config::ClusterFile;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Message, ToExecutor, ToGateway, ToWorker};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Entry, GatewayId, NodeId};
 
 pub(crate) struct Guard {
-    /// By gateway number.
-    private: Vec<bool>,
+    pub private: Vec<GatewayId>,
     /// Messages that were dropped or cut down.
     pub violations: u64,
 }
 
 impl Guard {
     pub(crate) fn new(cluster: &ClusterFile) -> Self {
-        Self { private: cluster.gateways.iter().map(Gateway::is_private).collect(), violations: 0 }
+        Self { private: cluster.gateway_ids().filter(|&id| cluster.is_private(id)).collect(), violations: 0 }
     }
 
     /// Says whether the machine may see `message`, which may first lose some of its copies.
     #[inline]
     pub(crate) fn admit(&mut self, from: NodeId, message: &mut Message, out: &mut Outbox) -> bool {
         let NodeId::Gateway(gateway) = from else { return true };
-        let is_private = self.private.get(usize::from(gateway.0)) == Some(&true);
+        let is_private = self.private.binary_search(&gateway).is_ok();
         let is_allowed = match message {
             Message::Worker(ToWorker::Submit { copies, .. }) => {
                 let before = copies.len();

@@ -33,7 +33,10 @@ pub(crate) fn obey(remotes: Vec<Remote>) -> Result<()> {
         Ok(())
     };
     // A node that restarts inside a partition must not get a word out first.
-    follow().context("the launcher sent no orders")?;
+    // One that has replaced itself has had its first orders, and gets no more until they change.
+    if !crate::stop::was_restarted() {
+        follow().context("the launcher sent no orders")?;
+    }
     thread::Builder::new().name("launcher".to_owned()).spawn(move || {
         while follow().is_ok() {}
         process::exit(1);

@@ -4,11 +4,14 @@
 mod admin;
 mod data;
 mod driver;
+mod epochs;
 mod gateway;
 mod guard;
 mod launcher;
+mod marks;
 mod metrics;
 mod roles;
+mod stop;
 mod usage;
 
 use std::thread;
@@ -17,14 +20,17 @@ use anyhow::{Context, Result, anyhow, ensure};
 use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::Pid;
-use tidewater_config::ClusterFile;
+use tidewater_config::{ClusterFile, tls};
 use tidewater_types::{Incarnation, NodeId};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
 
 pub use admin::Report;
 use driver::Driver;
+use epochs::Epochs;
 pub use launcher::Orders;
+use stop::Stop;
+pub use stop::needs_a_person;
 pub use usage::Usage;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -40,20 +46,43 @@ pub struct Options {
 
 /// Runs `node` until it cannot go on, and returns why.
 pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
-    let path = cluster.folder.cluster_file();
+    let options = Options { force_start: options.force_start && !stop::was_restarted(), ..options };
+    let result = serve(cluster, node, options);
+    if let Some(restart @ Stop::Restart(_)) = result.as_ref().err().and_then(anyhow::Error::downcast_ref) {
+        tracing::warn!("starting afresh: {restart}");
+        return Err(stop::restart());
+    }
+    result
+}
+
+/// Whether the cluster file has `node`, and its certificate is the newest.
+fn check_membership(cluster: &ClusterFile, node: NodeId) -> Result<()> {
+    let (path, certificate) = (cluster.folder.cluster_file(), cluster.folder.certificate(node));
     ensure!(cluster.contains(node), "{} has no {node}", path.display());
+    ensure!(
+        tls::is_current(cluster, node)?,
+        "{} is not the certificate that {} asks of {node}. If another machine has replaced this one, leave it \
+         off. If not, copy the host's whole folder here again",
+        certificate.display(),
+        path.display()
+    );
+    Ok(())
+}
+
+fn serve(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
     let nodes = match node {
         NodeId::Executor(replica) => anyhow::bail!("{node} runs inside primary-{replica}"),
         NodeId::Primary(replica) => vec![node, NodeId::Executor(replica)],
         _ => vec![node],
     };
+    check_membership(cluster, node).map_err(Stop::for_good)?;
     ensure!(!options.force_start || matches!(node, NodeId::Primary(_)), "only a primary can force a start");
     raise_open_file_limit()?;
-    let _locks = nodes.iter().map(|&node| data::claim(cluster, node)).collect::<Result<Vec<_>>>()?;
+    let epochs = Epochs::claim(cluster, &nodes)?;
 
     let core = |node| options.core.filter(|_| !matches!(node, NodeId::Primary(_)));
     let opened =
-        nodes.iter().map(|&node| Driver::open(cluster, node, core(node))).collect::<Result<Vec<_>>>()?;
+        nodes.iter().zip(epochs).map(|(&node, epochs)| Driver::open(cluster, node, core(node), epochs)).collect::<Result<Vec<_>>>()?;
     let (drivers, remotes): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
     if options.launched {
         launcher::obey(remotes.clone())?;
@@ -62,7 +91,7 @@ pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> 
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(admin::serve(admin::listen(cluster.admin_address(node))?, remotes));
+    tasks.spawn(admin::serve(admin::listen(cluster, node)?, remotes));
     for (node, driver) in nodes.into_iter().zip(drivers) {
         let (cluster, (stop, stopped)) = (cluster.clone(), oneshot::channel());
         let play = move || stop.send(roles::run(&cluster, node, driver, options));

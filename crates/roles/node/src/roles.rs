@@ -10,19 +10,15 @@ use tidewater_types::retention::Retention;
 use tidewater_worker::Worker;
 
 use crate::driver::Driver;
-use crate::{Options, gateway, incarnation};
+use crate::{Options, epochs, gateway, incarnation};
 
 pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: Options) -> Result<()> {
     let (layout, wake) = (cluster.layout(), driver.net.waker());
     let disk = || RealDisk::open(&cluster.folder.data(node), wake).map(Box::new);
     match node {
         NodeId::Primary(replica) => {
-            let mut primary = Primary::open(replica, layout, incarnation(), disk()?)?;
-            if options.force_start {
-                tracing::warn!("forcing a start: whatever only the missing replicas hold will be lost");
-                primary.force_start();
-            }
-            driver.run(primary)
+            let primary = Primary::open(replica, layout, incarnation(), disk()?)?;
+            epochs::run_primary(driver, primary, options.force_start)
         }
         NodeId::Executor(replica) => driver.run(Executor::open(
             Role::Replica(replica),

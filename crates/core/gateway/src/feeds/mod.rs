@@ -272,7 +272,8 @@ impl Feeds {
             self.ready.push_back((id, Height(0)));
             return work;
         } else if self.shelf.is_too_old(next) {
-            self.end(id, QueryError::TooOld, cx.sessions);
+            let has_ended = next.epoch() < cx.venue.published().epoch();
+            self.end(id, if has_ended { QueryError::EpochEnded } else { QueryError::TooOld }, cx.sessions);
         } else if next.0 > cx.venue.published().0 + 1 {
             // It is looked at again with each block, so that it is dropped soon after it ends.
             self.waiting.entry((Height(cx.venue.published().0 + 1), Need::Header)).or_default().push(id);

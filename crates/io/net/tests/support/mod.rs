@@ -64,7 +64,7 @@ impl End {
         self.net.execute(&mut Outbox(vec![command]));
     }
 
-    fn turn(&mut self) {
+    pub fn turn(&mut self) {
         self.seen.extend(self.net.wait(mono_us() + 200).unwrap());
         self.net.execute(&mut Outbox::default());
     }

@@ -1,0 +1,93 @@
+//! Writes a venue's folder from its host list.
+
+use std::collections::HashMap;
+use std::fs;
+
+use tidewater_types::{NodeId, QUORUM, REPLICAS};
+
+use crate::revise::{self, Change};
+use crate::tls::Authority;
+use crate::{ClusterFile, Error, Folder, HostList, durable};
+
+impl HostList {
+    /// Writes the cluster file, the authority and the operator's and oracle's keys in `folder`, and
+    /// under `hosts/` a folder for each host with only its own secrets. Keys that exist are kept, so
+    /// running it again after an edit describes the same venue.
+    pub fn provision(&self, folder: &Folder) -> Result<ClusterFile, Error> {
+        self.provision_replacing(folder, &[]).map(|(cluster, _)| cluster)
+    }
+
+    /// As [`Self::provision`], and the nodes of the `replaced` hosts get new keys. It also returns what has
+    /// changed, unless the venue is new.
+    pub fn provision_replacing(
+        &self,
+        folder: &Folder,
+        replaced: &[String],
+    ) -> Result<(ClusterFile, Option<Vec<Change>>), Error> {
+        let path = folder.cluster_file();
+        let before = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
+        self.check_against(before.as_ref()).map_err(Error::at(&path))?;
+        let mut next_ports = HashMap::new();
+        let mut cluster = self.plan_after(before.as_ref(), folder, |host| {
+            let next = next_ports.entry(host.to_owned()).or_insert(self.first_port);
+            let port = *next;
+            *next = port.checked_add(1).ok_or(format!("{host} has run out of ports"))?;
+            Ok(port)
+        })?;
+        if let Some(host) = replaced.iter().find(|host| !cluster.nodes_by_host().contains_key(host.as_str())) {
+            return Err(Error::at(&path)(format!("{host} cannot be replaced: it is not in the host list")));
+        }
+        if let Some(before) = &before {
+            revise::keep_ports(before, &mut cluster, self.first_port).map_err(Error::at(&path))?;
+            revise::raise_generations(before, &mut cluster, replaced);
+        }
+        let authority = Authority::open(folder)?;
+        cluster.save(folder)?;
+        let issued = write_host_folders(&cluster, &authority)?;
+        let changes = before.map(|before| revise::changes(&before, &cluster, &issued));
+        Ok((cluster, changes))
+    }
+
+    fn check_against(&self, before: Option<&ClusterFile>) -> Result<(), String> {
+        if let Some(before) = before.filter(|before| before.shards != self.shards) {
+            return Err(format!("this venue has {} shards, and can never have another number", before.shards));
+        }
+        let regions: Vec<u8> = self.replicas.iter().map(|replica| replica.region).collect();
+        // A venue that is already so must still be able to replace a machine.
+        if before.is_some_and(|before| before.layout().regions == regions[..]) {
+            return Ok(());
+        }
+        for region in &regions {
+            let count = regions.iter().filter(|&other| other == region).count();
+            if (QUORUM..REPLICAS).contains(&count) {
+                return Err(format!(
+                    "region {region} has {count} replicas, so its loss would stop the venue and could lose \
+                     commits. Put at most three in a region"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns the nodes that were given a certificate.
+fn write_host_folders(cluster: &ClusterFile, authority: &Authority) -> Result<Vec<NodeId>, Error> {
+    let (folder, mut issued) = (&cluster.folder, Vec::new());
+    let ca = fs::read_to_string(folder.ca_certificate()).map_err(Error::at(&folder.ca_certificate()))?;
+    let known: Vec<NodeId> = cluster.nodes().chain(cluster.generations.keys().map(|name| name.0)).collect();
+    for (host, nodes) in cluster.nodes_by_host() {
+        let own = folder.host(host);
+        durable::replace(&own.ca_certificate(), &ca)?;
+        for &node in &nodes {
+            if authority.issue(cluster, node, &own)? {
+                issued.push(node);
+            }
+        }
+        cluster.save(&own)?;
+        // A node that has left this host leaves no key behind in its folder.
+        for &gone in known.iter().filter(|node| !nodes.contains(node)) {
+            [own.certificate(gone), own.certificate_key(gone)].iter().try_for_each(|it| durable::remove(it))?;
+        }
+    }
+    Ok(issued)
+}

@@ -1,0 +1,126 @@
+//! What stays fixed when a host list is edited: the numbers and ports of the nodes that did not move.
+
+use std::collections::{BTreeSet, HashSet};
+use std::fmt;
+
+use tidewater_types::NodeId;
+
+use crate::{Address, ClusterFile, NodeName};
+
+/// What tells one gateway or follower from another in a host list.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Likeness<'a> {
+    /// Replicas trust a private gateway's number, so it never passes to a public one, or back.
+    pub private: bool,
+    pub host: &'a str,
+    /// A gateway's home, or a follower's region.
+    pub place: u8,
+}
+
+/// The number of each entry of `now`. It is that of the most alike in `before` that is left, so a node
+/// keeps its own and a new machine inherits that of the one it replaces. Others count up from `unused`.
+pub(crate) fn numbers(before: &[(u16, Likeness)], now: &[Likeness], mut unused: u16) -> Vec<u16> {
+    let (mut left, mut numbers) = (before.to_vec(), vec![None; now.len()]);
+    let tests: [fn(&Likeness, &Likeness) -> bool; 3] =
+        [|a, b| a == b, |a, b| a.host == b.host, |a, b| a.place == b.place];
+    for is_alike in tests {
+        for (number, new) in numbers.iter_mut().zip(now).filter(|(number, _)| number.is_none()) {
+            let found = left.iter().position(|(_, old)| old.private == new.private && is_alike(old, new));
+            *number = found.map(|at| left.remove(at).0);
+        }
+    }
+    let mut next = || {
+        unused = unused.saturating_add(1);
+        unused - 1
+    };
+    numbers.into_iter().map(|number| number.unwrap_or_else(&mut next)).collect()
+}
+
+/// Gives each node that stayed on its host the ports that it had, and the others the lowest that are free.
+pub(crate) fn keep_ports(before: &ClusterFile, now: &mut ClusterFile, first_port: u16) -> Result<(), String> {
+    let listeners = |node| before.listeners(node).into_iter().map(Address::port);
+    if before.processes().flat_map(listeners).min() != Some(first_port) {
+        return Ok(());
+    }
+    let (stayed, others): (Vec<_>, Vec<_>) =
+        now.processes().partition(|&node| before.contains(node) && before.host(node) == now.host(node));
+    // The ports of nodes that are gone are passed over too, since those may still be running.
+    let mut taken: HashSet<(String, u16)> = (before.processes())
+        .flat_map(|node| listeners(node).map(move |port| (before.host(node).to_owned(), port)))
+        .collect();
+    for node in stayed {
+        now.listeners_mut(node).into_iter().zip(listeners(node)).for_each(|(it, port)| it.set_port(port));
+    }
+    for node in others {
+        let host = now.host(node).to_owned();
+        for address in now.listeners_mut(node) {
+            let port = (first_port..=u16::MAX).find(|&port| taken.insert((host.clone(), port)));
+            address.set_port(port.ok_or(format!("{host} has run out of ports"))?);
+        }
+    }
+    Ok(())
+}
+
+/// Gives a new generation to each node that is new, gone, on another host or on a `replaced` one.
+pub(crate) fn raise_generations(before: &ClusterFile, now: &mut ClusterFile, replaced: &[String]) {
+    let nodes: BTreeSet<NodeId> = before.nodes().chain(now.nodes()).collect();
+    now.generations = before.generations.clone();
+    for node in nodes {
+        let stayed = before.contains(node) && now.contains(node) && before.host(node) == now.host(node);
+        if !stayed || replaced.iter().any(|host| host == now.host(node)) {
+            now.generations.insert(NodeName(node), before.revision() + 1);
+        }
+    }
+}
+
+/// What an edit of the host list asks of the operator, for one process.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Change {
+    Added { node: NodeId, host: String },
+    Removed { node: NodeId, host: String },
+    Replaced { node: NodeId, old_host: String, host: String },
+    /// Its settings or its certificate, which it reads only when it starts.
+    Restart { node: NodeId, host: String },
+}
+
+/// The processes that differ between the two files, or whose certificates were `issued`.
+pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]) -> Vec<Change> {
+    let everywhere = before.settings_digest() != now.settings_digest() || before.history != now.history;
+    let differs = |node| match node {
+        NodeId::Gateway(id) => before.gateway(id) != now.gateway(id),
+        NodeId::Follower(id) => before.follower(id) != now.follower(id),
+        _ => before.listeners(node) != now.listeners(node),
+    };
+    let nodes: BTreeSet<NodeId> = before.processes().chain(now.processes()).collect();
+    let change = |node| {
+        let host = |file: &ClusterFile| file.contains(node).then(|| file.host(node).to_owned());
+        Some(match (host(before), host(now)) {
+            (None, host) => Change::Added { node, host: host? },
+            (Some(host), None) => Change::Removed { node, host },
+            (Some(old_host), Some(host)) if before.generation(node) != now.generation(node) => {
+                Change::Replaced { node, old_host, host }
+            }
+            (_, Some(host)) if everywhere || differs(node) || issued.contains(&node) => {
+                Change::Restart { node, host }
+            }
+            _ => return None,
+        })
+    };
+    nodes.into_iter().filter_map(change).collect()
+}
+
+impl fmt::Display for Change {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Added { node, host } => write!(f, "{node} is new: start it on {host}"),
+            Self::Removed { node, host } => write!(f, "{node} is removed: stop it on {host}"),
+            Self::Replaced { node, old_host, host } if old_host == host => {
+                write!(f, "{node} has a new key, and its old one is shut out: restart it on {host}")
+            }
+            Self::Replaced { node, old_host, host } => {
+                write!(f, "{node} has moved, and {old_host} is shut out: start it on {host}")
+            }
+            Self::Restart { node, host } => write!(f, "{node} has changed: restart it on {host}"),
+        }
+    }
+}

@@ -1,0 +1,121 @@
+//! What `init` does when the host list of a venue is edited.
+
+use std::fs;
+
+use tempfile::{TempDir, tempdir};
+use tidewater_config::{ClusterFile, Folder, HostList, NodeName, Outcast, tls};
+use tidewater_types::NodeId;
+
+const EXAMPLE: &str = include_str!("../../../../deploy/hosts.toml");
+const SECOND_GATEWAY: &str = r#"{ home = 3, host = "10.0.1.30" },"#;
+
+fn init(dir: &TempDir, text: &str, replaced: &[String]) -> Result<(ClusterFile, Vec<String>), String> {
+    let path = dir.path().join("hosts.toml");
+    fs::write(&path, text).unwrap();
+    let hosts = HostList::load(&path).map_err(|error| error.to_string())?;
+    let (cluster, changes) =
+        hosts.provision_replacing(&Folder::new(dir.path()), replaced).map_err(|error| error.to_string())?;
+    assert_eq!(ClusterFile::load(&cluster.folder.cluster_file()).unwrap(), cluster);
+    Ok((cluster, changes.iter().flatten().map(ToString::to_string).collect()))
+}
+
+fn venue(text: &str) -> (TempDir, ClusterFile) {
+    let dir = tempdir().unwrap();
+    let (cluster, _) = init(&dir, text, &[]).unwrap();
+    (dir, cluster)
+}
+
+fn node(name: &str) -> NodeId {
+    name.parse::<NodeName>().unwrap().0
+}
+
+fn assert_the_rest_stay(before: &ClusterFile, after: &ClusterFile) {
+    for node in before.nodes().filter(|&node| after.contains(node) && after.generation(node) == 0) {
+        assert_eq!(after.host(node), before.host(node), "{node}");
+        assert_eq!(after.peer_address(node), before.peer_address(node), "{node}");
+        assert_eq!(after.admin_address(node), before.admin_address(node), "{node}");
+    }
+}
+
+#[test]
+fn removing_a_gateway_renumbers_no_other_and_shuts_it_out_for_good() {
+    let (dir, before) = venue(EXAMPLE);
+    assert_eq!(init(&dir, EXAMPLE, &[]).unwrap(), (before.clone(), Vec::new()));
+    let (after, changes) = init(&dir, &EXAMPLE.replace(SECOND_GATEWAY, ""), &[]).unwrap();
+    assert_eq!(changes, ["gateway-1 is removed: stop it on 10.0.1.30"]);
+    assert_eq!(after.host(node("gateway-2")), "10.0.2.30");
+    assert_the_rest_stay(&before, &after);
+    assert_eq!(after.admits(node("gateway-1"), 0), Err(Outcast::Unlisted));
+
+    let (again, changes) = init(&dir, EXAMPLE, &[]).unwrap();
+    let added = again.nodes_by_host()["10.0.1.30"][0];
+    assert_eq!(changes, [format!("{added} is new: start it on 10.0.1.30")]);
+    assert_eq!(again.admits(node("gateway-1"), 0), Err(Outcast::Unlisted));
+    assert_eq!(after.admits(added, again.generation(added)), Ok(()), "an older file lets a newer node in");
+}
+
+#[test]
+fn a_node_that_joins_a_host_moves_no_port_there() {
+    let (dir, before) = venue(EXAMPLE);
+    let (after, changes) = init(&dir, &EXAMPLE.replace("10.0.0.21", "10.0.0.12"), &[]).unwrap();
+    assert_eq!(changes, ["worker-0-1 has moved, and 10.0.0.21 is shut out: start it on 10.0.0.12"]);
+    assert_the_rest_stay(&before, &after);
+    assert_eq!(after.admits(node("worker-0-1"), 0), Err(Outcast::Replaced));
+}
+
+#[test]
+fn a_replaced_host_gets_new_keys_at_the_same_address() {
+    let (dir, before) = venue(EXAMPLE);
+    let key = || fs::read(before.folder.host("10.0.1.30").certificate_key(node("gateway-1"))).unwrap();
+    let old_key = key();
+    let (after, changes) = init(&dir, EXAMPLE, &["10.0.1.30".to_owned()]).unwrap();
+    assert_eq!((changes.len(), &after.gateways), (1, &before.gateways));
+    assert_ne!(key(), old_key);
+    assert_eq!(after.admits(node("gateway-1"), 0), Err(Outcast::Replaced));
+    assert!(init(&dir, EXAMPLE, &["typo".to_owned()]).unwrap_err().contains("not in the host list"));
+}
+
+#[test]
+fn a_number_never_passes_between_a_public_and_a_private_gateway() {
+    let (dir, _) = venue(EXAMPLE);
+    let private = SECOND_GATEWAY.replace(" }", ", private = true }");
+    let (after, _) = init(&dir, &EXAMPLE.replace(SECOND_GATEWAY, &private), &[]).unwrap();
+    assert!(!after.contains(node("gateway-1")));
+}
+
+#[test]
+fn a_gateway_with_a_public_name_has_it_in_its_certificate_and_is_not_private() {
+    let named = r#"{ home = 3, host = "127.0.0.1", names = ["trade.example.com"] },"#;
+    let (dir, cluster) = venue(&EXAMPLE.replace(SECOND_GATEWAY, named));
+    assert!(!cluster.gateways[1].is_private());
+    let renamed = EXAMPLE.replace(SECOND_GATEWAY, &named.replace("trade.", "api."));
+    let certificate = || fs::read(cluster.folder.host("127.0.0.1").certificate(node("gateway-1"))).unwrap();
+    let old = certificate();
+    assert_eq!(init(&dir, &renamed, &[]).unwrap().1, ["gateway-1 has changed: restart it on 127.0.0.1"]);
+    assert_ne!(certificate(), old);
+    let impostor = renamed.replace("api.example.com", "primary-0.tidewater");
+    assert!(init(&dir, &impostor, &[]).unwrap_err().contains("those of nodes"));
+}
+
+#[test]
+fn four_replicas_in_one_region_are_refused() {
+    let crowded = EXAMPLE.replacen("region = 1", "region = 0", 1);
+    assert!(init(&tempdir().unwrap(), &crowded, &[]).unwrap_err().contains("region 0 has 4 replicas"));
+}
+
+#[test]
+fn a_new_authority_leaves_no_certificate_of_the_old_and_its_key_alone_restores_it() {
+    let (dir, cluster) = venue(EXAMPLE);
+    let (folder, everyone) = (&cluster.folder, cluster.processes().count());
+    fs::remove_file(folder.ca_certificate()).unwrap();
+    assert_eq!(init(&dir, EXAMPLE, &[]).unwrap().1.len(), 0);
+
+    let old_key = fs::read(folder.ca_key()).unwrap();
+    [folder.ca_certificate(), folder.ca_key()].iter().try_for_each(fs::remove_file).unwrap();
+    assert_eq!(init(&dir, EXAMPLE, &[]).unwrap().1.len(), everyone);
+    let host = ClusterFile::load(&folder.host("10.0.0.11").cluster_file()).unwrap();
+    assert!(tls::is_current(&host, node("primary-1")).unwrap());
+
+    fs::write(folder.ca_key(), old_key).unwrap();
+    assert!(init(&dir, EXAMPLE, &[]).unwrap_err().contains("it is not the key of"));
+}

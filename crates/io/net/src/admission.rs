@@ -1,0 +1,164 @@
+//! Who may have a link: a node that the cluster file admits, in the same epoch, and not a second process
+//! under a name that is in use.
+
+use std::collections::HashMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_config::{ClusterFile, Outcast};
+use tidewater_types::epoch::Lineage;
+use tidewater_types::{Digest, Micros, NodeId};
+
+/// A process that has been heard this recently is alive, and keeps its link against a younger one.
+const ALIVE_US: Micros = 300_000;
+/// One that peers turn away for this long is a duplicate, and no restart that came too soon after a crash.
+const DUPLICATE_US: Micros = 3_000_000;
+
+/// What a node says of itself in a greeting.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Credentials {
+    pub node: NodeId,
+    /// The certificate must bear this out.
+    pub generation: u32,
+    pub lineage: Lineage,
+    pub settings: Digest,
+    /// A random name for this run of the process, and how long it has lasted.
+    pub run: u64,
+    pub age_us: Micros,
+}
+
+/// The process at the other end of a link.
+#[derive(Clone, Copy)]
+pub(crate) struct Incumbent {
+    pub credentials: Credentials,
+    pub greeted_us: Micros,
+    pub heard_us: Micros,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
+pub(crate) enum Refusal {
+    #[error("another machine has replaced it")]
+    Replaced,
+    #[error("it is not in the cluster file")]
+    Unlisted,
+    #[error("another process is running as the same node")]
+    Duplicate,
+    #[error("the two are in different epochs")]
+    OtherEpoch,
+}
+
+/// What the links have found out that bears on the whole process.
+#[derive(Clone, Debug, PartialEq)]
+pub enum News {
+    /// A peer has greeted this node, whether or not they could link.
+    Lineage(NodeId, Lineage),
+    /// A peer has turned this node away.
+    Refused(String),
+    /// This process must stop, and must not be started again as it is.
+    Expelled(String),
+    /// The cluster file has changed.
+    ClusterFile(Box<ClusterFile>),
+}
+
+pub(crate) struct Admission {
+    cluster: ClusterFile,
+    mine: Credentials,
+    started_us: Micros,
+    /// The newest generation that each peer has shown, which this node's cluster file may not know yet.
+    newest: HashMap<NodeId, u32>,
+    /// When the present run of refusals as a duplicate began, and its last.
+    duplicate_us: Option<(Micros, Micros)>,
+    pub news: Vec<News>,
+    /// Greetings of replaced, removed or duplicate nodes.
+    pub refused: u64,
+}
+
+impl Admission {
+    pub(crate) fn new(cluster: &ClusterFile, node: NodeId, now_us: Micros) -> Self {
+        let mine = Credentials {
+            node,
+            generation: cluster.generation(node),
+            lineage: Lineage::default(),
+            settings: cluster.settings_digest(),
+            run: rand::random(),
+            age_us: 0,
+        };
+        let (newest, news) = Default::default();
+        Self { cluster: cluster.clone(), mine, started_us: now_us, newest, duplicate_us: None, news, refused: 0 }
+    }
+
+    pub(crate) fn credentials(&self, now_us: Micros) -> Credentials {
+        Credentials { age_us: now_us - self.started_us, ..self.mine }
+    }
+
+    pub(crate) fn set_lineage(&mut self, lineage: Lineage) {
+        self.mine.lineage = lineage;
+    }
+
+    pub(crate) fn set_cluster_file(&mut self, cluster: ClusterFile) {
+        if let Err(outcast) = cluster.admits(self.mine.node, self.mine.generation) {
+            self.news.push(News::Expelled(format!("its cluster file has changed, and {outcast}")));
+        }
+        self.news.push(News::ClusterFile(Box::new(cluster.clone())));
+        self.cluster = cluster;
+    }
+
+    pub(crate) fn has_other_settings(&self, theirs: &Credentials) -> bool {
+        theirs.settings != self.mine.settings
+    }
+
+    fn check_membership(&self, theirs: &Credentials) -> Result<(), Refusal> {
+        let is_superseded = self.newest.get(&theirs.node).is_some_and(|&newest| theirs.generation < newest);
+        match self.cluster.admits(theirs.node, theirs.generation) {
+            Err(Outcast::Unlisted) => Err(Refusal::Unlisted),
+            Ok(()) if !is_superseded => Ok(()),
+            _ => Err(Refusal::Replaced),
+        }
+    }
+
+    /// Whether a link that is up may stay up.
+    pub(crate) fn review(&self, theirs: &Credentials) -> Result<(), Refusal> {
+        self.check_membership(theirs)?;
+        // The primaries of a forced start enter its epoch one by one, and need each other to get there.
+        let are_primaries = matches!((self.mine.node, theirs.node), (NodeId::Primary(_), NodeId::Primary(_)));
+        if are_primaries || self.mine.lineage.is_with(theirs.lineage) { Ok(()) } else { Err(Refusal::OtherEpoch) }
+    }
+
+    /// Judges a greeting that its certificate bears out. `incumbent` has a link under the same name.
+    pub(crate) fn judge(
+        &mut self,
+        theirs: &Credentials,
+        incumbent: Option<Incumbent>,
+        now_us: Micros,
+    ) -> Result<(), Refusal> {
+        self.check_membership(theirs).inspect_err(|_| self.refused += 1)?;
+        self.newest.insert(theirs.node, theirs.generation);
+        self.news.push(News::Lineage(theirs.node, theirs.lineage));
+        if !self.mine.lineage.is_with(theirs.lineage) {
+            return Err(Refusal::OtherEpoch);
+        }
+        // Every peer prefers the same one of two live processes: the older.
+        let outranks = |Incumbent { credentials: it, greeted_us, heard_us }| {
+            it.run != theirs.run
+                && it.generation == theirs.generation
+                && now_us < heard_us + ALIVE_US
+                && it.age_us.saturating_add(now_us - greeted_us) > theirs.age_us
+        };
+        if incumbent.is_some_and(outranks) {
+            self.refused += 1;
+            return Err(Refusal::Duplicate);
+        }
+        Ok(())
+    }
+
+    /// A peer that this node dialled has turned it away. One whose file lacks this node may only be out of date.
+    pub(crate) fn note_refusal(&mut self, peer: NodeId, refusal: Refusal, now_us: Micros) {
+        if refusal == Refusal::Duplicate {
+            let run = self.duplicate_us.filter(|&(_, last_us)| now_us < last_us + DUPLICATE_US / 2);
+            self.duplicate_us = Some((run.map_or(now_us, |(first_us, _)| first_us), now_us));
+        }
+        let is_duplicate = self.duplicate_us.is_some_and(|(first_us, last_us)| last_us >= first_us + DUPLICATE_US);
+        let reason = format!("{peer} shuts this node out: {refusal}");
+        let is_final = refusal == Refusal::Replaced || is_duplicate;
+        self.news.push(if is_final { News::Expelled(reason) } else { News::Refused(reason) });
+    }
+}

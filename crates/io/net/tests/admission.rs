@@ -1,0 +1,105 @@
+//! Who gets a link, and who loses one.
+
+mod support;
+
+use std::time::{Duration, Instant};
+
+use support::{A, B, End, Venue, down, expect_silence, free_address, link, next_events, turn_for_a_while, up};
+use tidewater_config::tls::Authority;
+use tidewater_config::{ClusterFile, NodeName};
+use tidewater_net::News;
+use tidewater_types::epoch::Lineage;
+use tidewater_types::machine::Command::{Dial, Send};
+use tidewater_types::peer::ToPrimary;
+use tidewater_types::{Epoch, GatewayId, NodeId};
+
+const GATEWAY: NodeId = NodeId::Gateway(GatewayId(1));
+
+/// Turns `ends`, with `each_turn` between, until the first is expelled. Returns why.
+fn expulsion(ends: &mut [&mut End], mut each_turn: impl FnMut(&mut [&mut End])) -> String {
+    let start = Instant::now();
+    loop {
+        assert!(start.elapsed() < Duration::from_secs(60));
+        each_turn(ends);
+        ends.iter_mut().for_each(|end| end.turn());
+        for news in ends[0].net.take_news() {
+            if let News::Expelled(reason) = news {
+                return reason;
+            }
+        }
+    }
+}
+
+fn issue(file: &ClusterFile, node: NodeId) {
+    Authority::open(&file.folder).unwrap().issue(file, node, &file.folder).unwrap();
+}
+
+#[test]
+fn a_node_that_leaves_the_cluster_file_loses_its_link_and_gets_no_other() {
+    let mut venue = Venue::new(false);
+    issue(&venue.file, GATEWAY);
+    let (mut a, mut gateway) = (venue.start(A), venue.start(GATEWAY));
+    link((&mut gateway, GATEWAY), (&mut a, A));
+    venue.file.gateways.remove(1);
+    venue.file.save(&venue.file.folder).unwrap();
+    assert_eq!(next_events(1, &mut [&mut a, &mut gateway]), [down(GATEWAY)]);
+    assert!(expulsion(&mut [&mut gateway, &mut a], |_| {}).contains("not in the cluster file"));
+    while a.net.refused_links() == 0 {
+        turn_for_a_while(&mut [&mut a, &mut gateway]);
+    }
+    assert_eq!(a.seen, []);
+}
+
+#[test]
+fn a_retired_machine_is_expelled_even_by_a_peer_whose_file_is_out_of_date() {
+    let venue = Venue::new(false);
+    let (mut a, mut retired) = (venue.start(A), venue.start(B));
+    let mut file = venue.file.clone();
+    file.replicas[3].primary = free_address();
+    file.generations.insert(NodeName(B), 1);
+    issue(&file, B);
+    let mut successor = End::new(&file, B);
+    link((&mut successor, B), (&mut a, A));
+
+    retired.command(Dial(A));
+    assert!(expulsion(&mut [&mut retired, &mut a], |_| {}).contains("another machine has replaced it"));
+    assert_eq!(a.seen, []);
+}
+
+#[test]
+fn of_two_live_processes_under_one_name_the_younger_is_expelled() {
+    let mut venue = Venue::new(false);
+    let (mut a, mut older) = (venue.start(A), venue.start(B));
+    link((&mut older, B), (&mut a, A));
+    turn_for_a_while(&mut [&mut a, &mut older]);
+    venue.file.replicas[3].primary = free_address();
+    let mut younger = venue.start(B);
+    younger.command(Dial(A));
+    let speak = |ends: &mut [&mut End]| ends[1].command(Send(A, ToPrimary::SetClock.into()));
+    assert!(expulsion(&mut [&mut younger, &mut older, &mut a], speak).contains("another process"));
+    assert!(!older.net.take_news().iter().any(|news| matches!(news, News::Expelled(_))));
+}
+
+#[test]
+fn nodes_of_different_epochs_hear_of_each_other_and_do_not_link() {
+    let venue = Venue::new(false);
+    let (mut a, mut b) = (venue.start(A), venue.start(B));
+    let restored = Lineage { epoch: Epoch(10), backup: 7, since: Epoch(10), begun: true };
+    a.net.set_lineage(restored);
+    b.command(Dial(A));
+    while !b.net.take_news().contains(&News::Lineage(A, restored)) {
+        expect_silence(&mut [&mut a, &mut b]);
+    }
+    b.net.set_lineage(Lineage { backup: 8, ..restored });
+    expect_silence(&mut [&mut a, &mut b]);
+    b.net.set_lineage(restored);
+    assert_eq!(next_events(1, &mut [&mut a, &mut b]), [up(B)]);
+}
+
+#[test]
+fn peers_with_other_settings_are_counted() {
+    let venue = Venue::new(false);
+    let (mut a, mut b) = (venue.start(A), End::new(&ClusterFile { pace_us: 2_000, ..venue.file.clone() }, B));
+    link((&mut b, B), (&mut a, A));
+    assert_eq!((a.net.peers_with_other_settings(), b.net.peers_with_other_settings()), (1, 1));
+}

@@ -1,0 +1,132 @@
+//! Keeps a process in the venue's present epoch.
+//!
+//! A primary enters the epoch of its own commits. Any other node enters one on its peers' word, as
+//! [`Lineage::after_hearing`] says, and then starts afresh: nothing that it remembers may outlive its epoch.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use anyhow::Result;
+use tidewater_config::ClusterFile;
+use tidewater_ordering::Primary;
+use tidewater_types::epoch::Lineage;
+use tidewater_types::{Epoch, NodeId};
+
+use crate::data::{self, Data};
+use crate::driver::Driver;
+use crate::marks::Marks;
+use crate::stop::Stop;
+
+const MARK_EVERY: Duration = Duration::from_secs(1);
+
+pub(crate) struct Epochs {
+    node: NodeId,
+    marks: Marks,
+    data: Arc<[Data]>,
+    pub lineage: Lineage,
+}
+
+impl Epochs {
+    /// Locks the folders of one process's `nodes`, and brings them into the newest epoch that it knows of.
+    pub(crate) fn claim(cluster: &ClusterFile, nodes: &[NodeId]) -> Result<Vec<Self>> {
+        let marks = Marks::of(&cluster.folder, nodes[0]);
+        let with_data = nodes.iter().filter(|node| !matches!(node, NodeId::Gateway(_)));
+        let data: Arc<[Data]> = with_data.map(|&node| Data::lock(cluster, node)).collect::<Result<_>>()?;
+        let mut lineage = marks.lineage()?;
+        for data in data.iter() {
+            data.check_owner().map_err(Stop::for_good)?;
+            // Data that was moved to a new machine has left its marks behind.
+            lineage = std::cmp::max_by_key(data::lineage(&data.path)?, lineage, |it| it.epoch);
+        }
+        data.iter().try_for_each(|data| data.enter(lineage))?;
+        Ok(nodes.iter().map(|&node| Self { node, marks: marks.clone(), data: data.clone(), lineage }).collect())
+    }
+
+    /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
+    pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
+        let lineage = self.lineage.after_hearing(self.node, peer, theirs);
+        match self.node {
+            // Its primary, in the same process, keeps the marks.
+            NodeId::Executor(_) => self.lineage = lineage,
+            _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
+            node => {
+                if matches!(node, NodeId::Primary(_)) {
+                    // Indexes of the epoch that has ended say nothing of this one. Its disk is now empty.
+                    self.marks.set_stored(1)?;
+                }
+                self.marks.set_lineage(lineage)?;
+                return Err(Stop::Restart(lineage.epoch).into());
+            }
+        }
+        Ok(())
+    }
+
+    /// A node that cannot write its marks loses a safeguard, which is no reason to stop trading.
+    fn note(&mut self, lineage: Lineage) {
+        if std::mem::replace(&mut self.lineage, lineage) != lineage
+            && let Err(error) = self.marks.set_lineage(lineage)
+        {
+            tracing::warn!("{error:#}");
+        }
+    }
+
+    fn follow_commits(&mut self, epoch: Epoch) -> Result<()> {
+        let lineage = Lineage { epoch, begun: true, ..self.lineage };
+        if epoch > self.lineage.epoch {
+            tracing::warn!(%epoch, "a new epoch has begun");
+            self.note(lineage);
+            self.data.iter().try_for_each(|data| data.mark(lineage))?;
+        } else if epoch == self.lineage.epoch {
+            self.note(lineage);
+        }
+        Ok(())
+    }
+}
+
+/// A primary's whole loop.
+pub(crate) fn run_primary(mut driver: Driver, mut primary: Primary, forced: bool) -> Result<()> {
+    let marks = driver.epochs.marks.clone();
+    let (marked, stored) = (marks.stored()?, Arc::new(AtomicU64::new(0)));
+    if primary.note_stored(marked) {
+        driver.hint = Some(
+            "This replica's data is older than what it once stored, so it counts as damaged. If its volume is \
+             not mounted, mount it. To put a backup back, use `tidewater restore`"
+                .to_owned(),
+        );
+    }
+    if forced {
+        tracing::warn!("forcing a start: whatever only the missing replicas hold will be lost");
+        primary.force_start();
+        if primary.stored() == 0 {
+            let refusal = "This replica refuses to force a start, since its disk is empty: one that holds the \
+                           venue's data must be in reach, with --force-start";
+            tracing::error!("{refusal}");
+            driver.hint = Some(refusal.to_owned());
+        }
+    }
+    let newest = stored.clone();
+    thread::Builder::new().name("marks".to_owned()).spawn(move || keep_marking(&marks, marked, &newest))?;
+    loop {
+        if driver.epochs.lineage.is_born() {
+            primary.note_history(driver.epochs.lineage.epoch);
+        }
+        let deadline_us = driver.settle(&mut primary)?;
+        stored.store(primary.stored(), Ordering::Relaxed);
+        if let Some(epoch) = primary.epoch() {
+            driver.change_epochs(|epochs| epochs.follow_commits(epoch))?;
+        }
+        driver.wait(&mut primary, deadline_us)?;
+    }
+}
+
+fn keep_marking(marks: &Marks, mut marked: u64, stored: &AtomicU64) {
+    loop {
+        thread::sleep(MARK_EVERY);
+        let index = stored.load(Ordering::Relaxed);
+        if index > marked && marks.set_stored(index).is_ok() {
+            marked = index;
+        }
+    }
+}

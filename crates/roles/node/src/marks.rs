@@ -1,0 +1,73 @@
+//! What a process knows of the venue's past, kept apart from its data. An empty or old data folder then
+//! shows for what it is, and is never taken for a new venue.
+
+use std::fs::{self, File};
+use std::io;
+use std::path::PathBuf;
+
+use anyhow::{Context, Result};
+use tidewater_config::Folder;
+use tidewater_types::epoch::Lineage;
+use tidewater_types::{Epoch, NodeId};
+
+use crate::data::{get_name, set_name};
+
+const LINEAGE_PREFIX: &str = "epoch-";
+const STORED_PREFIX: &str = "stored-";
+
+/// A folder of empty files, whose names say all.
+#[derive(Clone)]
+pub(crate) struct Marks(PathBuf);
+
+impl Marks {
+    /// An executor shares its primary's.
+    pub(crate) fn of(folder: &Folder, node: NodeId) -> Self {
+        Self(folder.marks(match node {
+            NodeId::Executor(replica) => NodeId::Primary(replica),
+            node => node,
+        }))
+    }
+
+    pub(crate) fn lineage(&self) -> Result<Lineage> {
+        let parse = |text: String| match *text.split('-').collect::<Vec<_>>() {
+            [epoch, backup, "since", since, stage] => Some(Lineage {
+                epoch: Epoch(epoch.parse().ok()?),
+                backup: u32::from_str_radix(backup, 16).ok()?,
+                since: Epoch(since.parse().ok()?),
+                begun: stage == "begun",
+            }),
+            _ => None,
+        };
+        Ok(self.get(LINEAGE_PREFIX)?.and_then(parse).unwrap_or_default())
+    }
+
+    pub(crate) fn set_lineage(&self, Lineage { epoch, backup, since, begun }: Lineage) -> Result<()> {
+        let stage = if begun { "begun" } else { "planned" };
+        self.set(LINEAGE_PREFIX, &format!("{epoch}-{backup:08x}-since-{since}-{stage}"))?;
+        let sync = |folder| File::open(folder)?.sync_all();
+        let mut folders = self.0.ancestors().take(3).filter(|folder| !folder.as_os_str().is_empty());
+        folders.try_for_each(sync).with_context(|| format!("cannot sync {}", self.0.display()))
+    }
+
+    /// The index of a commit that the primary has had on its disk.
+    pub(crate) fn stored(&self) -> Result<u64> {
+        Ok(self.get(STORED_PREFIX)?.and_then(|index| index.parse().ok()).unwrap_or(0))
+    }
+
+    /// It is not synced, since an earlier index is as true.
+    pub(crate) fn set_stored(&self, index: u64) -> Result<()> {
+        self.set(STORED_PREFIX, &index.to_string())
+    }
+
+    fn get(&self, prefix: &str) -> Result<Option<String>> {
+        match get_name(&self.0, prefix) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            other => other.with_context(|| format!("cannot read {}", self.0.display())),
+        }
+    }
+
+    fn set(&self, prefix: &str, rest: &str) -> Result<()> {
+        let set = fs::create_dir_all(&self.0).and_then(|()| set_name(&self.0, prefix, rest));
+        set.with_context(|| format!("cannot write to {}", self.0.display()))
+    }
+}
