@@ -34,7 +34,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         None => {}
         Some([]) => print("\nNo node has changed.")?,
         Some(changes) => {
-            print("\nWhat changed. Copy cluster.toml to every host, and its whole folder to each that is named here.")?;
+            print(
+                "\nWhat changed. Copy cluster.toml to every host, and its whole folder to each that is named here.",
+            )?;
             print("Restart one replica at a time. Nodes that are not named need no restart.\n")?;
             changes.iter().try_for_each(|change| print(format_args!("  {change}")))?;
         }

@@ -47,9 +47,15 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
-    let Err(error) = tidewater_node::run(&cluster, args.name.0, options) else { return Ok(ExitCode::FAILURE) };
+    let Err(error) = tidewater_node::run(&cluster, args.name.0, options) else {
+        return Ok(ExitCode::FAILURE);
+    };
     tracing::error!("{error:#}");
-    Ok(if tidewater_node::needs_a_person(&error) { ExitCode::from(DO_NOT_RESTART) } else { ExitCode::FAILURE })
+    Ok(if tidewater_node::needs_a_person(&error) {
+        ExitCode::from(DO_NOT_RESTART)
+    } else {
+        ExitCode::FAILURE
+    })
 }
 
 /// One JSON object a line, or plain text for a person at a terminal.

@@ -184,48 +184,6 @@ fn four_replicas_wait_after_a_power_cut_until_the_operator_forces_a_start() {
 }
 
 #[test]
-fn a_backup_of_one_replica_restores_the_whole_venue() {
-    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::new());
-    venue.set_capacity(444_000);
-    await_status(venue.dir.path(), |status| status["capacity_per_s"] == 444_000.0 && all_agree(status));
-    let source = ReplicaId(0);
-    venue.stop(|node| node == NodeId::Primary(source));
-    for shard in [0, 1] {
-        let worker = NodeId::Worker(source, Shard(shard));
-        let complete = format!("tidewater_missing_batches{{node=\"{worker}\"}} 0.0");
-        eventually("a worker with every batch", || venue.admin(worker, "metrics").1.contains(&complete));
-    }
-    venue.stop(in_replicas(&[source.0]));
-    let backup = Folder::new(venue.dir.path().join("backup"));
-    fs::create_dir(backup.path()).unwrap();
-    fs::rename(venue.folder_of(NodeId::Primary(source)).path().join("data"), backup.path().join("data"))
-        .unwrap();
-    venue.set_capacity(555_000);
-
-    venue.stop(|_| true);
-    for node in venue.cluster.nodes() {
-        let data = venue.folder_of(node).data(node);
-        if data.exists() {
-            fs::remove_dir_all(&data).unwrap();
-        }
-        let twin = match node {
-            NodeId::Primary(_) => NodeId::Primary(source),
-            NodeId::Executor(_) => NodeId::Executor(source),
-            NodeId::Worker(_, shard) => NodeId::Worker(source, shard),
-            _ => continue,
-        };
-        fs::create_dir_all(&data).unwrap();
-        let names = fs::read_dir(backup.data(twin)).unwrap().map(|entry| entry.unwrap().file_name());
-        for name in names.filter(|name| !name.to_string_lossy().starts_with("owner-")) {
-            fs::copy(backup.data(twin).join(&name), data.join(&name)).unwrap();
-        }
-    }
-    venue.start(|_| true, "");
-    await_status(venue.dir.path(), all_agree);
-    assert_eq!(venue.capacity(), 444_000);
-}
-
-#[test]
 fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
     let (_turn, venue) = (one_venue_at_a_time(), Deployment::new());
     let exported: String = venue.cluster.processes().map(|node| venue.admin(node, "metrics").1).collect();

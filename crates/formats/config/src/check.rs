@@ -66,7 +66,12 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
         }
     }
     for (index, it) in list.gateways.iter().enumerate() {
-        gateway(index, it.home, it.follower.is_none_or(|id| usize::from(id.0) < list.followers.len()), &it.names)?;
+        gateway(
+            index,
+            it.home,
+            it.follower.is_none_or(|id| usize::from(id.0) < list.followers.len()),
+            &it.names,
+        )?;
         host(&it.host, format!("gateway[{index}].host"))?;
     }
     for (index, follower) in list.followers.iter().enumerate() {
@@ -139,12 +144,7 @@ fn workers(found: usize, shards: u8, key: String) -> Result<(), Mistake> {
     Mistake::unless(found == usize::from(shards), key, format!("`shards` is {shards}, and this has {found}"))
 }
 
-fn gateway(
-    index: usize,
-    home: ReplicaId,
-    follower_exists: bool,
-    names: &[String],
-) -> Result<(), Mistake> {
+fn gateway(index: usize, home: ReplicaId, follower_exists: bool, names: &[String]) -> Result<(), Mistake> {
     let problem = format!("must be a replica's number, below {REPLICAS}");
     Mistake::unless(home.index() < REPLICAS, format!("gateway[{index}].home"), problem)?;
     for (place, name) in names.iter().enumerate() {

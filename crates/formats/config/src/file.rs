@@ -7,7 +7,9 @@ use std::path::Path;
 use serde::{Deserialize, Serialize};
 use tidewater_types::retention::Retention;
 use tidewater_types::venue::{Genesis, Layout};
-use tidewater_types::{Digest, Epoch, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec};
+use tidewater_types::{
+    Digest, Epoch, FollowerId, GatewayId, Micros, NodeId, PublicKey, ReplicaId, Shard, codec,
+};
 
 use crate::{Address, Error, Folder, check, durable, keys, read_toml};
 
@@ -31,6 +33,9 @@ pub struct ClusterFile {
     /// run on one machine.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub emulate: bool,
+    /// The leader proposes only batches that four replicas already hold, which costs a round trip.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub certify_first: bool,
     pub genesis: GenesisKeys,
     #[serde(default)]
     pub history: Retention,
@@ -139,13 +144,14 @@ pub struct NodeName(pub NodeId);
 
 impl ClusterFile {
     pub const fn default_pace_us() -> Micros {
-        1000
+        2000
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
         let mut file: Self = read_toml(path, VERSION, check::cluster)?;
         file.folder = Folder::new(path.parent().unwrap_or(Path::new("")));
-        let (gateways, followers): (Vec<_>, Vec<_>) = (file.gateway_ids().collect(), file.follower_ids().collect());
+        let (gateways, followers): (Vec<_>, Vec<_>) =
+            (file.gateway_ids().collect(), file.follower_ids().collect());
         file.gateways.iter_mut().zip(gateways).for_each(|(it, id)| it.number = Some(id));
         file.followers.iter_mut().zip(followers).for_each(|(it, id)| it.number = Some(id));
         Ok(file)

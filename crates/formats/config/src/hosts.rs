@@ -10,8 +10,8 @@ use tidewater_types::{FollowerId, GatewayId, Micros, NodeId, REPLICAS, ReplicaId
 use crate::address::is_loopback;
 use crate::revise::{self, Likeness};
 use crate::{
-    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION, Worker,
-    check, keys, read_toml,
+    Address, ClusterFile, Error, Folder, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION,
+    Worker, check, keys, read_toml,
 };
 
 /// How many followers one node feeds while all is well.
@@ -96,7 +96,13 @@ impl HostList {
             for (home, replica) in ReplicaId::all().zip(&self.replicas) {
                 if regions.insert(replica.region) {
                     let host = replica.host.clone();
-                    self.gateways.push(GatewayHost { home, host, follower: None, private: Some(true), names: Vec::new() });
+                    self.gateways.push(GatewayHost {
+                        home,
+                        host,
+                        follower: None,
+                        private: Some(true),
+                        names: Vec::new(),
+                    });
                 }
             }
         }
@@ -134,6 +140,7 @@ impl HostList {
             pace_us: self.pace_us,
             round_trips_ms: self.round_trips_ms.clone(),
             emulate: false,
+            certify_first: before.is_some_and(|before| before.certify_first),
             genesis,
             restore,
             generations: Default::default(),
@@ -156,14 +163,18 @@ impl HostList {
         let (gateway_numbers, follower_numbers) = self.numbers(before);
         for (it, number) in self.gateways.iter().zip(gateway_numbers) {
             let GatewayHost { home, host, follower, private, names } = it.clone();
-            let (clients, http, admin) = (address(&host, false)?, address(&host, false)?, address(&host, true)?);
+            let (clients, http, admin) =
+                (address(&host, false)?, address(&host, false)?, address(&host, true)?);
             let follower = follower.map(|place| FollowerId(follower_numbers[usize::from(place.0)]));
             let number = Some(GatewayId(number));
             cluster.gateways.push(Gateway { number, home, clients, http, admin, follower, private, names });
         }
-        for (&FollowerHost { region, ref host, archive }, &number) in self.followers.iter().zip(&follower_numbers) {
+        for (&FollowerHost { region, ref host, archive }, &number) in
+            self.followers.iter().zip(&follower_numbers)
+        {
             let (address, admin) = (address(host, false)?, address(host, true)?);
-            let (upstreams, number) = (self.upstreams(region, number, &follower_numbers), Some(FollowerId(number)));
+            let (upstreams, number) =
+                (self.upstreams(region, number, &follower_numbers), Some(FollowerId(number)));
             cluster.followers.push(Follower { number, region, address, admin, upstreams, archive });
         }
         cluster.gateways.sort_by_key(|it| it.number);
@@ -176,10 +187,14 @@ impl HostList {
         let (mut gateways, mut followers, mut unused) = (Vec::new(), Vec::new(), (0, 0));
         if let Some(file) = before {
             for (id, it) in file.gateway_ids().zip(&file.gateways) {
-                gateways.push((id.0, Likeness { private: it.is_private(), host: it.clients.host(), place: it.home.0 }));
+                gateways.push((
+                    id.0,
+                    Likeness { private: it.is_private(), host: it.clients.host(), place: it.home.0 },
+                ));
             }
             for (id, it) in file.follower_ids().zip(&file.followers) {
-                followers.push((id.0, Likeness { private: false, host: it.address.host(), place: it.region }));
+                followers
+                    .push((id.0, Likeness { private: false, host: it.address.host(), place: it.region }));
             }
             for node in file.nodes().chain(file.generations.keys().map(|name| name.0)) {
                 match node {
@@ -189,9 +204,14 @@ impl HostList {
                 }
             }
         }
-        let listed = self.gateways.iter().map(|it| Likeness { private: it.is_private(), host: &it.host, place: it.home.0 });
+        let listed = self.gateways.iter().map(|it| Likeness {
+            private: it.is_private(),
+            host: &it.host,
+            place: it.home.0,
+        });
         let gateways = revise::numbers(&gateways, &listed.collect::<Vec<_>>(), unused.0);
-        let listed = self.followers.iter().map(|it| Likeness { private: false, host: &it.host, place: it.region });
+        let listed =
+            self.followers.iter().map(|it| Likeness { private: false, host: &it.host, place: it.region });
         (gateways, revise::numbers(&followers, &listed.collect::<Vec<_>>(), unused.1))
     }
 
@@ -199,7 +219,8 @@ impl HostList {
     /// its parent's neighbour, and then on its parent's cousin, so no node is ever asked by more than twelve.
     fn upstreams(&self, region: u8, number: u16, numbers: &[u16]) -> Vec<NodeName> {
         let neighbours = self.followers.iter().zip(numbers).filter(|(it, _)| it.region == region);
-        let mut earlier: Vec<u16> = neighbours.map(|(_, &other)| other).filter(|&other| other < number).collect();
+        let mut earlier: Vec<u16> =
+            neighbours.map(|(_, &other)| other).filter(|&other| other < number).collect();
         earlier.sort_unstable();
         let place = earlier.len();
 
@@ -226,5 +247,8 @@ fn identity(folder: &Folder) -> Result<(GenesisKeys, Option<Restore>), Error> {
         return ClusterFile::load(&folder.cluster_file()).map(|file| (file.genesis, file.restore));
     }
     let public = |path: &Path| keys::read_or_generate(path).map(|key| keys::public(&key));
-    Ok((GenesisKeys { operator: public(&folder.operator_key())?, oracle: public(&folder.oracle_key())? }, None))
+    Ok((
+        GenesisKeys { operator: public(&folder.operator_key())?, oracle: public(&folder.oracle_key())? },
+        None,
+    ))
 }

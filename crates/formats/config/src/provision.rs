@@ -34,7 +34,8 @@ impl HostList {
             *next = port.checked_add(1).ok_or(format!("{host} has run out of ports"))?;
             Ok(port)
         })?;
-        if let Some(host) = replaced.iter().find(|host| !cluster.nodes_by_host().contains_key(host.as_str())) {
+        if let Some(host) = replaced.iter().find(|host| !cluster.nodes_by_host().contains_key(host.as_str()))
+        {
             return Err(Error::at(&path)(format!("{host} cannot be replaced: it is not in the host list")));
         }
         if let Some(before) = &before {
@@ -50,7 +51,10 @@ impl HostList {
 
     fn check_against(&self, before: Option<&ClusterFile>) -> Result<(), String> {
         if let Some(before) = before.filter(|before| before.shards != self.shards) {
-            return Err(format!("this venue has {} shards, and can never have another number", before.shards));
+            return Err(format!(
+                "this venue has {} shards, and can never have another number",
+                before.shards
+            ));
         }
         let regions: Vec<u8> = self.replicas.iter().map(|replica| replica.region).collect();
         // A venue that is already so must still be able to replace a machine.
@@ -86,7 +90,9 @@ fn write_host_folders(cluster: &ClusterFile, authority: &Authority) -> Result<Ve
         cluster.save(&own)?;
         // A node that has left this host leaves no key behind in its folder.
         for &gone in known.iter().filter(|node| !nodes.contains(node)) {
-            [own.certificate(gone), own.certificate_key(gone)].iter().try_for_each(|it| durable::remove(it))?;
+            [own.certificate(gone), own.certificate_key(gone)]
+                .iter()
+                .try_for_each(|it| durable::remove(it))?;
         }
     }
     Ok(issued)

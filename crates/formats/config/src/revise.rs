@@ -76,11 +76,24 @@ pub(crate) fn raise_generations(before: &ClusterFile, now: &mut ClusterFile, rep
 /// What an edit of the host list asks of the operator, for one process.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Change {
-    Added { node: NodeId, host: String },
-    Removed { node: NodeId, host: String },
-    Replaced { node: NodeId, old_host: String, host: String },
+    Added {
+        node: NodeId,
+        host: String,
+    },
+    Removed {
+        node: NodeId,
+        host: String,
+    },
+    Replaced {
+        node: NodeId,
+        old_host: String,
+        host: String,
+    },
     /// Its settings or its certificate, which it reads only when it starts.
-    Restart { node: NodeId, host: String },
+    Restart {
+        node: NodeId,
+        host: String,
+    },
 }
 
 /// The processes that differ between the two files, or whose certificates were `issued`.

@@ -36,7 +36,8 @@ fn generation_name(node: NodeId, generation: u32) -> String {
 }
 
 fn carries(certificate: &CertificateDer<'_>, name: &str) -> bool {
-    let (Ok(parsed), Ok(name)) = (ParsedCertificate::try_from(certificate), ServerName::try_from(name)) else {
+    let (Ok(parsed), Ok(name)) = (ParsedCertificate::try_from(certificate), ServerName::try_from(name))
+    else {
         return false;
     };
     rustls::client::verify_server_name(&parsed, &name).is_ok()
@@ -67,7 +68,10 @@ impl Authority {
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
 
         if !certificate_path.exists() && !key_path.exists() {
-            durable::create_secret(&key_path, &generate_key().map_err(Error::at(&key_path))?.serialize_pem())?;
+            durable::create_secret(
+                &key_path,
+                &generate_key().map_err(Error::at(&key_path))?.serialize_pem(),
+            )?;
         }
         let pem = fs::read_to_string(&key_path).map_err(Error::at(&key_path))?;
         let key = KeyPair::from_pem(&pem).map_err(Error::at(&key_path))?;

@@ -20,8 +20,10 @@ fn the_cluster_file_names_the_same_venue() {
 fn the_host_list_puts_every_node_where_it_was() {
     let (folder, before) =
         (tempfile::tempdir().unwrap(), ClusterFile::load(&released("cluster.toml")).unwrap());
-    let today =
+    let mut today =
         HostList::load(&released("hosts.toml")).unwrap().provision(&Folder::new(folder.path())).unwrap();
+    // A list with no private gateway gains some, after its own.
+    assert!(today.gateways.drain(before.gateways.len()..).all(|gateway| gateway.is_private()));
     assert_eq!(
         (today.replicas, today.gateways, today.followers),
         (before.replicas, before.gateways, before.followers)

@@ -130,9 +130,17 @@ impl Lineage {
             _ if theirs.epoch <= self.epoch => self,
             // A replica's parts go where their primary goes, and keep their data if it kept its own.
             (NodeId::Executor(own) | NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
-                if theirs.since <= self.epoch { Self { since: self.since, ..theirs } } else { afresh }
+                if theirs.since <= self.epoch {
+                    Self { since: self.since, ..theirs }
+                } else {
+                    afresh
+                }
             }
-            (NodeId::Primary(_), NodeId::Primary(_)) | (NodeId::Gateway(_) | NodeId::Follower(_), _) if theirs.begun => afresh,
+            (NodeId::Primary(_), NodeId::Primary(_)) | (NodeId::Gateway(_) | NodeId::Follower(_), _)
+                if theirs.begun =>
+            {
+                afresh
+            }
             _ => self,
         }
     }

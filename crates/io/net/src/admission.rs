@@ -83,7 +83,15 @@ impl Admission {
             age_us: 0,
         };
         let (newest, news) = Default::default();
-        Self { cluster: cluster.clone(), mine, started_us: now_us, newest, duplicate_us: None, news, refused: 0 }
+        Self {
+            cluster: cluster.clone(),
+            mine,
+            started_us: now_us,
+            newest,
+            duplicate_us: None,
+            news,
+            refused: 0,
+        }
     }
 
     pub(crate) fn credentials(&self, now_us: Micros) -> Credentials {
@@ -120,7 +128,11 @@ impl Admission {
         self.check_membership(theirs)?;
         // The primaries of a forced start enter its epoch one by one, and need each other to get there.
         let are_primaries = matches!((self.mine.node, theirs.node), (NodeId::Primary(_), NodeId::Primary(_)));
-        if are_primaries || self.mine.lineage.is_with(theirs.lineage) { Ok(()) } else { Err(Refusal::OtherEpoch) }
+        if are_primaries || self.mine.lineage.is_with(theirs.lineage) {
+            Ok(())
+        } else {
+            Err(Refusal::OtherEpoch)
+        }
     }
 
     /// Judges a greeting that its certificate bears out. `incumbent` has a link under the same name.
@@ -156,7 +168,8 @@ impl Admission {
             let run = self.duplicate_us.filter(|&(_, last_us)| now_us < last_us + DUPLICATE_US / 2);
             self.duplicate_us = Some((run.map_or(now_us, |(first_us, _)| first_us), now_us));
         }
-        let is_duplicate = self.duplicate_us.is_some_and(|(first_us, last_us)| last_us >= first_us + DUPLICATE_US);
+        let is_duplicate =
+            self.duplicate_us.is_some_and(|(first_us, last_us)| last_us >= first_us + DUPLICATE_US);
         let reason = format!("{peer} shuts this node out: {refusal}");
         let is_final = refusal == Refusal::Replaced || is_duplicate;
         self.news.push(if is_final { News::Expelled(reason) } else { News::Refused(reason) });

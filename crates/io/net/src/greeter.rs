@@ -50,7 +50,7 @@ pub(crate) enum Greeted {
     Pair {
         peer: Credentials,
         dialled: bool,
-        streams: [TlsStream; 2],
+        streams: Box<[TlsStream; 2]>,
     },
     DialFailed(NodeId, io::Error),
 }
@@ -71,8 +71,10 @@ impl Greeter {
     pub(crate) fn new(cluster: &ClusterFile, me: NodeId, registry: &Registry) -> io::Result<Self> {
         let client = tls::peer_client_config(&cluster.folder, me).map_err(io::Error::other)?;
         let server = tls::peer_server_config(&cluster.folder, me).map_err(io::Error::other)?;
-        let mut listener =
-            cluster.peer_address(me).map(|address| socket::listen(cluster.listen_address(address, true)?)).transpose()?;
+        let mut listener = cluster
+            .peer_address(me)
+            .map(|address| socket::listen(cluster.listen_address(address, true)?))
+            .transpose()?;
         if let Some(listener) = &mut listener {
             registry.register(listener, Owner::Listener.token(), Interest::READABLE)?;
         }
@@ -126,7 +128,12 @@ impl Greeter {
     }
 
     /// `incumbent` gives the process that holds a peer's link.
-    pub(crate) fn poll(&mut self, registry: &Registry, now_us: Micros, incumbent: impl Fn(NodeId) -> Option<Incumbent>) -> Vec<Greeted> {
+    pub(crate) fn poll(
+        &mut self,
+        registry: &Registry,
+        now_us: Micros,
+        incumbent: impl Fn(NodeId) -> Option<Incumbent>,
+    ) -> Vec<Greeted> {
         // After an error, such as too many open files, the callers are tried again next turn.
         if self.callers_wait
             && let Err(error) = self.accept(registry, now_us)
@@ -188,12 +195,17 @@ impl Greeter {
     /// Takes out the connection in `slot` and its twin, if both have been greeted.
     fn pair(&mut self, slot: usize) -> Option<Greeted> {
         let (peer, hello) = self.greetings[slot].greeted?;
-        let is_twin =
-            |(other, its): (Credentials, Hello)| other.node == peer.node && its.link == hello.link && its.bulk != hello.bulk;
+        let is_twin = |(other, its): (Credentials, Hello)| {
+            other.node == peer.node && its.link == hello.link && its.bulk != hello.bulk
+        };
         let (twin, _) = self.greetings.iter().find(|(_, greeting)| greeting.greeted.is_some_and(is_twin))?;
         let dialled = self.greetings[slot].dialled.is_some();
         let slots = if hello.bulk { [twin, slot] } else { [slot, twin] };
-        Some(Greeted::Pair { peer, dialled, streams: slots.map(|slot| self.greetings.remove(slot).stream) })
+        Some(Greeted::Pair {
+            peer,
+            dialled,
+            streams: Box::new(slots.map(|slot| self.greetings.remove(slot).stream)),
+        })
     }
 
     fn refuse(&mut self, error: &io::Error) {
@@ -241,7 +253,9 @@ impl Greeting {
             (Some(Refusal::OtherEpoch), _) => {
                 let (epoch, own) = (theirs.from.lineage.epoch, mine.from.lineage.epoch);
                 let other = if epoch == own { " of another restore" } else { "" };
-                return Err(io::Error::other(format!("{peer} is in epoch {epoch}{other}, and this node in {own}")));
+                return Err(io::Error::other(format!(
+                    "{peer} is in epoch {epoch}{other}, and this node in {own}"
+                )));
             }
             (Some(refusal), _) => return Err(io::Error::other(format!("{peer} is shut out: {refusal}"))),
             (None, Some(refusal)) => {

@@ -44,7 +44,13 @@ pub(crate) struct Link {
 }
 
 impl Link {
-    pub(crate) fn new(credentials: Credentials, dialled: bool, path: Path, streams: [TlsStream; 2], now_us: Micros) -> Self {
+    pub(crate) fn new(
+        credentials: Credentials,
+        dialled: bool,
+        path: Path,
+        streams: [TlsStream; 2],
+        now_us: Micros,
+    ) -> Self {
         let channels =
             streams.map(|stream| Channel { stream, held: VecDeque::new(), held_bytes: 0, flush_us: 0 });
         let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };

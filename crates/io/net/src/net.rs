@@ -116,7 +116,8 @@ impl Net {
     }
 
     fn review_links(&mut self, now_us: Micros) {
-        let review = |link: &Link| Some((link.peer, self.greeter.admission.review(&link.holder.credentials).err()?));
+        let review =
+            |link: &Link| Some((link.peer, self.greeter.admission.review(&link.holder.credentials).err()?));
         for (peer, refusal) in self.links.iter().filter_map(|(_, link)| review(link)).collect::<Vec<_>>() {
             self.close(peer, &io::Error::other(refusal), now_us);
         }
@@ -241,7 +242,7 @@ impl Net {
         for greeted in self.greeter.poll(self.poller.registry(), now_us, incumbent) {
             match greeted {
                 Greeted::Pair { peer, dialled, streams } => {
-                    if let Err(error) = self.open_link(peer, dialled, streams, now_us) {
+                    if let Err(error) = self.open_link(peer, dialled, *streams, now_us) {
                         self.dialler.dial_failed(peer.node, &error, now_us);
                     }
                 }

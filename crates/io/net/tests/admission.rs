@@ -4,7 +4,9 @@ mod support;
 
 use std::time::{Duration, Instant};
 
-use support::{A, B, End, Venue, down, expect_silence, free_address, link, next_events, turn_for_a_while, up};
+use support::{
+    A, B, End, Venue, down, expect_silence, free_address, link, next_events, turn_for_a_while, up,
+};
 use tidewater_config::tls::Authority;
 use tidewater_config::{ClusterFile, NodeName};
 use tidewater_net::News;

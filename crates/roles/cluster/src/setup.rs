@@ -104,5 +104,5 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
 /// Every pace costs each of some thirty threads a wake-up, so fewer cores need a longer one.
 fn pace_for_this_machine_us() -> Micros {
     let cores = thread::available_parallelism().map_or(1, usize::from) as Micros;
-    (32_000 / cores).clamp(2 * ClusterFile::default_pace_us(), 10_000)
+    (32_000 / cores).clamp(ClusterFile::default_pace_us(), 10_000)
 }

@@ -85,7 +85,9 @@ impl Data {
         let discard = || -> io::Result<Option<PathBuf>> {
             let (gathered, epoch) = (self.path.join(DISCARDING), lineage(&self.path)?.epoch);
             let strange = |name: &String| name.starts_with(OWNER_PREFIX) && *name != self.owner;
-            for name in contents(&self.path)?.into_iter().chain(names(&self.path)?.into_iter().filter(strange)) {
+            for name in
+                contents(&self.path)?.into_iter().chain(names(&self.path)?.into_iter().filter(strange))
+            {
                 fs::create_dir_all(&gathered)?;
                 fs::rename(self.path.join(&name), gathered.join(&name))?;
             }

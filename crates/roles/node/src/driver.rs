@@ -76,13 +76,30 @@ impl Turns {
 }
 
 impl Driver {
-    pub(crate) fn open(cluster: &ClusterFile, node: NodeId, core: Option<usize>, epochs: Epochs) -> Result<(Self, Remote)> {
+    pub(crate) fn open(
+        cluster: &ClusterFile,
+        node: NodeId,
+        core: Option<usize>,
+        epochs: Epochs,
+    ) -> Result<(Self, Remote)> {
         let mut net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
         net.set_lineage(epochs.lineage);
         let (sender, requests) = bounded(MAX_REQUESTS);
         let remote = Remote { node, requests: sender, wake: net.waker() };
         let guard = Guard::new(cluster);
-        Ok((Self { net, out: Outbox::default(), epochs, hint: None, requests, guard, turns: Turns::default(), core }, remote))
+        Ok((
+            Self {
+                net,
+                out: Outbox::default(),
+                epochs,
+                hint: None,
+                requests,
+                guard,
+                turns: Turns::default(),
+                core,
+            },
+            remote,
+        ))
     }
 
     /// The whole loop, for a machine with no sockets of its own.
@@ -138,12 +155,17 @@ impl Driver {
                 let mine = self.epochs.lineage;
                 if !mine.is_with(theirs) && peer.replica().is_some() {
                     let other = if mine.epoch == theirs.epoch { " of another restore" } else { "" };
-                    self.hint = Some(format!("{peer} is in epoch {}{other}, and this node in {}", theirs.epoch, mine.epoch));
+                    self.hint = Some(format!(
+                        "{peer} is in epoch {}{other}, and this node in {}",
+                        theirs.epoch, mine.epoch
+                    ));
                 }
             }
             News::Refused(reason) => self.hint = Some(reason),
             News::Expelled(reason) => return Err(Stop::ForGood(reason).into()),
-            News::ClusterFile(cluster) => self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) },
+            News::ClusterFile(cluster) => {
+                self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) }
+            }
         }
         Ok(())
     }

@@ -41,7 +41,10 @@ impl Epochs {
             lineage = std::cmp::max_by_key(data::lineage(&data.path)?, lineage, |it| it.epoch);
         }
         data.iter().try_for_each(|data| data.enter(lineage))?;
-        Ok(nodes.iter().map(|&node| Self { node, marks: marks.clone(), data: data.clone(), lineage }).collect())
+        Ok(nodes
+            .iter()
+            .map(|&node| Self { node, marks: marks.clone(), data: data.clone(), lineage })
+            .collect())
     }
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.

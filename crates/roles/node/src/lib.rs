@@ -81,8 +81,11 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
     let epochs = Epochs::claim(cluster, &nodes)?;
 
     let core = |node| options.core.filter(|_| !matches!(node, NodeId::Primary(_)));
-    let opened =
-        nodes.iter().zip(epochs).map(|(&node, epochs)| Driver::open(cluster, node, core(node), epochs)).collect::<Result<Vec<_>>>()?;
+    let opened = nodes
+        .iter()
+        .zip(epochs)
+        .map(|(&node, epochs)| Driver::open(cluster, node, core(node), epochs))
+        .collect::<Result<Vec<_>>>()?;
     let (drivers, remotes): (Vec<_>, Vec<_>) = opened.into_iter().unzip();
     if options.launched {
         launcher::obey(remotes.clone())?;

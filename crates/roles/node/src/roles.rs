@@ -17,7 +17,10 @@ pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: 
     let disk = || RealDisk::open(&cluster.folder.data(node), wake).map(Box::new);
     match node {
         NodeId::Primary(replica) => {
-            let primary = Primary::open(replica, layout, incarnation(), disk()?)?;
+            let mut primary = Primary::open(replica, layout, incarnation(), disk()?)?;
+            if cluster.certify_first {
+                primary.certify_first();
+            }
             epochs::run_primary(driver, primary, options.force_start)
         }
         NodeId::Executor(replica) => driver.run(Executor::open(

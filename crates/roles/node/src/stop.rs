@@ -26,7 +26,8 @@ impl Stop {
 
 /// Whether a node that stopped with `error` needs a person, and must not be started again as it is.
 pub fn needs_a_person(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(Stop::ForGood(_))) || matches!(error.downcast_ref(), Some(Halt::Unsafe(_)))
+    matches!(error.downcast_ref(), Some(Stop::ForGood(_)))
+        || matches!(error.downcast_ref(), Some(Halt::Unsafe(_)))
 }
 
 pub(crate) fn was_restarted() -> bool {
