@@ -5,18 +5,31 @@ use std::ops::{AddAssign, SubAssign};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
-use crate::market::Market;
+use crate::market::{MILLION, Market};
 use crate::store::{Keyed, Row, Sum, pair};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Account {
     pub id: AccountId,
     pub owner: SenderId,
-    /// The balance, plus each position's size times its market's funding so far. Funding thus changes
-    /// one number in a market, and no account.
-    pub cash: i128,
-    /// It was below maintenance margin when last reviewed, and has no triggers.
-    pub distressed: bool,
+    pub balance: i128,
+    /// Its [`Standing::ratio_ppm`], if it was below maintenance margin when last reviewed.
+    pub distress: Option<i32>,
+}
+
+impl Account {
+    /// Whether it had negative equity when last reviewed.
+    pub fn is_bankrupt(&self) -> bool {
+        self.guard() == Guard::Nothing
+    }
+
+    pub fn guard(&self) -> Guard {
+        match self.distress {
+            None => Guard::Maintenance,
+            Some(0..) => Guard::Solvency,
+            Some(_) => Guard::Nothing,
+        }
+    }
 }
 
 impl Keyed for Account {
@@ -30,8 +43,27 @@ impl Keyed for Account {
 impl Row for Account {
     #[inline]
     fn sum(&self) -> Sum {
-        let Self { id, owner, cash, distressed } = *self;
-        Sum::of_words([pair(id.0, owner.0), cash as u64, (cash >> 64) as u64, distressed.into()])
+        let Self { id, owner, balance, distress } = *self;
+        let distress = distress.map_or(0, |ratio| pair(1, ratio as u32));
+        Sum::of_words([pair(id.0, owner.0), balance as u64, (balance >> 64) as u64, distress])
+    }
+}
+
+/// What an account is sure to keep while no market has passed one of its triggers.
+#[derive(Clone, Copy, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Guard {
+    /// Equity of zero or more. This is for an account that is already below maintenance margin.
+    Solvency,
+    Maintenance,
+    #[default]
+    Nothing,
+}
+
+impl Guard {
+    /// What one lot held on `side` adds to the amount that is guarded, apart from its cost.
+    pub fn health(self, market: &Market, side: Side) -> i128 {
+        let margin = if self == Self::Maintenance { market.maintenance } else { 0 };
+        i128::from(side.sign()) * market.worth() - i128::from(margin)
     }
 }
 
@@ -44,9 +76,11 @@ pub struct Position {
     pub lots: i64,
     /// What the open lots cost. Negative is short.
     pub cost: i128,
-    /// If `watched`, the account is reviewed once the health of a lot falls below this. Else 0.
+    /// The account is reviewed once the health of a lot falls below this. 0 if it guards nothing.
     pub trigger: i128,
-    pub watched: bool,
+    pub guard: Guard,
+    /// The last round of its market's funding that it has paid.
+    pub funding_round: bool,
     /// Lots in resting orders, and in spent ones that are still attached, by side.
     #[borsh(skip)]
     pub open_lots: [i64; 2],
@@ -69,12 +103,12 @@ impl Row for Position {
 
     #[inline]
     fn sum(&self) -> Sum {
-        let Self { account, market, lots, cost, trigger, watched, open_lots: _ } = *self;
+        let Self { account, market, lots, cost, trigger, guard, funding_round, open_lots: _ } = *self;
         if self.is_blank() {
             return Sum::default();
         }
         Sum::of_words([
-            pair(account.0, u32::from(market.0) << 1 | u32::from(watched)),
+            pair(account.0, u32::from(market.0) << 3 | (guard as u32) << 1 | u32::from(funding_round)),
             lots as u64,
             cost as u64,
             (cost >> 64) as u64,
@@ -88,6 +122,11 @@ impl Position {
     /// The side that opened it.
     pub fn side(&self) -> Option<Side> {
         (self.lots != 0).then_some(if self.lots > 0 { Side::Buy } else { Side::Sell })
+    }
+
+    /// The side of the order that closes it. It must be open.
+    pub fn closing_side(&self) -> Side {
+        self.side().expect("the position is open").opposite()
     }
 
     /// The largest that it could become if the orders of one side all filled.
@@ -106,7 +145,7 @@ impl Position {
         }
     }
 
-    /// What it would add to equity less maintenance margin if its market stood at the trigger.
+    /// What it would add to the amount that is guarded if its market stood at the trigger.
     pub fn slack_at_trigger(&self) -> i128 {
         i128::from(self.lots.abs()) * self.trigger - self.cost
     }
@@ -146,6 +185,22 @@ impl Standing {
     /// Below zero, the account is liquidated.
     pub fn slack(&self) -> i128 {
         self.equity - self.maintenance
+    }
+
+    /// Equity in millionths of maintenance margin, rounded down, so that it is negative if equity is.
+    pub fn ratio_ppm(&self) -> i32 {
+        (self.equity * MILLION).div_euclid(self.maintenance.max(1)).clamp(i32::MIN.into(), i32::MAX.into())
+            as i32
+    }
+
+    /// The equity that stands behind this much of the maintenance margin, up to twice that margin.
+    pub fn share_of_equity(&self, maintenance: i128) -> i128 {
+        maintenance * i128::from(self.ratio_ppm()).min(2 * MILLION) / MILLION
+    }
+
+    /// Whether a trade that only closes, and so releases maintenance margin, may lose this much.
+    pub fn may_lose(&self, loss: i128, released: i128) -> bool {
+        self.equity >= 0 && loss <= self.share_of_equity(released)
     }
 }
 

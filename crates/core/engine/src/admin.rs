@@ -125,7 +125,7 @@ impl Engine {
         in_range((1..=self.totals.fees.min(self.totals.deposits)).contains(&amount))?;
         self.totals.fees -= amount;
         if to_insurance {
-            self.totals.insurance += amount;
+            self.add_to_fund(amount);
         } else {
             self.totals.deposits -= amount;
         }

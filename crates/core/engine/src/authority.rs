@@ -1,7 +1,9 @@
 //! Who may act on an account: minting, grants, revocations and expiry.
 
 use tidewater_types::block::Removal;
-use tidewater_types::{AccountId, Effect, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis};
+use tidewater_types::{
+    AccountId, Effect, HolderId, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis,
+};
 
 use crate::Engine;
 use crate::fences::Scope;
@@ -73,7 +75,9 @@ impl Engine {
     }
 
     pub(crate) fn mint(&mut self, minter: SenderId, public_key: PublicKey) -> Result<Effect, Rejection> {
-        self.check_unused(&public_key)?;
+        if self.senders.is_holder(HolderId(minter.0)) {
+            self.check_unused(&public_key)?;
+        }
         let sender = self.senders.mint(minter, public_key)?;
         self.fit_piles();
         Ok(Effect::Registered { sender })

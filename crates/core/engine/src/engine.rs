@@ -15,10 +15,14 @@ use tidewater_types::{
 };
 
 use crate::book::Books;
+use crate::controls::Controls;
+use crate::distress::Turns;
 use crate::fences::Fences;
+use crate::funding::Collection;
 use crate::grants::Grants;
 use crate::hoards::Hoards;
 use crate::idle::Hands;
+use crate::insurance::Cover;
 use crate::keys::{Keys, RetiredKeys};
 use crate::ledger::Ledger;
 use crate::market::Markets;
@@ -45,8 +49,12 @@ pub(crate) struct Totals {
     pub fees: i128,
     pub insurance: i128,
     pub ticks: Ticks,
-    /// Where liquidation goes on among the distressed accounts.
-    pub next_to_liquidate: AccountId,
+    /// How many there have been.
+    pub withdrawals: u64,
+    pub cover: Cover,
+    pub controls: Controls,
+    pub collection: Collection,
+    pub turns: Turns,
     /// Whose turn it is, among the holders with dead-man switches that are due, and with expired grants.
     pub next_to_fire: HolderId,
     pub next_to_expire: HolderId,
@@ -255,6 +263,11 @@ impl Engine {
                 let veto = self.veto(entry, claim, self.keys.is_cancelled(claim.ticket));
                 (Some(order.account), self.place(sender, key, order, claim.priority, veto))
             }
+            _ if self.totals.controls.disks_full
+                && matches!(Phase::of(action), Some(Phase::Deposits | Phase::Last)) =>
+            {
+                (None, Err(Rejection::DisksFull))
+            }
             // `commit` has found that the order is not resting.
             Action::Cancel { order } => (
                 None,
@@ -275,9 +288,7 @@ impl Engine {
             Action::Withdraw { account, amount } => {
                 (Some(account), done(self.withdraw(sender, account, amount)))
             }
-            Action::Prices(ref prices) if sender == SenderId::ORACLE => {
-                (None, done(self.markets.set_marks(prices, key, self.now)))
-            }
+            Action::Prices(ref prices) if sender == SenderId::ORACLE => (None, self.take_prices(prices, key)),
             Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
             Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
         }
@@ -285,9 +296,11 @@ impl Engine {
 
     /// Runs all that waited, and ends the block.
     pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+        self.follow_seal(&terms);
         self.fire_dead_men();
         self.expire_grants();
         self.run_phase(Phase::Prices, notify);
+        self.tend_markets();
         self.fund();
         self.run_phase(Phase::Deposits, notify);
         self.block.queues[Phase::Makes as usize].sort_by_key(|(_, claim)| claim.priority);

@@ -2,14 +2,16 @@
 //!
 //! Every open position of a sound account has a *trigger*, chosen so that the account would still meet
 //! its maintenance margin if all of its markets stood at their triggers at once. It therefore needs no
-//! attention until one of them passes its trigger, or a trade or payment breaks that rule.
+//! attention until one of them passes its trigger, or a trade or payment breaks that rule. An account
+//! below maintenance margin has triggers too, which guard against negative equity in the same way.
 
 use std::collections::BTreeSet;
 
 use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
-use crate::account::{Account, Position, Standing};
-use crate::market::{Market, Markets};
+use crate::account::{Account, Guard, Position, Standing};
+use crate::distress::Rank;
+use crate::market::{MILLION, Market, Markets};
 use crate::store::{Pages, Slot, Table, prefetch};
 use crate::watch::Watch;
 
@@ -24,7 +26,7 @@ struct Tally {
 
 #[derive(Clone, Default)]
 struct Holdings {
-    /// Equity less maintenance margin with every market at its trigger. Unused while distressed.
+    /// The amount that is guarded, with every market at its trigger. Unused while bankrupt.
     slack_at_triggers: i128,
     /// In order of market. Some may be blank.
     positions: Vec<(MarketId, Slot)>,
@@ -36,7 +38,9 @@ pub struct Ledger {
     pub accounts: Table<Account>,
     pub positions: Table<Position>,
     pub watch: Watch,
-    pub distressed: BTreeSet<AccountId>,
+    pub distressed: BTreeSet<Rank>,
+    /// How many of those have negative equity.
+    pub bankrupt: u32,
     tallies: Pages<Tally>,
     holdings: Pages<Holdings>,
 }
@@ -47,8 +51,9 @@ impl Ledger {
         markets.ids().for_each(|_| ledger.watch.add_market());
         for (_, account) in accounts.iter() {
             ledger.tallies.push(Tally { epoch: u64::MAX, ..Tally::default() });
-            ledger.holdings.push(Holdings { slack_at_triggers: account.cash, positions: Vec::new() });
-            ledger.distressed.extend(account.distressed.then_some(account.id));
+            ledger.holdings.push(Holdings { slack_at_triggers: account.balance, positions: Vec::new() });
+            ledger.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
+            ledger.bankrupt += u32::from(account.is_bankrupt());
         }
         ledger.accounts = accounts;
         for (_, saved) in positions.iter() {
@@ -61,7 +66,7 @@ impl Ledger {
 
     pub fn open(&mut self, owner: SenderId) -> AccountId {
         let id = AccountId(self.accounts.len() as u32);
-        self.accounts.insert(Account { id, owner, cash: 0, distressed: false });
+        self.accounts.insert(Account { id, owner, balance: 0, distress: None });
         self.tallies.push(Tally::default());
         self.holdings.push(Holdings::default());
         id
@@ -96,10 +101,14 @@ impl Ledger {
     }
 
     /// Deposits less withdrawals, with realised profit, fees and funding.
-    pub fn balance(&self, markets: &Markets, account: AccountId) -> i128 {
-        let funding =
-            |(_, position): (_, &Position)| i128::from(position.lots) * markets[position.market].funding;
-        self.accounts[account.0].cash - self.open_positions(account).map(funding).sum::<i128>()
+    pub fn balance(&self, account: AccountId) -> i128 {
+        self.accounts[account.0].balance
+    }
+
+    /// The initial margin of the account's positions, without its orders.
+    pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
+        let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);
+        self.open_positions(account).map(|(_, position)| margin(position)).sum()
     }
 
     /// Costs a pass over the account's positions only on the first call after a price has changed.
@@ -117,7 +126,7 @@ impl Ledger {
     pub fn appraise(&self, markets: &Markets, account: AccountId) -> Standing {
         let held = &self.holdings[account.0].positions;
         held.iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot));
-        let mut standing = Standing { equity: self.accounts[account.0].cash, ..Standing::default() };
+        let mut standing = Standing { equity: self.balance(account), ..Standing::default() };
         for &(market, slot) in held {
             standing += self.positions[slot].standing(&markets[market]);
         }
@@ -139,27 +148,40 @@ impl Ledger {
 
     /// Pays `amount` to the account, or takes it if negative.
     pub fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
-        self.accounts.update(account.0, |account| account.cash += amount);
+        self.accounts.update(account.0, |account| account.balance += amount);
         let tally = &mut self.tallies[account.0];
         if tally.epoch == markets.epoch() {
             tally.standing.equity += amount;
         }
         let holdings = &mut self.holdings[account.0];
         holdings.slack_at_triggers += amount;
-        if holdings.slack_at_triggers < 0 && !self.accounts[account.0].distressed {
+        let is_unguarded = holdings.slack_at_triggers < 0;
+        let needs_review = match self.accounts[account.0].is_bankrupt() {
+            true => self.standing(markets, account).equity >= 0,
+            false => is_unguarded,
+        };
+        if needs_review {
             self.review(markets, account);
         }
     }
 
-    /// Books one side of a fill.
-    pub fn trade(&mut self, markets: &Markets, slot: Slot, side: Side, lots: u32, price: Price, fee: i128) {
+    /// Books one side of a fill, and returns the profit realised. The position must owe no funding.
+    pub fn trade(
+        &mut self,
+        markets: &Markets,
+        slot: Slot,
+        side: Side,
+        lots: u32,
+        price: Price,
+        fee: i128,
+    ) -> i128 {
         let before = self.positions[slot];
         let (account, market) = (before.account, &markets[before.market]);
         let mut after = before;
         let profit = after.trade(market, side, lots, price);
         if after.side() != before.side() {
-            let room = (!self.accounts[account.0].distressed).then_some(i128::MAX);
-            set_trigger(&mut after, market, room);
+            set_trigger(&mut after, market, self.accounts[account.0].guard(), i128::MAX);
+            after.funding_round = market.funding.round;
         }
         self.store(market, slot, after);
         let tally = &mut self.tallies[account.0];
@@ -167,32 +189,43 @@ impl Ledger {
             tally.standing -= before.standing(market);
             tally.standing += after.standing(market);
         }
-        let funding_so_far = i128::from(after.lots - before.lots) * market.funding;
-        self.credit(markets, account, profit + funding_so_far - fee);
+        self.credit(markets, account, profit - fee);
+        profit
     }
 
-    /// Gives the account new triggers, or marks it distressed. Returns the work done, in positions.
+    /// Notes whether the account is distressed, and gives it new triggers. Returns the work done, in positions.
     pub fn review(&mut self, markets: &Markets, account: AccountId) -> usize {
-        let slack = self.standing(markets, account).slack();
+        let standing = self.standing(markets, account);
+        self.set_distress(account, (standing.slack() < 0).then(|| standing.ratio_ppm()));
+        let guard = self.accounts[account.0].guard();
+        // Some slack is kept back, so that the next trades rarely force another review. It is at most half the
+        // maintenance margin, so that a bankrupt account's trigger is passed further than a sound one's.
+        let spare = match guard {
+            Guard::Maintenance => standing.slack() - standing.slack().min(standing.maintenance) / 2,
+            Guard::Solvency | Guard::Nothing => standing.equity,
+        };
+        let ratio_ppm = i128::from(Standing { equity: spare, ..standing }.ratio_ppm());
         let open: Vec<Slot> = self.open_positions(account).map(|(slot, _)| slot).collect();
-        let distressed = slack < 0;
-        if distressed != self.accounts[account.0].distressed {
-            self.accounts.update(account.0, |account| account.distressed = distressed);
-            match distressed {
-                true => self.distressed.insert(account),
-                false => self.distressed.remove(&account),
-            };
-        }
         for &slot in &open {
             let mut position = self.positions[slot];
-            // Half of the slack is kept back, so that the next trades rarely force another review.
-            let room =
-                (!distressed).then(|| slack / (2 * open.len() as i128 * i128::from(position.lots.abs())));
-            let market = &markets[position.market];
-            set_trigger(&mut position, market, room);
-            self.store(market, slot, position);
+            let (market, before) = (&markets[position.market], (position.guard, position.trigger));
+            set_trigger(&mut position, market, guard, i128::from(market.maintenance) * ratio_ppm / MILLION);
+            if before != (position.guard, position.trigger) {
+                self.store(market, slot, position);
+            }
         }
         open.len().max(1)
+    }
+
+    fn set_distress(&mut self, id: AccountId, distress: Option<i32>) {
+        let account = &self.accounts[id.0];
+        if account.distress != distress {
+            account.distress.inspect(|&ratio| _ = self.distressed.remove(&(ratio, id)));
+            self.distressed.extend(distress.map(|ratio| (ratio, id)));
+            self.bankrupt -= u32::from(account.is_bankrupt());
+            self.accounts.update(id.0, |account| account.distress = distress);
+            self.bankrupt += u32::from(self.accounts[id.0].is_bankrupt());
+        }
     }
 
     fn store(&mut self, market: &Market, slot: Slot, after: Position) {
@@ -231,9 +264,12 @@ impl Ledger {
     }
 }
 
-/// Lets a lot lose up to `room`, and at most half of its value, before the trigger. `None` unwatches it.
-fn set_trigger(position: &mut Position, market: &Market, room: Option<i128>) {
-    let half = market.lot_value(market.mark) / 2;
-    let trigger = position.side().zip(room).map(|(side, room)| market.health(side) - room.min(half));
-    (position.watched, position.trigger) = (trigger.is_some(), trigger.unwrap_or(0));
+/// Lets a lot lose up to `room`, and at most half of its value, before the trigger.
+fn set_trigger(position: &mut Position, market: &Market, guard: Guard, room: i128) {
+    (position.guard, position.trigger) = match position.side() {
+        Some(side) if guard != Guard::Nothing => {
+            (guard, guard.health(market, side) - room.min(market.worth() / 2))
+        }
+        _ => (Guard::Nothing, 0),
+    };
 }

@@ -5,7 +5,7 @@
 //! with snapshots. All else (price levels, lists, cached margins) is *derived*: a restore rebuilds it,
 //! possibly in another layout, so no result may depend on slot numbers or on the order of a hash table.
 //!
-//! To follow a message, start at `engine`. The trading rules are in `docs/trading.md`.
+//! To follow a message, start at `engine`. The trading rules are in `docs/trading.md` and `docs/risk.md`.
 
 mod account;
 mod admin;
@@ -13,22 +13,30 @@ mod authority;
 mod body;
 mod book;
 mod cancel;
+mod controls;
+mod distress;
 mod engine;
 mod fences;
+mod fills;
+mod funding;
 mod grants;
 mod hoards;
 mod idle;
+mod insurance;
 mod key_index;
 mod key_row;
 mod keys;
 mod ledger;
 pub mod limits;
 mod liquidation;
+mod listing;
 mod logins;
+mod margin;
 mod market;
 mod matching;
 mod open_block;
 mod operate;
+mod oracle;
 mod order;
 mod orders;
 mod place;
@@ -41,6 +49,7 @@ mod senders;
 mod snapshot;
 mod spent;
 mod stakes;
+mod status;
 mod store;
 mod takes;
 mod ticks;

@@ -33,13 +33,25 @@ pub const MAX_SYMBOL_BYTES: usize = 32;
 pub const MAX_BAND_BPS: u16 = 10_000;
 pub const MAX_LEVERAGE: u16 = 200;
 pub const MAX_FEE_PPM: i32 = 50_000;
+/// What a new market's long positions may be worth together: a billion of the quote currency.
+pub const DEFAULT_MAX_OPEN_INTEREST: i128 = 1_000_000_000_000_000;
+/// A market's cover is at most one of this many parts of the insurance fund.
+pub const FUND_PARTS: i128 = 4;
 
 /// The most resting orders that one incoming order may meet. Its rest is then dropped.
 pub const MAX_MATCHES: usize = 4096;
-/// Positions that one block may look at because a price passed their trigger.
-pub const REVIEWS_PER_BLOCK: usize = 512;
-/// Positions, orders and fills that liquidation may handle in one block.
-pub const LIQUIDATION_STEPS_PER_BLOCK: usize = 512;
+/// Liquidation's budget in a block, in steps: a position reviewed, or a fill. The block's messages use it up.
+pub const MAX_LIQUIDATION_STEPS: usize = 8192;
+pub const MIN_LIQUIDATION_STEPS: usize = 1024;
+pub const MESSAGES_PER_STEP: usize = 4;
+/// Closing costs more than was budgeted if it takes many fills. No account is begun past this many budgets.
+pub const LIQUIDATION_OVERRUN: usize = 2;
+/// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
+pub const BLOCKS_PER_TURN: usize = 8;
+/// Positions that pay funding in one block.
+pub const FUNDING_STEPS_PER_BLOCK: usize = 1024;
+/// Orders removed and positions closed in delisted markets, in one block.
+pub const SETTLEMENT_STEPS_PER_BLOCK: usize = 1024;
 /// Dead-man switches fired and the orders that they remove, after which the rest wait for their
 /// turn in a later block. Expiring grants have as many.
 pub const TIMER_STEPS_PER_BLOCK: usize = 4096;
@@ -48,6 +60,24 @@ pub const TIMER_STEPS_PER_BLOCK: usize = 4096;
 pub const ORACLE_STALE_MS: u64 = 30_000;
 pub const FUNDING_SAMPLE_MS: u64 = 5_000;
 pub const FUNDING_INTERVAL_MS: u64 = 3_600_000;
+/// A premium counts at the depth of the *impact size*. That is the greatest of what this much margin buys,
+/// this many lots, and one in this many lots of open interest. It must lie within this many price levels.
+pub const IMPACT_MARGIN: i128 = 200_000_000;
+pub const MIN_IMPACT_LOTS: u64 = 10;
+pub const IMPACT_PER_OPEN_INTEREST: u64 = 1000;
+pub const IMPACT_LEVELS: usize = 256;
+/// The least time for which a price far from the mark is pending.
+pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
+/// A deficit is blamed on the moves of this period and the one before.
+pub const RECENT_MARKS_MS: u64 = 60_000;
+/// A gap between blocks is an outage if it is longer than this, and than the seal says.
+pub const MIN_OUTAGE_MS: u64 = 1_000;
+pub const MIN_REOPENING_MS: u64 = 2_000;
+pub const MAX_REOPENING_MS: u64 = 60_000;
+/// The time for makers to fill the book again after a halt, a stale price, a stop or full disks.
+pub const LIQUIDATION_PAUSE_MS: u64 = 2_000;
+/// How long after a cut in leverage the maintenance margin rises.
+pub const MARGIN_NOTICE_MS: u64 = 3_600_000;
 /// How long a key stays in memory after its deadline.
 pub const KEY_GRACE_MS: u64 = 2_000;
 

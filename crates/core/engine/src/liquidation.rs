@@ -1,172 +1,186 @@
-//! Funding, liquidation, the insurance fund and auto-deleveraging, with bounded work in each block.
+//! Closes the positions of accounts below maintenance margin: on the book, or else by deleveraging.
 
+use std::collections::BTreeSet;
+
+use tidewater_types::AccountId;
 use tidewater_types::action::SelfTrade;
-use tidewater_types::block::{Fill, Party, Record, Removal};
-use tidewater_types::{AccountId, Money, Side, Size};
+use tidewater_types::balance::FillKind;
+use tidewater_types::block::Removal;
 
 use crate::Engine;
-use crate::account::Position;
+use crate::account::Standing;
 use crate::fences::Scope;
-use crate::limits::{FUNDING_INTERVAL_MS, FUNDING_SAMPLE_MS, LIQUIDATION_STEPS_PER_BLOCK, REVIEWS_PER_BLOCK};
+use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP};
 use crate::market::{MILLION, div_up};
 use crate::matching::Taker;
 use crate::store::Slot;
 
-/// The side of the order that closes an open position.
-fn closing_side(position: &Position) -> Side {
-    position.side().expect("the position is open").opposite()
+/// One account's turn. It has its own limits, so that neither the book nor the account's orders can keep
+/// deleveraging from it.
+struct Turn<'a> {
+    account: AccountId,
+    orders_left: usize,
+    closings_left: usize,
+    /// Accounts that were deleveraged against, and have negative equity.
+    bankrupted: &'a mut BTreeSet<AccountId>,
+}
+
+/// What a position counts for when its account's deficit is shared out, or the sum over several.
+#[derive(Clone, Copy, Default)]
+struct Blame {
+    recent_loss: i128,
+    value: i128,
+}
+
+impl Blame {
+    /// A deficit goes to the markets that have moved against the account, and only beyond that by value.
+    fn share(self, of: Self, deficit: i128) -> i128 {
+        let part = |amount: i128, own: i128, all: i128| div_up(amount * div_up(own * MILLION, all), MILLION);
+        match deficit - of.recent_loss {
+            _ if deficit <= 0 => 0,
+            ..=0 => part(deficit, self.recent_loss, of.recent_loss),
+            beyond => self.recent_loss + part(beyond, self.value, of.value),
+        }
+    }
 }
 
 impl Engine {
-    /// Samples the books and pays funding, if the clock has entered a new period since the last block.
-    pub(crate) fn fund(&mut self) {
-        let is_due = |period_ms: u64| self.now / period_ms > self.header.time / period_ms;
-        let (sample, pay) = (is_due(FUNDING_SAMPLE_MS), is_due(FUNDING_INTERVAL_MS));
-        for market in self.markets.ids().filter(|_| sample) {
-            if self.markets[market].check_trading(self.now).is_ok() {
-                self.markets.sample(
-                    market,
-                    self.books.best(market, Side::Buy),
-                    self.books.best(market, Side::Sell),
-                );
-            }
-            if pay && let Some(per_lot) = self.markets.pay_funding(market) {
-                self.block.record(&Record::Funding { market, per_lot: Money(per_lot) });
-            }
-        }
-    }
-
     pub(crate) fn liquidate(&mut self) {
-        self.review_triggered();
-        let (accounts, next) = self.next_distressed();
-        self.totals.next_to_liquidate = next;
-        let mut steps = LIQUIDATION_STEPS_PER_BLOCK;
-        for account in accounts {
-            if steps == 0 {
-                self.totals.next_to_liquidate = account;
-                break;
-            }
-            self.liquidate_account(account, &mut steps);
-            self.ledger.review(&self.markets, account);
-        }
-    }
-
-    fn review_triggered(&mut self) {
-        let mut work = 0;
-        for market in self.markets.ids() {
-            for side in [Side::Buy, Side::Sell] {
-                while work < REVIEWS_PER_BLOCK
-                    && let Some(account) = self.ledger.watch.triggered(&self.markets[market], side)
-                {
-                    work += self.ledger.review(&self.markets, account);
+        let budget = self.liquidation_budget();
+        let mut accounts: Vec<_> = self.find_distressed(budget).into_iter().map(|rank| rank.1).collect();
+        let mut steps = 0;
+        // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
+        while self.is_liquidating() && !accounts.is_empty() {
+            let mut bankrupted = BTreeSet::new();
+            for account in accounts {
+                if steps < LIQUIDATION_OVERRUN * budget {
+                    steps += self.liquidate_account(account, &mut bankrupted);
                 }
             }
+            accounts = bankrupted.into_iter().collect();
         }
-    }
-
-    /// The next accounts in turn that are still below maintenance margin, and where the turn goes on.
-    /// Taking turns keeps accounts that cannot be closed yet from starving the rest.
-    fn next_distressed(&mut self) -> (Vec<AccountId>, AccountId) {
-        let (mut accounts, mut from, mut work) = (Vec::new(), self.totals.next_to_liquidate, 0);
-        while let Some(&account) = self.ledger.distressed.range(from..).next() {
-            if work >= LIQUIDATION_STEPS_PER_BLOCK / 2 {
-                return (accounts, account);
+        for id in self.markets.ids() {
+            let is_unsettled = self.ledger.watch.may_hold_bankrupt(&self.markets[id]);
+            if is_unsettled != self.markets[id].is_unsettled {
+                self.markets.change(id, |market| market.is_unsettled = is_unsettled);
             }
-            work += self.ledger.review(&self.markets, account);
-            accounts.extend(self.ledger.distressed.get(&account));
-            from = AccountId(account.0 + 1);
         }
-        (accounts, AccountId(0))
+        self.settle_delisted();
     }
 
-    /// Stops when `steps` runs out. Every step leaves a sound state, from which a later block goes on.
-    fn liquidate_account(&mut self, account: AccountId, steps: &mut usize) {
-        let positions: Vec<Slot> = self.ledger.open_positions(account).map(|(slot, _)| slot).collect();
-        let is_trading =
-            |&slot: &Slot| self.markets[self.ledger.positions[slot].market].check_trading(self.now).is_ok();
-        if !positions.iter().all(is_trading) || self.ledger.standing(&self.markets, account).slack() >= 0 {
-            return;
+    fn standing(&mut self, account: AccountId) -> Standing {
+        self.ledger.standing(&self.markets, account)
+    }
+
+    /// Returns the steps taken. Each leaves a sound state, from which a later block goes on.
+    fn liquidate_account(&mut self, account: AccountId, bankrupted: &mut BTreeSet<AccountId>) -> usize {
+        self.pay_all_funding(account);
+        let open: Vec<Slot> = self.ledger.open_positions(account).map(|(slot, _)| slot).collect();
+        let closable: Vec<Slot> = open
+            .iter()
+            .copied()
+            .filter(|&slot| self.liquidates_in(self.ledger.positions[slot].market))
+            .collect();
+        let mut turn = Turn { account, orders_left: MAX_MATCHES, closings_left: MAX_MATCHES, bankrupted };
+        let (standing, mut swept) = (self.standing(account), 0);
+        if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
+            swept = self.sweep_all(
+                Scope { sender: None, account: Some(account), market: None },
+                Removal::Liquidation,
+            );
+            if standing.equity < 0 {
+                self.close_bankrupt(&mut turn, &open, &closable);
+            } else {
+                closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
+            }
         }
-        let stakes = self.stakes.in_scope(Scope { sender: None, account: Some(account), market: None }, None);
-        *steps -= self.sweep(&stakes, None, *steps, Removal::Liquidation);
-        for &slot in &positions {
-            if *steps == 0 || self.ledger.standing(&self.markets, account).slack() >= 0 {
+        let positions = self.ledger.review(&self.markets, account);
+        positions + swept / MESSAGES_PER_STEP + 2 * MAX_MATCHES - turn.orders_left - turn.closings_left
+    }
+
+    /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never
+    /// pays for a bad price on the book, and what is left is no nearer to bankruptcy.
+    fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
+        let (before, market) = (self.standing(turn.account), self.ledger.positions[slot].market);
+        if before.slack() < 0 {
+            let maintenance = i128::from(self.markets[market].maintenance);
+            let share = before.share_of_equity(maintenance);
+            let closed = self.close_on_book(turn, slot, share);
+            let left = closed * share + self.standing(turn.account).equity - before.equity;
+            self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
+        }
+    }
+
+    /// Closes each position at a price that makes up its market's share of the deficit. The share of a
+    /// market that can't liquidate now waits with its position.
+    fn close_bankrupt(&mut self, turn: &mut Turn, open: &[Slot], closable: &[Slot]) {
+        let mut all = Blame::default();
+        for Blame { recent_loss, value } in open.iter().map(|&slot| self.blame(slot)) {
+            all = Blame { recent_loss: all.recent_loss + recent_loss, value: all.value + value };
+        }
+        for &slot in closable {
+            let (own, equity) = (self.blame(slot), self.standing(turn.account).equity);
+            self.make_up(turn, slot, own.share(all, -equity));
+            all = Blame { recent_loss: all.recent_loss - own.recent_loss, value: all.value - own.value };
+            if self.ledger.positions[slot].lots != 0 {
                 return;
             }
-            self.close_on_book(slot, steps);
         }
-        if *steps == 0 {
-            return;
-        }
-        let deficit = -self.ledger.standing(&self.markets, account).equity;
-        if deficit > 0 {
-            let covered = deficit.min(self.totals.insurance);
-            self.insure(account, covered);
-            self.deleverage(account, deficit - covered, steps);
+        if open.len() == closable.len() {
+            let deficit = -self.standing(turn.account).equity;
+            self.draw_reserve(turn.account, deficit.max(0));
         }
     }
 
-    /// Offers the whole position to the book, at a loss that the account and the fund can bear.
-    fn close_on_book(&mut self, slot: Slot, steps: &mut usize) {
-        let position = self.ledger.positions[slot];
-        let (account, side, lots) = (position.account, closing_side(&position), position.lots.unsigned_abs());
-        let equity = self.ledger.standing(&self.markets, account).equity;
-        let market = &self.markets[position.market];
-        let maintenance = i128::from(market.maintenance);
-        let bearable = (equity + self.totals.insurance).div_euclid(lots.into()).min(maintenance);
-        let limit = market.worse_by(side, bearable.div_euclid(market.tick_value.into()));
-        let self_trade = SelfTrade::CancelResting;
-        let taker =
-            Taker { account, position: slot, order: None, market: market.id, side, limit, lots, self_trade };
-        let reach = self.plan(&taker, *steps);
-        self.carry_out(&taker);
-        *steps -= reach.orders_met;
-
-        let equity = self.ledger.standing(&self.markets, account).equity;
-        self.insure(account, -(i128::from(reach.lots) * maintenance / 2).min(equity.max(0)));
+    fn blame(&self, slot: Slot) -> Blame {
+        let position = &self.ledger.positions[slot];
+        let (market, lots) = (&self.markets[position.market], i128::from(position.lots.abs()));
+        let recent_loss = lots * market.recent_loss(position.closing_side().opposite());
+        Blame { recent_loss, value: lots * market.worth() }
     }
 
-    /// Closes all of the account's positions against the most profitable opposite ones, at prices moved
-    /// from the marks by the one fraction that makes up `deficit`.
-    fn deleverage(&mut self, account: AccountId, deficit: i128, steps: &mut usize) {
-        let positions: Vec<(Slot, Position)> =
-            self.ledger.open_positions(account).map(|(slot, position)| (slot, *position)).collect();
-        let value = |(_, position): &(Slot, Position)| {
-            let market = &self.markets[position.market];
-            i128::from(position.lots.abs()) * market.lot_value(market.mark)
-        };
-        let value: i128 = positions.iter().map(value).sum();
-        for (slot, position) in positions {
-            let (market, side) = (&self.markets[position.market], closing_side(&position));
-            let shift_ppm = div_up(deficit.min(value) * MILLION, value);
-            let price = market.worse_by(side, -div_up(i128::from(market.mark.0) * shift_ppm, MILLION));
-            let market = market.id;
-            while *steps > 0 && self.ledger.positions[slot].lots != 0 {
-                let other = self.ledger.watch.most_profitable(market, side).expect("longs equal shorts");
-                let other_slot = self.ledger.position(other, market);
-                let held = |slot: Slot| self.ledger.positions[slot].lots.unsigned_abs();
-                let size = Size(held(slot).min(held(other_slot)).try_into().unwrap_or(u32::MAX));
-                let party = |account| Party { account, order: None, fee: Money(0) };
-                let fill = Fill {
-                    market,
-                    price,
-                    size,
-                    taker_side: side,
-                    maker: party(other),
-                    taker: party(account),
-                };
-                self.settle(fill, other_slot, slot);
-                *steps -= 1;
+    /// Closes a position so that it gains `deficit` over the mark: from the book, the market's cover, and
+    /// last the opposite holders.
+    fn make_up(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) {
+        let (position, account) = (self.ledger.positions[slot], turn.account);
+        let (market, equity) = (position.market, self.standing(account).equity);
+        let uncovered = (deficit - self.cover(market)).max(0);
+        self.close_on_book(turn, slot, -div_up(uncovered, position.lots.abs().into()));
+        let mut deficit = (deficit + equity - self.standing(account).equity).max(0);
+        deficit -= self.draw_cover(account, market, deficit);
+
+        let (market, lots) = (&self.markets[market], i128::from(self.ledger.positions[slot].lots.abs()));
+        let ticks = div_up(deficit, lots.max(1) * i128::from(market.tick_value));
+        let price = market.worse_by(position.closing_side(), -ticks);
+        while turn.closings_left > 0 && self.ledger.positions[slot].lots != 0 {
+            turn.closings_left -= 1;
+            let other = self.close_by_force(slot, price, FillKind::Liquidation);
+            if self.standing(other).equity < 0 {
+                turn.bankrupted.insert(other);
             }
         }
     }
 
-    /// Pays from the insurance fund, or into it if `amount` is negative.
-    fn insure(&mut self, account: AccountId, amount: i128) {
-        if amount != 0 {
-            self.totals.insurance -= amount;
-            self.ledger.credit(&self.markets, account, amount);
-            self.block.record(&Record::Insurance { account, amount: Money(amount) });
+    /// Offers a whole position to the book, for at most `loss` a lot against the mark. Returns the lots closed.
+    fn close_on_book(&mut self, turn: &mut Turn, slot: Slot, loss: i128) -> i128 {
+        let position = &self.ledger.positions[slot];
+        let (market, side) = (&self.markets[position.market], position.closing_side());
+        if market.delisted {
+            return 0;
         }
+        let taker = Taker {
+            account: turn.account,
+            position: slot,
+            order: None,
+            market: market.id,
+            side,
+            limit: market.worse_by(side, loss.div_euclid(market.tick_value.into())),
+            lots: position.lots.unsigned_abs(),
+            self_trade: SelfTrade::CancelResting,
+        };
+        let reach = self.plan(&taker, turn.orders_left);
+        self.carry_out(&taker);
+        turn.orders_left -= reach.orders_met;
+        reach.lots.into()
     }
 }

@@ -1,18 +1,18 @@
-//! Markets: their terms, marks, margin per lot and funding.
+//! Markets: their terms, and what one lot is worth and needs as margin.
 
 use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{Key, MarketId, Price, Rejection, Side, UnixMillis};
+use tidewater_types::{MarketId, Price, Rejection, Side, UnixMillis};
 
+use crate::funding::Funding;
 use crate::limits::*;
+use crate::oracle::Prices;
 use crate::store::{Keyed, Row, Table};
 
 pub const MILLION: i128 = 1_000_000;
-const INTEREST_PPM: i64 = 100;
-const INTEREST_CLAMP_PPM: i64 = 500;
-const MAX_FUNDING_PPM: i64 = 5_000;
 
 /// Rounds towards positive infinity. `divisor` must be positive.
 pub fn div_up(dividend: i128, divisor: i128) -> i128 {
@@ -29,14 +29,18 @@ pub struct Market {
     /// Margin for one lot at the mark. Whole per lot, so that an account's margin is linear in its sizes.
     pub initial: i64,
     pub maintenance: i64,
-    priced_at: UnixMillis,
-    /// The oracle message that set the mark. One that it overtook must not undo it.
-    price_key: Key,
     pub halted: bool,
-    /// All that one long lot has paid since the listing.
-    pub funding: i128,
-    premium_sum_ppm: i64,
-    samples: u32,
+    pub delisted: bool,
+    pub max_open_interest: i128,
+    /// A higher leverage than the terms', which sets maintenance margin until this time.
+    pub old_leverage: Option<(u16, UnixMillis)>,
+    /// It has been halted or stale since the last seal that found it open.
+    pub was_closed: bool,
+    pub liquidates_from: UnixMillis,
+    /// It may hold a bankrupt account, whose deficit would come out of others' recent profit.
+    pub is_unsettled: bool,
+    pub prices: Prices,
+    pub funding: Funding,
 }
 
 impl Keyed for Market {
@@ -50,25 +54,50 @@ impl Keyed for Market {
 impl Row for Market {}
 
 impl Market {
+    /// `OutOfRange` unless the terms are within their limits.
+    pub fn new(id: MarketId, spec: MarketSpec, now: UnixMillis) -> Result<Self, Rejection> {
+        let mut market = Self {
+            id,
+            tick_value: tick_value(&spec).ok_or(Rejection::OutOfRange)?,
+            mark: spec.price,
+            initial: 0,
+            maintenance: 0,
+            halted: false,
+            delisted: false,
+            max_open_interest: DEFAULT_MAX_OPEN_INTEREST,
+            old_leverage: None,
+            was_closed: false,
+            liquidates_from: 0,
+            is_unsettled: false,
+            prices: Prices::new(spec.price, now),
+            funding: Funding::default(),
+            spec,
+        };
+        market.check_mark(market.mark)?;
+        market.set_margins();
+        Ok(market)
+    }
+
     /// What one lot is worth at `price`.
     #[inline]
     pub fn lot_value(&self, price: Price) -> i128 {
         i128::from(price.0) * i128::from(self.tick_value)
     }
 
+    /// What one lot is worth at the mark.
+    #[inline]
+    pub fn worth(&self) -> i128 {
+        self.lot_value(self.mark)
+    }
+
     pub fn fee(&self, price: Price, lots: u64, rate_ppm: i32) -> i128 {
         div_up(self.lot_value(price) * i128::from(lots) * i128::from(rate_ppm), MILLION)
     }
 
-    /// What one long lot adds to its account's equity, apart from its cost.
-    #[inline]
-    pub fn worth(&self) -> i128 {
-        self.lot_value(self.mark) - self.funding
-    }
-
-    /// What one lot held on `side` adds to equity less maintenance margin, apart from its cost.
-    pub fn health(&self, side: Side) -> i128 {
-        i128::from(side.sign()) * self.worth() - i128::from(self.maintenance)
+    /// A liquidation pays no fee, so its maker gets no rebate.
+    pub fn maker_fee(&self, price: Price, lots: u64, is_liquidation: bool) -> i128 {
+        let rate_ppm = self.spec.maker_fee_ppm;
+        self.fee(price, lots, if is_liquidation { rate_ppm.max(0) } else { rate_ppm })
     }
 
     /// The price `ticks` worse than the mark for an order on `side`, or the nearest that exists.
@@ -84,47 +113,63 @@ impl Market {
         self.worse_by(side, (u64::from(self.mark.0) * u64::from(bps) / 10_000).into())
     }
 
+    /// A delisted market's mark is final, and never stale.
     #[inline]
     pub fn is_stale(&self, now: UnixMillis) -> bool {
-        now - self.priced_at > ORACLE_STALE_MS
+        now.saturating_sub(self.prices.marked_at) > ORACLE_STALE_MS && !self.delisted
     }
 
     #[inline]
     pub fn check_trading(&self, now: UnixMillis) -> Result<(), Rejection> {
-        match self.halted {
-            true => Err(Rejection::Halted),
-            false if self.is_stale(now) => Err(Rejection::StaleOracle),
-            false => Ok(()),
+        match () {
+            () if self.delisted => Err(Rejection::Delisted),
+            () if self.halted => Err(Rejection::Halted),
+            () if self.is_stale(now) => Err(Rejection::StaleOracle),
+            () => Ok(()),
         }
     }
 
-    fn check_mark(&self, price: Price) -> Result<(), Rejection> {
+    pub fn check_mark(&self, price: Price) -> Result<(), Rejection> {
         if (1..=MAX_LOT_VALUE).contains(&self.lot_value(price)) { Ok(()) } else { Err(Rejection::OutOfRange) }
     }
 
-    fn set_mark(&mut self, price: Price, key: Key, now: UnixMillis) {
-        let (value, leverage) = (self.lot_value(price) as u64, u64::from(self.spec.max_leverage));
-        (self.mark, self.price_key, self.priced_at) = (price, key, now);
-        self.initial = value.div_ceil(leverage) as i64;
-        self.maintenance = value.div_ceil(2 * leverage) as i64;
+    pub fn maintenance_leverage(&self) -> u16 {
+        self.old_leverage.map_or(self.spec.max_leverage, |(leverage, _)| leverage)
     }
 
-    /// Notes how far the book lies beyond the mark.
-    fn sample(&mut self, bid: Option<Price>, ask: Option<Price>) {
-        let above = bid.map_or(0, |bid| bid.0.saturating_sub(self.mark.0));
-        let below = ask.map_or(0, |ask| self.mark.0.saturating_sub(ask.0));
-        self.premium_sum_ppm += (i64::from(above) - i64::from(below)) * 1_000_000 / i64::from(self.mark.0);
-        self.samples += 1;
+    /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
+    /// borne out, and a recent move that deleveraging may take back. So neither can back new risk or leave.
+    fn set_margins(&mut self) {
+        let value = self.worth() as u64;
+        let pending = self.prices.pending().map_or(0, |price| price.0.abs_diff(self.mark.0));
+        let recent = if self.is_unsettled { self.prices.recent().width() } else { 0 };
+        let held_back = (u64::from(pending) + u64::from(recent)) * self.tick_value;
+        self.initial = (value.div_ceil(self.spec.max_leverage.into()) + held_back) as i64;
+        self.maintenance = value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64;
     }
 
-    fn pay_funding(&mut self) -> i128 {
-        let premium = self.premium_sum_ppm / i64::from(self.samples);
-        let per_8_hours = premium + (INTEREST_PPM - premium).clamp(-INTEREST_CLAMP_PPM, INTEREST_CLAMP_PPM);
-        let capped = per_8_hours.clamp(-8 * MAX_FUNDING_PPM, 8 * MAX_FUNDING_PPM);
-        let per_lot = self.lot_value(self.mark) * i128::from(capped) / (8 * MILLION);
-        (self.premium_sum_ppm, self.samples) = (0, 0);
-        self.funding += per_lot;
-        per_lot
+    /// The market's terms with these changes, if they are within their limits.
+    pub fn spec_with(&self, terms: &Terms) -> Result<MarketSpec, Rejection> {
+        let old = &self.spec;
+        let spec = MarketSpec {
+            min_size: terms.min_size.unwrap_or(old.min_size),
+            band_bps: terms.band_bps.unwrap_or(old.band_bps),
+            max_leverage: terms.max_leverage.unwrap_or(old.max_leverage),
+            maker_fee_ppm: terms.maker_fee_ppm.unwrap_or(old.maker_fee_ppm),
+            taker_fee_ppm: terms.taker_fee_ppm.unwrap_or(old.taker_fee_ppm),
+            ..old.clone()
+        };
+        tick_value(&spec).map(|_| spec).ok_or(Rejection::OutOfRange)
+    }
+
+    /// A lower leverage binds new orders at once, and open positions only after notice.
+    pub fn set_spec(&mut self, spec: MarketSpec, now: UnixMillis) {
+        if spec.max_leverage != self.spec.max_leverage {
+            let leverage = self.maintenance_leverage();
+            self.old_leverage =
+                (spec.max_leverage < leverage).then_some((leverage, now.saturating_add(MARGIN_NOTICE_MS)));
+        }
+        self.spec = spec;
     }
 }
 
@@ -176,66 +221,35 @@ impl Markets {
         self.table.get(market.0.into()).ok_or(Rejection::UnknownMarket)
     }
 
+    /// The market, unless it is unknown or delisted.
+    pub fn listed(&self, market: MarketId) -> Result<&Market, Rejection> {
+        self.get(market)
+            .and_then(|market| if market.delisted { Err(Rejection::Delisted) } else { Ok(market) })
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = MarketId> + use<> {
         (0..self.table.len() as u16).map(MarketId)
     }
 
     pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis) -> Result<MarketId, Rejection> {
-        let has_room = self.table.len() < MAX_MARKETS;
-        let mut market = Market {
-            id: MarketId(self.table.len() as u16),
-            tick_value: tick_value(spec).filter(|_| has_room).ok_or(Rejection::OutOfRange)?,
-            spec: spec.clone(),
-            mark: spec.price,
-            initial: 0,
-            maintenance: 0,
-            priced_at: now,
-            price_key: Key::default(),
-            halted: false,
-            funding: 0,
-            premium_sum_ppm: 0,
-            samples: 0,
-        };
-        market.check_mark(spec.price)?;
+        if self.table.len() == MAX_MARKETS {
+            return Err(Rejection::OutOfRange);
+        }
+        let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
         if self.table.iter().any(|(_, listed)| listed.spec.symbol == spec.symbol) {
             return Err(Rejection::AlreadyExists);
         }
-        market.set_mark(spec.price, Key::default(), now);
         Ok(MarketId(self.table.insert(market) as u16))
     }
 
-    pub fn set_halted(&mut self, market: MarketId, halted: bool) -> Result<(), Rejection> {
-        self.get(market)?;
-        self.table.update(market.0.into(), |market| market.halted = halted);
-        Ok(())
-    }
-
-    /// Takes all of the prices or none.
-    pub fn set_marks(
-        &mut self,
-        prices: &[(MarketId, Price)],
-        key: Key,
-        now: UnixMillis,
-    ) -> Result<(), Rejection> {
-        prices.iter().try_for_each(|&(market, price)| self.get(market)?.check_mark(price))?;
-        for &(market, price) in prices {
-            if key >= self[market].price_key {
-                self.epoch += u64::from(price != self[market].mark);
-                self.table.update(market.0.into(), |market| market.set_mark(price, key, now));
-            }
-        }
-        Ok(())
-    }
-
-    pub fn sample(&mut self, market: MarketId, bid: Option<Price>, ask: Option<Price>) {
-        self.table.update(market.0.into(), |market| market.sample(bid, ask));
-    }
-
-    /// Ends the market's funding interval, and returns what a long lot pays if it has samples.
-    pub fn pay_funding(&mut self, market: MarketId) -> Option<i128> {
-        (self[market].samples > 0).then(|| {
-            self.epoch += 1;
-            self.table.update(market.0.into(), Market::pay_funding)
+    /// The only way to change a market. Its margins follow.
+    pub fn change<R>(&mut self, market: MarketId, change: impl FnOnce(&mut Market) -> R) -> R {
+        self.table.update(market.0.into(), |market| {
+            let before = (market.mark, market.initial, market.maintenance);
+            let result = change(market);
+            market.set_margins();
+            self.epoch += u64::from(before != (market.mark, market.initial, market.maintenance));
+            result
         })
     }
 }

@@ -5,13 +5,12 @@ use std::mem;
 
 use foldhash::HashMap;
 use tidewater_types::action::SelfTrade;
-use tidewater_types::block::{Fill, OrderRef, Party, Record, Removal};
+use tidewater_types::balance::FillKind;
+use tidewater_types::block::{Fill, OrderRef, Party, Removal};
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 
 use crate::Engine;
-use crate::account::closable;
-use crate::market::Market;
-use crate::order::Resting;
+use crate::margin::Maker;
 use crate::store::{Keyed, Slot};
 
 /// Whether an order on `side` with this limit may trade at `price`.
@@ -46,40 +45,11 @@ enum Step {
     Remove(Slot, Removal),
 }
 
-/// A maker's account as it will be after the steps so far.
-struct Maker {
-    lots: i64,
-    slack: i128,
-}
-
-impl Maker {
-    /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
-    fn fill(&mut self, market: &Market, order: &Resting, wanted: u64) -> Result<Size, Removal> {
-        let mut lots = wanted.min(order.remaining.0.into());
-        if order.reduce_only {
-            lots = lots.min(closable(self.lots, order.side));
-        }
-        if lots == 0 {
-            return Err(Removal::ReduceOnly);
-        }
-        let bought = order.side.sign() * lots as i64;
-        let gain = i128::from(bought) * (market.lot_value(market.mark) - market.lot_value(order.price));
-        let margin =
-            i128::from((self.lots + bought).abs() - self.lots.abs()) * i128::from(market.maintenance);
-        let slack = self.slack + gain - margin - market.fee(order.price, lots, market.spec.maker_fee_ppm);
-        if slack < self.slack.min(0) {
-            return Err(Removal::Margin);
-        }
-        (self.lots, self.slack) = (self.lots + bought, slack);
-        Ok(Size(lots as u32))
-    }
-}
-
 /// Kept between orders for its allocations only.
 #[derive(Default)]
 pub struct Plan {
     steps: Vec<Step>,
-    makers: HashMap<AccountId, Maker>,
+    pub makers: HashMap<AccountId, Maker>,
 }
 
 impl Engine {
@@ -90,7 +60,6 @@ impl Engine {
         steps.clear();
         makers.clear();
         self.ledger.prefetch_account(taker.account);
-        let market = &self.markets[taker.market];
         let mut reach = Reach::default();
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
         'levels: while let Some((next, queue)) =
@@ -115,11 +84,11 @@ impl Engine {
                     }
                     reach.stopped = taker.self_trade != SelfTrade::CancelResting;
                 } else {
-                    let maker = makers.entry(order.account).or_insert_with(|| Maker {
-                        lots: self.ledger.positions[self.stakes.slab[order.stake].position].lots,
-                        slack: self.ledger.standing(&self.markets, order.account).slack(),
+                    let maker = makers.entry(order.account).or_insert_with(|| {
+                        let lots = self.ledger.positions[self.stakes.slab[order.stake].position].lots;
+                        Maker::new(lots, self.ledger.standing(&self.markets, order.account))
                     });
-                    match maker.fill(market, order, taker.lots - reach.lots) {
+                    match maker.fill((&self.ledger, &self.markets), taker, order, taker.lots - reach.lots) {
                         Err(cause) => steps.push(Step::Remove(slot, cause)),
                         Ok(size) => {
                             reach.lots += u64::from(size.0);
@@ -155,8 +124,11 @@ impl Engine {
         let order = self.orders[slot];
         self.reduce(slot, size);
         let market = &self.markets[taker.market];
-        let fee = |rate_ppm| Money(market.fee(order.price, size.0.into(), rate_ppm));
-        let taker_fee = if taker.order.is_some() { fee(market.spec.taker_fee_ppm) } else { Money(0) };
+        let (lots, is_liquidation) = (size.0.into(), taker.order.is_none());
+        let (kind, taker_fee) = match is_liquidation {
+            true => (FillKind::Liquidation, Money(0)),
+            false => (FillKind::Trade, Money(market.fee(order.price, lots, market.spec.taker_fee_ppm))),
+        };
         let fill = Fill {
             market: taker.market,
             price: order.price,
@@ -165,19 +137,10 @@ impl Engine {
             maker: Party {
                 account: order.account,
                 order: Some(order.name()),
-                fee: fee(market.spec.maker_fee_ppm),
+                fee: Money(market.maker_fee(order.price, lots, is_liquidation)),
             },
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
-        self.settle(fill, self.stakes.slab[order.stake].position, taker.position);
-    }
-
-    /// Moves the lots and money of a fill between two positions, and records it.
-    pub(crate) fn settle(&mut self, fill: Fill, maker: Slot, taker: Slot) {
-        let Fill { price, size, taker_side, .. } = fill;
-        self.ledger.trade(&self.markets, maker, taker_side.opposite(), size.0, price, fill.maker.fee.0);
-        self.ledger.trade(&self.markets, taker, taker_side, size.0, price, fill.taker.fee.0);
-        self.totals.fees += fill.maker.fee.0 + fill.taker.fee.0;
-        self.block.record(&Record::Fill(fill));
+        self.settle(fill, self.stakes.slab[order.stake].position, taker.position, kind);
     }
 }

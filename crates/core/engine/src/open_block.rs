@@ -3,6 +3,7 @@
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::quick::RAN_TAG;
+use tidewater_types::risk::Control;
 use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, TimeInForce};
 
 use crate::body::Body;
@@ -40,6 +41,12 @@ impl Phase {
             Action::Prices(_) => Some(Self::Prices),
             Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {
                 crate::admin::phase(admin)
+            }
+            // These follow the seal's own view of an outage, and move a mark.
+            Action::Operate(operation)
+                if let Operation::Control(Control::Reopen { .. } | Control::Delist { .. }) = **operation =>
+            {
+                Some(Self::Prices)
             }
             Action::Operate(operation) => matches!(
                 **operation,

@@ -6,6 +6,7 @@ use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Effect, HolderId, Key, Money, PublicKey, Rejection, SenderId};
 
 use crate::Engine;
+use crate::controls::Setting;
 use crate::engine::Verdict;
 use crate::limits::{MAX_ACCOUNTS, MAX_DEPOSITS, MAX_WEIGHT};
 
@@ -34,33 +35,33 @@ impl Engine {
             }
             Operation::Admin(ref admin) => return self.administer(key, admin),
             Operation::ListMarket(ref spec) => {
-                let market = self.markets.list(spec, self.now)?;
-                self.books.add_market();
-                self.ledger.watch.add_market();
-                return Ok(Effect::Listed { market });
+                return self.list(spec).map(|market| Effect::Listed { market });
             }
             Operation::Deposit { account, amount } => self.deposit(account, amount)?,
             Operation::FundInsurance { amount } => {
                 self.receive(amount)?;
-                self.totals.insurance += amount.0;
+                self.add_to_fund(amount.0);
             }
-            Operation::Halt { market } => self.markets.set_halted(market, true)?,
-            Operation::Resume { market } => self.markets.set_halted(market, false)?,
+            Operation::Halt { market } => self.set_halted(market, true, key)?,
+            Operation::Resume { market } => self.set_halted(market, false, key)?,
             Operation::SetWeight { holder, weight } => {
                 if !self.senders.is_holder(holder) {
                     return Err(Rejection::UnknownSender);
                 }
                 in_range((1..=MAX_WEIGHT).contains(&weight))?;
+                self.decide(Setting::Weight(holder), key)?;
                 self.set_weight(holder, weight);
             }
-            Operation::Control(_) => return Err(Rejection::OutOfRange),
+            Operation::Control(control) => self.control(control, key)?,
             Operation::SetCapacity { per_second } => {
                 in_range(per_second > 0)?;
+                self.decide(Setting::Capacity, key)?;
                 self.policy_mut().capacity = per_second;
             }
             Operation::SetBudgets(budgets) => {
                 let total: u32 = budgets.0.into_iter().map(u32::from).sum();
                 in_range(total == 100 && !budgets.0.contains(&0))?;
+                self.decide(Setting::Budgets, key)?;
                 self.policy_mut().budgets = budgets;
             }
         }
@@ -110,7 +111,7 @@ impl Engine {
     pub(crate) fn deposit(&mut self, account: AccountId, amount: Money) -> Result<(), Rejection> {
         self.ledger.owner(account)?;
         self.receive(amount)?;
-        self.ledger.credit(&self.markets, account, amount.0);
+        self.credit(account, amount.0, Cause::Deposit);
         Ok(())
     }
 
@@ -132,7 +133,10 @@ impl Engine {
     ) -> Result<(), Rejection> {
         self.check_owner(sender, account)?;
         self.check_unfrozen(account)?;
-        self.take_out(account, amount, Cause::Withdrawal { number: 0 })
+        self.check_open()?;
+        self.take_out(account, amount, Cause::Withdrawal { number: self.totals.withdrawals + 1 })?;
+        self.totals.withdrawals += 1;
+        Ok(())
     }
 
     /// Open profit backs margin but cannot be withdrawn, and nor can more than the venue holds.
@@ -140,7 +144,7 @@ impl Engine {
         &mut self,
         account: AccountId,
         amount: Money,
-        _cause: Cause,
+        cause: Cause,
     ) -> Result<(), Rejection> {
         in_range(amount.0 > 0)?;
         if self
@@ -150,13 +154,14 @@ impl Engine {
         {
             return Err(Rejection::StaleOracle);
         }
+        self.pay_all_funding(account);
         self.reclaim_all(account);
         let free = self.ledger.standing(&self.markets, account).free();
-        if amount.0 > free.min(self.ledger.balance(&self.markets, account)).min(self.totals.deposits) {
+        if amount.0 > free.min(self.ledger.balance(account)).min(self.totals.deposits) {
             return Err(Rejection::Margin);
         }
         self.totals.deposits -= amount.0;
-        self.ledger.credit(&self.markets, account, -amount.0);
+        self.credit(account, -amount.0, cause);
         Ok(())
     }
 }

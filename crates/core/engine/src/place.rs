@@ -68,6 +68,9 @@ impl Engine {
             if time_in_force == TimeInForce::PostOnly {
                 return Err(Rejection::WouldTake);
             }
+            if self.is_reopening() {
+                return Err(Rejection::Reopening);
+            }
             let order = Some(OrderRef { sender, key });
             let taker = Taker {
                 account,
@@ -83,6 +86,7 @@ impl Engine {
             if time_in_force == TimeInForce::FillOrKill && reach.lots < taker.lots {
                 return Err(Rejection::CannotFill);
             }
+            self.check_open_interest(&taker, reach.lots)?;
             self.carry_out(&taker);
             filled = reach.lots as u32;
             rests &= !reach.stopped;
@@ -114,6 +118,7 @@ impl Engine {
     #[inline]
     pub(crate) fn check_price(&self, order: &Order) -> Result<Price, Rejection> {
         let market = &self.markets[order.market];
+        self.check_open()?;
         market.check_trading(self.now)?;
         match order.price {
             Price(bps) if order.time_in_force == TimeInForce::Market => Ok(market.limit(order.side, bps)),
@@ -157,41 +162,5 @@ impl Engine {
         }
         let total = position.lots.unsigned_abs() + position.open_lots[order.side as usize] as u64 + lots;
         if total > MAX_POSITION_LOTS { Err(Rejection::OutOfRange) } else { Ok(order.size) }
-    }
-
-    #[inline]
-    fn check_margin(
-        &mut self,
-        order: &Order,
-        position: Slot,
-        price: Price,
-        size: Size,
-    ) -> Result<(), Rejection> {
-        let standing = self.ledger.standing(&self.markets, order.account);
-        let (market, before) = (&self.markets[order.market], &self.ledger.positions[position]);
-        let (side, lots) = (order.side, i64::from(size.0));
-
-        // What the order would lose at once if all of it traded at its limit. The band bounds it.
-        let ticks_lost = (side.sign() * (i64::from(price.0) - i64::from(market.mark.0))).max(0);
-        let mut loss = market.lot_value(Price(ticks_lost as u32)) * i128::from(lots);
-        if order.time_in_force != TimeInForce::PostOnly {
-            loss += market.fee(price, size.0.into(), market.spec.taker_fee_ppm);
-        }
-
-        let mut after = *before;
-        after.open_lots[side as usize] += lots;
-        let added = i128::from(after.worst_lots() - before.worst_lots()) * i128::from(market.initial);
-        if standing.free() >= added + loss {
-            return Ok(());
-        }
-        // An account short of initial margin may still close, unless that brings liquidation nearer.
-        let only_closes =
-            order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
-        let released = i128::from(lots) * i128::from(market.maintenance);
-        if only_closes && standing.slack().max(0) + released >= loss {
-            Ok(())
-        } else {
-            Err(Rejection::Margin)
-        }
     }
 }

@@ -34,7 +34,8 @@ impl Engine {
             }
             Query::Audit | Query::Admin(_) => Err(QueryError::Forbidden),
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
-            Query::Status | Query::Risk => return None,
+            Query::Status => Ok(Answer::Status(self.status())),
+            Query::Risk => Ok(Answer::Risk(self.market_risks())),
             Query::Fate { .. }
             | Query::Fills { .. }
             | Query::Share
@@ -63,7 +64,7 @@ impl Engine {
             id: market.id,
             spec: market.spec.clone(),
             mark: market.mark,
-            halted: market.halted,
+            halted: market.halted || market.delisted,
             stale: market.is_stale(self.now),
             open_interest: self.ledger.watch.open_interest(market.id),
         });
@@ -102,7 +103,7 @@ impl Engine {
             id: account,
             owner: self.ledger.accounts[account.0].owner,
             height: self.header.height,
-            balance: Money(self.ledger.balance(&self.markets, account)),
+            balance: Money(self.ledger.balance(account)),
             equity: Money(standing.equity),
             initial_margin: Money(standing.initial - self.overstated_margin(account)),
             maintenance_margin: Money(standing.maintenance),
@@ -153,12 +154,14 @@ impl Engine {
     }
 
     fn audit(&self) -> Audit {
-        let accounts = self.ledger.accounts.iter().map(|(_, account)| {
-            (Money(self.ledger.balance(&self.markets, account.id)), self.position_views(account.id))
-        });
+        let accounts = self
+            .ledger
+            .accounts
+            .iter()
+            .map(|(_, account)| (Money(account.balance), self.position_views(account.id)));
         Audit {
             height: self.header.height,
-            fees: Money(self.totals.fees),
+            fees: Money(self.totals.fees + self.totals.collection.in_passing),
             insurance: Money(self.totals.insurance),
             markets: self.market_views(),
             accounts: accounts.collect(),

@@ -5,7 +5,7 @@ use std::collections::VecDeque;
 
 use tidewater_types::{AccountId, MarketId, Side};
 
-use crate::account::Position;
+use crate::account::{Guard, Position};
 use crate::market::Market;
 use crate::store::{Heap, Places, Slot};
 
@@ -15,10 +15,13 @@ const AHEAD: usize = 8;
 /// The positions held on one side of one market.
 #[derive(Default)]
 struct Holders {
-    by_trigger: Heap<Reverse<(i128, AccountId)>>,
+    /// By what the triggers guard.
+    by_trigger: [Heap<Reverse<(i128, AccountId)>>; 2],
     /// By cost per lot, which is negative for shorts: the most profitable come first.
     by_entry: Heap<(i64, AccountId)>,
     lots: u64,
+    /// Positions of accounts that are known to be bankrupt.
+    bankrupt: u32,
 }
 
 /// What the heaps need to follow a change in one position.
@@ -28,7 +31,9 @@ struct Change {
     market: MarketId,
     before: Option<Side>,
     after: Option<Side>,
-    trigger: Option<i128>,
+    /// Before and after.
+    guards: [Guard; 2],
+    trigger: i128,
     entry_ticks: i64,
 }
 
@@ -49,8 +54,15 @@ impl Watch {
 
     /// Follows a change in one position.
     pub fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
-        let longs = &mut self.markets[usize::from(market.id.0)][Side::Buy as usize].lots;
-        *longs = *longs - before.lots.max(0) as u64 + after.lots.max(0) as u64;
+        let sides = &mut self.markets[usize::from(market.id.0)];
+        if let Some(holders) = before.side().map(|side| &mut sides[side as usize]) {
+            holders.lots -= before.lots.unsigned_abs();
+            holders.bankrupt -= u32::from(before.guard == Guard::Nothing);
+        }
+        if let Some(holders) = after.side().map(|side| &mut sides[side as usize]) {
+            holders.lots += after.lots.unsigned_abs();
+            holders.bankrupt += u32::from(after.guard == Guard::Nothing);
+        }
         let value = i128::from(after.lots.abs()) * i128::from(market.tick_value);
         self.changes.push_back(Change {
             position,
@@ -58,7 +70,8 @@ impl Watch {
             market: market.id,
             before: before.side(),
             after: after.side(),
-            trigger: after.watched.then_some(after.trigger),
+            guards: [before.guard, after.guard],
+            trigger: after.trigger,
             entry_ticks: after.cost.checked_div(value).unwrap_or(0) as i64,
         });
     }
@@ -74,19 +87,21 @@ impl Watch {
     }
 
     fn follow(&mut self, change: Change) {
-        let Change { position, account, before, after, trigger, .. } = change;
+        let Change { position, account, before, after, guards: [old, new], trigger, .. } = change;
         let sides = &mut self.markets[usize::from(change.market.0)];
         if let Some(holders) = before.map(|side| &mut sides[side as usize]) {
-            if before != after || trigger.is_none() {
-                holders.by_trigger.remove(&mut self.trigger_places, position);
+            if let Some(heap) =
+                holders.by_trigger.get_mut(old as usize).filter(|_| (before, old) != (after, new))
+            {
+                heap.remove(&mut self.trigger_places, position);
             }
             if before != after {
                 holders.by_entry.remove(&mut self.entry_places, position);
             }
         }
         if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
-            if let Some(trigger) = trigger {
-                holders.by_trigger.set(&mut self.trigger_places, position, Reverse((trigger, account)));
+            if let Some(heap) = holders.by_trigger.get_mut(new as usize) {
+                heap.set(&mut self.trigger_places, position, Reverse((trigger, account)));
             }
             holders.by_entry.set(&mut self.entry_places, position, (change.entry_ticks, account));
         }
@@ -99,7 +114,7 @@ impl Watch {
         }
         if let Some(&Change { position, market, before: Some(side), .. }) = self.changes.get(AHEAD) {
             let holders = self.holders(market, side);
-            holders.by_trigger.prefetch(&self.trigger_places, position);
+            holders.by_trigger[Guard::Maintenance as usize].prefetch(&self.trigger_places, position);
             holders.by_entry.prefetch(&self.entry_places, position);
         }
     }
@@ -108,11 +123,27 @@ impl Watch {
         self.holders(market, Side::Buy).lots
     }
 
-    /// An account whose trigger on `side` the market has passed: the one that it passed first.
+    /// An account whose trigger on `side` the market has passed: a distressed one, or else the one whose
+    /// trigger it has passed furthest.
     pub fn triggered(&mut self, market: &Market, side: Side) -> Option<AccountId> {
+        self.passed(market, side, Guard::Solvency, 0)
+            .or_else(|| self.passed(market, side, Guard::Maintenance, 0))
+    }
+
+    /// Whether a holder is bankrupt, or the market has moved far enough that one not yet reviewed could be.
+    pub fn may_hold_bankrupt(&mut self, market: &Market) -> bool {
+        [Side::Buy, Side::Sell].into_iter().any(|side| {
+            self.holders(market.id, side).bankrupt > 0
+                || self.passed(market, side, Guard::Solvency, 0).is_some()
+                || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
+        })
+    }
+
+    #[inline]
+    fn passed(&mut self, market: &Market, side: Side, guard: Guard, by: i128) -> Option<AccountId> {
         self.catch_up(usize::MAX);
-        let Reverse((trigger, account)) = self.holders(market.id, side).by_trigger.least()?;
-        (market.health(side) < trigger).then_some(account)
+        let Reverse((trigger, account)) = self.holders(market.id, side).by_trigger[guard as usize].least()?;
+        (guard.health(market, side) + by < trigger).then_some(account)
     }
 
     /// The holder on `side` with the best entry price, in whole ticks; the lowest account of equals.

@@ -95,7 +95,7 @@ pub struct Account {
     pub id: u32,
     pub owner: u32,
     pub height: u64,
-    /// Deposits less withdrawals, with realised profit, fees and all funding so far.
+    /// Deposits less withdrawals, with realised profit, fees and funding.
     pub balance: Decimal,
     /// The balance with open profit at the marks.
     pub equity: Decimal,

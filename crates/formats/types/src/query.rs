@@ -122,7 +122,7 @@ pub struct AccountView {
     pub id: AccountId,
     pub owner: SenderId,
     pub height: Height,
-    /// Deposits less withdrawals, with realised profit, fees and all funding so far.
+    /// Deposits less withdrawals, with realised profit, fees and funding.
     pub balance: Money,
     /// The balance with open profit at the marks.
     pub equity: Money,
@@ -163,6 +163,7 @@ pub struct OpenOrder {
 pub struct Audit {
     /// The newest sealed block. Money moves only when a block is sealed.
     pub height: Height,
+    /// With any funding that has been paid and not yet received.
     pub fees: Money,
     pub insurance: Money,
     pub markets: Vec<MarketView>,

@@ -10,7 +10,7 @@ use tidewater_types::*;
 
 use crate::generate::Traffic;
 use crate::reference::Reference;
-use crate::venue::{assert_conserved, genesis, restored};
+use crate::venue::{assert_conserved, audit, genesis, restored};
 
 const BLOCKS: usize = 120;
 
@@ -22,6 +22,8 @@ struct Trial {
     reference: Reference,
     /// The books, as a reader of the blocks would keep them.
     levels: BTreeMap<(MarketId, Side, Price), u64>,
+    /// The sum of each account's changes of balance.
+    balances: BTreeMap<AccountId, i128>,
     /// The kinds of record seen.
     seen: BTreeSet<String>,
 }
@@ -62,6 +64,9 @@ impl Trial {
         let mut expected = expected.into_iter();
         for record in block.records().map(Result::unwrap) {
             self.seen.insert(kind(&record));
+            if let Record::Balance(change) = record {
+                *self.balances.entry(change.account).or_default() += change.amount.0;
+            }
             match record {
                 Record::Level { market, side, price, size: 0 } => {
                     _ = self.levels.remove(&(market, side, price));
@@ -81,6 +86,9 @@ impl Trial {
             self.twin = restored(&self.twin.snapshot());
         }
         assert_conserved(&self.engine, self.reference.deposits());
+        for (id, (balance, _)) in (0..).zip(audit(&self.engine).accounts) {
+            assert_eq!(self.balances.get(&AccountId(id)).unwrap_or(&0), &balance.0, "seed {seed}");
+        }
 
         let mut levels = BTreeMap::new();
         for market in self.reference.audit().markets {
@@ -126,6 +134,7 @@ fn run(seed: u64) -> BTreeSet<String> {
         twin: restored(&Engine::new(&genesis).snapshot()),
         reference: Reference::new(&genesis),
         levels: BTreeMap::new(),
+        balances: BTreeMap::new(),
         seen: BTreeSet::new(),
     };
     let set_up = trial.traffic.set_up();
@@ -152,7 +161,8 @@ fn the_engine_agrees_with_the_reference_model() {
         Liquidated Penalty Insurance Deleveraged NotAuthorised UnknownAccount UnknownMarket UnknownSender \
         OrderGone CancelledFirst WouldTake CannotFill WouldNotReduce Margin PriceBand TooSmall Halted \
         StaleOracle AlreadyExists OutOfRange Superseded RemovedReplaced RemovedCancelAll RemovedDeadMan \
-        RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation";
+        RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation \
+        RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

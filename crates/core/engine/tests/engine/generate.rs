@@ -4,6 +4,7 @@ use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
+use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Budgets, MarketSpec};
@@ -77,6 +78,10 @@ impl Traffic {
         operations.extend(
             (2..SENDERS).map(|sender| Operation::Onboard { public_key: public_key(sender), weight: 1 }),
         );
+        let terms = Terms { max_open_interest: Some(Money(1 << 90)), ..Terms::default() };
+        operations.extend(
+            (1..MARKETS).map(|id| Operation::Control(Control::SetTerms { market: MarketId(id), terms })),
+        );
         for account in 0..ACCOUNTS {
             operations.push(Operation::OpenAccount {
                 owner: SenderId(2 + account % OWNERS),
@@ -124,7 +129,9 @@ impl Traffic {
     /// Its lanes are often behind.
     pub fn seal(&mut self) -> Seal {
         let complete = self.pick(&[u64::MAX, self.now, self.now - 1, self.now - 3, self.now - 400]);
-        Seal { complete, draw: self.rng.random(), ..Seal::default() }
+        let (trading, disks_full) = (!self.one_in(50), self.one_in(150));
+        let outage_ms = self.mostly(u32::MAX, &[0, 1_000, 5_000]);
+        Seal { complete, draw: self.rng.random(), trading, outage_ms, disks_full }
     }
 
     fn recent(&mut self) -> Entry {
@@ -216,10 +223,36 @@ impl Traffic {
         Action::Prices(prices)
     }
 
+    fn control(&mut self, amount: Money) -> Control {
+        let (market, spec) = (self.market(), self.spec(0));
+        match self.rng.random_range(0..24) {
+            0 => Control::StopTrading,
+            1..12 => Control::StartTrading,
+            12..16 => Control::Reopen { in_ms: self.pick(&[0, 0, 500]) },
+            16 => {
+                let mark = self.marks[usize::from(market.0 % MARKETS)];
+                Control::Delist { market, price: self.maybe(|it| Price(it.pick(&[0, mark, mark / 10 * 9]))) }
+            }
+            _ => {
+                let terms = Terms {
+                    min_size: self.maybe(|_| spec.min_size),
+                    band_bps: self.maybe(|it| it.mostly(spec.band_bps, &[0])),
+                    max_leverage: self.maybe(|it| it.mostly(spec.max_leverage, &[0, 201])),
+                    maker_fee_ppm: self.maybe(|_| spec.maker_fee_ppm),
+                    taker_fee_ppm: self.maybe(|_| spec.taker_fee_ppm),
+                    max_open_interest: self.maybe(|_| Money(amount.0.saturating_mul(16))),
+                    cover: self.maybe(|_| amount),
+                };
+                Control::SetTerms { market, terms }
+            }
+        }
+    }
+
     fn operation(&mut self) -> Operation {
         let usual = self.money();
         let amount = self.mostly(usual, &[0, -1, i128::MIN, i128::MAX, 1 << 90].map(Money));
-        match self.rng.random_range(0..24) {
+        match self.rng.random_range(0..32) {
+            24.. => Operation::Control(self.control(amount)),
             0 => Operation::Onboard { public_key: public_key(self.number(20)), weight: self.number(3) },
             1 => Operation::OpenAccount { owner: SenderId(self.number(SENDERS)), deposit: amount },
             2 => Operation::FundInsurance { amount: Money(amount.0 / 16) },

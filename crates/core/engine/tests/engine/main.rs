@@ -1,8 +1,13 @@
 mod admin;
 mod arrival;
+mod collusion;
+mod crashes;
+mod desk;
 mod equivalence;
 mod generate;
+mod money;
 mod reference;
+mod reopening;
 mod scale;
 mod script;
 mod snapshots;

@@ -7,6 +7,7 @@ use tidewater_engine::limits::*;
 use tidewater_types::action::Operation;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
@@ -14,87 +15,6 @@ use tidewater_types::*;
 use crate::venue::{DOLLAR, Venue, assert_conserved, audit, order, restored};
 
 const RICH: i128 = 1_000_000_000 * DOLLAR;
-
-fn set_mark(venue: &mut Venue, market: u16, price: u32) {
-    venue.send(SenderId::ORACLE, Action::Prices(vec![(MarketId(market), Price(price))]));
-}
-
-/// Opens accounts that are each long 9 lots of `market` on 100 dollars, against `shorts` rich ones.
-fn lever_up(venue: &mut Venue, market: u16, accounts: usize, shorts: usize) {
-    let shorts: Vec<_> = (0..shorts).map(|_| venue.open(RICH)).collect();
-    for &(maker, sells) in shorts.iter().cycle().take(accounts) {
-        let (taker, buys) = venue.open(100 * DOLLAR);
-        for (sender, account, side) in [(maker, sells, Side::Sell), (taker, buys, Side::Buy)] {
-            venue.send(
-                sender,
-                Action::Place(Order { market: MarketId(market), ..order(account, side, 9, 10_000) }),
-            );
-        }
-    }
-    venue.seal();
-}
-
-fn open_interest(venue: &Venue, market: usize) -> u64 {
-    let Some(Answer::Markets(markets)) = venue.engine.query(SenderId(0), &Query::Markets) else { panic!() };
-    markets[market].open_interest
-}
-
-#[test]
-fn a_crash_of_40000_accounts_takes_bounded_blocks_and_conserves_money() {
-    let mut venue = Venue::new();
-    lever_up(&mut venue, 0, 40_000, 1000);
-    assert_eq!(open_interest(&venue, 0), 360_000);
-    set_mark(&mut venue, 0, 5_000);
-    venue.seal();
-    let mut twin = restored(&venue.engine.snapshot());
-    for block in 0.. {
-        assert!(block < 200, "liquidation has stalled");
-        assert!(venue.seal().len() <= LIQUIDATION_STEPS_PER_BLOCK);
-        assert_eq!(twin.seal(Seal::default(), &mut |_, _| {}).header, venue.engine.header());
-        if open_interest(&venue, 0) == 0 {
-            break;
-        }
-    }
-    assert_conserved(&venue.engine, venue.deposits);
-    assert!(audit(&venue.engine).accounts.iter().all(|(balance, _)| balance.0 >= 0));
-}
-
-#[test]
-fn accounts_that_cannot_be_closed_do_not_starve_the_rest() {
-    let mut venue = Venue::new();
-    venue.list("OTHER");
-    lever_up(&mut venue, 0, 3000, 1);
-    lever_up(&mut venue, 1, 10, 1);
-    venue.operate(Operation::Halt { market: MarketId(0) });
-    set_mark(&mut venue, 0, 5_000);
-    set_mark(&mut venue, 1, 5_000);
-    (0..30).for_each(|_| drop(venue.seal()));
-    assert_eq!((open_interest(&venue, 0), open_interest(&venue, 1)), (27_000, 0));
-}
-
-#[test]
-fn one_large_account_is_deleveraged_over_several_blocks() {
-    let mut venue = Venue::new();
-    let (whale, long) = venue.open(25_000 * DOLLAR);
-    for _ in 0..2000 {
-        let (maker, short) = venue.open(RICH);
-        venue.send(maker, Action::Place(order(short, Side::Sell, 1, 10_000)));
-        venue.send(whale, Action::Place(order(long, Side::Buy, 1, 10_000)));
-        venue.send(whale, Action::Place(order(long, Side::Sell, 1, 20_000)));
-    }
-    venue.seal();
-    set_mark(&mut venue, 0, 5_000);
-    for _ in 0..4000usize.div_ceil(LIQUIDATION_STEPS_PER_BLOCK) {
-        let work = venue
-            .seal()
-            .into_iter()
-            .filter(|record| matches!(record, Record::Fill(_) | Record::Removed { .. }));
-        assert!((1..=LIQUIDATION_STEPS_PER_BLOCK).contains(&work.count()));
-    }
-    assert_eq!(open_interest(&venue, 0), 0);
-    assert!((0..20 * DOLLAR).contains(&audit(&venue.engine).accounts[0].0.0));
-    assert_conserved(&venue.engine, venue.deposits);
-}
 
 fn all_open_orders(venue: &Venue, account: AccountId) -> Vec<Key> {
     let mut names: Vec<OrderRef> = Vec::new();
@@ -281,6 +201,8 @@ fn the_largest_positions_in_every_market_survive_the_largest_moves() {
             taker_fee_ppm: MAX_FEE_PPM,
             price: Price(1),
         }));
+        let terms = Terms { max_open_interest: Some(Money(MAX_DEPOSITS)), ..Terms::default() };
+        venue.operate(Operation::Control(Control::SetTerms { market: *market, terms }));
     }
     let ((maker, short), (taker, long)) = (venue.open(1 << 70), venue.open(MAX_DEPOSITS - (1 << 70)));
     for &market in &markets {
@@ -292,17 +214,18 @@ fn the_largest_positions_in_every_market_survive_the_largest_moves() {
     }
     venue.seal();
     assert_eq!(audit(&venue.engine).markets.len(), MAX_MARKETS);
-    assert_eq!(open_interest(&venue, 1), MAX_POSITION_LOTS / u64::from(u32::MAX) * u64::from(u32::MAX));
+    assert_eq!(
+        venue.open_interest(MarketId(1)),
+        MAX_POSITION_LOTS / u64::from(u32::MAX) * u64::from(u32::MAX)
+    );
     for price in [u32::MAX, 1, u32::MAX] {
         venue.wait(FUNDING_INTERVAL_MS);
-        venue.send(
-            SenderId::ORACLE,
-            Action::Prices(markets.iter().map(|&market| (market, Price(price))).collect()),
-        );
-        venue.seal();
+        let prices: Vec<_> = markets.iter().map(|&market| (market, price)).collect();
+        // The first ends the markets' staleness, and the last comes after liquidation's pause.
+        (0..3).for_each(|_| drop(venue.move_marks(&prices)));
         assert_conserved(&venue.engine, venue.deposits);
     }
-    assert_eq!(open_interest(&venue, 1), 0);
+    assert_eq!(venue.open_interest(MarketId(1)), 0);
 }
 
 #[test]

@@ -1,4 +1,4 @@
-//! Runs the worked examples in `docs/trading.md`, and compares what they print with the page.
+//! Runs the worked examples in `docs/trading.md` and `docs/risk.md`, and compares what they print with the page.
 //!
 //! In a `trading` block, a line after `>` holds commands split by `;`, and the other lines are output.
 
@@ -6,8 +6,10 @@ use std::collections::BTreeMap;
 
 use rust_decimal::Decimal;
 use tidewater_types::action::Operation;
+use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{OrderRef, Party, Record};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::venue::{Venue, audit, order};
@@ -55,18 +57,19 @@ impl Script {
             ["insurance", amount] => {
                 self.venue.operate(Operation::FundInsurance { amount: Money(scaled(amount, 6)) })
             }
-            ["oracle", price] => {
-                self.venue.send(
-                    SenderId::ORACLE,
-                    Action::Prices(vec![(MarketId(0), Price(scaled(price, 2) as u32))]),
-                );
+            ["mark", price] => {
+                let records = self.venue.move_marks(&[(MarketId(0), scaled(price, 2) as u32)]);
+                self.print(&records);
+            }
+            ["outage", time] => {
+                self.venue.wait(millis(time));
+                self.venue.seal_on(Seal::default());
             }
             ["wait", time] => self.venue.wait(millis(time)),
             ["deliver"] => self.delayed.drain(..).for_each(|entry| _ = self.venue.commit(entry)),
             ["seal"] => {
                 let records = self.venue.seal();
-                let lines: Vec<_> = records.iter().filter_map(|record| self.describe(record)).collect();
-                self.output.extend(lines);
+                self.print(&records);
             }
             ["show", "fund"] => {
                 self.output.push(format!("fund: {}", dollars(audit(&self.venue.engine).insurance)))
@@ -83,11 +86,20 @@ impl Script {
         }
     }
 
+    fn print(&mut self, records: &[Record]) {
+        let lines: Vec<_> = records.iter().filter_map(|record| self.describe(record)).collect();
+        self.output.extend(lines);
+    }
+
     fn message(&mut self, words: &[&str]) -> Entry {
         if let Some(label) = words[0].strip_suffix(':') {
             let entry = self.message(&words[1..]);
             self.labels.insert(entry.key, label.into());
             return entry;
+        }
+        if let ["oracle", price] = *words {
+            let prices = vec![(MarketId(0), Price(scaled(price, 2) as u32))];
+            return self.venue.entry(SenderId::ORACLE, Action::Prices(prices));
         }
         let (name, now) = (words[0], self.venue.now);
         let action = match words[1..] {
@@ -179,7 +191,10 @@ impl Script {
                 let cause = format!("{cause:?}");
                 format!("{}: {size} removed, {}", label(key), cause.split(' ').next().unwrap())
             }
-            Record::Funding { per_lot, .. } => format!("longs pay {} a lot", dollars(per_lot)),
+            Record::FundingRate { rate_ppb, .. } => format!("longs pay {rate_ppb} billionths"),
+            Record::Balance(BalanceChange { account, amount, cause: Cause::Funding { .. }, .. }) => {
+                format!("{}'s funding is {}", owner(account), dollars(amount))
+            }
             Record::Insurance { account, amount } if amount.0 > 0 => {
                 format!("the fund pays {} {}", owner(account), dollars(amount))
             }
@@ -211,7 +226,8 @@ fn transcript(example: &str) -> Vec<String> {
 
 #[test]
 fn the_worked_examples_print_what_the_page_says() {
-    let page = include_str!("../../../../../docs/trading.md");
+    let page =
+        concat!(include_str!("../../../../../docs/trading.md"), include_str!("../../../../../docs/risk.md"));
     let examples: Vec<&str> =
         page.split("```trading").skip(1).map(|rest| rest.split("```").next().unwrap().trim()).collect();
     assert!(examples.len() >= 10, "the page has lost its examples");

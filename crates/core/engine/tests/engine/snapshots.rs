@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "aa42cf070c46010969fd353d1217be9d6758176bc464fb769c9ec98c4245ea70"
+        "6aa5a02f142908fb1dc1890b52f743509439b2e3e8a8829853a58f852dd38c37"
     );
 }
 

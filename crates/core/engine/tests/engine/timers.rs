@@ -2,7 +2,6 @@
 
 use tidewater_engine::limits::TIMER_STEPS_PER_BLOCK;
 use tidewater_types::block::{Record, Removal};
-use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::venue::{Venue, order, restored};
@@ -63,7 +62,7 @@ fn a_holder_whose_every_timer_fills_a_block_takes_one_turn() {
         venue.seal();
         let mut twin = restored(&venue.engine.snapshot());
         assert!(removes(&venue.seal(), agent, cause));
-        assert_eq!(twin.seal(Seal::default(), &mut |_, _| {}).header, venue.engine.header());
+        assert_eq!(twin.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());
     }
 }
 

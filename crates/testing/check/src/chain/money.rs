@@ -8,6 +8,7 @@ use std::io;
 
 use foldhash::HashMap;
 use tidewater_types::action::Operation;
+use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::Audit;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Side};
@@ -34,7 +35,7 @@ struct Account {
 struct Market {
     /// What one lot is worth for each tick of its price.
     unit: i128,
-    /// All the funding that a long lot has paid since the market was listed.
+    /// What a long lot owes at the last funding rate, in billionths of a unit of money.
     funding: i128,
 }
 
@@ -64,8 +65,16 @@ impl Ledger {
                 _ => {}
             },
             Record::Fill(ref fill) => self.trade(fill),
-            Record::Funding { market, per_lot } => {
-                self.markets.entry(market).or_default().funding += per_lot.0
+            Record::FundingRate { market, rate_ppb, price } => {
+                let market = self.markets.entry(market).or_default();
+                market.funding = i128::from(price.0) * market.unit * i128::from(rate_ppb);
+            }
+            // The amount is worked out again, rounded against the account.
+            Record::Balance(BalanceChange { account, cause: Cause::Funding { market, .. }, .. }) => {
+                let (per_lot, account) =
+                    (self.market(market).funding, self.accounts.entry(account).or_default());
+                let lots = account.positions.get(&market).copied().unwrap_or(0);
+                account.cash += (-lots * per_lot).div_euclid(1_000_000_000);
             }
             Record::Insurance { account, amount } => {
                 self.accounts.entry(account).or_default().cash += amount.0
@@ -101,8 +110,7 @@ impl Ledger {
         let bought = i128::from(fill.size.0) * if fill.taker_side == Side::Buy { 1 } else { -1 };
         for (party, lots) in [(fill.taker, bought), (fill.maker, -bought)] {
             let account = self.accounts.entry(party.account).or_default();
-            // An audit charges each lot all the funding since the listing, so give back the part before now.
-            account.cash += lots * (market.funding - i128::from(fill.price.0) * market.unit) - party.fee.0;
+            account.cash -= lots * i128::from(fill.price.0) * market.unit + party.fee.0;
             *account.positions.entry(fill.market).or_default() += lots;
         }
     }
@@ -137,8 +145,7 @@ impl Ledger {
             let ours = self.accounts.get(&id).unwrap_or(&unknown);
             let held =
                 ours.positions.iter().map(|(&market, &lots)| (market, lots)).filter(|&(_, lots)| lots != 0);
-            let funding: i128 = held.clone().map(|(market, lots)| lots * self.market(market).funding).sum();
-            let expected = (ours.cash - funding, held.collect::<BTreeMap<_, _>>());
+            let expected = (ours.cash, held.collect::<BTreeMap<_, _>>());
             let cost: i128 = positions.iter().map(|position| position.cost.0).sum();
             let open = positions.iter().filter(|position| position.size != 0);
             let found =

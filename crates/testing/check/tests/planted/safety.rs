@@ -211,10 +211,15 @@ fn a_grant_must_take_effect() {
 
 /// The taker is long one lot, and has paid 7 of funding and withdrawn 50.
 fn trade(script: &mut Script) {
-    script.record(next(T / 2), Record::Funding { market: MarketId(0), per_lot: Money(11) });
     let resting = script.run(T, MAKER, quote(), RESTS);
     script.take(2 * T, &resting);
-    script.record(next(3 * T), Record::Funding { market: MarketId(0), per_lot: Money(7) });
+    let (market, rate_ppb) = (MarketId(0), 7_000_000);
+    script.record(next(3 * T), Record::FundingRate { market, rate_ppb, price: Price(500) });
+    for (account, size) in ACCOUNTS.into_iter().zip([-1, 1]) {
+        let (amount, cause) = (Money((-7 * size).into()), balance::Cause::Funding { market, size, rate_ppb });
+        let change = balance::BalanceChange { account, amount, balance: Money(0), cause };
+        script.record(next(3 * T), Record::Balance(change));
+    }
     script.run(4 * T, TAKER, Action::Withdraw { account: ACCOUNTS[1], amount: Money(50) }, Effect::Done);
     script.audit.accounts[0].0.0 += 7;
     script.audit.accounts[1].0.0 -= 57;

@@ -2,16 +2,13 @@
 
 use tidewater_types::Rejection::*;
 use tidewater_types::action::Operation;
+use tidewater_types::balance::Cause;
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
+use super::markets::{check_price, check_terms};
 use super::{Account, Exchange, Market, Open, ensure};
-
-fn check_price(spec: &MarketSpec, price: Price) -> Result<(), Rejection> {
-    let value = u128::from(spec.tick_micros) * u128::from(spec.lot_micros) / 1_000_000 * u128::from(price.0);
-    ensure(value > 0 && value <= 1 << 48, OutOfRange)
-}
 
 /// Every holder's earliest timer, then every holder's second, and so on.
 fn in_turns<T: Copy + Ord>(all: Vec<(u64, T)>, holder: impl Fn(T) -> HolderId) -> Vec<(u64, T)> {
@@ -139,6 +136,7 @@ impl Exchange {
             }
             Action::RetireKey { .. } => unreachable!("`admin.rs` tests it, and nothing generates it"),
             Action::Withdraw { account, amount: Money(amount) } => {
+                self.check_open()?;
                 ensure(amount > 0, OutOfRange)?;
                 ensure(
                     self.account(account).positions.keys().all(|&market| !self.is_stale(market)),
@@ -146,25 +144,17 @@ impl Exchange {
                 )?;
                 ensure(amount <= self.equity(account) - self.initial(account), Margin)?;
                 ensure(amount <= self.account(account).balance && amount <= self.deposits, Margin)?;
-                self.accounts[account.0 as usize].balance -= amount;
+                self.withdrawals += 1;
+                self.credit(account, -amount, Cause::Withdrawal { number: self.withdrawals });
                 self.deposits -= amount;
             }
             Action::Prices(prices) => {
                 ensure(sender.0 == 1, NotAuthorised)?;
-                for &(market, price) in &prices {
-                    self.check_market(market)?;
-                    check_price(&self.market(market).spec, price)?;
-                }
-                for (market, price) in prices {
-                    let market = &mut self.markets[usize::from(market.0)];
-                    if market.price_key <= key {
-                        (market.mark, market.price_key, market.priced_at) = (price.0.into(), key, self.now);
-                    }
-                }
+                return self.take_prices(&prices, key);
             }
             Action::Operate(operation) => {
                 ensure(sender.0 == 0, NotAuthorised)?;
-                return self.operate(*operation, concerned);
+                return self.operate(*operation, key, concerned);
             }
             Action::Place(_) | Action::Replace { .. } | Action::Cancel { .. } => unreachable!(),
         }
@@ -193,6 +183,7 @@ impl Exchange {
     fn operate(
         &mut self,
         operation: Operation,
+        key: Key,
         concerned: &mut Option<AccountId>,
     ) -> Result<Effect, Rejection> {
         match operation {
@@ -206,35 +197,41 @@ impl Exchange {
             Operation::OpenAccount { owner, deposit } => {
                 self.check_sender(owner)?;
                 let (account, balance) = (AccountId(self.accounts.len() as u32), self.take_in(deposit)?);
-                self.accounts.push(Account { owner, balance, positions: Default::default() });
+                self.accounts.push(Account { owner, balance: 0, positions: Default::default() });
+                self.credit(account, balance, Cause::Deposit);
                 *concerned = Some(account);
                 return Ok(Effect::Opened { account });
             }
             Operation::Deposit { account, amount } => {
                 *concerned = Some(account);
                 self.owner(account)?;
-                self.accounts[account.0 as usize].balance += self.take_in(amount)?;
+                let amount = self.take_in(amount)?;
+                self.credit(account, amount, Cause::Deposit);
             }
-            Operation::FundInsurance { amount } => self.insurance += self.take_in(amount)?,
+            Operation::FundInsurance { amount } => {
+                self.insurance += self.take_in(amount)?;
+                self.reserve += amount.0 / 4;
+            }
             Operation::ListMarket(spec) => return self.list(spec),
-            Operation::Halt { market } | Operation::Resume { market } => {
-                self.check_market(market)?;
-                self.markets[usize::from(market.0)].halted = matches!(operation, Operation::Halt { .. });
-            }
+            Operation::Halt { market } => self.halt(market, true, key)?,
+            Operation::Resume { market } => self.halt(market, false, key)?,
             Operation::SetWeight { holder, weight } => {
                 ensure(self.senders.iter().any(|&(_, known)| known == holder), UnknownSender)?;
                 ensure(weight > 0 && weight <= 1_000_000, OutOfRange)?;
+                self.decide(format!("weight {holder}"), key)?;
                 self.weigh(holder, weight);
             }
             Operation::Admin(_) => unreachable!("`admin.rs` tests it, and nothing generates it"),
-            Operation::Control(_) => return Err(OutOfRange),
+            Operation::Control(control) => self.control(control, key)?,
             Operation::SetCapacity { per_second } => {
                 ensure(per_second != 0, OutOfRange)?;
+                self.decide("capacity".into(), key)?;
                 self.policy.capacity = per_second;
             }
             Operation::SetBudgets(budgets) => {
                 let parts = budgets.0.map(i32::from);
                 ensure(parts.iter().all(|&part| part > 0) && parts.iter().sum::<i32>() == 100, OutOfRange)?;
+                self.decide("budgets".into(), key)?;
                 self.policy.budgets = budgets;
             }
         }
@@ -243,27 +240,16 @@ impl Exchange {
 
     fn list(&mut self, spec: MarketSpec) -> Result<Effect, Rejection> {
         let product = u128::from(spec.tick_micros) * u128::from(spec.lot_micros);
-        let (maker, taker) = (i64::from(spec.maker_fee_ppm), i64::from(spec.taker_fee_ppm));
         let rules = [
             product % 1_000_000 == 0 && product <= 10u128.pow(18),
             !spec.symbol.is_empty() && spec.symbol.len() <= 32,
             spec.symbol.chars().all(|letter| ('!'..='~').contains(&letter)),
-            spec.min_size.0 != 0 && spec.band_bps != 0 && spec.max_leverage != 0,
-            spec.band_bps <= 10_000 && spec.max_leverage <= 200,
-            taker >= 0 && maker + taker >= 0 && maker.max(taker) <= 50_000,
         ];
         ensure(!rules.contains(&false), OutOfRange)?;
+        check_terms(&spec)?;
         check_price(&spec, spec.price)?;
         ensure(self.markets.iter().all(|market| market.spec.symbol != spec.symbol), AlreadyExists)?;
-        let (mark, priced_at) = (spec.price.0.into(), self.now);
-        self.markets.push(Market {
-            spec,
-            mark,
-            priced_at,
-            price_key: Key::default(),
-            halted: false,
-            premiums: vec![],
-        });
+        self.markets.push(Market::new(spec, self.now));
         Ok(Effect::Listed { market: MarketId(self.markets.len() as u16 - 1) })
     }
 }

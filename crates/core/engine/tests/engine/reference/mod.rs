@@ -1,4 +1,4 @@
-//! The rules of `docs/trading.md`, written as plainly as possible and with none of the engine's code.
+//! The rules of `docs/trading.md` and `docs/risk.md`, written as plainly as possible and with none of the engine's code.
 //!
 //! It scans lists, caches nothing, forgets nothing, pays funding account by account, and undoes a
 //! fill-or-kill by copying the whole exchange. It has no limits on work per block, so it agrees with the
@@ -6,6 +6,7 @@
 
 mod actions;
 mod arrival;
+mod markets;
 mod risk;
 mod trading;
 mod views;
@@ -16,20 +17,11 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
-use tidewater_types::venue::{Genesis, MarketSpec, Policy};
+use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::*;
 
 use self::arrival::{Arrival, Arrivals};
-
-#[derive(Clone)]
-struct Market {
-    spec: MarketSpec,
-    mark: i128,
-    priced_at: u64,
-    price_key: Key,
-    halted: bool,
-    premiums: Vec<i128>,
-}
+use self::markets::{Controls, Market};
 
 #[derive(Clone)]
 struct Account {
@@ -67,6 +59,10 @@ struct Exchange {
     deposits: i128,
     fees: i128,
     insurance: i128,
+    /// What the fund may pay to accounts with no position.
+    reserve: i128,
+    withdrawals: u64,
+    controls: Controls,
     records: Vec<Record>,
 }
 
@@ -98,9 +94,11 @@ fn order_of(entry: &Entry) -> Order {
 
 /// The step of the seal in which an action runs, or 0 if it runs at once.
 fn step(action: &Action) -> u8 {
-    use action::Operation::{Deposit, FundInsurance, OpenAccount};
+    use action::Operation::{Control, Deposit, FundInsurance, OpenAccount};
+    use tidewater_types::risk::Control::{Delist, Reopen};
     match action {
         Action::Prices(_) => 1,
+        Action::Operate(op) if matches!(**op, Control(Reopen { .. } | Delist { .. })) => 1,
         Action::Operate(op) if matches!(**op, OpenAccount { .. } | Deposit { .. } | FundInsurance { .. }) => {
             2
         }
@@ -174,10 +172,14 @@ impl Reference {
     /// The records lack the levels, which tests compare through the books.
     pub fn seal(&mut self, seal: Seal) -> (Notices, Vec<Record>) {
         let mut notices = Vec::new();
+        self.exchange.begin_seal(seal);
         self.exchange.run_timers();
         for now in 1..=5 {
             match now {
-                2 => self.exchange.fund(self.sealed_at),
+                2 => {
+                    self.exchange.tend_markets(self.sealed_at);
+                    self.exchange.fund(self.sealed_at);
+                }
                 4 => self.exchange.liquidate(),
                 _ => {}
             }
@@ -228,6 +230,9 @@ impl Reference {
             Action::Place(order) | Action::Replace { order, .. } => {
                 account = Some(order.account);
                 self.place(entry)
+            }
+            _ if self.exchange.controls.disks_full && matches!(step(&entry.action), 2 | 5) => {
+                Err(Rejection::DisksFull)
             }
             _ => self.exchange.act(entry, &mut account),
         });

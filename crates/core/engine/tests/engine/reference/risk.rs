@@ -1,6 +1,8 @@
-//! Margin, funding and liquidation.
+//! Margin, insurance and liquidation.
 
 use tidewater_types::action::SelfTrade;
+use tidewater_types::balance::FillKind::{self, Deleveraging, Liquidation, Settlement};
+use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{Fill, Party, Record, Removal};
 use tidewater_types::*;
 
@@ -20,12 +22,19 @@ impl Market {
         i128::from(self.spec.tick_micros) * i128::from(self.spec.lot_micros) / 1_000_000
     }
 
-    fn lot(&self) -> i128 {
+    pub fn lot(&self) -> i128 {
         self.mark * self.tick()
     }
 
     pub fn maintenance(&self) -> i128 {
-        ceil(self.lot(), 2 * i128::from(self.spec.max_leverage))
+        ceil(self.lot(), 2 * self.leverage)
+    }
+
+    pub fn initial(&self) -> i128 {
+        let (low, high) = self.recent_marks();
+        let pending = self.far.last().map_or(0, |price| (price - self.mark).abs());
+        let held_back = pending + if self.has_bankrupt { high - low } else { 0 };
+        ceil(self.lot(), self.spec.max_leverage.into()) + held_back * self.tick()
     }
 }
 
@@ -47,11 +56,7 @@ impl Exchange {
     }
 
     pub fn is_stale(&self, market: MarketId) -> bool {
-        self.now > self.market(market).priced_at.saturating_add(30_000)
-    }
-
-    fn is_trading(&self, market: MarketId) -> bool {
-        !self.is_stale(market) && !self.market(market).halted
+        self.market(market).is_stale(self.now)
     }
 
     pub fn size(&self, account: AccountId, market: MarketId) -> i128 {
@@ -78,8 +83,7 @@ impl Exchange {
             let size = self.size(account, market);
             let long = size + self.open_size(account, market, Side::Buy);
             let short = size - self.open_size(account, market, Side::Sell);
-            let market = self.market(market);
-            long.abs().max(short.abs()) * ceil(market.lot(), market.spec.max_leverage.into())
+            long.abs().max(short.abs()) * self.market(market).initial()
         };
         self.market_ids().into_iter().map(margin).sum()
     }
@@ -93,93 +97,189 @@ impl Exchange {
         self.equity(account) - self.maintenance(account)
     }
 
-    pub fn fund(&mut self, last_seal: u64) {
-        for id in self.market_ids() {
-            let mark = self.market(id).mark;
-            let best =
-                |taker| self.best_against(id, taker).map_or(mark, |at| self.open[at].order.price.0.into());
-            let beyond = (best(Side::Sell) - mark).max(0) - (mark - best(Side::Buy)).max(0);
-            let is_sampled = self.now / 5_000 != last_seal / 5_000 && self.is_trading(id);
-            let market = &mut self.markets[usize::from(id.0)];
-            if is_sampled {
-                market.premiums.push(beyond * 1_000_000 / mark);
-            }
-            if self.now / 3_600_000 != last_seal / 3_600_000 && !market.premiums.is_empty() {
-                let premium = market.premiums.iter().sum::<i128>() / market.premiums.len() as i128;
-                market.premiums.clear();
-                let rate = (premium + (100 - premium).clamp(-500, 500)).clamp(-40_000, 40_000);
-                let per_lot = market.lot() * rate / 8_000_000;
-                for account in &mut self.accounts {
-                    account.balance -= account.positions.get(&id).map_or(0, |(size, _)| size * per_lot);
-                }
-                self.records.push(Record::Funding { market: id, per_lot: Money(per_lot) });
-            }
+    pub fn open_interest(&self, market: MarketId) -> i128 {
+        self.account_ids().into_iter().map(|account| self.size(account, market).max(0)).sum()
+    }
+
+    pub fn position_margin(&self, account: AccountId) -> i128 {
+        let positions = self.account(account).positions.iter();
+        positions.map(|(&market, (size, _))| size.abs() * self.market(market).initial()).sum()
+    }
+
+    /// Equity in millionths of maintenance margin.
+    fn ratio(&self, account: AccountId) -> i128 {
+        floor(self.equity(account) * 1_000_000, self.maintenance(account).max(1)).max(i32::MIN.into())
+    }
+
+    /// The most that closing `size` lots may lose, if the account is short of initial margin.
+    pub fn share(&self, account: AccountId, market: MarketId, size: i128) -> Option<i128> {
+        let ratio = Some(self.ratio(account).min(2_000_000)).filter(|&ratio| ratio >= 0)?;
+        Some(size * self.market(market).maintenance() * ratio / 1_000_000)
+    }
+
+    pub fn credit(&mut self, account: AccountId, amount: i128, cause: Cause) {
+        self.accounts[account.0 as usize].balance += amount;
+        if amount != 0 || matches!(cause, Cause::Fill { .. }) {
+            let (amount, balance) = (Money(amount), Money(self.account(account).balance));
+            self.records.push(Record::Balance(BalanceChange { account, amount, balance, cause }));
         }
     }
 
     fn pay_from_fund(&mut self, account: AccountId, amount: i128) {
-        self.accounts[account.0 as usize].balance += amount;
         self.insurance -= amount;
         self.records.extend((amount != 0).then_some(Record::Insurance { account, amount: Money(amount) }));
+        self.credit(account, amount, if amount < 0 { Cause::Penalty } else { Cause::Insurance });
+    }
+
+    pub fn cover(&self, market: MarketId) -> i128 {
+        self.market(market).cover.min(self.insurance / 4)
     }
 
     pub fn liquidate(&mut self) {
         let mut accounts = self.account_ids();
-        accounts.retain(|&account| self.slack(account) < 0);
-        for account in accounts {
-            let positions = self.account(account).positions.clone();
-            if self.slack(account) >= 0 || positions.keys().any(|&market| !self.is_trading(market)) {
-                continue;
-            }
-            self.sweep(Removal::Liquidation, |open| open.order.account == account);
-            for (market, (size, _)) in positions {
-                if self.slack(account) >= 0 {
-                    break;
-                }
-                let (side, size) = (if size > 0 { Side::Sell } else { Side::Buy }, size.abs());
-                let terms = self.market(market).clone();
-                let loss = floor(self.equity(account) + self.insurance, size).min(terms.maintenance());
-                let limit =
-                    (terms.mark + direction(side) * floor(loss, terms.tick())).clamp(1, u32::MAX.into());
-                let self_trade = SelfTrade::CancelResting;
-                let (filled, _) =
-                    self.take(&Take { name: None, account, market, side, limit, size, self_trade });
-                let penalty = (filled * terms.maintenance() / 2).min(self.equity(account)).max(0);
-                self.pay_from_fund(account, -penalty);
-            }
-            if self.equity(account) < 0 {
-                self.pay_from_fund(account, self.insurance.min(-self.equity(account)));
-                self.deleverage(account);
+        accounts.retain(|&account| self.slack(account) < 0 && self.is_liquidating());
+        accounts.sort_by_key(|&account| self.ratio(account));
+        while !accounts.is_empty() {
+            accounts = accounts.into_iter().flat_map(|account| self.liquidate_account(account)).collect();
+            accounts.sort();
+            accounts.dedup();
+        }
+        for id in self.market_ids() {
+            let is_bankrupt = |account| self.size(account, id) != 0 && self.equity(account) < 0;
+            self.market_mut(id).has_bankrupt = self.account_ids().into_iter().any(is_bankrupt);
+        }
+        for id in self.market_ids() {
+            if self.market(id).delisted && !self.controls.disks_full {
+                self.settle(id);
             }
         }
     }
 
-    fn deleverage(&mut self, account: AccountId) {
-        let (deficit, positions) = (-self.equity(account), self.account(account).positions.clone());
-        let value: i128 =
-            positions.iter().map(|(&market, (size, _))| size.abs() * self.market(market).lot()).sum();
-        for (market, (size, _)) in positions {
-            let (mark, tick) = (self.market(market).mark, self.market(market).tick());
-            let shift = ceil(mark * ceil(deficit * 1_000_000, value).min(1_000_000), 1_000_000);
-            let price = Price((mark + size.signum() * shift).clamp(1, u32::MAX.into()) as u32);
-            while self.size(account, market) != 0 {
-                let opposite =
-                    self.account_ids().into_iter().filter(|&other| self.size(other, market) * size < 0);
-                let best = opposite.min_by_key(|&other| {
-                    let (held, cost) = self.account(other).positions[&market];
-                    held.signum() * (cost / held / tick)
-                });
-                let other = best.unwrap();
-                let lots = self.size(account, market).abs().min(self.size(other, market).abs());
-                self.fill(Fill {
-                    market,
-                    price,
-                    size: Size(lots.min(u32::MAX.into()) as u32),
-                    taker_side: if size > 0 { Side::Sell } else { Side::Buy },
-                    maker: Party { account: other, order: None, fee: Money(0) },
-                    taker: Party { account, order: None, fee: Money(0) },
-                });
+    fn settle(&mut self, market: MarketId) {
+        for taker in [Side::Sell, Side::Buy] {
+            while let Some(at) = self.best_against(market, taker) {
+                self.drop_order(at, Removal::Delisted);
             }
         }
+        while self.liquidates_in(market)
+            && !self.market(market).has_bankrupt
+            && let Some(long) = self.most_profitable(market, 1)
+        {
+            self.close_by_force(long, market, self.market(market).mark, [Settlement; 2]);
+        }
+    }
+
+    /// Returns the accounts that were deleveraged against and have negative equity.
+    fn liquidate_account(&mut self, account: AccountId) -> Vec<AccountId> {
+        let mut markets: Vec<MarketId> = self.account(account).positions.keys().copied().collect();
+        let is_flat = markets.is_empty();
+        markets.retain(|&market| self.liquidates_in(market));
+        if self.slack(account) >= 0 || markets.is_empty() && !is_flat {
+            return vec![];
+        }
+        self.sweep(Removal::Liquidation, |open| open.order.account == account);
+        if self.equity(account) >= 0 {
+            markets.into_iter().for_each(|market| self.reduce(account, market));
+            return vec![];
+        }
+        let bankrupted = markets.into_iter().flat_map(|market| self.deleverage(account, market)).collect();
+        if self.account(account).positions.is_empty() {
+            let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.insurance));
+            self.reserve -= paid;
+            self.pay_from_fund(account, paid);
+        }
+        bankrupted
+    }
+
+    /// Returns the size filled, and what the account gained by it.
+    fn offer(&mut self, account: AccountId, market: MarketId, loss_per_lot: i128) -> (i128, i128) {
+        let (size, before, terms) = (self.size(account, market), self.equity(account), self.market(market));
+        if terms.delisted {
+            return (0, 0);
+        }
+        let (side, size) = (if size > 0 { Side::Sell } else { Side::Buy }, size.abs());
+        let limit =
+            (terms.mark + direction(side) * floor(loss_per_lot, terms.tick())).clamp(1, u32::MAX.into());
+        let self_trade = SelfTrade::CancelResting;
+        let (filled, _) = self.take(&Take { name: None, account, market, side, limit, size, self_trade });
+        (filled, self.equity(account) - before)
+    }
+
+    fn reduce(&mut self, account: AccountId, market: MarketId) {
+        if self.slack(account) < 0 {
+            let share = self.share(account, market, 1).unwrap();
+            let (filled, gain) = self.offer(account, market, share);
+            let penalty = (filled * self.market(market).maintenance() / 2).min(filled * share + gain);
+            self.market_mut(market).cover += penalty;
+            self.reserve += penalty / 4;
+            self.pay_from_fund(account, -penalty);
+        }
+    }
+
+    /// The part of the account's deficit that falls to this market.
+    fn blame(&self, account: AccountId, market: MarketId) -> i128 {
+        let value = |id| self.size(account, id).abs() * self.market(id).lot();
+        let loss = |id| {
+            let (size, market) = (self.size(account, id), self.market(id));
+            let (low, high) = market.recent_marks();
+            size * (if size > 0 { high } else { low } - market.mark) * market.tick()
+        };
+        let (losses, values): (i128, i128) =
+            (self.market_ids().into_iter().map(loss).sum(), self.market_ids().into_iter().map(value).sum());
+        let part = |amount: i128, own: i128, all| ceil(amount * ceil(own * 1_000_000, all), 1_000_000);
+        match -self.equity(account) {
+            ..=0 => 0,
+            deficit if deficit <= losses => part(deficit, loss(market), losses),
+            deficit => loss(market) + part(deficit - losses, value(market), values),
+        }
+    }
+
+    fn deleverage(&mut self, account: AccountId, market: MarketId) -> Vec<AccountId> {
+        let (deficit, size) = (self.blame(account, market), self.size(account, market));
+        let (_, gain) = self.offer(account, market, -ceil((deficit - self.cover(market)).max(0), size.abs()));
+        let (deficit, cover) = ((deficit - gain).max(0), self.cover(market));
+        let paid = deficit.min(cover);
+        if paid > 0 {
+            self.market_mut(market).cover = cover - paid;
+            self.pay_from_fund(account, paid);
+        }
+        let (left, terms) = (self.size(account, market).abs().max(1), self.market(market));
+        let price = (terms.mark + size.signum() * ceil(deficit - paid, left * terms.tick()))
+            .clamp(1, u32::MAX.into());
+        let mut bankrupted = vec![];
+        while self.size(account, market) != 0 {
+            let other = self.close_by_force(account, market, price, [Deleveraging, Liquidation]);
+            bankrupted.extend((self.equity(other) < 0).then_some(other));
+        }
+        bankrupted
+    }
+
+    fn most_profitable(&self, market: MarketId, sign: i128) -> Option<AccountId> {
+        let holders = self.account_ids().into_iter().filter(|&other| self.size(other, market) * sign > 0);
+        holders.min_by_key(|&other| {
+            let (held, cost) = self.account(other).positions[&market];
+            sign * (cost / held / self.market(market).tick())
+        })
+    }
+
+    fn close_by_force(
+        &mut self,
+        account: AccountId,
+        market: MarketId,
+        price: i128,
+        kinds: [FillKind; 2],
+    ) -> AccountId {
+        let size = self.size(account, market);
+        let other = self.most_profitable(market, -size.signum()).unwrap();
+        let fill = Fill {
+            market,
+            price: Price(price as u32),
+            size: Size(size.abs().min(self.size(other, market).abs()).min(u32::MAX.into()) as u32),
+            taker_side: if size > 0 { Side::Sell } else { Side::Buy },
+            maker: Party { account: other, order: None, fee: Money(0) },
+            taker: Party { account, order: None, fee: Money(0) },
+        };
+        self.fill(fill, kinds);
+        other
     }
 }

@@ -3,6 +3,7 @@
 use tidewater_types::Rejection::*;
 use tidewater_types::TimeInForce::*;
 use tidewater_types::action::SelfTrade;
+use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::{Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::*;
 
@@ -68,8 +69,7 @@ impl Exchange {
 
     pub fn limit_price(&self, order: &Order) -> Result<i128, Rejection> {
         let Order { market, side, time_in_force, .. } = *order;
-        ensure(!self.market(market).halted, Halted)?;
-        ensure(!self.is_stale(market), StaleOracle)?;
+        self.check_trading(market)?;
 
         let (spec, mark, sign) =
             (self.market(market).spec.clone(), self.market(market).mark, direction(side));
@@ -105,12 +105,23 @@ impl Exchange {
         let has_margin = self.equity(account) - loss >= self.initial(account);
         let only_closes = order.reduce_only || self.open_size(account, market, side) <= against;
         self.open.pop();
-        let slack_after = self.slack(account) - loss + size * self.market(market).maintenance();
-        ensure(has_margin || (only_closes && slack_after >= self.slack(account).min(0)), Margin)?;
+        let margin_left = self.position_margin(account) - size * self.market(market).initial();
+        let may_close =
+            self.equity(account) - loss >= margin_left || Some(loss) <= self.share(account, market, size);
+        ensure(has_margin || only_closes && may_close, Margin)?;
 
         let take = Take { name: Some(name), account, market, side, limit, size, self_trade };
         ensure(time_in_force != PostOnly || self.next_match(&take).is_none(), WouldTake)?;
-        ensure(time_in_force != FillOrKill || self.clone().take(&take).0 == size, CannotFill)?;
+        ensure(self.now >= self.controls.reopens || self.next_match(&take).is_none(), Reopening)?;
+        if self.next_match(&take).is_some() || time_in_force == FillOrKill {
+            let mut trial = self.clone();
+            ensure(trial.take(&take).0 == size || time_in_force != FillOrKill, CannotFill)?;
+            let (open, terms) = (trial.open_interest(market), self.market(market));
+            ensure(
+                open <= self.open_interest(market) || open * terms.lot() <= terms.max_open_interest,
+                OpenInterest,
+            )?;
+        }
         let (filled, met_itself) = self.take(&take);
         let rests = matches!(time_in_force, GoodTillCancelled | PostOnly) && !met_itself;
         order.size = Size(if rests { (size - filled) as u32 } else { 0 });
@@ -153,18 +164,25 @@ impl Exchange {
                 price: order.price,
                 size: Size(size as u32),
                 taker_side: take.side,
-                maker: Party { account: order.account, order: Some(name), fee: fee(spec.maker_fee_ppm) },
+                maker: Party {
+                    account: order.account,
+                    order: Some(name),
+                    fee: fee(take.name.map_or(spec.maker_fee_ppm.max(0), |_| spec.maker_fee_ppm)),
+                },
                 taker: Party {
                     account: take.account,
                     order: take.name,
                     fee: fee(take.name.map_or(0, |_| spec.taker_fee_ppm)),
                 },
             };
-            let (accounts, fees, slack) = (self.accounts.clone(), self.fees, self.slack(order.account));
-            self.fill(fill);
-            if self.slack(order.account) < 0 && self.slack(order.account) < slack {
-                (self.accounts, self.fees) = (accounts, fees);
-                self.records.pop();
+            let (before, maker) = (self.clone(), order.account);
+            self.fill(fill, [FillKind::Trade, take.name.map_or(FillKind::Liquidation, |_| FillKind::Trade)]);
+            let has_margin = self.equity(maker) + fill.maker.fee.0.max(0) >= self.position_margin(maker);
+            let only_closes = size <= -direction(order.side) * before.size(maker, take.market);
+            let is_fair =
+                Some(before.equity(maker) - self.equity(maker)) <= before.share(maker, take.market, size);
+            if !(has_margin && self.slack(maker) >= 0 || only_closes && is_fair) {
+                *self = before;
                 self.drop_order(at, Removal::Margin);
                 continue;
             }
@@ -179,29 +197,33 @@ impl Exchange {
         (filled, false)
     }
 
-    fn drop_order(&mut self, at: usize, cause: Removal) {
+    pub fn drop_order(&mut self, at: usize, cause: Removal) {
         let open = self.open.remove(at);
         self.note_removal(&open, cause);
     }
 
-    pub fn fill(&mut self, fill: Fill) {
+    /// `kinds` are the maker's and the taker's.
+    pub fn fill(&mut self, fill: Fill, kinds: [FillKind; 2]) {
+        self.records.push(Record::Fill(fill));
         let value = i128::from(fill.price.0) * self.market(fill.market).tick();
         let bought = direction(fill.taker_side) * i128::from(fill.size.0);
-        for (party, mut bought) in [(fill.maker, -bought), (fill.taker, bought)] {
+        for (party, mut bought, kind) in [(fill.maker, -bought, kinds[0]), (fill.taker, bought, kinds[1])] {
+            let mut profit = 0;
             let account = &mut self.accounts[party.account.0 as usize];
             let (mut size, mut cost) = account.positions.remove(&fill.market).unwrap_or((0, 0));
             if size * bought < 0 {
                 let closed = size.signum() * size.abs().min(bought.abs());
                 let its_cost = cost * closed / size;
-                account.balance += closed * value - its_cost;
+                profit = closed * value - its_cost;
                 (size, cost, bought) = (size - closed, cost - its_cost, bought + closed);
             }
             if size + bought != 0 {
                 account.positions.insert(fill.market, (size + bought, cost + bought * value));
             }
-            account.balance -= party.fee.0;
+            let cause = Cause::Fill { market: fill.market, kind, profit: Money(profit) };
+            self.credit(party.account, profit - party.fee.0, cause);
+            self.market_mut(fill.market).cover += party.fee.0;
             self.fees += party.fee.0;
         }
-        self.records.push(Record::Fill(fill));
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use tidewater_types::query::*;
+use tidewater_types::risk::MarketRisk;
 use tidewater_types::*;
 
 use super::{Open, Reference};
@@ -21,6 +22,7 @@ impl Reference {
         policy.weights.retain(|&(holder, _)| asker.0 == 0 || Some(holder) == own);
         let mut answers = vec![
             (Query::Policy, Answer::Policy(policy)),
+            (Query::Risk, Answer::Risk(exchange.market_ids().into_iter().map(|id| self.risk(id)).collect())),
             (Query::Markets, Answer::Markets(self.audit().markets)),
             (Query::Audit, if asker.0 == 0 { Answer::Audit(self.audit()) } else { forbidden.clone() }),
         ];
@@ -42,6 +44,22 @@ impl Reference {
             }
         }
         answers
+    }
+
+    fn risk(&self, id: MarketId) -> MarketRisk {
+        let market = self.exchange.market(id);
+        MarketRisk {
+            market: id,
+            funding_rate_ppb: market.last_funding.0 as i64,
+            funded_at: market.last_funding.1,
+            next_funding_rate_ppb: market.hourly_rate() as i64,
+            pending_price: market.far.last().map(|&price| Price(price as u32)),
+            initial_margin: Money(market.initial()),
+            maintenance_margin: Money(market.maintenance()),
+            max_open_interest: Money(market.max_open_interest),
+            cover: Money(self.exchange.cover(id)),
+            delisted: market.delisted,
+        }
     }
 
     pub fn book(&self, market: MarketId) -> BookView {
@@ -104,13 +122,9 @@ impl Reference {
             id,
             spec: exchange.market(id).spec.clone(),
             mark: Price(exchange.market(id).mark as u32),
-            halted: exchange.market(id).halted,
+            halted: exchange.market(id).halted || exchange.market(id).delisted,
             stale: exchange.is_stale(id),
-            open_interest: exchange
-                .account_ids()
-                .iter()
-                .map(|&account| exchange.size(account, id).max(0) as u64)
-                .sum(),
+            open_interest: exchange.open_interest(id) as u64,
         });
         let accounts = exchange.account_ids().into_iter();
         Audit {

@@ -1,0 +1,102 @@
+//! Finds the accounts that are below maintenance margin, with bounded work in each block.
+
+use std::collections::{BTreeSet, VecDeque};
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::{AccountId, MarketId, Side};
+
+use crate::Engine;
+use crate::limits::*;
+
+/// An account's equity in millionths of its maintenance margin, and the account. The worst sort first.
+pub type Rank = (i32, AccountId);
+
+const BANKRUPT: Range<Rank> = (i32::MIN, AccountId(0))..(0, AccountId(0));
+const SOLVENT: Range<Rank> = BANKRUPT.end..(i32::MAX, AccountId(0));
+/// What closing a position costs, beside the 1 of its review.
+const CLOSING_STEPS: usize = 3;
+
+/// Where the search goes on in the next block.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Turns {
+    market: MarketId,
+    /// Among the accounts that are known to be bankrupt, and the other distressed ones. `None` is the worst.
+    retries: [Option<Rank>; 2],
+}
+
+impl Engine {
+    /// Liquidation gets the work that the block's messages leave.
+    pub(crate) fn liquidation_budget(&self) -> usize {
+        let messages = self.block.executed as usize + self.block.queues.iter().map(Vec::len).sum::<usize>();
+        MAX_LIQUIDATION_STEPS.saturating_sub(messages / MESSAGES_PER_STEP).max(MIN_LIQUIDATION_STEPS)
+    }
+
+    /// As many as `budget` allows to close. Each source has a part of it that the others can't use up.
+    pub(crate) fn find_distressed(&mut self, budget: usize) -> BTreeSet<Rank> {
+        let mut found = BTreeSet::new();
+        let mut steps = self.review_triggered(budget * 3 / 4, &mut found);
+        for (turn, ranks) in [BANKRUPT, SOLVENT].into_iter().enumerate() {
+            let left = budget.saturating_sub(steps).max(budget / 8);
+            steps += self.review_again(turn, ranks, left, &mut found);
+        }
+        found
+    }
+
+    /// Returns the steps that it took, and that closing the account will take.
+    fn review_into(&mut self, account: AccountId, found: &mut BTreeSet<Rank>) -> usize {
+        let positions = self.ledger.review(&self.markets, account);
+        let distress = self.ledger.accounts[account.0].distress;
+        let is_new = distress.is_some_and(|ratio| found.insert((ratio, account)));
+        positions * if is_new { 1 + CLOSING_STEPS } else { 1 }
+    }
+
+    /// Markets take turns, and each turn reviews the position whose trigger the mark has passed furthest.
+    fn review_triggered(&mut self, budget: usize, found: &mut BTreeSet<Rank>) -> usize {
+        let mut turns = VecDeque::new();
+        for market in self.markets.ids() {
+            let sides = [Side::Buy, Side::Sell].into_iter();
+            let passed =
+                sides.filter(|&side| self.ledger.watch.triggered(&self.markets[market], side).is_some());
+            turns.extend(passed.map(|side| (market, side)));
+        }
+        turns.rotate_left(turns.partition_point(|&(market, _)| market < self.totals.turns.market));
+        let (mut owed, mut steps) = (turns.len().div_ceil(BLOCKS_PER_TURN), 0);
+        while (owed > 0 || steps < budget)
+            && let Some((market, side)) = turns.pop_front()
+        {
+            owed = owed.saturating_sub(1);
+            if let Some(account) = self.ledger.watch.triggered(&self.markets[market], side) {
+                steps += self.review_into(account, found);
+                turns.push_back((market, side));
+            }
+        }
+        self.totals.turns.market = turns.front().map_or(MarketId(0), |&(market, _)| market);
+        steps
+    }
+
+    /// Goes round the accounts that earlier blocks could not close, so that those that still can't be closed
+    /// starve nobody. After a pause it starts from the worst.
+    fn review_again(
+        &mut self,
+        turn: usize,
+        ranks: Range<Rank>,
+        budget: usize,
+        found: &mut BTreeSet<Rank>,
+    ) -> usize {
+        let from = self.totals.turns.retries[turn].take().unwrap_or(ranks.start);
+        let distressed = &self.ledger.distressed;
+        let round = distressed.range(from..ranks.end).chain(distressed.range(ranks.start..from));
+        let waiting: Vec<Rank> =
+            round.filter(|rank| !found.contains(rank)).take(budget + 1).copied().collect();
+        let mut steps = 0;
+        for rank in waiting {
+            if steps >= budget {
+                self.totals.turns.retries[turn] = self.is_liquidating().then_some(rank);
+                break;
+            }
+            steps += self.review_into(rank.1, found);
+        }
+        steps
+    }
+}

@@ -1,0 +1,61 @@
+//! The only ways in which a balance changes. Each writes a record, so an account's records add up to it.
+
+use tidewater_types::balance::{BalanceChange, Cause, FillKind};
+use tidewater_types::block::{Fill, Party, Record};
+use tidewater_types::{AccountId, Money, Price, Size};
+
+use crate::Engine;
+use crate::store::Slot;
+
+impl Engine {
+    /// Pays `amount` to the account, or takes it if negative.
+    pub(crate) fn credit(&mut self, account: AccountId, amount: i128, cause: Cause) {
+        if amount != 0 {
+            self.ledger.credit(&self.markets, account, amount);
+            self.record_balance(account, amount, cause);
+        }
+    }
+
+    #[inline]
+    fn record_balance(&mut self, account: AccountId, amount: i128, cause: Cause) {
+        let (amount, balance) = (Money(amount), Money(self.ledger.balance(account)));
+        self.block.record(&Record::Balance(BalanceChange { account, amount, balance, cause }));
+    }
+
+    /// Moves the lots and money of a fill between two positions. `kind` is the taker's.
+    pub(crate) fn settle(&mut self, fill: Fill, maker: Slot, taker: Slot, kind: FillKind) {
+        let Fill { market, price, size, taker_side, .. } = fill;
+        self.pay_funding(maker);
+        self.pay_funding(taker);
+        self.block.record(&Record::Fill(fill));
+        let maker_kind = match kind {
+            FillKind::Liquidation if fill.maker.order.is_some() => FillKind::Trade,
+            FillKind::Liquidation => FillKind::Deleveraging,
+            kind => kind,
+        };
+        let sides =
+            [(maker, taker_side.opposite(), fill.maker, maker_kind), (taker, taker_side, fill.taker, kind)];
+        for (slot, side, Party { account, fee, .. }, kind) in sides {
+            let profit = self.ledger.trade(&self.markets, slot, side, size.0, price, fee.0);
+            self.record_balance(account, profit - fee.0, Cause::Fill { market, kind, profit: Money(profit) });
+        }
+        let fees = fill.maker.fee.0 + fill.taker.fee.0;
+        self.totals.fees += fees;
+        self.totals.cover[market] += fees;
+    }
+
+    /// Closes what one fill can of a position, without fees, against the opposite holder with the best entry
+    /// price. Returns that holder.
+    pub(crate) fn close_by_force(&mut self, slot: Slot, price: Price, kind: FillKind) -> AccountId {
+        let position = self.ledger.positions[slot];
+        let (market, taker_side) = (position.market, position.closing_side());
+        let other = self.ledger.watch.most_profitable(market, taker_side).expect("longs equal shorts");
+        let other_slot = self.ledger.position(other, market);
+        let lots = position.lots.unsigned_abs().min(self.ledger.positions[other_slot].lots.unsigned_abs());
+        let size = Size(lots.try_into().unwrap_or(u32::MAX));
+        let [maker, taker] =
+            [other, position.account].map(|account| Party { account, order: None, fee: Money(0) });
+        self.settle(Fill { market, price, size, taker_side, maker, taker }, other_slot, slot, kind);
+        other
+    }
+}

@@ -1,0 +1,156 @@
+//! Funding: samples of each book's premium, the hourly rate, and its payment position by position.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::balance::Cause;
+use tidewater_types::block::Record;
+use tidewater_types::{AccountId, MarketId, Money, Price, Side, UnixMillis};
+
+use crate::Engine;
+use crate::limits::*;
+use crate::market::{Market, div_up};
+use crate::store::Slot;
+
+const BILLION: i128 = 1_000_000_000;
+const SAMPLES_PER_HOUR: i64 = (FUNDING_INTERVAL_MS / FUNDING_SAMPLE_MS) as i64;
+/// For eight hours, as is the clamp.
+const INTEREST_PPB: i64 = 100_000;
+const INTEREST_CLAMP_PPB: i64 = 500_000;
+const MAX_HOURLY_PPB: i64 = 5_000_000;
+
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Funding {
+    premium_sum_ppb: i64,
+    samples: u32,
+    /// The last rate that was charged, the mark that it applies to, and when that was.
+    pub rate_ppb: i64,
+    price: Price,
+    pub at: UnixMillis,
+    /// Flips with each rate. A position that differs has yet to pay.
+    pub round: bool,
+}
+
+/// The payment of the last hour's rates, which goes through the accounts over several blocks.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Collection {
+    /// An hour has ended. Its rates are set once the last hour's are paid.
+    is_due: bool,
+    next: Option<AccountId>,
+    /// Paid, less received. What rounding leaves at the end joins the fees.
+    pub in_passing: i128,
+}
+
+impl Market {
+    /// The rate for a whole hour, going by the samples so far. It is at most half the maintenance rate.
+    pub fn hourly_rate_ppb(&self) -> i64 {
+        let premium = self.funding.premium_sum_ppb / i64::from(self.funding.samples.max(1));
+        let per_8_hours = premium + (INTEREST_PPB - premium).clamp(-INTEREST_CLAMP_PPB, INTEREST_CLAMP_PPB);
+        let cap = MAX_HOURLY_PPB.min(BILLION as i64 / (4 * i64::from(self.maintenance_leverage())));
+        (per_8_hours / 8).clamp(-cap, cap)
+    }
+
+    /// Each sample stands for the time until the next, so a market pays only for the time that it was open.
+    fn set_rate(&mut self, at: UnixMillis) {
+        let rate_ppb = self.hourly_rate_ppb() * i64::from(self.funding.samples) / SAMPLES_PER_HOUR;
+        let round = !self.funding.round;
+        self.funding = Funding { premium_sum_ppb: 0, samples: 0, rate_ppb, price: self.mark, at, round };
+    }
+
+    /// What `lots` owe at the last rate, in billionths of the smallest unit of money.
+    fn owed(&self, lots: i64) -> i128 {
+        i128::from(lots) * self.lot_value(self.funding.price) * i128::from(self.funding.rate_ppb)
+    }
+}
+
+impl Engine {
+    pub(crate) fn fund(&mut self) {
+        if self.has_entered(FUNDING_SAMPLE_MS) && self.is_matching() {
+            self.markets.ids().for_each(|market| self.sample(market));
+        }
+        self.totals.collection.is_due |= self.has_entered(FUNDING_INTERVAL_MS);
+        if self.totals.controls.disks_full {
+            return;
+        }
+        if self.totals.collection.is_due && self.totals.collection.next.is_none() {
+            self.set_rates();
+        }
+        self.collect();
+    }
+
+    fn sample(&mut self, id: MarketId) {
+        let market = &self.markets[id];
+        if market.check_trading(self.now).is_ok() {
+            let ticks = self.premium_ticks(market, Side::Buy) - self.premium_ticks(market, Side::Sell);
+            let premium_ppb = ticks * BILLION as i64 / i64::from(market.mark.0);
+            self.markets.change(id, |market| {
+                market.funding.premium_sum_ppb += premium_ppb.min(BILLION as i64);
+                market.funding.samples += 1;
+            });
+        }
+    }
+
+    /// How far beyond the mark the orders on `side` still add up to the impact size. Fewer count for nothing.
+    fn premium_ticks(&self, market: &Market, side: Side) -> i64 {
+        let by_value = div_up(IMPACT_MARGIN * i128::from(market.spec.max_leverage), market.worth()) as u64;
+        let by_interest = self.ledger.watch.open_interest(market.id) / IMPACT_PER_OPEN_INTEREST;
+        let (impact_lots, mut lots) = (by_value.max(by_interest).max(MIN_IMPACT_LOTS), 0);
+        for (price, level) in self.books.levels(market.id, side).take(IMPACT_LEVELS) {
+            let beyond = side.sign() * (i64::from(price.0) - i64::from(market.mark.0));
+            lots += level.lots;
+            if beyond <= 0 || lots >= impact_lots {
+                return beyond.max(0);
+            }
+        }
+        0
+    }
+
+    fn set_rates(&mut self) {
+        self.totals.collection.is_due = false;
+        for id in self.markets.ids() {
+            if self.markets[id].funding.samples > 0 && !self.markets[id].delisted {
+                self.markets.change(id, |market| market.set_rate(self.now));
+                let market = &self.markets[id];
+                let Funding { rate_ppb, price, .. } = market.funding;
+                self.block.record(&Record::Funding { market: id, per_lot: Money(market.owed(1) / BILLION) });
+                self.block.record(&Record::FundingRate { market: id, rate_ppb, price });
+                self.totals.collection.next = Some(AccountId(0));
+            }
+        }
+    }
+
+    fn collect(&mut self) {
+        let mut steps = 0;
+        while let Some(account) = self.totals.collection.next.filter(|_| steps < FUNDING_STEPS_PER_BLOCK) {
+            if self.ledger.owner(account).is_ok() {
+                steps += self.pay_all_funding(account).max(1);
+                self.totals.collection.next = Some(AccountId(account.0 + 1));
+            } else {
+                self.totals.fees += std::mem::take(&mut self.totals.collection.in_passing);
+                self.totals.collection.next = None;
+            }
+        }
+    }
+
+    /// Returns how many positions it looked at.
+    pub(crate) fn pay_all_funding(&mut self, account: AccountId) -> usize {
+        if self.totals.collection.next.is_none() {
+            return 0;
+        }
+        let open: Vec<Slot> = self.ledger.open_positions(account).map(|(slot, _)| slot).collect();
+        open.iter().for_each(|&slot| self.pay_funding(slot));
+        open.len()
+    }
+
+    /// Call before a position changes. Rounding is against the account, by less than one unit in all.
+    #[inline]
+    pub(crate) fn pay_funding(&mut self, slot: Slot) {
+        let position = self.ledger.positions[slot];
+        let market = &self.markets[position.market];
+        if position.lots != 0 && position.funding_round != market.funding.round {
+            let (owed, rate_ppb) = (div_up(market.owed(position.lots), BILLION), market.funding.rate_ppb);
+            self.ledger.positions.update(slot, |position| position.funding_round ^= true);
+            self.totals.collection.in_passing += owed;
+            let cause = Cause::Funding { market: position.market, size: position.lots, rate_ppb };
+            self.credit(position.account, -owed, cause);
+        }
+    }
+}

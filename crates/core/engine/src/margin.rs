@@ -1,0 +1,122 @@
+//! Which trades an account can afford: as an order is placed, and again as a resting order is matched.
+//!
+//! A trade must leave the initial margin of the account's positions. One that only closes may instead take
+//! the closed lots' own share of equity. Either way no run of trades adds up to more leverage than one could.
+
+use tidewater_types::block::Removal;
+use tidewater_types::{Order, Price, Rejection, Size, TimeInForce};
+
+use crate::Engine;
+use crate::account::{Standing, closable};
+use crate::ledger::Ledger;
+use crate::market::Markets;
+use crate::matching::Taker;
+use crate::order::Resting;
+use crate::store::Slot;
+
+/// A maker's account as it will be after the steps of a plan so far.
+pub struct Maker {
+    /// Its position, and what that was before the plan.
+    pub lots: i64,
+    first_lots: i64,
+    /// `initial` stays as it was. It counts the resting orders, so no fill of them needs more.
+    standing: Standing,
+}
+
+impl Maker {
+    pub fn new(lots: i64, standing: Standing) -> Self {
+        Self { lots, first_lots: lots, standing }
+    }
+
+    /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
+    pub fn fill(
+        &mut self,
+        (ledger, markets): (&Ledger, &Markets),
+        taker: &Taker,
+        order: &Resting,
+        wanted: u64,
+    ) -> Result<Size, Removal> {
+        let most = if order.reduce_only { closable(self.lots, order.side) } else { u64::MAX };
+        let lots = wanted.min(order.remaining.0.into()).min(most);
+        if lots == 0 {
+            return Err(Removal::ReduceOnly);
+        }
+        let (market, bought) = (&markets[order.market], order.side.sign() * lots as i64);
+        let fee = market.maker_fee(order.price, lots, taker.order.is_none());
+        let loss = i128::from(bought) * (market.lot_value(order.price) - market.worth()) + fee;
+        let lots_after = self.lots + bought;
+        let released = i128::from(self.lots.abs() - lots_after.abs()) * i128::from(market.maintenance);
+        let Standing { equity, initial, maintenance } = self.standing;
+        let after = Standing { equity: equity - loss, initial, maintenance: maintenance - released };
+
+        // The fee is left out, as it was when a post-only order was accepted.
+        let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0;
+        let growth = i128::from(lots_after.abs() - self.first_lots.abs()) * i128::from(market.initial);
+        let is_affordable = covers(initial)
+            || lots <= closable(self.lots, order.side) && self.standing.may_lose(loss, released)
+            || covers(ledger.position_margin(markets, order.account) + growth);
+        if !is_affordable {
+            return Err(Removal::Margin);
+        }
+        (self.lots, self.standing) = (lots_after, after);
+        Ok(Size(lots as u32))
+    }
+}
+
+impl Engine {
+    #[inline]
+    pub(crate) fn check_margin(
+        &mut self,
+        order: &Order,
+        position: Slot,
+        price: Price,
+        size: Size,
+    ) -> Result<(), Rejection> {
+        let standing = self.ledger.standing(&self.markets, order.account);
+        let (market, before) = (&self.markets[order.market], &self.ledger.positions[position]);
+        let (side, lots) = (order.side, i64::from(size.0));
+
+        // What the order would lose at once if all of it traded at its limit. The band bounds it.
+        let ticks_lost = (side.sign() * (i64::from(price.0) - i64::from(market.mark.0))).max(0);
+        let mut loss = market.lot_value(Price(ticks_lost as u32)) * i128::from(lots);
+        if order.time_in_force != TimeInForce::PostOnly {
+            loss += market.fee(price, size.0.into(), market.spec.taker_fee_ppm);
+        }
+
+        let mut after = *before;
+        after.open_lots[side as usize] += lots;
+        let added = i128::from(after.worst_lots() - before.worst_lots()) * i128::from(market.initial);
+        if standing.free() >= added + loss {
+            return Ok(());
+        }
+        let only_closes =
+            order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
+        let margin_left = || {
+            self.ledger.position_margin(&self.markets, order.account)
+                - i128::from(lots) * i128::from(market.initial)
+        };
+        let released = i128::from(lots) * i128::from(market.maintenance);
+        if only_closes && (standing.may_lose(loss, released) || standing.equity - loss >= margin_left()) {
+            Ok(())
+        } else {
+            Err(Rejection::Margin)
+        }
+    }
+
+    /// Whether the plan just made for `taker`, which fills `lots`, keeps the market within its limit on open
+    /// interest, or at least adds nothing. Only a taker can add, so resting orders need no such check.
+    #[inline]
+    pub(crate) fn check_open_interest(&self, taker: &Taker, lots: u64) -> Result<(), Rejection> {
+        let (market, open) = (&self.markets[taker.market], self.ledger.watch.open_interest(taker.market));
+        let fits =
+            |added: i64| (i128::from(open) + i128::from(added)) * market.worth() <= market.max_open_interest;
+        if fits(lots as i64) {
+            return Ok(());
+        }
+        let longs_added = |before: i64, after: i64| after.max(0) - before.max(0);
+        let held = self.ledger.positions[taker.position].lots;
+        let by_makers = self.plan.makers.values().map(|maker| longs_added(maker.first_lots, maker.lots));
+        let added = longs_added(held, held + taker.side.sign() * lots as i64) + by_makers.sum::<i64>();
+        if added <= 0 || fits(added) { Ok(()) } else { Err(Rejection::OpenInterest) }
+    }
+}

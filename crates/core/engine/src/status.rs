@@ -1,0 +1,46 @@
+//! What anyone may ask of the venue's state: whether it trades, and each market's funding and limits.
+
+use tidewater_types::Money;
+use tidewater_types::risk::{MarketRisk, Status};
+
+use crate::Engine;
+use crate::market::Market;
+
+impl Engine {
+    /// Whether an order can run now, and if not, why. It costs a pass over the markets.
+    pub fn status(&self) -> Status {
+        let listed = || self.markets.table.iter().map(|(_, market)| market).filter(|market| !market.delisted);
+        let which =
+            |is_so: &dyn Fn(&Market) -> bool| listed().filter(|it| is_so(it)).map(|it| it.id).collect();
+        let controls = &self.totals.controls;
+        Status {
+            height: self.header.height,
+            time: self.now,
+            stopped: controls.stopped,
+            disks_full: controls.disks_full,
+            reopening_until: self.is_reopening().then_some(controls.reopening_until),
+            markets: listed().count() as u16,
+            halted: which(&|market| market.halted),
+            stale: which(&|market| market.is_stale(self.now)),
+            insurance: Money(self.totals.insurance),
+            fees: Money(self.totals.fees),
+            negative_equity: self.ledger.bankrupt,
+        }
+    }
+
+    pub(crate) fn market_risks(&self) -> Vec<MarketRisk> {
+        let risks = self.markets.table.iter().map(|(_, market)| MarketRisk {
+            market: market.id,
+            funding_rate_ppb: market.funding.rate_ppb,
+            funded_at: market.funding.at,
+            next_funding_rate_ppb: market.hourly_rate_ppb(),
+            pending_price: market.prices.pending(),
+            initial_margin: Money(market.initial.into()),
+            maintenance_margin: Money(market.maintenance.into()),
+            max_open_interest: Money(market.max_open_interest),
+            cover: Money(self.cover(market.id)),
+            delisted: market.delisted,
+        });
+        risks.collect()
+    }
+}

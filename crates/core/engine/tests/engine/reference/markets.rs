@@ -1,0 +1,357 @@
+//! Prices, funding, and the times at which a market or the whole venue does not trade.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::Rejection::*;
+use tidewater_types::balance::Cause;
+use tidewater_types::block::Record;
+use tidewater_types::risk::Control;
+use tidewater_types::seal::Seal;
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::*;
+
+use super::risk::ceil;
+use super::trading::direction;
+use super::{Exchange, ensure};
+
+#[derive(Clone)]
+pub struct Market {
+    pub spec: MarketSpec,
+    pub mark: i128,
+    priced_at: u64,
+    price_key: Key,
+    /// Prices far from the mark, and when the first came.
+    pub far: Vec<i128>,
+    far_since: u64,
+    /// The marks of the last minute, and of this one.
+    marks: [Vec<i128>; 2],
+    pub halted: bool,
+    pub delisted: bool,
+    pub has_bankrupt: bool,
+    pause: Pause,
+    /// The leverage that sets maintenance margin, until the terms' takes over.
+    pub leverage: i128,
+    notice_ends: u64,
+    pub max_open_interest: i128,
+    pub cover: i128,
+    premiums: Vec<i128>,
+    pub last_funding: (i128, u64),
+}
+
+/// Liquidation waits for 2 s from the first seal after a closure.
+#[derive(Clone, Default)]
+struct Pause {
+    is_owed: bool,
+    until: u64,
+}
+
+impl Pause {
+    fn follow(&mut self, is_open: bool, now: u64) {
+        if is_open && self.is_owed {
+            self.until = now.saturating_add(2_000);
+        }
+        self.is_owed = !is_open;
+    }
+}
+
+#[derive(Clone, Default)]
+pub struct Controls {
+    pub stopped: bool,
+    pub disks_full: bool,
+    pub reopens: u64,
+    traded_at: Option<u64>,
+    pause: Pause,
+    is_funding_due: bool,
+    newest: BTreeMap<String, Key>,
+}
+
+impl Market {
+    pub fn new(spec: MarketSpec, now: u64) -> Self {
+        let mark = spec.price.0.into();
+        Self {
+            mark,
+            priced_at: now,
+            price_key: Key::default(),
+            far: vec![],
+            far_since: 0,
+            marks: [vec![mark], vec![mark]],
+            halted: false,
+            delisted: false,
+            has_bankrupt: false,
+            pause: Pause::default(),
+            leverage: spec.max_leverage.into(),
+            notice_ends: 0,
+            max_open_interest: 10i128.pow(15),
+            cover: 0,
+            premiums: vec![],
+            last_funding: (0, 0),
+            spec,
+        }
+    }
+
+    pub fn is_stale(&self, now: u64) -> bool {
+        !self.delisted && now > self.priced_at.saturating_add(30_000)
+    }
+
+    /// The lowest and the highest.
+    pub fn recent_marks(&self) -> (i128, i128) {
+        let marks = self.marks.concat();
+        (*marks.iter().min().unwrap(), *marks.iter().max().unwrap())
+    }
+
+    fn set_mark(&mut self, price: i128, now: u64) {
+        self.pause.is_owed |= self.is_stale(now);
+        (self.mark, self.priced_at) = (price, now);
+        self.marks[1].push(price);
+        self.far.clear();
+    }
+
+    fn hear(&mut self, price: i128, now: u64) {
+        if (price - self.mark).abs() * 4 * self.leverage <= self.mark {
+            return self.set_mark(price, now);
+        }
+        if self.far.last().is_none_or(|last| (last - self.mark) * (price - self.mark) < 0) {
+            (self.far, self.far_since) = (vec![], now);
+        }
+        self.far.push(price);
+    }
+
+    pub fn hourly_rate(&self) -> i128 {
+        let premium = self.premiums.iter().sum::<i128>() / self.premiums.len().max(1) as i128;
+        let cap = (250_000_000 / self.leverage).min(5_000_000);
+        ((premium + (100_000 - premium).clamp(-500_000, 500_000)) / 8).clamp(-cap, cap)
+    }
+}
+
+pub fn check_price(spec: &MarketSpec, price: Price) -> Result<(), Rejection> {
+    let value = u128::from(spec.tick_micros) * u128::from(spec.lot_micros) / 1_000_000 * u128::from(price.0);
+    ensure(value > 0 && value <= 1 << 48, OutOfRange)
+}
+
+pub fn check_terms(spec: &MarketSpec) -> Result<(), Rejection> {
+    let (maker, taker) = (i64::from(spec.maker_fee_ppm), i64::from(spec.taker_fee_ppm));
+    let rules = [
+        spec.min_size.0 != 0 && spec.band_bps != 0 && spec.max_leverage != 0,
+        spec.band_bps <= 10_000 && spec.max_leverage <= 200,
+        taker >= 0 && maker + taker >= 0 && maker.max(taker) <= 50_000,
+    ];
+    ensure(!rules.contains(&false), OutOfRange)
+}
+
+impl Exchange {
+    pub fn market_mut(&mut self, market: MarketId) -> &mut Market {
+        &mut self.markets[usize::from(market.0)]
+    }
+
+    fn check_listed(&self, market: MarketId) -> Result<(), Rejection> {
+        self.check_market(market)?;
+        ensure(!self.market(market).delisted, Delisted)
+    }
+
+    pub fn check_open(&self) -> Result<(), Rejection> {
+        ensure(!self.controls.disks_full, DisksFull)?;
+        ensure(!self.controls.stopped, Stopped)
+    }
+
+    pub fn check_trading(&self, market: MarketId) -> Result<(), Rejection> {
+        self.check_open()?;
+        self.check_listed(market)?;
+        ensure(!self.market(market).halted, Halted)?;
+        ensure(!self.is_stale(market), StaleOracle)
+    }
+
+    pub fn is_liquidating(&self) -> bool {
+        self.check_open().is_ok() && self.now >= self.controls.reopens.max(self.controls.pause.until)
+    }
+
+    pub fn liquidates_in(&self, id: MarketId) -> bool {
+        let market = self.market(id);
+        self.is_liquidating()
+            && (market.delisted || self.check_trading(id).is_ok())
+            && self.now >= market.pause.until
+    }
+
+    fn check_not_future(&self, key: Key) -> Result<(), Rejection> {
+        ensure(key.created() <= self.now.saturating_add(1_000), KeyInFuture)
+    }
+
+    pub fn decide(&mut self, setting: String, key: Key) -> Result<(), Rejection> {
+        self.check_not_future(key)?;
+        let newest = self.controls.newest.entry(setting).or_default();
+        ensure(key >= *newest, Superseded)?;
+        *newest = key;
+        Ok(())
+    }
+
+    pub fn halt(&mut self, id: MarketId, halted: bool, key: Key) -> Result<(), Rejection> {
+        self.check_listed(id)?;
+        self.decide(format!("halt {id}"), key)?;
+        self.market_mut(id).halted = halted;
+        self.market_mut(id).pause.is_owed |= halted;
+        Ok(())
+    }
+
+    pub fn control(&mut self, control: Control, key: Key) -> Result<(), Rejection> {
+        let now = self.now;
+        match control {
+            Control::StopTrading | Control::StartTrading => {
+                self.decide("stop".into(), key)?;
+                self.controls.stopped = control == Control::StopTrading;
+                self.controls.pause.is_owed |= self.controls.stopped;
+            }
+            Control::Reopen { in_ms } => {
+                self.decide("reopen".into(), key)?;
+                self.controls.reopens = now.saturating_add(in_ms.into());
+            }
+            Control::SetTerms { market: id, terms } => {
+                self.check_listed(id)?;
+                let mut new = self.market(id).clone();
+                terms.min_size.inspect(|&size| new.spec.min_size = size);
+                terms.band_bps.inspect(|&bps| new.spec.band_bps = bps);
+                terms.max_leverage.inspect(|&leverage| new.spec.max_leverage = leverage);
+                terms.maker_fee_ppm.inspect(|&ppm| new.spec.maker_fee_ppm = ppm);
+                terms.taker_fee_ppm.inspect(|&ppm| new.spec.taker_fee_ppm = ppm);
+                terms.max_open_interest.inspect(|most| new.max_open_interest = most.0);
+                terms.cover.inspect(|cover| new.cover = cover.0);
+                check_terms(&new.spec)?;
+                for amount in [terms.max_open_interest, terms.cover].into_iter().flatten() {
+                    ensure(amount.0 >= 0 && amount.0 <= 1 << 90, OutOfRange)?;
+                }
+                self.decide(format!("terms {id}"), key)?;
+                if new.spec.max_leverage != self.market(id).spec.max_leverage {
+                    new.leverage = new.leverage.max(new.spec.max_leverage.into());
+                    new.notice_ends = now.saturating_add(3_600_000);
+                }
+                *self.market_mut(id) = new;
+            }
+            Control::Delist { market: id, price } => {
+                self.check_listed(id)?;
+                let market = self.market_mut(id);
+                let price = price.unwrap_or(Price(market.mark as u32));
+                check_price(&market.spec, price)?;
+                let distance = (i128::from(price.0) - market.mark).abs();
+                ensure(distance * 10_000 <= market.mark * i128::from(market.spec.band_bps), PriceBand)?;
+                market.set_mark(price.0.into(), now);
+                market.delisted = true;
+            }
+        }
+        Ok(())
+    }
+
+    pub fn take_prices(&mut self, prices: &[(MarketId, Price)], key: Key) -> Result<Effect, Rejection> {
+        self.check_not_future(key)?;
+        let results: Vec<_> =
+            prices.iter().map(|&(market, price)| self.take_price(market, price, key)).collect();
+        let Some(first) = results.iter().position(Result::is_err) else { return Ok(Effect::Done) };
+        let (reason, refused) =
+            (results[first].unwrap_err(), results.iter().filter(|it| it.is_err()).count());
+        ensure(refused < prices.len(), reason)?;
+        Ok(Effect::PartlyPriced { refused: refused as u16, market: prices[first].0, reason })
+    }
+
+    fn take_price(&mut self, id: MarketId, price: Price, key: Key) -> Result<(), Rejection> {
+        self.check_listed(id)?;
+        let (now, is_held) = (self.now, self.open_interest(id) > 0);
+        let market = self.market_mut(id);
+        check_price(&market.spec, price)?;
+        ensure(key != market.price_key, OutOfRange)?;
+        if key > market.price_key {
+            market.price_key = key;
+            if is_held {
+                market.hear(price.0.into(), now);
+            } else {
+                market.set_mark(price.0.into(), now);
+                market.marks = [vec![market.mark], vec![market.mark]];
+            }
+        }
+        Ok(())
+    }
+
+    pub fn begin_seal(&mut self, seal: Seal) {
+        let (controls, now) = (&mut self.controls, self.now);
+        if seal.trading {
+            let before = controls.traded_at.replace(now).unwrap_or(now);
+            if now - before > 1_000 && now - before > seal.outage_ms.into() {
+                controls.reopens =
+                    controls.reopens.max(now.saturating_add((now - before).clamp(2_000, 60_000)));
+                let newest = controls.newest.entry("reopen".into()).or_default();
+                *newest = Key::new(before, 0).max(*newest);
+            }
+        }
+        controls.disks_full = seal.disks_full;
+        controls.pause.follow(!controls.stopped && !controls.disks_full, now);
+    }
+
+    pub fn tend_markets(&mut self, last_seal: u64) {
+        let now = self.now;
+        for market in &mut self.markets {
+            if now / 60_000 != last_seal / 60_000 && !market.has_bankrupt {
+                market.marks = [market.marks[1].clone(), vec![market.mark]];
+            }
+            if let [.., previous, latest] = market.far[..]
+                && now - market.far_since >= 1_000
+            {
+                let nearer = [previous, latest].into_iter().min_by_key(|price| (price - market.mark).abs());
+                market.set_mark(nearer.unwrap(), now);
+                market.hear(latest, now);
+            }
+            if now >= market.notice_ends {
+                market.leverage = market.spec.max_leverage.into();
+            }
+            market.pause.follow(market.delisted || !market.halted && !market.is_stale(now), now);
+        }
+    }
+
+    /// How far beyond the mark the impact size reaches, among the orders on `side`.
+    fn premium(&self, id: MarketId, side: Side) -> i128 {
+        let market = self.market(id);
+        let by_value = ceil(200_000_000 * i128::from(market.spec.max_leverage), market.lot());
+        let impact = by_value.max(10).max(self.open_interest(id) / 1000);
+        let orders = self.open.iter().map(|open| open.order).filter(|it| (it.market, it.side) == (id, side));
+        let orders: Vec<(i128, i128)> = orders
+            .map(|it| (direction(side) * (i128::from(it.price.0) - market.mark), it.size.0.into()))
+            .collect();
+        let depth = |beyond: i128| orders.iter().filter(|it| it.0 >= beyond).map(|it| it.1).sum::<i128>();
+        orders.iter().map(|it| it.0).filter(|&beyond| depth(beyond) >= impact).fold(0, i128::max)
+    }
+
+    pub fn fund(&mut self, last_seal: u64) {
+        let now = self.now;
+        for id in self.market_ids() {
+            if now / 5_000 != last_seal / 5_000
+                && self.check_trading(id).is_ok()
+                && now >= self.controls.reopens
+            {
+                let beyond = self.premium(id, Side::Buy) - self.premium(id, Side::Sell);
+                let market = self.market_mut(id);
+                market.premiums.push(beyond.min(market.mark) * 1_000_000_000 / market.mark);
+            }
+        }
+        self.controls.is_funding_due |= now / 3_600_000 != last_seal / 3_600_000;
+        if self.controls.disks_full || !std::mem::take(&mut self.controls.is_funding_due) {
+            return;
+        }
+        let mut charged = self.market_ids();
+        charged.retain(|&id| !self.market(id).premiums.is_empty() && !self.market(id).delisted);
+        for &id in &charged {
+            let market = self.market_mut(id);
+            let rate = market.hourly_rate() * market.premiums.len() as i128 / 720;
+            (market.last_funding, market.premiums) = ((rate, now), vec![]);
+            let (per_lot, price) = (Money(market.lot() * rate / 1_000_000_000), Price(market.mark as u32));
+            self.records.push(Record::Funding { market: id, per_lot });
+            self.records.push(Record::FundingRate { market: id, rate_ppb: rate as i64, price });
+        }
+        for account in self.account_ids() {
+            for &market in &charged {
+                let (size, rate) = (self.size(account, market), self.market(market).last_funding.0);
+                let owed = ceil(size * self.market(market).lot() * rate, 1_000_000_000);
+                self.credit(
+                    account,
+                    -owed,
+                    Cause::Funding { market, size: size as i64, rate_ppb: rate as i64 },
+                );
+                self.fees += owed;
+            }
+        }
+    }
+}
