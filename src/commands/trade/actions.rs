@@ -6,7 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
 use tidewater_config::keys;
 use tidewater_json::{self as json, Action, Decimal, SelfTrade, Side, TimeInForce};
-use tidewater_types::Key;
+use tidewater_types::{Key, UnixMillis};
 
 use super::session::{DEFAULT_TRADER, Venue};
 
@@ -19,9 +19,13 @@ pub enum Command {
         #[command(flatten)]
         sending: Sending,
     },
-    /// Cancel an order by its key
+    /// Cancel orders by their keys: yours, or any on an account that you own
     Cancel {
-        order: Key,
+        #[arg(required = true, value_name = "ORDER")]
+        orders: Vec<Key>,
+        /// Whose orders they are: a sender's number, or the name of its key file
+        #[arg(long)]
+        sender: Option<String>,
         #[command(flatten)]
         sending: Sending,
     },
@@ -30,6 +34,38 @@ pub enum Command {
         old: Key,
         #[command(flatten)]
         order: Order,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Change an order's price or size. The size includes what it has filled
+    Amend {
+        old: Key,
+        #[command(flatten)]
+        order: Order,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Set all of your quotes in a market, such as `quote BTC-PERP --bids 1@49990,2@49980 --asks 1@50010`
+    Quote {
+        market: String,
+        #[arg(long, value_delimiter = ',', value_name = "SIZE@PRICE", value_parser = quote)]
+        bids: Vec<json::Quote>,
+        #[arg(long, value_delimiter = ',', value_name = "SIZE@PRICE", value_parser = quote)]
+        asks: Vec<json::Quote>,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// Pull all of your orders once they have filled for this much within a window
+    Protect {
+        #[arg(required_unless_present = "off")]
+        limit: Option<String>,
+        #[arg(long, default_value_t = 1000)]
+        window_ms: u32,
+        /// Turn the protection off
+        #[arg(long, conflicts_with = "limit")]
+        off: bool,
         #[command(flatten)]
         sending: Sending,
     },
@@ -69,6 +105,15 @@ pub enum Command {
         /// End the grant after this many seconds
         #[arg(long, value_name = "SECONDS")]
         expires_in: Option<u32>,
+        /// The most that one of its orders may be worth
+        #[arg(long, value_name = "AMOUNT")]
+        max_order_value: Option<String>,
+        /// The most that a position, with the open orders on its side, may be worth
+        #[arg(long, value_name = "AMOUNT")]
+        max_position_value: Option<String>,
+        /// How far through the mark it may price an order
+        #[arg(long, value_name = "BPS")]
+        max_distance_bps: Option<u16>,
         #[command(flatten)]
         sending: Sending,
     },
@@ -139,6 +184,14 @@ pub struct Order {
     /// What gives way when it meets an order of the same account [default: cancel-resting]
     #[arg(long, value_parser = word::<SelfTrade>(&["cancel-resting", "cancel-incoming", "cancel-both"]))]
     self_trade: Option<SelfTrade>,
+    /// Reject it unless it runs within this many milliseconds
+    #[arg(long, value_name = "MS", conflicts_with = "key")]
+    within_ms: Option<u32>,
+}
+
+fn quote(text: &str) -> Result<json::Quote, &'static str> {
+    let (size, price) = text.split_once('@').ok_or("a quote is SIZE@PRICE, such as 0.5@49990")?;
+    Ok(json::Quote { price: Decimal(price.into()), size: Decimal(size.into()) })
 }
 
 /// One of the JSON API's words, spelt with hyphens.
@@ -148,18 +201,19 @@ fn word<T: DeserializeOwned + Clone + Send + Sync + 'static>(
     PossibleValuesParser::new(words).try_map(|word| serde_json::from_value(word.replace('-', "_").into()))
 }
 
-impl From<Order> for json::Order {
-    fn from(order: Order) -> Self {
-        Self {
-            account: order.on.account,
-            market: order.market,
-            side: order.side,
-            size: Decimal(order.size),
-            price: order.price.map(Decimal),
-            max_slippage_bps: order.max_slippage_bps,
-            time_in_force: order.max_slippage_bps.map(|_| TimeInForce::Market).or(order.tif),
-            reduce_only: order.reduce_only,
-            self_trade: order.self_trade,
+impl Order {
+    fn describe(self, made: UnixMillis) -> json::Order {
+        json::Order {
+            account: self.on.account,
+            market: self.market,
+            side: self.side,
+            size: Decimal(self.size),
+            price: self.price.map(Decimal),
+            max_slippage_bps: self.max_slippage_bps,
+            time_in_force: self.max_slippage_bps.map(|_| TimeInForce::Market).or(self.tif),
+            reduce_only: self.reduce_only,
+            self_trade: self.self_trade,
+            deadline_ms: self.within_ms.map(|ms| made + u64::from(ms)),
         }
     }
 }
@@ -170,6 +224,9 @@ impl Command {
             Self::Place { sending, .. }
             | Self::Cancel { sending, .. }
             | Self::Replace { sending, .. }
+            | Self::Amend { sending, .. }
+            | Self::Quote { sending, .. }
+            | Self::Protect { sending, .. }
             | Self::CancelAll { sending, .. }
             | Self::DeadMan { sending, .. }
             | Self::Grant { sending, .. }
@@ -184,10 +241,32 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
     let Sending { key, venue } = command.sending();
     let (key, session) = (*key, venue.clone().login(DEFAULT_TRADER).await?);
     let after = |seconds: u32| session.sender.client().now() + u64::from(seconds) * 1000;
+    let made = session.sender.client().now();
     let action = match command {
-        Command::Place { order, .. } => Action::Place { order: order.into() },
-        Command::Cancel { order, .. } => Action::Cancel { order: json::Key(order) },
-        Command::Replace { old, order, .. } => Action::Replace { old: json::Key(old), order: order.into() },
+        Command::Place { order, .. } => Action::Place { order: order.describe(made) },
+        Command::Cancel { orders, sender: None, .. } if orders.len() == 1 => {
+            Action::Cancel { order: json::Key(orders[0]) }
+        }
+        Command::Cancel { orders, sender, .. } => {
+            let sender = match sender {
+                Some(name) => session.sender_number(&name).await?,
+                None => session.sender.id().0,
+            };
+            let name = |key| json::OrderName { sender, key: json::Key(key) };
+            Action::CancelMany { orders: orders.into_iter().map(name).collect() }
+        }
+        Command::Replace { old, order, .. } => {
+            Action::Replace { old: json::Key(old), order: order.describe(made) }
+        }
+        Command::Amend { old, order, .. } => {
+            Action::Amend { old: json::Key(old), order: order.describe(made) }
+        }
+        Command::Quote { market, bids, asks, on, .. } => {
+            Action::Quote { ladder: json::Ladder { account: on.account, market, bids, asks } }
+        }
+        Command::Protect { limit, window_ms, .. } => Action::Protect {
+            protection: limit.map(|limit| json::Protection { limit: Decimal(limit), window_ms }),
+        },
         Command::CancelAll { account, market, agent: None, .. } => {
             Action::CancelAll { account, market, agent: None }
         }
@@ -195,9 +274,22 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::CancelAll { account, market, agent: Some(session.sender_number(&agent).await?) }
         }
         Command::DeadMan { seconds, .. } => Action::DeadMan { at_ms: seconds.map(after) },
-        Command::Grant { agent, on, markets, expires_in, .. } => {
+        Command::Grant {
+            agent,
+            on,
+            markets,
+            expires_in,
+            max_order_value,
+            max_position_value,
+            max_distance_bps,
+            ..
+        } => {
+            let [max_order_value, max_position_value] =
+                [max_order_value, max_position_value].map(|it| it.map(Decimal));
+            let limits = json::Limits { max_order_value, max_position_value, max_distance_bps };
+            let limits = (limits != json::Limits::default()).then_some(limits);
             let agent = session.sender_number(&agent).await?;
-            Action::Grant { account: on.account, agent, markets, expires_ms: expires_in.map(after) }
+            Action::Grant { account: on.account, agent, markets, expires_ms: expires_in.map(after), limits }
         }
         Command::Revoke { agent, on, .. } => {
             Action::Revoke { account: on.account, agent: session.sender_number(&agent).await? }

@@ -179,6 +179,7 @@ pub fn explain(effect: &json::Effect) -> String {
         E::Registered { sender } => format!("registered as sender {sender}"),
         E::Opened { account } => format!("opened account {account}"),
         E::Listed { market_id } => format!("listed as market {market_id}"),
+        E::Quoted { ref bids, ref asks } => format!("quoting bids in slots {bids:?}, asks in slots {asks:?}"),
         E::Done => "done".into(),
         E::PartlyPriced { refused, market_id, ref market, ref message, .. } => {
             let market = market.clone().unwrap_or_else(|| format!("market {market_id}"));

@@ -290,6 +290,11 @@ impl Engine {
             }
             Action::Prices(ref prices) if sender == SenderId::ORACLE => (None, self.take_prices(prices, key)),
             Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
+            Action::PlaceWith(_)
+            | Action::CancelMany { .. }
+            | Action::Quote(_)
+            | Action::Protect(_)
+            | Action::GrantWithin(_) => (None, Err(Rejection::OutOfRange)),
             Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
         }
     }

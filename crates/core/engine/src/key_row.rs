@@ -14,7 +14,8 @@ const TAIL: u128 = (1 << TAIL_BITS) - 1;
 const NAME_BITS: u32 = TAIL_BITS + u32::BITS;
 /// The kind of a `Placed` in market 0. Its sizes fill the detail, so each market has a kind of its own.
 const PLACED: u16 = 7;
-const _: () = assert!(Stage::Ran as usize + PLACED as usize + MAX_MARKETS <= 1 << (u128::BITS - NAME_BITS));
+const QUOTED: u16 = PLACED + MAX_MARKETS as u16;
+const _: () = assert!(Stage::Ran as usize + (QUOTED as usize) < 1 << (u128::BITS - NAME_BITS));
 
 /// From the top: free bits, the sender, and the key's tail.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
@@ -129,6 +130,7 @@ fn pack(effect: Effect) -> (u16, u64) {
         Effect::Opened { account } => (4, account.0.into()),
         Effect::Listed { market } => (5, market.0.into()),
         Effect::Done => (6, 0),
+        Effect::Quoted { bids, asks } => (QUOTED, pair(bids, asks)),
         Effect::PartlyPriced { refused, market, reason } => {
             (0, pair(u32::from(refused) << 16 | u32::from(market.0), reason as u32))
         }
@@ -152,6 +154,7 @@ fn unpack(kind: u16, detail: u64) -> Effect {
         4 => Effect::Opened { account: AccountId(low) },
         5 => Effect::Listed { market: MarketId(low as u16) },
         6 => Effect::Done,
+        QUOTED => Effect::Quoted { bids: high, asks: low },
         PLACED.. => {
             Effect::Placed { market: MarketId(kind - PLACED), filled: Size(high), resting: Size(low) }
         }

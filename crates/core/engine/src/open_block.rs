@@ -38,6 +38,11 @@ impl Phase {
             | Action::RetireKey { .. }
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
+            Action::PlaceWith(_)
+            | Action::CancelMany { .. }
+            | Action::Quote(_)
+            | Action::Protect(_)
+            | Action::GrantWithin(_) => None,
             Action::Prices(_) => Some(Self::Prices),
             Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {
                 crate::admin::phase(admin)

@@ -1,6 +1,7 @@
 //! What can be refused without knowing the venue's state. The engine checks everything else.
 
 use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::orders::{MAX_CANCELS, MAX_SLOTS};
 use tidewater_types::{Action, Entry, Refusal, SenderId, UnixMillis};
 
 use crate::limits::MAX_GRANT_MARKETS;
@@ -17,12 +18,22 @@ pub fn check(entry: &Entry, clock: UnixMillis) -> Result<(), Refusal> {
             "only the operator may do this".to_owned()
         }
         Action::Prices(_) if entry.sender != SenderId::ORACLE => "only the oracle may send prices".to_owned(),
-        Action::Place(order) | Action::Replace { order, .. } if order.size.0 == 0 => {
+        action if action.order().is_some_and(|order| order.size.0 == 0) => {
             "an order's size must be above 0".to_owned()
         }
         Action::Grant { markets, .. } if markets.len() > MAX_GRANT_MARKETS => {
             format!("a grant names at most {MAX_GRANT_MARKETS} markets")
         }
+        Action::GrantWithin(grant) if grant.markets.len() > MAX_GRANT_MARKETS => {
+            format!("a grant names at most {MAX_GRANT_MARKETS} markets")
+        }
+        Action::CancelMany { orders } if orders.len() > MAX_CANCELS => {
+            format!("one message cancels at most {MAX_CANCELS} orders by name")
+        }
+        Action::Quote(ladder) if ladder.is_too_long() => {
+            format!("a ladder has at most {MAX_SLOTS} slots a side")
+        }
+        Action::Quote(ladder) if ladder.cancels_only => "only the venue may set cancels_only".to_owned(),
         _ => return Ok(()),
     };
     Err(Refusal::Invalid(fault))

@@ -4,12 +4,13 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::action::Operation;
+use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::risk::Control;
 use tidewater_types::units::{Catalog, format_micros, parse_micros};
-use tidewater_types::{self as wire, AccountId, HolderId, Price, PublicKey, SenderId, venue};
+use tidewater_types::{self as wire, AccountId, HolderId, PublicKey, SenderId, venue};
 use utoipa::ToSchema;
 
-use crate::{Admin, Decimal, Hex, Invalid, Key, Result, SelfTrade, Side, Terms, TimeInForce, each};
+use crate::{Admin, Decimal, Hex, Key, Ladder, Limits, Order, OrderName, Protection, Result, Terms, each};
 
 /// Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -19,7 +20,8 @@ pub enum Action {
     Place {
         order: Order,
     },
-    /// Cancels the sender's order with this key, even one that has not arrived yet.
+    /// Cancels the order with this key that is the sender's, or else on an account that it owns, even one that
+    /// has not arrived yet.
     Cancel {
         order: Key,
     },
@@ -28,8 +30,27 @@ pub enum Action {
         old: Key,
         order: Order,
     },
-    /// Cancels the sender's orders with smaller keys. With an `account` that the sender owns, it also
-    /// covers that account's agents, or only `agent`.
+    /// Like `replace`, but the new order's size includes all that `old` has filled.
+    Amend {
+        old: Key,
+        order: Order,
+    },
+    /// Cancels each of these that is the sender's own, or on an account that it owns.
+    CancelMany {
+        orders: Vec<OrderName>,
+    },
+    /// Sets all of the sender's quotes on one account in one market.
+    Quote {
+        ladder: Ladder,
+    },
+    /// Sets the sender's market-maker protection, and lets it quote again if that had tripped. Null turns it off.
+    Protect {
+        #[serde(deserialize_with = "Option::deserialize")]
+        #[schema(required = true)]
+        protection: Option<Protection>,
+    },
+    /// Cancels the sender's resting orders, and those on their way with smaller keys. With an `account` that
+    /// the sender owns, it also covers that account's agents, or only `agent`.
     CancelAll {
         account: Option<u32>,
         market: Option<String>,
@@ -46,6 +67,8 @@ pub enum Action {
         #[serde(default)]
         markets: Vec<String>,
         expires_ms: Option<u64>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        limits: Option<Limits>,
     },
     /// Ends a grant, and cancels the agent's orders on the account in the same block.
     Revoke {
@@ -128,29 +151,6 @@ pub enum Action {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
-pub struct Order {
-    pub account: u32,
-    pub market: String,
-    pub side: Side,
-    pub size: Decimal,
-    /// For every order but a market order.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub price: Option<Decimal>,
-    /// For a market order: how far from the mark it may trade.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub max_slippage_bps: Option<u32>,
-    /// `good_till_cancelled` if left out.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub time_in_force: Option<TimeInForce>,
-    #[serde(default)]
-    pub reduce_only: bool,
-    /// `cancel_resting` if left out.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub self_trade: Option<SelfTrade>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(deny_unknown_fields)]
 pub struct MarketSpec {
     pub symbol: String,
     pub tick: Decimal,
@@ -188,21 +188,33 @@ impl Action {
         let operate = |operation| A::Operate(Box::new(operation));
         let control = |control| operate(Operation::Control(control));
         Ok(match self {
-            Self::Place { order } => A::Place(order.resolve(catalog)?),
+            Self::Place { order } => order.placed(None, catalog)?,
             Self::Cancel { order } => A::Cancel { order: order.0 },
-            Self::Replace { old, order } => A::Replace { old: old.0, order: order.resolve(catalog)? },
+            Self::Replace { old, order } => order.placed(Some(Predecessor::Replace(old.0)), catalog)?,
+            Self::Amend { old, order } => order.placed(Some(Predecessor::Amend(old.0)), catalog)?,
+            Self::CancelMany { orders } => {
+                A::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }
+            }
+            Self::Quote { ladder } => A::Quote(ladder.resolve(catalog)?.into()),
+            Self::Protect { protection } => {
+                A::Protect(protection.as_ref().map(Protection::resolve).transpose()?.map(Box::new))
+            }
             Self::CancelAll { account, market, agent } => A::CancelAll {
                 account: account.map(AccountId),
                 market: market.as_deref().map(|symbol| catalog.id(symbol)).transpose()?,
                 agent: agent.map(SenderId),
             },
             Self::DeadMan { at_ms } => A::DeadMan { at: *at_ms },
-            Self::Grant { account, agent, markets, expires_ms } => A::Grant {
-                account: AccountId(*account),
-                agent: SenderId(*agent),
-                markets: each(markets, |symbol| catalog.id(symbol))?,
-                expires: *expires_ms,
-            },
+            Self::Grant { account, agent, markets, expires_ms, limits } => {
+                let (account, agent, expires) = (AccountId(*account), SenderId(*agent), *expires_ms);
+                let markets = each(markets, |symbol| catalog.id(symbol))?;
+                match limits.as_ref().map(Limits::resolve).transpose()? {
+                    None => A::Grant { account, agent, markets, expires },
+                    Some(limits) => {
+                        A::GrantWithin(LimitedGrant { account, agent, markets, expires, limits }.into())
+                    }
+                }
+            }
             &Self::Revoke { account, agent } => {
                 A::Revoke { account: AccountId(account), agent: SenderId(agent) }
             }
@@ -272,7 +284,31 @@ impl Action {
                 agent: agent.0,
                 markets: each(markets, |&market| catalog.symbol(market))?,
                 expires_ms: *expires,
+                limits: None,
             },
+            A::GrantWithin(grant) => Self::Grant {
+                account: grant.account.0,
+                agent: grant.agent.0,
+                markets: each(&grant.markets, |&market| catalog.symbol(market))?,
+                expires_ms: grant.expires,
+                limits: Some(grant.limits.into()),
+            },
+            A::PlaceWith(placement) => {
+                let order =
+                    Order { deadline_ms: placement.deadline, ..Order::describe(&placement.order, catalog)? };
+                match placement.after {
+                    None => Self::Place { order },
+                    Some(Predecessor::Replace(old)) => Self::Replace { old: Key(old), order },
+                    Some(Predecessor::Amend(old)) => Self::Amend { old: Key(old), order },
+                }
+            }
+            A::CancelMany { orders } => {
+                Self::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }
+            }
+            A::Quote(ladder) => Self::Quote { ladder: Ladder::describe(ladder, catalog)? },
+            A::Protect(protection) => {
+                Self::Protect { protection: protection.as_deref().map(|&it| it.into()) }
+            }
             A::Revoke { account, agent } => Self::Revoke { account: account.0, agent: agent.0 },
             A::MintAgent { public_key, proof } => {
                 Self::MintAgent { public_key: Hex(public_key.0), proof: Hex(**proof) }
@@ -324,46 +360,6 @@ impl Action {
             }
             Operation::SetCapacity { per_second } => Self::SetCapacity { per_second },
             Operation::SetBudgets(budgets) => Self::SetBudgets { budgets: budgets.into() },
-        })
-    }
-}
-
-impl Order {
-    fn resolve(&self, catalog: &Catalog) -> Result<wire::Order> {
-        let market = catalog.id(&self.market)?;
-        let spec = catalog.spec(market)?;
-        let time_in_force = self.time_in_force.unwrap_or(TimeInForce::GoodTillCancelled);
-        let price = match (time_in_force == TimeInForce::Market, &self.price, self.max_slippage_bps) {
-            (false, Some(price), None) => spec.parse_price(&price.0)?,
-            (true, None, Some(slippage_bps)) => Price(slippage_bps),
-            (false, ..) => return Err(Invalid::Shape("a limit order takes a price and no max_slippage_bps")),
-            (true, ..) => return Err(Invalid::Shape("a market order takes max_slippage_bps and no price")),
-        };
-        Ok(wire::Order {
-            account: AccountId(self.account),
-            market,
-            side: self.side.into(),
-            time_in_force: time_in_force.into(),
-            reduce_only: self.reduce_only,
-            self_trade: self.self_trade.map(Into::into).unwrap_or_default(),
-            price,
-            size: spec.parse_size(&self.size.0)?,
-        })
-    }
-
-    fn describe(order: &wire::Order, catalog: &Catalog) -> Result<Self> {
-        let spec = catalog.spec(order.market)?;
-        let is_market = order.time_in_force == wire::TimeInForce::Market;
-        Ok(Self {
-            account: order.account.0,
-            market: spec.symbol.clone(),
-            side: order.side.into(),
-            size: Decimal(spec.format_lots(order.size.0)),
-            price: (!is_market).then(|| Decimal(spec.format_price(order.price))),
-            max_slippage_bps: is_market.then_some(order.price.0),
-            time_in_force: Some(order.time_in_force.into()),
-            reduce_only: order.reduce_only,
-            self_trade: Some(order.self_trade.into()),
         })
     }
 }

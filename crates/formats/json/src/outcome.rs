@@ -6,6 +6,7 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{self as wire, AccountId, Height, MarketId, SenderId, Size, client};
 use utoipa::ToSchema;
 
+use crate::orders::{bits, slots};
 use crate::{Decimal, Problem, Rejection, Result};
 
 /// What the gateway says of one copy of a key.
@@ -76,6 +77,11 @@ pub enum Effect {
         market: Option<String>,
         reason: Rejection,
         message: String,
+    },
+    /// A mass quote ran. These are the slots that now hold an order.
+    Quoted {
+        bids: Vec<u32>,
+        asks: Vec<u32>,
     },
 }
 
@@ -160,6 +166,7 @@ impl Effect {
             E::Opened { account } => Self::Opened { account: account.0 },
             E::Listed { market } => Self::Listed { market_id: market.0 },
             E::Done => Self::Done,
+            E::Quoted { bids, asks } => Self::Quoted { bids: slots(bids), asks: slots(asks) },
             E::PartlyPriced { refused, market, reason } => Self::PartlyPriced {
                 refused,
                 market_id: market.0,
@@ -189,6 +196,7 @@ impl Effect {
             Self::Opened { account } => E::Opened { account: AccountId(account) },
             Self::Listed { market_id } => E::Listed { market: MarketId(market_id) },
             Self::Done => E::Done,
+            Self::Quoted { bids, asks } => E::Quoted { bids: bits(&bids), asks: bits(&asks) },
             Self::PartlyPriced { refused, market_id, reason, .. } => {
                 E::PartlyPriced { refused, market: MarketId(market_id), reason: reason.into() }
             }

@@ -6,7 +6,7 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{Digest, Height, SenderId};
 use utoipa::ToSchema;
 
-use crate::{Action, BalanceCause, Decimal, Effect, Hex, Invalid, Key, Result, Side, each};
+use crate::{Action, BalanceCause, Decimal, Effect, Hex, Invalid, Key, Order, Rejection, Result, Side, each};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Header {
@@ -94,6 +94,28 @@ pub enum Record {
         rate_ppb: i64,
         price: Decimal,
     },
+    /// A resting reduce-only order lost this much of its size, since the position no longer backs it.
+    Reduced {
+        order: OrderName,
+        account: u32,
+        market: String,
+        size: Decimal,
+    },
+    /// A large sweep. All that rested in its scope when it began is dead: `pending` of those orders have yet to
+    /// get their `removed` record and to leave the public depth. A last record with 0 says that all have.
+    Sweep {
+        sender: Option<u32>,
+        account: Option<u32>,
+        market: Option<String>,
+        cause: Removal,
+        pending: u32,
+    },
+    /// A mass quote put an order on the book, or else was told why not.
+    Quoted {
+        name: OrderName,
+        order: Order,
+        rejection: Option<Rejection>,
+    },
 }
 
 /// An order is named by its sender and its key.
@@ -137,6 +159,8 @@ pub enum Removal {
     Liquidation,
     Delisted,
     Frozen,
+    Cancelled,
+    Protection,
 }
 
 impl From<&BlockHeader> for Header {
@@ -193,6 +217,8 @@ impl From<block::Removal> for Removal {
             R::ReduceOnly => Self::ReduceOnly,
             R::Margin => Self::Margin,
             R::Liquidation => Self::Liquidation,
+            R::Cancelled => Self::Cancelled,
+            R::Protection => Self::Protection,
             R::Delisted => Self::Delisted,
             R::Frozen => Self::Frozen,
         }
@@ -236,6 +262,24 @@ impl Record {
                 market: catalog.symbol(market)?,
                 size: Decimal(catalog.spec(market)?.format_lots(size.0)),
                 cause: cause.into(),
+            },
+            R::Reduced { order, account, market, size } => Self::Reduced {
+                order: order.into(),
+                account: account.0,
+                market: catalog.symbol(market)?,
+                size: Decimal(catalog.spec(market)?.format_lots(size.0)),
+            },
+            R::Sweep(sweep) => Self::Sweep {
+                sender: sweep.sender.map(|sender| sender.0),
+                account: sweep.account.map(|account| account.0),
+                market: sweep.market.map(|market| catalog.symbol(market)).transpose()?,
+                cause: sweep.cause.into(),
+                pending: sweep.pending,
+            },
+            R::Quoted(quoted) => Self::Quoted {
+                name: quoted.name.into(),
+                order: Order::describe(&quoted.order, catalog)?,
+                rejection: quoted.rejection.map(Into::into),
             },
             R::Level { market, side, price, size } => {
                 let spec = catalog.spec(market)?;

@@ -4,6 +4,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::block::OrderRef;
+use crate::orders::{Ladder, LimitedGrant, Placement, Protection};
 use crate::quick::{Cursor, MOST_BYTES};
 use crate::venue::{Budgets, MarketSpec};
 use crate::{AccountId, HolderId, Key, MarketId, Money, Price, PublicKey, SenderId, Size, UnixMillis};
@@ -61,7 +63,8 @@ pub struct Order {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Action {
     Place(Order),
-    /// Cancels the sender's order with this key, even one that has not arrived yet.
+    /// Cancels the order with this key that is the sender's, or else on an account that it owns, even one that
+    /// has not arrived yet.
     Cancel {
         order: Key,
     },
@@ -70,8 +73,8 @@ pub enum Action {
         old: Key,
         order: Order,
     },
-    /// Cancels the sender's own orders with smaller keys, narrowed by account and market. With an
-    /// `account` that the sender owns, it also covers that account's agents, or only `agent`.
+    /// Cancels the sender's resting orders, and those on their way with smaller keys, narrowed by account and
+    /// market. With an `account` that the sender owns, it also covers that account's agents, or only `agent`.
     CancelAll {
         account: Option<AccountId>,
         market: Option<MarketId>,
@@ -110,6 +113,17 @@ pub enum Action {
     RetireKey {
         agent: SenderId,
     },
+    /// An order that amends another, or has a deadline of its own.
+    PlaceWith(Box<Placement>),
+    /// Cancels each of these that is the sender's own, or on an account that it owns.
+    CancelMany {
+        orders: Vec<OrderRef>,
+    },
+    /// Sets all of the sender's quotes on one account in one market.
+    Quote(Box<Ladder>),
+    /// Sets the sender's market-maker protection, and lets it quote again if that had tripped. `None` turns it off.
+    Protect(Option<Box<Protection>>),
+    GrantWithin(Box<LimitedGrant>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -180,6 +194,13 @@ impl Class {
     }
 }
 
+impl Order {
+    #[inline]
+    pub fn class(&self) -> Class {
+        if self.time_in_force == TimeInForce::PostOnly { Class::Make } else { Class::Take }
+    }
+}
+
 impl Action {
     /// The budget that this action draws on. Oracle and operator actions draw on none.
     #[inline]
@@ -188,11 +209,17 @@ impl Action {
             Self::Revoke { .. } | Self::RetireKey { .. } | Self::CancelAll { .. } | Self::DeadMan { .. } => {
                 Some(Class::Exit)
             }
-            Self::Cancel { .. } => Some(Class::Cancel),
-            Self::Place(order) | Self::Replace { order, .. } => {
-                Some(if order.time_in_force == TimeInForce::PostOnly { Class::Make } else { Class::Take })
+            Self::Protect(_) => Some(Class::Exit),
+            Self::Cancel { .. } | Self::CancelMany { .. } => Some(Class::Cancel),
+            Self::Quote(ladder) if ladder.cancels_only || ladder.quotes().next().is_none() => {
+                Some(Class::Cancel)
             }
-            Self::Grant { .. } | Self::MintAgent { .. } | Self::Withdraw { .. } => Some(Class::Take),
+            Self::Quote(_) => Some(Class::Make),
+            Self::PlaceWith(placement) => Some(placement.order.class()),
+            Self::Place(order) | Self::Replace { order, .. } => Some(order.class()),
+            Self::Grant { .. } | Self::GrantWithin(_) | Self::MintAgent { .. } | Self::Withdraw { .. } => {
+                Some(Class::Take)
+            }
             Self::Prices(_) | Self::Operate(_) => None,
         }
     }
@@ -201,7 +228,18 @@ impl Action {
     #[inline]
     pub fn fingerprint(&self) -> Fingerprint {
         let quick = Cursor::new(&mut [0; MOST_BYTES]).hash(self);
-        Fingerprint(quick.unwrap_or_else(|| crate::codec::with_encoding(self, xxh3_64)) as u32)
+        Fingerprint(quick.unwrap_or_else(|| self.hash_of_encoding()) as u32)
+    }
+
+    #[inline(never)]
+    fn hash_of_encoding(&self) -> u64 {
+        match self {
+            Self::Quote(ladder) if ladder.cancels_only => {
+                Self::Quote(Box::new(Ladder { cancels_only: false, ..Ladder::clone(ladder) }))
+                    .hash_of_encoding()
+            }
+            _ => crate::codec::with_encoding(self, xxh3_64),
+        }
     }
 }
 

@@ -10,9 +10,11 @@ use crate::admin::Admin;
 use crate::balance::{BalanceChange, Cause};
 use crate::block::{Block, Record, Removal};
 use crate::client::{Reply, Update, Verdict};
+use crate::orders::Quoted;
 use crate::query::{Answer, QueryError};
 use crate::{
-    Action, Effect, Entry, Fate, Key, Money, Order, Outcome, Refusal, Rejection, SenderId, TimeInForce, codec,
+    Action, Effect, Entry, Fate, Key, Money, Order, Outcome, Refusal, Rejection, SenderId, Size, TimeInForce,
+    codec,
 };
 
 /// `reply` in the base protocol, or `None` if it has no place there.
@@ -59,6 +61,7 @@ fn outcome(Outcome { height, effect: it }: Outcome) -> Outcome {
 #[inline]
 fn effect(effect: Effect) -> Effect {
     match effect {
+        Effect::Quoted { .. } => Effect::Done,
         Effect::Rejected(it) => Effect::Rejected(rejection(it)),
         Effect::PartlyPriced { .. } => Effect::Done,
         Effect::Placed { .. }
@@ -77,6 +80,12 @@ fn rejection(rejection: Rejection) -> Rejection {
         Rejection::Reopening | Rejection::Stopped | Rejection::DisksFull | Rejection::Delisted => {
             Rejection::Halted
         }
+        Rejection::Late => Rejection::OutOfRange,
+        Rejection::UnknownOrder => Rejection::OrderGone,
+        Rejection::Ambiguous => Rejection::OutOfRange,
+        Rejection::CancelsOnly => Rejection::CancelledFirst,
+        Rejection::Protected => Rejection::CancelledFirst,
+        Rejection::GrantLimit => Rejection::NotAuthorised,
         Rejection::Frozen => Rejection::NotAuthorised,
         Rejection::ReferenceUsed => Rejection::AlreadyExists,
         Rejection::UnknownReference => Rejection::OutOfRange,
@@ -160,6 +169,12 @@ fn block(block: Block) -> Block {
 
 fn record(record: Record) -> Option<Record> {
     Some(match record {
+        Record::Quoted(Quoted { name, order: it, rejection: None }) => Record::Ran {
+            entry: Entry { sender: name.sender, key: name.key, action: Action::Place(order(it)) },
+            account: Some(it.account),
+            effect: Effect::Placed { market: it.market, filled: Size(0), resting: it.size },
+        },
+        Record::Quoted(_) | Record::Reduced { .. } | Record::Sweep(_) => return None,
         // Whoever adds up an account's feed must see the money leave.
         Record::Balance(BalanceChange { account, amount, cause: Cause::Reversal, .. }) => Record::Ran {
             entry: Entry {
@@ -190,7 +205,7 @@ fn record(record: Record) -> Option<Record> {
 
 fn removal(cause: Removal) -> Removal {
     match cause {
-        Removal::Delisted | Removal::Frozen => Removal::CancelAll,
+        Removal::Delisted | Removal::Frozen | Removal::Cancelled | Removal::Protection => Removal::CancelAll,
         Removal::Replaced { .. }
         | Removal::CancelAll
         | Removal::DeadMan
@@ -209,7 +224,16 @@ fn action(action: Action) -> Option<Action> {
         Action::Place(it) => Action::Place(order(it)),
         Action::Replace { old, order: it } => Action::Replace { old, order: order(it) },
         Action::Operate(it) => Action::Operate(Box::new(operation(*it)?)),
-        Action::RetireKey { .. } => return None,
+        Action::PlaceWith(it) => match it.after {
+            None => Action::Place(order(it.order)),
+            Some(old) => Action::Replace { old: old.key(), order: order(it.order) },
+        },
+        Action::GrantWithin(it) => {
+            Action::Grant { account: it.account, agent: it.agent, markets: it.markets, expires: it.expires }
+        }
+        Action::RetireKey { .. } | Action::CancelMany { .. } | Action::Quote(_) | Action::Protect(_) => {
+            return None;
+        }
         Action::Cancel { .. }
         | Action::CancelAll { .. }
         | Action::DeadMan { .. }

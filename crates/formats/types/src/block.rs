@@ -99,6 +99,15 @@ pub enum Record {
         rate_ppb: i64,
         price: Price,
     },
+    /// A resting reduce-only order lost this much of its size, since the position no longer backs it.
+    Reduced {
+        order: OrderRef,
+        account: AccountId,
+        market: MarketId,
+        size: Size,
+    },
+    Sweep(crate::orders::Sweep),
+    Quoted(crate::orders::Quoted),
 }
 
 /// An order's name.
@@ -141,7 +150,9 @@ impl Party {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Removal {
-    Replaced { by: Key },
+    Replaced {
+        by: Key,
+    },
     CancelAll,
     DeadMan,
     Revoked,
@@ -152,4 +163,7 @@ pub enum Removal {
     Liquidation,
     Delisted,
     Frozen,
+    /// By a `CancelMany`, a mass quote, or a cancel from the account's owner.
+    Cancelled,
+    Protection,
 }

@@ -50,6 +50,11 @@ pub enum Effect {
         market: MarketId,
         reason: Rejection,
     },
+    /// A mass quote ran. Each side has a bit for each slot that now holds an order, from the lowest.
+    Quoted {
+        bids: u32,
+        asks: u32,
+    },
 }
 
 /// Why the engine rejected a message. A rejection is an outcome.
@@ -109,6 +114,20 @@ pub enum Rejection {
     ReferenceUsed,
     #[error("no deposit has that reference")]
     UnknownReference,
+    #[error("the order's deadline passed before it could run")]
+    Late,
+    #[error(
+        "the order to be replaced has not reached the venue, and now never will run; whatever it was to replace still stands"
+    )]
+    UnknownOrder,
+    #[error("this sender has too many agents to search for a key; name the order's sender too")]
+    Ambiguous,
+    #[error("the new quotes were throttled, so the old ones were pulled and none was placed")]
+    CancelsOnly,
+    #[error("market-maker protection has tripped; set it again to quote")]
+    Protected,
+    #[error("the order is outside the limits of the agent's grant")]
+    GrantLimit,
 }
 
 /// Why one copy entered no batch. It says nothing of other copies of the key.

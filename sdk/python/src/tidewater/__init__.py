@@ -11,7 +11,20 @@ from ._keys import SigningKey
 from ._options import Options
 from ._sender import Pending, Sender
 from ._subscription import Subscription
-from .actions import Cancel, CancelAll, DeadMan, Grant, Order, Place, Replace, Revoke
+from .actions import (
+    Amend,
+    Cancel,
+    CancelAll,
+    CancelMany,
+    DeadMan,
+    Grant,
+    Order,
+    Place,
+    Protect,
+    Quote,
+    Replace,
+    Revoke,
+)
 from .errors import (
     Expired,
     Failure,
@@ -26,8 +39,10 @@ from .errors import (
 from .outcomes import Outcome
 
 __all__ = [
+    "Amend",
     "Cancel",
     "CancelAll",
+    "CancelMany",
     "Client",
     "DeadMan",
     "Expired",
@@ -41,7 +56,9 @@ __all__ = [
     "Outcome",
     "Pending",
     "Place",
+    "Protect",
     "QueryFailed",
+    "Quote",
     "Refused",
     "Replace",
     "Revoke",

@@ -34,6 +34,8 @@ class Order(Plain):
     """In place of `price`, when `time_in_force` is "market"."""
     reduce_only: bool = False
     self_trade: SelfTrade = "cancel_resting"
+    deadline_ms: int | None = None
+    """If it has not run by this time, by the venue's clock, it is rejected. Once it rests, it stays."""
 
     def __post_init__(self) -> None:
         self.size = _plain(self.size)
@@ -48,7 +50,7 @@ class Place(Tagged):
 
 
 class Cancel(Tagged):
-    """Cancels the sender's order with this key, even one that has not arrived yet."""
+    """Cancels the sender's order with this key, or else its agent's, even one that has not arrived yet."""
 
     order: UUID
 
@@ -58,6 +60,63 @@ class Replace(Tagged):
 
     old: UUID
     order: Order
+
+
+class Amend(Tagged):
+    """Like `Replace`, but the new order's size includes all that `old` has filled."""
+
+    old: UUID
+    order: Order
+
+
+class OrderName(Plain):
+    sender: int
+    key: UUID
+
+
+class CancelMany(Tagged):
+    """Cancels each of these that is the sender's own, or on an account that it owns."""
+
+    orders: list[OrderName]
+
+
+class Slot(Plain):
+    """A size of 0 leaves the slot empty."""
+
+    price: Decimal
+    size: Decimal
+
+    def __post_init__(self) -> None:
+        self.price, self.size = _plain(self.price), _plain(self.size)
+
+
+class Ladder(Plain):
+    account: int
+    market: str
+    bids: list[Slot]
+    asks: list[Slot]
+
+
+class Quote(Tagged):
+    """Sets all of the sender's quotes on one account in one market."""
+
+    ladder: Ladder
+
+
+class Protection(Plain):
+    """The sender's orders are pulled once they have filled, as makers, for `limit` within `window_ms`."""
+
+    limit: Decimal
+    window_ms: int
+
+    def __post_init__(self) -> None:
+        self.limit = _plain(self.limit)
+
+
+class Protect(Tagged):
+    """Sets market-maker protection, and lets the sender quote again after it tripped. `None` turns it off."""
+
+    protection: Protection | None
 
 
 class CancelAll(Tagged):
@@ -74,6 +133,20 @@ class DeadMan(Tagged):
     at_ms: int | None
 
 
+class Limits(Plain):
+    """What an agent's orders must stay within. Values are taken at the mark."""
+
+    max_order_value: Decimal | None = None
+    max_position_value: Decimal | None = None
+    max_distance_bps: int | None = None
+
+    def __post_init__(self) -> None:
+        self.max_order_value, self.max_position_value = (
+            None if value is None else _plain(value)
+            for value in (self.max_order_value, self.max_position_value)
+        )
+
+
 class Grant(Tagged):
     """Lets `agent` trade `account` from the next block on. No `markets` means all of them."""
 
@@ -81,6 +154,7 @@ class Grant(Tagged):
     agent: int
     markets: tuple[str, ...] = ()
     expires_ms: int | None = None
+    limits: Limits | None = None
 
 
 class Revoke(Tagged):
@@ -269,17 +343,20 @@ Action: TypeAlias = (
     Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
+    | Amend | CancelMany | Quote | Protect
 )  # fmt: skip
 
 
 def traffic_class(action: Action) -> TrafficClass | None:
     """The budget that an action draws on. The oracle's and the operator's draw on none."""
     match action:
-        case Cancel():
+        case Cancel() | CancelMany():
             return "cancel"
-        case Place() | Replace():
+        case Quote(ladder):
+            return "make" if any(slot.size for slot in ladder.bids + ladder.asks) else "cancel"
+        case Place() | Replace() | Amend():
             return "make" if action.order.time_in_force == "post_only" else "take"
-        case Revoke() | RetireKey() | CancelAll() | DeadMan():
+        case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
         case Grant() | MintAgent() | Withdraw():
             return "take"

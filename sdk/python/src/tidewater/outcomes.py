@@ -58,7 +58,16 @@ class PartlyPriced(Tagged):
     message: str
 
 
-Effect: TypeAlias = Placed | Cancelled | Swept | Registered | Opened | Listed | Done | Rejected | PartlyPriced
+class Quoted(Tagged):
+    """A mass quote ran. These are the slots that now hold an order."""
+
+    bids: list[int]
+    asks: list[int]
+
+
+Effect: TypeAlias = (
+    Placed | Cancelled | Swept | Registered | Opened | Listed | Done | Rejected | PartlyPriced | Quoted
+)
 
 
 class Outcome(Plain):

@@ -6,7 +6,7 @@ from uuid import UUID
 
 from . import views
 from ._tagged import Plain, Tagged
-from .actions import Action, Side
+from .actions import Action, Order, Side
 from .outcomes import Effect
 
 
@@ -95,9 +95,37 @@ class FundingRate(Tagged):
     price: Decimal
 
 
+class Reduced(Tagged):
+    """A resting reduce-only order lost this much of its size, since the position no longer backs it."""
+
+    order: views.OrderName
+    account: int
+    market: str
+    size: Decimal
+
+
+class Sweep(Tagged):
+    """All that rested in this scope when it began is dead. `pending` of those have yet to be `Removed`."""
+
+    sender: int | None
+    account: int | None
+    market: str | None
+    cause: Cause
+    pending: int
+
+
+class Quoted(Tagged):
+    """A mass quote put an order on the book, or else was told why not."""
+
+    name: views.OrderName
+    order: Order
+    rejection: str | None
+
+
 Record: TypeAlias = (
     Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
-)
+    | Reduced | Sweep | Quoted
+)  # fmt: skip
 
 
 class WholeBlock(Plain):

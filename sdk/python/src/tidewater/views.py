@@ -1,10 +1,10 @@
 """The venue's state, as queries return it."""
 
 from decimal import Decimal
-from uuid import UUID
 
 from ._tagged import Plain
 from .actions import MarketSpec, PerClass, Side
+from .actions import OrderName as OrderName
 
 
 class Market(Plain):
@@ -58,11 +58,6 @@ class Account(Plain):
     open_orders: int
     positions: list[Position]
     grants: list[Authority]
-
-
-class OrderName(Plain):
-    sender: int
-    key: UUID
 
 
 class OpenOrder(Plain):

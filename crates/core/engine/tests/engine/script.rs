@@ -8,6 +8,7 @@ use rust_decimal::Decimal;
 use tidewater_types::action::Operation;
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{OrderRef, Party, Record};
+use tidewater_types::orders::Quoted;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::seal::Seal;
 use tidewater_types::*;
@@ -186,6 +187,12 @@ impl Script {
                     if fill.taker_side == Side::Buy { ("buys", "from") } else { ("sells", "to") };
                 let price = Decimal::new(fill.price.0.into(), 2).normalize();
                 format!("{} {verb} {} at {price} {to} {}", party(fill.taker), fill.size, party(fill.maker))
+            }
+            Record::Reduced { order, size, .. } => format!("{}: cut by {size}", label(order.key)),
+            Record::Sweep(sweep) => format!("{} removals pending", sweep.pending),
+            Record::Quoted(Quoted { order: Order { side, size, price, .. }, rejection, .. }) => {
+                let fate = rejection.map_or("rests".into(), |why| format!("rejected, {why:?}"));
+                format!("{side:?} {size} at {}: {fate}", Decimal::new(price.0.into(), 2).normalize())
             }
             Record::Removed { order: OrderRef { key, .. }, size, cause, .. } => {
                 let cause = format!("{cause:?}");

@@ -217,6 +217,16 @@ impl Feeds {
             let topics = index.public_topics().chain(accounts.into_iter().flatten());
             let woken = topics.filter_map(|topic| self.asleep.remove(&topic)).flatten();
             self.ready.extend(woken.map(|id| (id, height)));
+            if index.has_sweeps() {
+                let is_swept = |id: &SubscriptionId| {
+                    self.subscriptions
+                        .get(id)
+                        .is_some_and(|it| index.sweeps_of(it.interest.asker).next().is_some())
+                };
+                let woken =
+                    self.asleep.extract_if(|_, ids| ids.iter().any(is_swept)).flat_map(|(_, ids)| ids);
+                self.ready.extend(woken.map(|id| (id, height)));
+            }
             self.swept = height;
         }
         self.swept = cx.venue.published();

@@ -3,7 +3,7 @@
 use tidewater_types::block::{Block, Record};
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::query::{Answer, Query, QueryError};
-use tidewater_types::{Action, Height, HolderId, SenderId, UnixMillis};
+use tidewater_types::{Action, Entry, Height, HolderId, SenderId, UnixMillis};
 
 use super::shelf::{Need, Shelved};
 use crate::ConnectionId;
@@ -121,7 +121,9 @@ impl Subscription {
             }
             (Topic::Book(market), _, Some(index)) => index.levels(market),
             (Topic::Trades(market), _, Some(index)) => index.trades(market),
-            (Topic::Account(account), Some(body), Some(index)) => index.account(body, account),
+            (Topic::Account(account), Some(body), Some(index)) => {
+                index.account(body, account, self.interest.asker)
+            }
             _ => unreachable!("the shelf gave less than was needed"),
         };
         if matches!(&update, Update::Account(records) if self.may_have_lost_grant(block, records)) {
@@ -143,6 +145,9 @@ impl Subscription {
         };
         grant.expires.is_some_and(|expires| block.header.time >= expires)
             || records.iter().any(|record| match record {
+                Record::Ran { entry: Entry { action: Action::GrantWithin(grant), .. }, .. } => {
+                    grant.agent == self.interest.asker
+                }
                 Record::Ran { entry, .. } => matches!(
                     entry.action,
                     Action::Grant { agent, .. } | Action::Revoke { agent, .. } if agent == self.interest.asker

@@ -156,7 +156,7 @@ impl Exchange {
                 ensure(sender.0 == 0, NotAuthorised)?;
                 return self.operate(*operation, key, concerned);
             }
-            Action::Place(_) | Action::Replace { .. } | Action::Cancel { .. } => unreachable!(),
+            _ => unreachable!(),
         }
         Ok(Effect::Done)
     }
