@@ -1,4 +1,9 @@
+use std::collections::BTreeMap;
+
 use serde_json::Value;
+use tidewater_check::History;
+use tidewater_check::history::Event;
+use tidewater_types::Action;
 
 use crate::{Bench, count, whole_machine};
 
@@ -67,6 +72,42 @@ fn slow_and_half_broken_parts_are_felt_and_break_no_safety_promise() {
     }
     let partition = &report["faults"][3];
     assert!(count(&partition["affected"]["sent"]) > 0 && count(&partition["gateway_failed"]["sent"]) == 0);
+}
+
+#[test]
+fn senders_turn_from_a_deaf_gateway_and_send_little_again() {
+    let _machine = whole_machine();
+    let bench = Bench::new(
+        r#"name = "deaf"
+        seed = 1
+        seconds = 4
+        venue = { markets = 2, accounts = 10, topology = "metro" }
+        group = [{ name = "near", senders = 10, role = "owner", rate = 1000, mix = { flash = 1 }, gateway = 5 }]
+        event = [{ at = 1.0, do = "deafen", target = "gateway:5", for_ms = 3000 }]"#,
+    );
+    let report = bench.run_safely(&["--history", "history"]);
+    let failed = &report["faults"][0]["gateway_failed"];
+    assert!(count(&failed["sent"]) > 0 && count(&report["groups"]["near"]["missed"]) == 0, "{failed}");
+
+    let (mut gateways, mut diverted) = (BTreeMap::<_, Vec<u16>>::new(), 0);
+    for stream in History::open(&bench.path("history")).unwrap().events {
+        let note = |event| {
+            match event {
+                Event::Sent(sent) => {
+                    let is_cancel = matches!(sent.entry.action, Action::Cancel { .. });
+                    gateways.entry((sent.entry.key, is_cancel)).or_default().push(sent.gateway.0);
+                }
+                Event::Diverted { .. } => diverted += 1,
+                _ => {}
+            }
+            Ok(())
+        };
+        stream.read(note).unwrap();
+    }
+    let hedged =
+        |(&(_, is_cancel), sent_to): (&(_, bool), &Vec<u16>)| is_cancel && matches!(sent_to[..], [5, 0..5]);
+    assert!(diverted > 0 && gateways.iter().any(hedged));
+    assert!(gateways.values().all(|sent_to| sent_to.len() <= 2));
 }
 
 #[test]

@@ -30,6 +30,7 @@ connections_each = 3
 weight = 2
 shard = 1
 retry = { after_ms = 20, copies = 2, to = "other", until = "always" }
+failover = false
 
 [[group]]
 name = "minters"
@@ -45,6 +46,7 @@ api = "websocket"
 feed = true
 region = 2
 retry = { after_ms = 100, copies = 1, to = "same", until = "ack" }
+failover = false
 
 [[group]]
 name = "leveraged"

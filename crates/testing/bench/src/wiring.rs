@@ -3,8 +3,9 @@
 #[cfg(test)]
 mod tests;
 
-use std::fmt;
+use std::iter::Cycle;
 use std::str::FromStr;
+use std::{fmt, vec};
 
 use anyhow::{Result, ensure};
 use foldhash::HashMap;
@@ -43,11 +44,15 @@ pub(crate) struct Bundle {
     pub members: Vec<Member>,
     /// Each connection's gateway, and the one that its retries go to if that is another.
     pub connections: Vec<(GatewayId, Option<GatewayId>)>,
+    /// The gateway that each connection keeps warm, if they do.
+    pub standbys: Vec<GatewayId>,
 }
 
 pub(crate) fn connection_count(group: &Group) -> usize {
     let bundles = group.senders.div_ceil(group.senders_per_connection) as usize;
-    bundles * group.connections_each as usize * (1 + usize::from(retries_elsewhere(group)))
+    bundles
+        * group.connections_each as usize
+        * (1 + usize::from(retries_elsewhere(group)) + usize::from(group.failover))
 }
 
 fn retries_elsewhere(group: &Group) -> bool {
@@ -56,7 +61,7 @@ fn retries_elsewhere(group: &Group) -> bool {
 
 /// Every process deals out all of the workload's connections in the same way, and keeps its slice.
 pub(crate) fn bundles(workload: &Workload, site: &Site, slice: Slice) -> Result<Vec<Bundle>> {
-    let mut bundles = Vec::new();
+    let (mut bundles, mut standbys) = (Vec::new(), Standbys { site, pools: HashMap::default() });
     for (index, group) in workload.groups.iter().enumerate() {
         let (mut homes, mut others) = (Dealer::new(site, index), Dealer::new(site, index + 1));
         let members: Vec<Member> = (0..group.senders).map(|rank| Member { group: index, rank }).collect();
@@ -77,7 +82,9 @@ pub(crate) fn bundles(workload: &Workload, site: &Site, slice: Slice) -> Result<
                 connections
                     .push((home, retries_elsewhere(group).then(|| others.deal(elsewhere)).transpose()?));
             }
-            bundles.push(Bundle { members: members.to_vec(), connections });
+            let warm = connections.iter().filter(|_| group.failover);
+            let standbys = warm.filter_map(|&(home, _)| standbys.deal(home)).collect();
+            bundles.push(Bundle { members: members.to_vec(), connections, standbys });
         }
     }
     Ok(part(bundles, slice, |gateway| site.region(gateway)))
@@ -121,6 +128,29 @@ impl fmt::Display for Pool {
             Self::Region(region) => write!(f, "in region {region}"),
             Self::Beside(replica) => write!(f, "beside replica {replica}"),
         }
+    }
+}
+
+/// Hands out second gateways, in another region where there is one. Each first gateway has only a few, for
+/// the reason that [`part`] gives.
+struct Standbys<'a> {
+    site: &'a Site,
+    pools: HashMap<GatewayId, Cycle<vec::IntoIter<GatewayId>>>,
+}
+
+impl Standbys<'_> {
+    const SPREAD: usize = 4;
+
+    fn deal(&mut self, home: GatewayId) -> Option<GatewayId> {
+        let site = self.site;
+        let fill = || {
+            let others = site.gateways().filter(|&it| it != home);
+            let (far, near): (Vec<_>, Vec<_>) = others.partition(|&it| site.region(it) != site.region(home));
+            let pool = if far.is_empty() { near } else { far };
+            let own = pool.into_iter().cycle().skip(usize::from(home.0) * Self::SPREAD).take(Self::SPREAD);
+            own.collect::<Vec<_>>().into_iter().cycle()
+        };
+        self.pools.entry(home).or_insert_with(fill).next()
     }
 }
 

@@ -55,6 +55,8 @@ pub struct Group {
     pub feed: bool,
     pub expect: Expect,
     pub retry: Option<Retry>,
+    /// Whether its connections keep a second gateway warm, as the SDKs do.
+    pub failover: bool,
     pub weight: u32,
     /// The worker shard that all of the group's holders belong to.
     pub shard: Option<Shard>,
@@ -168,6 +170,11 @@ impl Mix {
 
     pub(crate) fn messages_per_draw(&self) -> f64 {
         self.0.iter().map(|&(kind, probability)| f64::from(kind.messages()) * probability).sum()
+    }
+
+    /// Whether a sender may have orders resting, or acts as if it had.
+    pub(crate) fn rests_orders(&self) -> bool {
+        self.0.iter().any(|(kind, _)| !matches!(kind, Kind::Take | Kind::Probe | Kind::JunkCancel))
     }
 
     pub fn has_cancels(&self) -> bool {

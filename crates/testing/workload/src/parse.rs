@@ -86,13 +86,13 @@ fn venue(table: Table) -> Result<Venue> {
 const GROUP_KEYS: &[&str] = &[
     "name", "senders", "role", "rate", "mix", "skew", "accounts_each", "minted_agents", "markets_each",
     "resting_each", "leverage", "region", "connections_each", "senders_per_connection", "api", "reads",
-    "feed", "expect", "retry", "weight", "gateway", "shard",
+    "feed", "expect", "retry", "weight", "gateway", "shard", "failover",
 ];
 
 fn group(table: Table, venue: &Venue) -> Result<Group> {
     table.allow_only(GROUP_KEYS)?;
     let markets_each = table.get_in("markets_each", 0..=venue.markets)?;
-    let group = Group {
+    let mut group = Group {
         name: table.need("name")?,
         senders: table.need_in("senders", 1..=MOST_ACCOUNTS)?,
         role: table.need("role")?,
@@ -112,9 +112,18 @@ fn group(table: Table, venue: &Venue) -> Result<Group> {
         feed: table.get("feed")?.unwrap_or(false),
         expect: table.get("expect")?.unwrap_or(Expect::Any),
         retry: table.table("retry")?.map(retry).transpose()?,
+        failover: false,
         weight: table.get_in("weight", 1..=1_000)?.unwrap_or(1),
         shard: table.get_in("shard", 0..=venue.workers - 1)?.map(Shard),
     };
+    let rests_orders = group.resting_each > 0 || group.mix.rests_orders();
+    group.failover =
+        table.get("failover")?.unwrap_or(group.reads && rests_orders && group.expect != Expect::Throttled);
+    table.ensure(
+        group.reads || !group.failover,
+        "failover",
+        "a sender that reads nothing cannot judge a gateway",
+    )?;
     table.ensure(!group.name.is_empty(), "name", "must not be empty")?;
     let may_mint = group.role == Role::Owner || group.minted_agents == 0;
     table.ensure(may_mint, "minted_agents", "only an owner can mint agents")?;

@@ -133,7 +133,12 @@ impl Crew {
             let Some(other) = other else { continue };
             let spare = Line::new(self.lines[line].route.clone(), other, Some(index), group.reads);
             self.lines[line].partner = Some(self.lines.len() as u32);
-            self.lines.push(Line { partner: Some(line as u32), ..spare });
+            self.lines.push(Line { partner: Some(line as u32), is_spare: true, ..spare });
+        }
+        for (line, &gateway) in (first_line..).zip(&bundle.standbys) {
+            let spare = Line::new(self.lines[line].route.clone(), gateway, Some(index), group.reads);
+            self.lines[line].standby = Some(self.lines.len() as u32);
+            self.lines.push(Line { near: self.lines[line].home, is_spare: true, ..spare });
         }
         self.add_revocations(population, roster, bundle);
         self.peak_per_s += peak_per_s;

@@ -68,6 +68,7 @@ impl Driver {
             self.turn(clock::now_us(), Micros::MAX)?;
         }
         self.place_resting_quotes()?;
+        self.board.start_failovers(clock::now_us());
         self.board.progress = Progress { ready: true, ..Progress::default() };
         let start_us = loop {
             let (now_us, start_us) = (clock::now_us(), self.shared.start_us.get().copied());
@@ -142,7 +143,7 @@ impl Driver {
         self.board.write()?;
         // A thread that is behind reads for as long as it wrote, or its replies would wait in its sockets.
         let reading_us = clock::now_us().saturating_sub(now_us).max(self.turn_us / 2);
-        let wanted_us = wanted_us.min(self.board.ledger.next_timer_us()).min(self.next_tending_us);
+        let wanted_us = wanted_us.min(self.board.next_timer_us()).min(self.next_tending_us);
         loop {
             let urgent = self.board.has_work() || !self.to_hang_up.is_empty();
             let deadline_us = (now_us + self.turn_us).max(if urgent { 0 } else { wanted_us });
@@ -183,6 +184,7 @@ impl Driver {
     }
 
     fn follow_up(&mut self, now_us: Micros) {
+        self.board.tend_failovers(now_us);
         while let Some((slot, due_us)) = self.board.ledger.next_retry(now_us) {
             let first = self.board.ledger.message(slot).line;
             let line = self.board.usable(self.board.line(first).partner.unwrap_or(first));
@@ -214,7 +216,7 @@ impl Driver {
 fn send(shared: &Shared, board: &mut Switchboard, message: Message, due_us: Micros) {
     let insist = shared.population.workload.groups.len();
     let policy = board.line(message.line).group.filter(|_| board.measuring).unwrap_or(insist);
-    let (line, meant_for) = (board.usable(message.line), board.line(message.line).usual_gateway(due_us));
-    let slot = board.ledger.open(Message { line, ..message }, policy, meant_for);
+    let (line, meant_for) = (board.usable(message.line), board.usual_gateway(message.line, due_us));
+    let slot = board.ledger.open(message, policy, meant_for);
     board.queue(line, slot, due_us);
 }

@@ -18,7 +18,7 @@ use tidewater_net::{Readiness, TlsStream};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{CertificateHash, PROTOCOL_VERSION, Reply, Request, login_message};
 use tidewater_types::units::Catalog;
-use tidewater_types::{GatewayId, Height};
+use tidewater_types::{GatewayId, Height, Micros};
 use tidewater_workload::Api;
 use tokio::io::Interest;
 use tokio::net::TcpStream;
@@ -58,6 +58,8 @@ pub(super) struct Gateways {
     catalog: Arc<Catalog>,
     gateways: Vec<Gateway>,
     fallbacks: Fallbacks,
+    /// Between regions. Empty on a real network.
+    round_trips_us: Vec<Vec<Micros>>,
     pub deafness: Deafness,
     pub dialling: Handle,
     following: Handle,
@@ -86,6 +88,7 @@ impl Gateways {
         let gateways = gateways.collect::<Result<_>>()?;
         Ok(Self {
             fallbacks: Fallbacks::new(site.gateways().collect(), slice.count),
+            round_trips_us: if site.file.emulate { site.file.layout().round_trips_us } else { Vec::new() },
             site,
             roster,
             catalog: Arc::new(catalog),
@@ -107,6 +110,12 @@ impl Gateways {
         if height > self.seen(gateway) {
             self.gateway(gateway).seen.fetch_max(height.0, Relaxed);
         }
+    }
+
+    /// What a real network would add. It delays only pongs, so that senders judge gateways as the SDKs would.
+    pub fn emulated_round_trip_us(&self, near: GatewayId, far: GatewayId) -> Micros {
+        let [near, far] = [near, far].map(|gateway| usize::from(self.site.region(gateway)));
+        self.round_trips_us.get(near).map_or(0, |from_near| from_near[far])
     }
 
     pub fn last_error(&self) -> String {

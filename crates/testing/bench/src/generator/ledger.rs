@@ -7,7 +7,7 @@ use std::collections::{BinaryHeap, VecDeque};
 use slab::Slab;
 use tidewater_check::history::{ConnectionId, CopyId};
 use tidewater_types::client::Verdict;
-use tidewater_types::{Effect, Fate, GatewayId, Key, Micros};
+use tidewater_types::{Action, Effect, Fate, GatewayId, Key, Micros, TimeInForce};
 use tidewater_workload::{Retry, RetryUntil};
 
 use super::trader::Message;
@@ -24,6 +24,8 @@ struct Flight {
     policy: u16,
     /// Its sender's gateway, until the first copy leaves.
     meant_for: Option<GatewayId>,
+    /// When its newest copy left.
+    sent_us: Micros,
     retries_left: u8,
     look_ups: u8,
     /// A copy was acknowledged or refused.
@@ -39,6 +41,15 @@ pub(super) enum End {
     Ran(Effect),
     NeverRan,
     Unknowable,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Connection {
+    Open,
+    /// Its unanswered keys are looked up.
+    Lost,
+    /// Its senders chose another gateway, and take their unanswered keys along.
+    Left,
 }
 
 /// A timer starts when a copy leaves, so copies never pile up behind a connection that is down. The
@@ -94,6 +105,7 @@ impl Ledger {
             policy: policy as u16,
             meant_for: Some(meant_for),
             retries_left: self.retries[policy].as_ref().map_or(0, |queue| queue.policy.copies),
+            sent_us: 0,
             look_ups: 0,
             heard: false,
             in_doubt: false,
@@ -112,6 +124,7 @@ impl Ledger {
     #[inline]
     pub fn sent(&mut self, slot: Slot, connection: Option<ConnectionId>, now_us: Micros) {
         let flight = &mut self.flights[slot as usize];
+        flight.sent_us = now_us;
         if flight.retries_left > 0
             && let Some(queue) = &mut self.retries[usize::from(flight.policy)]
         {
@@ -126,14 +139,32 @@ impl Ledger {
         }
     }
 
-    /// A reply to a copy that already had its last one changes nothing here. The checker judges it.
+    /// The key of a copy that is unanswered, unless another copy has ended it.
     #[inline]
-    pub fn replied(&mut self, copy: CopyId, verdict: &Verdict) {
+    pub fn awaited(&self, copy: CopyId) -> Option<Slot> {
+        let (slot, _) = (*self.copies.get(copy.0.wrapping_sub(self.first_copy) as usize)?)?;
+        self.flights[slot as usize].end.is_none().then_some(slot)
+    }
+
+    /// Keeps a key open for one more copy, which the caller must queue.
+    pub fn hold(&mut self, slot: Slot) {
+        self.flights[slot as usize].holds += 1;
+    }
+
+    /// A reply to a copy that already had its last one changes nothing here. The checker judges it.
+    /// For the first outcome of a message that waits for no seal, it returns when that was sent.
+    #[inline]
+    pub fn replied(&mut self, copy: CopyId, verdict: &Verdict) -> Option<Micros> {
         let place = copy.0.wrapping_sub(self.first_copy) as usize;
-        let Some(&Some((slot, _))) = self.copies.get(place) else { return };
+        let (slot, _) = (*self.copies.get(place)?)?;
         let flight = &mut self.flights[slot as usize];
+        let is_news = matches!(verdict, Verdict::Outcome { .. }) && flight.end.is_none();
+        let sent_us = (is_news && waits_for_no_seal(&flight.message.entry.action)).then_some(flight.sent_us);
         match verdict {
-            Verdict::Ack => return flight.heard = true,
+            Verdict::Ack => {
+                flight.heard = true;
+                return None;
+            }
             Verdict::Refused(_) => (flight.heard, flight.refused) = (true, true),
             Verdict::InDoubt => flight.in_doubt = true,
             Verdict::Outcome { outcome, .. } => self.end(slot, End::Ran(outcome.effect)),
@@ -143,17 +174,26 @@ impl Ledger {
         self.copies[place] = None;
         self.release(slot);
         self.trim();
+        sent_us
     }
 
-    /// Puts in doubt every unanswered copy on a connection that is closed.
-    pub fn lose_copies(&mut self, is_closed: impl Fn(ConnectionId) -> bool) {
+    /// Puts in doubt every unanswered copy on a connection that is closed. Returns the keys to send again,
+    /// which the caller must queue.
+    pub fn lose_copies(&mut self, state: impl Fn(ConnectionId) -> Connection) -> Vec<Slot> {
+        let mut again = Vec::new();
         for place in 0..self.copies.len() {
-            if let Some((slot, _)) = self.copies[place].take_if(|(_, connection)| is_closed(*connection)) {
-                self.flights[slot as usize].in_doubt = true;
+            let lost = self.copies[place].take_if(|(_, connection)| state(*connection) != Connection::Open);
+            let Some((slot, connection)) = lost else { continue };
+            let flight = &mut self.flights[slot as usize];
+            flight.in_doubt = true;
+            if state(connection) == Connection::Left && flight.holds == 1 && flight.end.is_none() {
+                again.push(slot);
+            } else {
                 self.release(slot);
             }
         }
         self.trim();
+        again
     }
 
     pub fn next_timer_us(&self) -> Micros {
@@ -245,6 +285,14 @@ impl Ledger {
         while self.copies.pop_front_if(|copy| copy.is_none()).is_some() {
             self.first_copy += 1;
         }
+    }
+}
+
+#[inline]
+fn waits_for_no_seal(action: &Action) -> bool {
+    match action {
+        Action::Place(order) | Action::Replace { order, .. } => order.time_in_force == TimeInForce::PostOnly,
+        action => matches!(action, Action::Cancel { .. }),
     }
 }
 

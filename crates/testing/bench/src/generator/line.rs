@@ -16,7 +16,7 @@ use super::link::Link;
 /// Unanswered for this long, a line pings.
 const SUSPECT_US: Micros = 1_000_000;
 /// Unanswered for this long, its gateway is taken to be gone. A dead machine closes no sockets.
-const GONE_US: Micros = 5_000_000;
+pub(super) const GONE_US: Micros = 5_000_000;
 /// For this long after a line leaves a gateway, its senders still count as that gateway's.
 const UPROOTED_US: Micros = 1_000_000;
 const KEEP_ALIVE_US: Micros = 60_000_000;
@@ -29,6 +29,16 @@ pub(super) struct Line {
     pub reads: bool,
     /// The line to another gateway that its retries use, and the other way round.
     pub partner: Option<u32>,
+    /// The line that it keeps warm, to a gateway in another region.
+    pub standby: Option<u32>,
+    /// Its place among the thread's failovers, once they have started. Its standby has the same.
+    pub failover: Option<u32>,
+    /// It is another's partner or standby.
+    pub is_spare: bool,
+    /// The gateway that its senders are beside: its own, or that of the line that it stands by for.
+    pub near: GatewayId,
+    /// When it may connect again, if its senders chose to leave.
+    pub redial_us: Micros,
     pub feeds: Vec<Feed>,
     /// Where it is connected, or last was.
     pub gateway: GatewayId,
@@ -98,6 +108,11 @@ impl Line {
             group,
             reads,
             partner: None,
+            standby: None,
+            failover: None,
+            is_spare: false,
+            near: home,
+            redial_us: 0,
             feeds: Vec::new(),
             gateway: home,
             left: None,
@@ -121,7 +136,9 @@ impl Line {
     /// Renews ended feeds, and pings if the line is idle or its gateway is silent.
     pub fn tend(&mut self, now_us: Micros) -> Health {
         let Some(session) = &mut self.session else { return Health::Quiet };
-        let silent_us = now_us.saturating_sub(session.unanswered_since_us.unwrap_or(now_us));
+        // A failover judges its own lines.
+        let unanswered_since_us = session.unanswered_since_us.filter(|_| self.failover.is_none());
+        let silent_us = now_us.saturating_sub(unanswered_since_us.unwrap_or(now_us));
         if silent_us > GONE_US {
             return Health::Gone;
         }

@@ -8,6 +8,7 @@ fn slices_share_out_every_sender_evenly_and_each_uses_few_gateways() {
     let bundle = |rank: u32| Bundle {
         members: vec![Member { group: 0, rank }],
         connections: vec![(GatewayId((rank % gateways) as u16), None)],
+        standbys: Vec::new(),
     };
     for count in [1, 7, 30, 100] {
         let mut ranks = Vec::new();

@@ -1,27 +1,28 @@
 //! One thread's connections: it writes their queued copies, reads their replies, records both, and
 //! connects again when one is lost.
 
+mod failover;
+mod traffic;
+
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use anyhow::{Result, bail};
+use anyhow::Result;
 use crossbeam_channel::{Receiver, Sender};
 use mio::{Interest, Token};
-use tidewater_check::history::{ConnectionId, CopyId, Event, Recorder, Sent};
+use tidewater_check::history::{ConnectionId, Event, Recorder, Sent};
 use tidewater_net::{Poller, Readiness};
-use tidewater_types::client::{Reply, Request, Verdict};
-use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{GatewayId, Height, Micros};
+use tidewater_types::client::Reply;
+use tidewater_types::{GatewayId, Micros};
 
+use self::failover::Failovers;
 use super::Progress;
 use super::gateways::Gateways;
-use super::ledger::{Ledger, Slot};
+use super::ledger::{Connection, Ledger, Slot};
 use super::line::{Health, Line, Session};
 use super::link::Link;
 use crate::clock;
 
-/// Copies beyond this stay queued, so that time spent behind a full socket shows as generator lag.
-const UNSENT_BYTES: usize = 128 * 1024;
 /// Every line is tended once in this many calls of [`Switchboard::tend`].
 const TENDING_STEPS: usize = 100;
 
@@ -36,8 +37,9 @@ pub(super) struct Switchboard {
     pub last_send_us: Micros,
     lines: Vec<Line>,
     lines_up: usize,
-    /// For each connection ever made, whether it is closed.
-    closed: Vec<bool>,
+    failovers: Failovers,
+    /// Each that was ever made.
+    connections: Vec<Connection>,
     to_write: Vec<u32>,
     /// Lines whose bytes are held up on the way to a deaf gateway.
     held: Vec<u32>,
@@ -68,7 +70,8 @@ impl Switchboard {
             connected: crossbeam_channel::bounded(lines.len()),
             lines,
             lines_up: 0,
-            closed: Vec::new(),
+            failovers: Failovers::default(),
+            connections: Vec::new(),
             to_write: Vec::new(),
             held: Vec::new(),
             to_read: VecDeque::new(),
@@ -94,11 +97,29 @@ impl Switchboard {
         &self.lines[line as usize]
     }
 
-    /// `line`, or its partner if only that one is up.
+    #[inline]
+    fn is_up(&self, line: u32) -> bool {
+        self.line(line).session.is_some()
+    }
+
+    /// The line that carries this one's messages, or its partner if only that one is up.
     #[inline]
     pub fn usable(&self, line: u32) -> u32 {
-        let is_up = |&line: &u32| self.line(line).session.is_some();
-        if is_up(&line) { line } else { self.line(line).partner.filter(is_up).unwrap_or(line) }
+        let carrier = self.carrier(line);
+        if self.is_up(carrier) {
+            return carrier;
+        }
+        self.line(line).partner.filter(|&partner| self.is_up(partner)).unwrap_or(carrier)
+    }
+
+    /// The gateway whose senders this line's count among, in a fault's figures.
+    #[inline]
+    pub fn usual_gateway(&self, index: u32, now_us: Micros) -> GatewayId {
+        let line = self.line(index);
+        match line.usual_gateway(now_us) {
+            gateway if gateway == line.home => gateway,
+            _ => self.line(self.carrier(index)).usual_gateway(now_us),
+        }
     }
 
     #[inline]
@@ -125,6 +146,10 @@ impl Switchboard {
             self.write_line(line);
         }
         Ok(())
+    }
+
+    pub fn next_timer_us(&self) -> Micros {
+        self.ledger.next_timer_us().min(self.failovers.next_timer_us())
     }
 
     pub fn has_work(&self) -> bool {
@@ -174,7 +199,9 @@ impl Switchboard {
         self.tended = (self.tended + 1) % TENDING_STEPS;
         // It passes over every unanswered copy, so one pass serves many lost connections.
         if self.tended.is_multiple_of(10) && std::mem::take(&mut self.has_lost_copies) {
-            self.ledger.lose_copies(|connection| self.closed[connection.0 as usize]);
+            for slot in self.ledger.lose_copies(|connection| self.connections[connection.0 as usize]) {
+                self.queue(self.usable(self.ledger.message(slot).line), slot, now_us);
+            }
         }
         for line in (self.tended as u32..self.lines.len() as u32).step_by(TENDING_STEPS) {
             match self.lines[line as usize].tend(now_us) {
@@ -185,16 +212,20 @@ impl Switchboard {
         }
     }
 
-    /// A group's lines, starting with those that only carry retries.
+    /// A group's lines, starting with its spares.
     pub fn group_lines(&self, group: usize) -> Vec<u32> {
         let mut lines: Vec<u32> =
             (0..self.lines.len() as u32).filter(|&it| self.line(it).group == Some(group)).collect();
-        lines.sort_by_key(|&line| self.line(line).partner.is_none_or(|partner| partner > line));
+        lines.sort_by_key(|&line| !self.line(line).is_spare);
         lines
     }
 
     /// Drops the line's connection, if it has one, and starts on the next.
     pub fn hang_up(&mut self, index: u32) {
+        self.close(index, Connection::Lost);
+    }
+
+    fn close(&mut self, index: u32, how: Connection) {
         let line = &mut self.lines[index as usize];
         let Some(session) = line.session.take() else { return };
         line.feeds.iter_mut().for_each(|feed| feed.subscribed = false);
@@ -202,17 +233,18 @@ impl Switchboard {
         line.left = Some((line.gateway, at_us));
         self.recorder.record(&Event::Disconnected { connection: session.id, at_us });
         self.lines_up -= 1;
-        self.closed[session.id.0 as usize] = true;
+        self.connections[session.id.0 as usize] = how;
         self.has_lost_copies = true;
         // Closing a socket takes as long as many messages do.
         self.gateways.dialling.spawn(async move { drop(session) });
+        self.failover_line_closed(index, at_us);
         self.connect(index);
     }
 
     /// Copies that never reached a socket are recorded on a connection that was never up, so that the
     /// report counts them as missed.
     pub fn finish(mut self) -> Result<()> {
-        let (connection, at_us) = (ConnectionId(self.closed.len() as u32), clock::now_us());
+        let (connection, at_us) = (ConnectionId(self.connections.len() as u32), clock::now_us());
         for line in &self.lines {
             for &(slot, due_us) in &line.waiting {
                 let (gateway, entry) = (line.gateway, self.ledger.message(slot).entry.clone());
@@ -228,12 +260,15 @@ impl Switchboard {
     fn connect(&mut self, index: u32) {
         let turned_away = std::mem::take(&mut self.lines[index as usize].turned_away);
         let line = self.line(index);
-        let partners = line.partner.map(|partner| self.line(partner).gateway);
+        let carrier = Some(self.carrier(index)).filter(|&carrier| carrier != index);
+        let partners = carrier.or(line.partner).map(|partner| self.line(partner).gateway);
+        let pause = clock::until(line.redial_us);
         let shunned = turned_away.then_some(line.gateway).or(partners);
         let connecting =
             self.gateways.clone().connect(line.route.clone(), line.home, shunned, self.measuring);
         let (connected, wake) = (self.connected.0.clone(), self.poller.waker());
         self.gateways.dialling.spawn(async move {
+            tokio::time::sleep(pause).await;
             let (gateway, link) = connecting.await;
             if connected.send((index, gateway, link)).is_ok() {
                 wake();
@@ -245,11 +280,13 @@ impl Switchboard {
         let interest = Interest::READABLE | Interest::WRITABLE;
         self.poller.registry().register(&mut link.stream, Token(index as usize), interest)?;
         let (line, now_us) = (&mut self.lines[index as usize], clock::now_us());
-        line.session = Some(Session::new(link, ConnectionId(self.closed.len() as u32), now_us));
+        line.session = Some(Session::new(link, ConnectionId(self.connections.len() as u32), now_us));
         line.gateway = gateway;
         line.tend(now_us);
-        self.closed.push(false);
+        self.connections.push(Connection::Open);
         self.lines_up += 1;
+        self.failover_line_opened(index, now_us);
+        self.lines[index as usize].redial_us = 0;
         self.must_write(index);
         Ok(())
     }
@@ -259,93 +296,5 @@ impl Switchboard {
         if !std::mem::replace(&mut self.lines[line as usize].queued_to_write, true) {
             self.to_write.push(line);
         }
-    }
-
-    fn write_line(&mut self, index: u32) {
-        let line = &mut self.lines[index as usize];
-        line.queued_to_write = false;
-        let Some(session) = &mut line.session else { return };
-        let (gateway, connection, reads) = (line.gateway, session.id, line.reads || !self.measuring);
-        let (seen, sent_us) = (self.gateways.seen(gateway), clock::now_us());
-        let may_send = sent_us < self.last_send_us;
-        while may_send
-            && session.link.stream.backlog_bytes() < UNSENT_BYTES
-            && let Some((slot, due_us)) = line.waiting.pop_front()
-        {
-            let entry = self.ledger.message(slot).entry.clone();
-            session.link.send(&Request::Submit { id: self.copies_sent, entry: entry.clone() });
-            let copy = self.recorder.sent(Sent { due_us, sent_us, gateway, connection, seen, entry });
-            if let Some(from) = self.ledger.take_meant_for(slot).filter(|&from| from != gateway) {
-                self.recorder.record(&Event::Diverted { copy, from });
-            }
-            self.ledger.sent(slot, reads.then_some(connection), sent_us);
-            self.copies_sent += 1;
-            self.progress.copies += 1;
-            if reads {
-                session.unanswered_since_us.get_or_insert(sent_us);
-            }
-        }
-        session.wrote_us = sent_us;
-        if self.gateways.deafness.is_deaf(gateway, sent_us) {
-            self.held.push(index);
-        } else if session.link.stream.flush().is_err() {
-            // A reader still takes the replies that came before the end, and then finds the end itself.
-            if !reads {
-                self.hang_up(index);
-            }
-        } else if may_send && !line.waiting.is_empty() && session.link.stream.backlog_bytes() == 0 {
-            self.must_write(index);
-        }
-    }
-
-    /// Returns the time of the read.
-    fn read_line(&mut self, index: u32) -> Result<Micros> {
-        let line = &mut self.lines[index as usize];
-        line.queued_to_read = false;
-        let Some(session) = &mut line.session else { return Ok(0) };
-        let result = session.link.receive(&mut self.replies);
-        let at_us = clock::now_us();
-        let (mut newest, mut open) = (Height(0), result.is_ok());
-        for reply in self.replies.drain(..) {
-            session.unanswered_since_us = None;
-            match reply {
-                Reply::Copy { id, arrived, verdict } => {
-                    newest = newest.max(arrived);
-                    self.progress.outcomes += u64::from(matches!(verdict, Verdict::Outcome { .. }));
-                    self.progress.refusals += u64::from(matches!(verdict, Verdict::Refused(_)));
-                    self.ledger.replied(CopyId(id), &verdict);
-                    self.recorder.record(&Event::Replied { copy: CopyId(id), at_us, arrived, verdict });
-                }
-                Reply::Answer { id, answer } => {
-                    if let (Some((slot, sender, key)), Answer::Fate(fate)) = (session.answered(id), answer) {
-                        self.ledger.looked_up(slot, key, fate);
-                        self.recorder.record(&Event::LookedUp { sender, key, at_us, fate });
-                    }
-                }
-                Reply::Feed { id, height, .. } if let Some(feed) = line.feeds.get_mut(id as usize) => {
-                    feed.next = Some(Height(height.0 + 1));
-                    newest = newest.max(height);
-                    self.progress.feed_updates += 1;
-                }
-                Reply::FeedEnded { id, next, reason } if let Some(feed) = line.feeds.get_mut(id as usize) => {
-                    feed.next = feed.next.and(Some(next)).filter(|_| reason != QueryError::TooOld);
-                    feed.subscribed = false;
-                }
-                Reply::Pong { .. } => {}
-                Reply::Goodbye { reason } => {
-                    open = false;
-                    line.turned_away = reason.starts_with("busy:");
-                }
-                other => bail!("gateway {} sent an unexpected reply: {other:?}", line.gateway),
-            }
-        }
-        self.gateways.saw(line.gateway, newest);
-        if !open {
-            self.hang_up(index);
-        } else if session.link.stream.is_readable() {
-            line.queued_to_read = true;
-            self.to_read.push_back(index);
-        }
-        Ok(at_us)
     }
 }
