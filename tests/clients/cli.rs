@@ -8,7 +8,7 @@ use crate::support::Venue;
 
 /// Runs a command line, checks its exit code, and returns all that it wrote.
 #[track_caller]
-fn run(folder: &std::path::Path, line: &str, code: i32) -> String {
+pub fn run(folder: &std::path::Path, line: &str, code: i32) -> String {
     let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
     let output = command.args(line.split(' ')).env("TIDEWATER_DIR", folder).output().unwrap();
     let said = String::from_utf8([output.stdout, output.stderr].concat()).unwrap();
@@ -16,7 +16,7 @@ fn run(folder: &std::path::Path, line: &str, code: i32) -> String {
     said
 }
 
-fn key_of(said: &str) -> &str {
+pub fn key_of(said: &str) -> &str {
     said.split_whitespace().nth(1).unwrap()
 }
 

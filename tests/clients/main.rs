@@ -4,6 +4,7 @@ mod admission;
 mod bad_input;
 mod binary;
 mod cli;
+mod customers;
 mod failover;
 mod http;
 mod python;

@@ -71,7 +71,7 @@ pub enum Command {
     },
     /// Cancel all of your orders
     CancelAll {
-        /// Only on this account. If you own it, its agents' orders go too
+        /// Only on this account. If you own it, or are the operator, its agents' orders go too
         #[arg(long)]
         account: Option<u32>,
         /// Only in this market
@@ -129,6 +129,13 @@ pub enum Command {
     /// Register an agent key that draws on your own share
     MintAgent {
         /// The name of its key file, or a path that ends in .key
+        agent: String,
+        #[command(flatten)]
+        sending: Sending,
+    },
+    /// End a key that you minted, for good: it loses its orders and can no longer log in
+    RetireKey {
+        /// A sender's number, or the name of its key file
         agent: String,
         #[command(flatten)]
         sending: Sending,
@@ -232,6 +239,7 @@ impl Command {
             | Self::Grant { sending, .. }
             | Self::Revoke { sending, .. }
             | Self::MintAgent { sending, .. }
+            | Self::RetireKey { sending, .. }
             | Self::Withdraw { sending, .. } => sending,
         }
     }
@@ -298,6 +306,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             let mint = keys::mint(&keys::read(&session.venue.dir.key_file(&agent))?, session.sender.id());
             Action::describe(&mint, &Default::default())?
         }
+        Command::RetireKey { agent, .. } => Action::RetireKey { agent: session.sender_number(&agent).await? },
         Command::Withdraw { amount, on, .. } => {
             Action::Withdraw { account: on.account, amount: Decimal(amount) }
         }

@@ -1,8 +1,15 @@
 //! The messages that only the operator's or the oracle's key may send.
 
+mod customers;
+mod enrol;
+mod keys;
+pub mod past;
+mod sheet;
+mod trace;
+
 use std::process::ExitCode;
 
-use tidewater_json::{Action, Budgets, Decimal, MarketSpec, Terms};
+use tidewater_json::{Action, Admin, Budgets, Decimal, MarketSpec, Terms};
 
 use super::actions::Sending;
 
@@ -23,7 +30,15 @@ pub enum Command {
         deposit: String,
     },
     /// Put money in an account
-    Deposit { account: u32, amount: String },
+    Deposit {
+        account: u32,
+        amount: String,
+        /// Your own name for it, such as the bank's. It is then credited only once, and can be reversed
+        #[arg(long)]
+        reference: Option<String>,
+    },
+    #[command(flatten)]
+    Customers(customers::Command),
     /// Put money in the insurance fund
     FundInsurance { amount: String },
     /// List a market
@@ -137,7 +152,13 @@ pub async fn run(command: Command, Sending { key, venue }: Sending) -> anyhow::R
         Command::OpenAccount { owner, deposit } => {
             Action::OpenAccount { owner: session.sender_number(&owner).await?, deposit: Decimal(deposit) }
         }
-        Command::Deposit { account, amount } => Action::Deposit { account, amount: Decimal(amount) },
+        Command::Deposit { account, amount, reference: None } => {
+            Action::Deposit { account, amount: Decimal(amount) }
+        }
+        Command::Deposit { account, amount, reference: Some(reference) } => {
+            Action::Admin(Admin::Credit { account, amount: Decimal(amount), reference })
+        }
+        Command::Customers(command) => return customers::run(command, &session, key).await,
         Command::FundInsurance { amount } => Action::FundInsurance { amount: Decimal(amount) },
         Command::ListMarket {
             symbol,

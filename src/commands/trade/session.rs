@@ -6,9 +6,12 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tidewater_client::{Client, Failure, Options, Sender};
+use tidewater_client::{Client, Error, Failure, Options, Sender};
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_json as json;
+use tidewater_types::admin::{AdminAnswer, AdminQuery, SenderView};
+use tidewater_types::client::NOT_REGISTERED;
+use tidewater_types::query::QueryError;
 use tidewater_types::units::Catalog;
 use tidewater_types::{Effect, Key, Outcome, PublicKey};
 
@@ -20,7 +23,7 @@ pub const DEFAULT_TRADER: &str = "alice";
 const ROLES: [&str; 3] = ["operator", "oracle", "reader"];
 const PATIENCE: Duration = Duration::from_secs(5);
 /// The exit code when a message may or may not have run.
-const UNKNOWN_FATE: u8 = 3;
+pub const UNKNOWN_FATE: u8 = 3;
 
 #[derive(Clone, clap::Args)]
 #[command(next_help_heading = "Venue")]
@@ -104,13 +107,36 @@ impl Venue {
 }
 
 impl Session {
-    /// A sender's number, given as such or as the name of its key file.
+    /// A sender's number, given as such or as the name of its key file. The operator may also give a public key.
     pub async fn sender_number(&self, text: &str) -> anyhow::Result<u32> {
         if let Ok(number) = text.parse() {
             return Ok(number);
         }
+        if self.sender.id().reads_all() {
+            let view = self.key_owner(PublicKey(self.venue.dir.public_key(text)?.0)).await?;
+            return Ok(view
+                .with_context(|| format!("looking up {text}: {NOT_REGISTERED}"))?
+                .identity
+                .sender
+                .0);
+        }
         let key = keys::read(&self.venue.dir.key_file(text))?;
         Ok(self.sender.client().login(key).await.with_context(|| format!("looking up {text}"))?.id().0)
+    }
+
+    /// Asks one of the operator's questions. `None` if nothing is found.
+    pub async fn admin(&self, query: AdminQuery) -> anyhow::Result<Option<AdminAnswer>> {
+        match self.sender.admin(query).await {
+            Err(Error::Query(QueryError::NotFound)) => Ok(None),
+            answer => Ok(Some(answer?)),
+        }
+    }
+
+    pub async fn key_owner(&self, public_key: PublicKey) -> anyhow::Result<Option<SenderView>> {
+        let Some(AdminAnswer::Sender(view)) = self.admin(AdminQuery::KeyOwner { public_key }).await? else {
+            return Ok(None);
+        };
+        Ok(Some(view))
     }
 
     /// Runs `translate`, fetching the markets only if it needs them: a cancel must not wait for a query.

@@ -48,7 +48,7 @@ pub enum Command {
         #[command(flatten)]
         venue: Venue,
     },
-    /// Show what became of one of your keys
+    /// Show what became of one of your keys, or to the operator of anyone's
     Fate {
         key: Key,
         #[command(flatten)]
@@ -100,7 +100,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Book { market, depth, venue } => (venue, Query::Book { market, depth: Some(depth) }),
         Command::Account(OfAccount { on, venue }) => (venue, Query::Account { account: on.account }),
         Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
-        Command::Fate { key, venue } => (venue, Query::Fate { key: json::Key(key) }),
+        Command::Fate { key, venue } => return fate(venue.login(DEFAULT_TRADER).await?, key).await,
         Command::Trading(venue) => (venue, Query::Status),
         Command::Risk(venue) => (venue, Query::Risk),
         Command::Share(venue) => (venue, Query::Share),
@@ -127,6 +127,14 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
 async fn present(session: &Session, answer: query::Answer) -> anyhow::Result<()> {
     let answer = Answer::describe(&answer, &session.catalog().await?)?;
     Ok(if session.venue.json { print(json!(answer)) } else { show(answer) }?)
+}
+
+async fn fate(session: Session, key: Key) -> anyhow::Result<()> {
+    let fate = match session.sender.id().reads_all() {
+        true => super::operator::past::fate(&session, key).await?,
+        false => session.sender.fate(key).await?,
+    };
+    present(&session, query::Answer::Fate(fate)).await
 }
 
 async fn block(session: Session, height: Option<u64>) -> anyhow::Result<()> {

@@ -206,7 +206,7 @@ impl Effect {
 }
 
 impl Fate {
-    pub(crate) fn describe(fate: wire::Fate, catalog: &Catalog) -> Result<Self> {
+    pub fn describe(fate: wire::Fate, catalog: &Catalog) -> Result<Self> {
         use wire::Fate as F;
         Ok(match fate {
             F::Ran { content, outcome } => {

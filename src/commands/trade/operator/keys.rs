@@ -1,0 +1,85 @@
+//! Replaces a key so that a crash at any point leaves a working one on disk.
+
+use std::fs::{self, File};
+use std::process::ExitCode;
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_client::SigningKey;
+use tidewater_config::keys;
+use tidewater_json::{Action, Admin, Hex};
+use tidewater_types::{Key, PublicKey, SenderId};
+
+use crate::commands::table::{announce, remark};
+use crate::commands::trade::session::{Session, UNKNOWN_FATE};
+
+pub async fn replace(
+    session: &Session,
+    who: &str,
+    new: Option<String>,
+    key: Option<Key>,
+) -> Result<ExitCode> {
+    let dir = &session.venue.dir;
+    let sender = match who {
+        "operator" => SenderId::OPERATOR,
+        "oracle" => SenderId::ORACLE,
+        "reader" => SenderId::READER,
+        _ => SenderId(session.sender_number(who).await?),
+    };
+    if let Some(new) = new {
+        let secret = (sender == SenderId::OPERATOR).then(|| keys::read(&dir.key_file(&new))).transpose();
+        let secret =
+            secret.context("the operator's new key must be a key file, since a typo would lose the venue")?;
+        return send(session, sender, PublicKey(dir.public_key(&new)?.0), secret, key).await;
+    }
+
+    let path = dir.key_file(who);
+    ensure!(path.exists() || who == "reader", "{} does not exist, so name the new key", path.display());
+    let next_path = path.with_extension("next.key");
+    let next = keys::read_or_generate(&next_path)?;
+    let public_key = keys::public(&next);
+    let is_done = session.key_owner(public_key).await?.is_some_and(|view| view.identity.sender == sender);
+    if !is_done {
+        remark(format_args!(
+            "The new key is in {}, and takes the old one's place once it works.",
+            next_path.display()
+        ));
+        let code =
+            send(session, sender, public_key, (sender == SenderId::OPERATOR).then_some(next), key).await?;
+        if code != ExitCode::SUCCESS {
+            return Ok(code);
+        }
+    }
+    fs::rename(&next_path, &path)
+        .with_context(|| format!("cannot move the new key to {}", path.display()))?;
+    File::open(path.canonicalize()?.parent().context("a file is in a folder")?)?.sync_all()?;
+    remark(format_args!("{} now holds the new key. Back it up.", path.display()));
+    Ok(ExitCode::SUCCESS)
+}
+
+/// `own` is the new key, if it takes the place of the one that signs. The gateway may then close the connection
+/// before the outcome has come, so a login with the new key counts as one.
+async fn send(
+    session: &Session,
+    sender: SenderId,
+    public_key: PublicKey,
+    own: Option<SigningKey>,
+    key: Option<Key>,
+) -> Result<ExitCode> {
+    let sending = session
+        .send(Action::Admin(Admin::ReplaceKey { sender: sender.0, public_key: Hex(public_key.0) }), key);
+    let Some(own) = own else { return sending.await };
+    let works = async || {
+        tokio::time::sleep(Duration::from_millis(500)).await;
+        session.sender.client().login(own.clone()).await.is_ok_and(|login| login.id() == sender)
+    };
+    tokio::select! {
+        code = sending => match code? {
+            code if code == ExitCode::from(UNKNOWN_FATE) && works().await => {}
+            code => return Ok(code),
+        },
+        () = async { while !works().await {} } => {}
+    }
+    announce(if session.venue.json { r#"{"replaced":true}"# } else { "done: the new key logs in" });
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,212 @@
+//! Reads a list of customers, as a spreadsheet saves it. Any doubt about a row fails the whole file.
+
+use std::collections::HashMap;
+use std::fs;
+use std::path::Path;
+
+use anyhow::{Context, Result, bail, ensure};
+use csv::{ReaderBuilder, StringRecord, Trim};
+use tidewater_config::keys;
+use tidewater_types::admin::MAX_REFERENCE_BYTES;
+use tidewater_types::{Money, PublicKey};
+
+const MAX_FILE_BYTES: u64 = 256 << 20;
+/// A title and notes may take up this many rows above the header.
+const MAX_ROWS_ABOVE: usize = 20;
+const COLUMNS: [&str; 4] = ["public_key", "deposit", "weight", "reference"];
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Customer {
+    pub public_key: PublicKey,
+    pub weight: u32,
+    pub deposit: Money,
+    /// The public key in hex, unless the file gives one.
+    pub reference: String,
+}
+
+pub fn read(path: &Path) -> Result<Vec<Customer>> {
+    ensure!(fs::metadata(path)?.len() <= MAX_FILE_BYTES, "it is over {} MiB: split it", MAX_FILE_BYTES >> 20);
+    // A byte-order mark overrides the encoding. Stray bytes matter only in a column that is used.
+    parse(&encoding_rs::UTF_8.decode(&fs::read(path)?).0)
+}
+
+/// Ignores case and spacing, so that "Public Key" is `public_key`.
+fn names(cell: &str, column: &str) -> bool {
+    let letters =
+        |text: &str| text.chars().filter(|it| it.is_alphanumeric()).collect::<String>().to_lowercase();
+    letters(cell) == letters(column)
+}
+
+fn rows(text: &str, delimiter: u8) -> impl Iterator<Item = csv::Result<StringRecord>> {
+    let mut reader = ReaderBuilder::new();
+    reader.has_headers(false).flexible(true).trim(Trim::All).delimiter(delimiter);
+    reader
+        .from_reader(text.as_bytes())
+        .into_records()
+        .filter(|row| !row.as_ref().is_ok_and(|row| row.iter().all(str::is_empty)))
+}
+
+fn parse(text: &str) -> Result<Vec<Customer>> {
+    let find_header = |delimiter| {
+        let mut top = rows(text, delimiter).take(MAX_ROWS_ABOVE).map_while(Result::ok).enumerate();
+        let (above, header) = top.find(|(_, row)| row.iter().any(|cell| names(cell, COLUMNS[0])))?;
+        Some((delimiter, above + 1, header))
+    };
+    let is_bare_list = rows(text, b',')
+        .next()
+        .is_some_and(|row| row.is_ok_and(|row| row.len() == 1 && public_key(&row[0]).is_ok()));
+    let found = b"\t;,".iter().copied().filter_map(find_header).max_by_key(|(.., header)| header.len());
+    let (delimiter, above, header) = found
+        .or(is_bare_list.then(|| (b',', 0, StringRecord::from(vec![COLUMNS[0]]))))
+        .context("it needs a header row with a column `public_key`")?;
+
+    let mut columns = [None; COLUMNS.len()];
+    for (place, cell) in header.iter().enumerate() {
+        let Some(which) = COLUMNS.iter().position(|column| names(cell, column)) else { continue };
+        ensure!(columns[which].replace(place).is_none(), "two columns are called `{}`", COLUMNS[which]);
+    }
+    let unknown =
+        header.iter().find(|cell| !cell.is_empty() && !COLUMNS.iter().any(|column| names(cell, column)));
+    if let (Some(unknown), None) = (unknown, columns[1]) {
+        bail!(
+            "the column {unknown:?} would be ignored, and there is no column `deposit`: rename it, or add one of zeros"
+        );
+    }
+
+    let (mut customers, mut keys, mut references) = (Vec::new(), HashMap::new(), HashMap::new());
+    for row in rows(text, delimiter).skip(above) {
+        let row = row?;
+        let line = row.position().map_or(0, csv::Position::line);
+        let customer =
+            customer(&row, header.len(), columns, delimiter).with_context(|| format!("line {line}"))?;
+        if let Some(first) = keys.insert(customer.public_key, line) {
+            bail!("lines {first} and {line} have the same public key");
+        }
+        if let Some(first) = references.insert(customer.reference.clone(), line) {
+            bail!("lines {first} and {line} have the same reference");
+        }
+        customers.push(customer);
+    }
+    ensure!(!customers.is_empty(), "it lists no customers");
+    Ok(customers)
+}
+
+fn customer(
+    row: &StringRecord,
+    width: usize,
+    columns: [Option<usize>; 4],
+    delimiter: u8,
+) -> Result<Customer> {
+    ensure!(
+        row.iter().skip(width).all(str::is_empty),
+        "it has more cells than the header: is a comma in a number?"
+    );
+    let [key, deposit, weight, reference] =
+        columns.map(|place| row.get(place?).filter(|cell| !cell.is_empty()));
+    let public_key = public_key(key.unwrap_or_default())?;
+    let reference = reference.map_or_else(|| hex::encode(public_key.0), str::to_owned);
+    ensure!(
+        reference.len() <= MAX_REFERENCE_BYTES,
+        "a reference is at most {MAX_REFERENCE_BYTES} bytes long"
+    );
+    ensure!(
+        !reference.contains(char::REPLACEMENT_CHARACTER),
+        "the reference is not UTF-8: save the file as CSV UTF-8"
+    );
+    let weight = weight.map_or(Ok(1), |text| {
+        let whole = amount(text, delimiter).ok().filter(|it| it.0 > 0 && it.0 % 1_000_000 == 0);
+        whole
+            .and_then(|it| u32::try_from(it.0 / 1_000_000).ok())
+            .with_context(|| format!("the weight {text:?} is not a whole number above 0"))
+    })?;
+    let deposit = deposit.map_or(Ok(Money(0)), |text| amount(text, delimiter))?;
+    Ok(Customer { public_key, weight, deposit, reference })
+}
+
+fn public_key(text: &str) -> Result<PublicKey> {
+    keys::parse_public(text.trim_start_matches("0x"))
+        .map_err(|problem| anyhow::anyhow!("{text:.80?}: {problem}"))
+}
+
+/// Takes a decimal point or comma, and separators between thousands, wherever they can mean only one thing.
+/// In a file separated by commas, a point is always a decimal point.
+fn amount(text: &str, delimiter: u8) -> Result<Money> {
+    let is_grouped = |whole: &str, separator: char| {
+        let mut groups = whole.split(separator);
+        groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
+            && groups.all(|group| group.len() == 3)
+    };
+    let read = |point: char, separators: &[char]| {
+        let (whole, fraction) = text.split_once(point).unwrap_or((text, "0"));
+        let separator = separators.iter().copied().find(|&it| whole.contains(it) && is_grouped(whole, it));
+        let whole = separator.map_or(whole.to_owned(), |it| whole.replace(it, ""));
+        Money::from_decimal(&format!("{whole}.{fraction}")).ok().filter(|money| money.0 >= 0)
+    };
+    let with_point = read('.', &[',', ' ', '\u{a0}', '\u{202f}', '\'']);
+    let with_comma =
+        read(',', &['.', ' ', '\u{a0}', '\u{202f}']).filter(|_| delimiter != b',' || text.contains(','));
+    match (with_point, with_comma) {
+        (Some(one), Some(other)) if one != other => {
+            bail!(
+                "{text:?} could be {} or {}: write it with no separator between thousands and with 2 or 6 decimals",
+                one.to_decimal(),
+                other.to_decimal()
+            )
+        }
+        (Some(money), _) | (_, Some(money)) => Ok(money),
+        (None, None) => bail!("{text:.80?} is not an amount such as 2500.50, with at most 6 decimals"),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_client::SigningKey;
+
+    use super::*;
+
+    fn key(seed: u8) -> String {
+        hex::encode(keys::public(&SigningKey::from_bytes(&[seed; 32])).0)
+    }
+
+    fn deposits(text: &str) -> Result<Vec<String>, String> {
+        let customers = parse(&text.replace("<a>", &key(1)).replace("<b>", &key(2)));
+        Ok(customers
+            .map_err(|error| format!("{error:#}"))?
+            .iter()
+            .map(|it| it.deposit.to_decimal())
+            .collect())
+    }
+
+    #[test]
+    fn what_spreadsheets_save_is_read_alike() {
+        for text in [
+            "public_key,deposit\n<a>,1234.5\n<b>,\n",
+            "Customers\r\n,,\r\nName,Public Key,Deposit\r\n\"Li, Wei\",<a>,\"1,234.50\"\r\n,,\r\nAl, <b> ,0\r\n",
+            "deposit;public_key;\n1.234,50;<a>;\n0,00;0x<b>;\n",
+            "public_key\tdeposit\r<a>\t1 234,5\r<b>\r",
+        ] {
+            assert_eq!(deposits(text).unwrap(), ["1234.5", "0"], "{text}");
+        }
+        assert_eq!(deposits("<a>\n<b>\n").unwrap(), ["0", "0"]);
+    }
+
+    #[test]
+    fn a_doubtful_file_is_refused_with_the_cause() {
+        for (text, cause) in [
+            ("public_key;deposit\n<a>;1.234", "line 2: \"1.234\" could be 1.234 or 1234"),
+            ("public_key,deposit\n<a>,\"1,234\"", "could be 1234 or 1.234"),
+            ("public_key,deposit\n<a>,1,234.50", "more cells than the header"),
+            ("public_key,deposit\n<a>,1.2E+07", "is not an amount"),
+            ("public_key,deposit\n<a>,-5", "is not an amount"),
+            ("public_key,amount\n<a>,5", "\"amount\" would be ignored"),
+            ("public_key,deposit\n<a>,1\n<a>,1", "lines 2 and 3 have the same public key"),
+            ("public_key,reference\n<a>,x\n<b>,x", "the same reference"),
+            ("public_key,weight\n<a>,0", "not a whole number above 0"),
+            ("public_key\n<a>\nabc", "line 3: \"abc\": a public key is 64 hex digits"),
+            ("", "header row"),
+        ] {
+            let error = deposits(text).unwrap_err();
+            assert!(error.contains(cause), "{text}: {error}");
+        }
+    }
+}

@@ -1,0 +1,115 @@
+//! Answers "my cancel was sent before that fill": lays the cancel, its order and the takes side by side.
+
+use std::collections::VecDeque;
+
+use anyhow::Result;
+use futures_util::TryStreamExt;
+use serde::Serialize;
+use serde_json::json;
+use tidewater_json as json;
+use tidewater_types::admin::{AdminAnswer, AdminQuery};
+use tidewater_types::block::{Block, Record};
+use tidewater_types::units::Catalog;
+use tidewater_types::{Action, HolderId, Key, Outcome, SenderId};
+
+use super::past::{self, Ran, utc};
+use crate::commands::table::{facts, print};
+use crate::commands::trade::session::{Session, explain};
+
+/// Fills are looked for from this long before a cancel was made.
+const FILLS_BEFORE_MS: u64 = 1_000;
+const MOST_MESSAGES: usize = 32;
+
+#[derive(Serialize)]
+struct Story {
+    key: json::Key,
+    /// By the sender's clock. All other times are the venue's.
+    made: String,
+    #[serde(flatten)]
+    end: End,
+}
+
+#[derive(Serialize)]
+#[serde(untagged)]
+enum End {
+    Ran {
+        sender: SenderId,
+        holder: Option<HolderId>,
+        action: Option<json::Action>,
+        sealed: String,
+        outcome: json::Outcome,
+    },
+    NotFound {
+        fate: json::Fate,
+    },
+}
+
+pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
+    let (catalog, mut wanted, mut stories) =
+        (session.catalog().await?, VecDeque::from(keys), Vec::<Story>::new());
+    while let Some(key) = wanted.pop_front().filter(|_| stories.len() < MOST_MESSAGES) {
+        if stories.iter().any(|story| story.key.0 == key) {
+            continue;
+        }
+        let end = match past::find(session, key).await? {
+            Ok(ran) => {
+                if let Action::Cancel { order } | Action::Replace { old: order, .. } = ran.entry.action {
+                    wanted.push_back(order);
+                    wanted.extend(takers(session, order, &ran).await?);
+                }
+                describe(session, &ran, &catalog).await?
+            }
+            Err(fate) => End::NotFound { fate: json::Fate::describe(fate, &catalog)? },
+        };
+        stories.push(Story { key: json::Key(key), made: utc(key.created()), end });
+    }
+    if session.venue.json { Ok(print(json!(stories))?) } else { stories.iter().try_for_each(show) }
+}
+
+/// The keys that filled `order` while `cancel` was on its way.
+async fn takers(session: &Session, order: Key, cancel: &Ran) -> Result<Vec<Key>> {
+    let last = cancel.header.height;
+    let first =
+        past::first_from(session, cancel.entry.key.created().saturating_sub(FILLS_BEFORE_MS), last).await?;
+    let (mut blocks, mut keys) = (Box::pin(past::blocks(session, first..=last.number(), last)), Vec::new());
+    while let Some(block) = blocks.try_next().await? {
+        for record in block.iter().flat_map(Block::records) {
+            if let Record::Fill(fill) = record?
+                && fill.maker.order.is_some_and(|maker| maker.key == order)
+            {
+                keys.extend(fill.taker.order.map(|taker| taker.key));
+            }
+        }
+    }
+    Ok(keys)
+}
+
+async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalog: &Catalog) -> Result<End> {
+    let holder = match session.admin(AdminQuery::Sender { sender: entry.sender }).await? {
+        Some(AdminAnswer::Sender(view)) => Some(view.identity.holder),
+        _ => None,
+    };
+    Ok(End::Ran {
+        sender: entry.sender,
+        holder,
+        action: json::Action::describe(&entry.action, catalog).ok(),
+        sealed: utc(header.time),
+        outcome: json::Outcome::describe(Outcome { height: header.height, effect: *effect }, catalog)?,
+    })
+}
+
+fn show(Story { key, made, end }: &Story) -> Result<()> {
+    let (key, made) = (key.0, format!("{made}, by its sender's clock"));
+    match end {
+        End::Ran { sender, holder, action, sealed, outcome } => facts(&[
+            ("key", &key),
+            ("action", &json!(action)),
+            ("sender", &format!("{sender}, of holder {}", json!(holder))),
+            ("made", &made),
+            ("block", &format!("{}, sealed {sealed}", outcome.height)),
+            ("outcome", &explain(&outcome.effect)),
+        ]),
+        End::NotFound { fate } => facts(&[("key", &key), ("made", &made), ("fate", &json!(fate)["type"])]),
+    }?;
+    Ok(print("")?)
+}

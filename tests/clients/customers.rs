@@ -1,0 +1,126 @@
+//! The operator's dealings with customers, by the command line, with their sessions open.
+
+use std::fs;
+
+use serde_json::{Value, json};
+use tidewater_config::keys;
+use tidewater_types::{Effect, Refusal, Side, TimeInForce};
+
+use crate::cli::{key_of, run};
+use crate::support::{ALICE, Http, MARK, Venue, WebSocket, order};
+use crate::{assert_says, eventually};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn keys_are_replaced_and_retired_on_open_sessions_too() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let mut socket = WebSocket::login(&venue, "alice").await;
+    let mut http = Http::login(&venue, "alice").await;
+    assert_eq!(http.get("/v1/accounts/0").await.0, 200);
+    ok("operator replace-key alice");
+    assert_says(socket.receive().await, "replaced or retired");
+    eventually("the old token stops working", async || http.get("/v1/accounts/0").await.0 == 401).await;
+    ok("account");
+
+    // One connection carries an owner and its agent, and only the agent loses it.
+    ok("keygen bot");
+    ok("mint-agent bot");
+    ok("grant bot");
+    let alice = venue.login("alice", 3).await;
+    let bot = alice.client().login(venue.key("bot")).await.unwrap();
+    let quote = order(ALICE, Side::Buy, MARK - 10, TimeInForce::PostOnly);
+    assert!(matches!(bot.execute(quote.clone()).await.unwrap().effect, Effect::Placed { .. }));
+    assert_says(ok("retire-key bot"), "orders cancelled: 1");
+    eventually("the agent is logged out", async || bot.share().await.is_err()).await;
+    assert_eq!(
+        bot.execute(quote.clone()).await,
+        Err(tidewater_client::Failure::Refused(Refusal::NotLoggedIn))
+    );
+    assert!(matches!(alice.execute(quote).await.unwrap().effect, Effect::Placed { .. }));
+    assert_says(run(venue.path(), "whoami --as bot", 2), "not registered");
+
+    let mut socket = WebSocket::login(&venue, "bob").await;
+    ok("operator disconnect bob");
+    assert_says(socket.receive().await, "the operator closed");
+
+    ok("operator replace-key reader");
+    assert_says(ok("orders --as reader"), "49990");
+    assert_says(run(venue.path(), "operator deposit 0 1 --as reader", 1), "the reader can send no message");
+
+    let old = hex::encode(keys::public(&venue.key("operator")).0);
+    assert_says(
+        run(
+            venue.path(),
+            &format!("operator replace-key operator {}", ok("keygen x").lines().next().unwrap()),
+            2,
+        ),
+        "key file",
+    );
+    ok("operator replace-key oracle");
+    ok("operator price BTC-PERP 50000");
+    ok("operator replace-key operator");
+    eventually("the old key is logged out", async || venue.operator.policy().await.is_err()).await;
+    ok("operator capacity 123456");
+    let log: Vec<Value> =
+        ok("operator log --json").lines().map(|line| serde_json::from_str(line).unwrap()).collect();
+    let by =
+        |kind: &str| log.iter().rfind(|line| line["action"]["type"] == kind).map(|line| line["by"].clone());
+    assert_eq!((by("list_market"), by("admin")), (Some(json!(old)), Some(json!(old))));
+    eventually("the log shows the new key", async || {
+        let new = hex::encode(keys::public(&venue.key("operator")).0);
+        ok("operator log").lines().any(|line| line.contains("123456") && line.contains(&new[..16]))
+    })
+    .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn customers_are_enrolled_and_credited_once() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let customers: Vec<String> = (0..300).map(|_| hex::encode(keys::public(&keys::generate()).0)).collect();
+    let enrol = |customers: &[String], deposit: &str, code| {
+        let rows: String = customers.iter().map(|key| format!("{key};{deposit}\r\n")).collect();
+        let path = venue.path().join("customers.csv");
+        fs::write(&path, format!("\u{feff}Public key;Deposit\r\n{rows}")).unwrap();
+        run(venue.path(), &format!("operator enrol {}", path.display()), code)
+    };
+    assert_says(enrol(&customers[..100], "10,50", 0), "100 enrolled, 0 enrolled before");
+    assert_says(enrol(&customers, "10,50", 0), "200 enrolled, 100 enrolled before");
+    assert_says(enrol(&customers[..1], "11", 1), "but with a deposit of 10.5");
+    let mut http = Http::login(&venue, "operator").await;
+    let balances = http.get("/v1/audit").await.1["audit"]["accounts"].take();
+    assert_eq!(balances.as_array().unwrap()[2..], vec![json!({ "balance": "10.5", "positions": [] }); 300]);
+
+    let account = &http.get(&format!("/v1/keys/{}/sender", customers[7])).await.1["accounts"][0];
+    assert_says(ok(&format!("operator sender {}", customers[7])), &format!("accounts         {account}"));
+    let deposit = format!("operator deposit {account} 1000000 --reference wire-1");
+    ok(&deposit);
+    assert_says(run(venue.path(), &deposit, 1), "no money moved");
+    ok("operator reverse wire-1");
+    assert_says(ok("operator payment wire-1"), "reversed  in block");
+    assert_says(ok(&format!("account --as operator --account {account}")), " 10.5\n");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_operator_sees_and_stops_a_customers_orders() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let placed = ok("place buy 0.1 BTC-PERP 49990");
+    let taken = ok("place sell 0.1 BTC-PERP 49990 --as bob --account 1");
+    let cancelled = run(venue.path(), &format!("cancel {}", key_of(&placed)), 1);
+    eventually("the operator finds the key", async || {
+        ok(&format!("fate {} --as operator", key_of(&cancelled))).contains("rejected: the order has already")
+    })
+    .await;
+    let trace = ok(&format!("operator trace {}", key_of(&cancelled)));
+    for said in [&cancelled, &placed, &taken] {
+        assert_says(&trace, key_of(said));
+    }
+    ok("operator pay-fees 1 --reference january");
+
+    ok("place buy 0.1 BTC-PERP 49000");
+    assert_says(ok("operator freeze 0"), "orders cancelled: 1");
+    assert_says(run(venue.path(), "withdraw 1", 1), "frozen");
+    ok("operator unfreeze 0");
+    ok("withdraw 1");
+}
