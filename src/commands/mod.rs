@@ -1,5 +1,6 @@
 //! One module for each command.
 
+mod archive;
 mod bench;
 mod dashboard;
 mod demo;

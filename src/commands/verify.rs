@@ -1,49 +1,45 @@
-//! `tidewater verify`: re-executes kept blocks and confirms their hashes.
+//! `tidewater verify`: runs archived blocks again and confirms their hashes.
 
-use std::path::PathBuf;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
-use tidewater_executor::{VerifyError, verify};
-use tidewater_store::RealDisk;
-use tidewater_types::Height;
-use tidewater_types::block::BlockHeader;
+use tidewater_executor::{Verified, VerifyError, verify};
 
+use super::archive::Blocks;
 use super::table::print;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The data folder of an executor or follower that keeps replays. The node may be running
-    folder: PathBuf,
-    /// The first block [default: the start of the newest unbroken run]
-    #[arg(long, value_name = "HEIGHT")]
-    from: Option<u64>,
-    /// The last block [default: the newest on disk]
-    #[arg(long, value_name = "HEIGHT")]
-    to: Option<u64>,
+    #[command(flatten)]
+    blocks: Blocks,
 }
 
-pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
     let bar = ProgressBar::no_length();
-    let (mut last, mut executed) = (BlockHeader::default(), 0);
-    let disk = RealDisk::inspect(&args.folder);
-    let result = verify(&disk, args.from.map(Height), args.to.map(Height), |header, to| {
-        (last, executed) = (*header, executed + u64::from(header.executed));
-        bar.set_length(to.0);
-        bar.set_position(header.height.0);
+    let result = verify(blocks.files()?, blocks.from(), blocks.to(), |so_far| {
+        bar.set_length(so_far.goal);
+        bar.set_position(so_far.last.height.number());
     });
     bar.finish_and_clear();
     if let Err(VerifyError::Mismatch(reason)) = result {
         print(format_args!("MISMATCH: {reason}"))?;
         return Ok(ExitCode::FAILURE);
     }
-    let heights = result.with_context(|| format!("cannot verify {}", args.folder.display()))?;
-    print(format_args!(
-        "blocks {} to {} match: {executed} messages ran again",
-        heights.start(),
-        heights.end()
-    ))?;
+    let Verified { first, last, messages, input, hashed_blocks, accounts, .. } =
+        result.with_context(|| format!("cannot verify {}", blocks.source()))?;
+    print(format_args!("blocks {first} to {} match: {messages} messages ran again", last.height))?;
     print(format_args!("header {}\nstate  {}", last.digest(), last.state))?;
+    print(format_args!("{accounts} balances equal the sums of their ledgers"))?;
+    if hashed_blocks > 0 {
+        print(format_args!("{hashed_blocks} blocks could not be run again, and match by their hashes"))?;
+    }
+    if messages > 0 {
+        let [entries, outline, dag] =
+            [input.entries, input.outline, input.dag].map(|it| it as f64 / messages as f64);
+        print(format_args!(
+            "bytes a message: {entries:.1} of entries, {outline:.1} of anchors, {dag:.1} of DAG"
+        ))?;
+    }
     Ok(ExitCode::SUCCESS)
 }

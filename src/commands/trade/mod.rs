@@ -1,6 +1,7 @@
 //! The commands that talk to a running venue as a client.
 
 mod actions;
+mod history;
 mod operator;
 mod session;
 mod show;

@@ -63,6 +63,9 @@ pub fn show(answer: Answer) -> io::Result<()> {
                 ]
             }),
         ),
+        Answer::FillHistory { fill_history } => super::history::show_fills(fill_history),
+        Answer::OrderHistory { order_history } => super::history::show_orders(order_history),
+        Answer::Ledger { ledger } => super::history::show_ledger(ledger),
         Answer::Share { share } => table(
             ["class", "messages a second"],
             [("exit", share.exit), ("cancel", share.cancel), ("make", share.make), ("take", share.take)]
@@ -95,7 +98,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
 }
 
 /// An enum as the JSON API spells it.
-fn word(value: impl Serialize) -> String {
+pub fn word(value: impl Serialize) -> String {
     json!(value).as_str().unwrap_or_default().into()
 }
 

@@ -32,12 +32,14 @@ pub enum Command {
     Orders(OfAccount),
     /// List an account's fills
     Fills {
-        /// The first block to look in [default: 10,000 blocks ago]
-        #[arg(long)]
-        from: Option<u64>,
+        /// The first block to look in
+        #[arg(long, default_value_t = 1)]
+        from: u64,
         #[command(flatten)]
         of: OfAccount,
     },
+    /// List past fills, orders, funding, deposits or withdrawals, by time
+    History(super::history::Args),
     /// Show a block's header and hashes
     Block {
         /// [default: the newest]
@@ -92,8 +94,6 @@ pub enum Watched {
     Account(OnAccount),
 }
 
-const RECENT_BLOCKS: u64 = 10_000;
-
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let (venue, query) = match command {
         Command::Markets(venue) => (venue, Query::Markets),
@@ -114,6 +114,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Fills { from, of } => {
             return fills(of.venue.login(DEFAULT_TRADER).await?, AccountId(of.on.account), from).await;
         }
+        Command::History(args) => return super::history::run(args).await,
         Command::Whoami(venue) => return whoami(&venue.login(DEFAULT_TRADER).await?),
         Command::Watch { topic, from, venue } => {
             return watch(venue.login(DEFAULT_TRADER).await?, topic, from).await;
@@ -124,7 +125,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
     present(&session, session.sender.query(query).await?).await
 }
 
-async fn present(session: &Session, answer: query::Answer) -> anyhow::Result<()> {
+pub async fn present(session: &Session, answer: query::Answer) -> anyhow::Result<()> {
     let answer = Answer::describe(&answer, &session.catalog().await?)?;
     Ok(if session.venue.json { print(json!(answer)) } else { show(answer) }?)
 }
@@ -147,10 +148,9 @@ async fn orders(session: Session, account: AccountId) -> anyhow::Result<()> {
     present(&session, query::Answer::OpenOrders { orders, more: false }).await
 }
 
-async fn fills(session: Session, account: AccountId, from: Option<u64>) -> anyhow::Result<()> {
+async fn fills(session: Session, account: AccountId, from: u64) -> anyhow::Result<()> {
     let newest = session.sender.header(None).await?.height;
-    let (mut fills, mut next) =
-        (Vec::new(), Height(from.unwrap_or(newest.0.saturating_sub(RECENT_BLOCKS)).max(1)));
+    let (mut fills, mut next) = (Vec::new(), Height(from.max(1)));
     while next <= newest {
         let page = session.sender.fills(account, next).await?;
         fills.extend(page.0);

@@ -11,6 +11,7 @@ mod connection;
 mod error;
 mod fate;
 mod options;
+mod past;
 mod queries;
 mod sender;
 mod subscription;

@@ -21,6 +21,8 @@ macro_rules! ask {
     };
 }
 
+pub(crate) use ask;
+
 impl Sender {
     /// Asks any query. The result is never [`Answer::Error`].
     pub async fn query(&self, query: Query) -> Result<Answer, Error> {

@@ -38,6 +38,7 @@ impl Engine {
             Query::Risk => Ok(Answer::Risk(self.market_risks())),
             Query::Fate { .. }
             | Query::Fills { .. }
+            | Query::Past(_)
             | Query::Share
             | Query::Header { .. }
             | Query::Block { .. } => {

@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tidewater_types::block::BlockHeader;
+use tidewater_archive::{Piece, Store};
+use tidewater_past::{Index, Memory};
+use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Message, ToExecutor, ToGateway};
+use tidewater_types::peer::{Message, Repair, Replay, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
@@ -15,17 +17,21 @@ use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 use crate::Retention;
 use crate::feed::{Context, Feed, Links};
 use crate::follower::FollowerFeed;
-use crate::history::History;
+use crate::history::{Backlog, History, Sealed};
+use crate::repair::{self, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
-use crate::serve::{Notices, Question, Reader, Requests, Streams};
+use crate::serve::{Desk, Loaded, Notices, Question, Reader, Requests, Streams};
 use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
+use crate::space::SpaceWatch;
 use crate::surge::Surge;
 
 /// Every gateway hears from three executors, and gives up on one after more than twenty paces.
 const PACES_PER_HEARTBEAT: u64 = 5;
 /// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
 const ENTRIES_PER_POLL: usize = 2_048;
+/// A follower that is further behind starts from a snapshot, and then fetches the pieces that it lacks.
+const MOST_BLOCKS_TO_REPLAY: u64 = 4_096;
 /// The status shows the state hashes of a few round heights, so that those of different nodes overlap.
 const SHOWN_HASHES: usize = 8;
 const SHOWN_EVERY_BLOCKS: u64 = 16;
@@ -47,14 +53,17 @@ pub struct Executor {
     feed: Box<dyn Feed>,
     runner: Runner,
     history: History,
+    repairs: Repairs,
+    space: SpaceWatch,
+    desk: Desk,
     snapshots: Snapshots,
     surge: Surge,
     lender: Lender,
     download: Option<Download>,
     notices: Notices,
     requests: Requests,
-    block_streams: Streams,
-    replay_streams: Streams,
+    block_streams: Streams<Block>,
+    replay_streams: Streams<Arc<Replay>>,
     /// When the next heartbeat is due, and whether the last said that this node serves.
     heartbeat: (Micros, bool),
     shown: VecDeque<BlockHeader>,
@@ -68,7 +77,7 @@ impl Executor {
         role: Role,
         layout: Layout,
         genesis: &Genesis,
-        mut retention: Retention,
+        retention: Retention,
         mut disk: Box<dyn Disk>,
     ) -> io::Result<Self> {
         let every_ms = retention.snapshot_every_ms;
@@ -85,9 +94,6 @@ impl Executor {
                 every_ms * (3 * u64::from(replica.0) % REPLICAS as u64) / REPLICAS as u64
             }
         };
-        if matches!(role, Role::Replica(_)) && !retention.replays_on_replicas {
-            retention.replays_mb = 0;
-        }
         let listing = disk.list()?;
         let schedule = Schedule { every_ms, offset_ms };
         let (snapshots, runner) = Snapshots::open(&mut *disk, &listing, genesis, layout.shards, schedule)?;
@@ -101,25 +107,49 @@ impl Executor {
         };
         Ok(Self {
             layout,
+            history: History::open(
+                &*disk,
+                &listing,
+                retention.discard_beyond_mb.filter(|_| !retention.everything),
+            ),
+            repairs: Repairs::new(feed.lenders()),
+            space: SpaceWatch::new(retention.reserve_mb),
+            desk: Desk::new(disk.background_queue(), Index::new(Box::new(Memory::default()))),
             disk,
             links: Links::new(),
             dialled: false,
             feed,
             runner,
-            history: History::open(&listing, &retention),
             snapshots,
             surge: Surge::default(),
             lender: Lender::default(),
             download: None,
             notices: Notices::default(),
-            requests: Requests::default(),
-            block_streams: Streams::default(),
-            replay_streams: Streams::default(),
+            requests: Requests::new(),
+            block_streams: Streams::new(),
+            replay_streams: Streams::new(),
             heartbeat: (0, false),
             shown: VecDeque::new(),
             executed: 0,
             duplicates: 0,
         })
+    }
+
+    /// Keeps the index of the past in `store`, and not in memory.
+    pub fn with_index(mut self, store: Box<dyn tidewater_past::Store>) -> Self {
+        self.desk.replace_index(Index::new(store));
+        self
+    }
+
+    /// Keeps a copy of the archive in `store`. A node of a lower `rank` uploads sooner.
+    pub fn with_store(mut self, store: Arc<dyn Store>, rank: u64) -> Self {
+        self.repairs.mirror = Some(Mirror::new(store, self.disk.background_queue(), rank));
+        self
+    }
+
+    pub fn with_backlog(mut self, backlog: Backlog) -> Self {
+        self.history.writer.backlog = backlog;
+        self
     }
 
     /// The newest sealed block.
@@ -163,11 +193,11 @@ impl Executor {
             self.shown.truncate(SHOWN_HASHES);
         }
         let pinned = self.replay_streams.pinned().into_iter().chain(self.lender.pinned(now_us)).min();
-        self.history.replays.push(Arc::new(replay), pinned);
-        self.history.blocks.push(block, self.block_streams.pinned());
-        for keys in self.runner.engine.take_retired() {
-            self.history.keys.push(keys);
-        }
+        let retired = self.runner.engine.take_retired().into_iter().map(Arc::new).collect();
+        let sealed = Sealed { replay: Arc::new(replay), block, retired };
+        self.history.replays.push(sealed.replay.clone(), pinned);
+        self.history.blocks.push(sealed.block.clone(), self.block_streams.pinned());
+        self.history.push(&mut *self.disk, sealed);
         let entries = u64::from(header.executed) + u64::from(header.duplicates);
         self.surge.note_block(entries);
         if self.snapshots.is_due_after(entries, header.time, self.feed.is_caught_up(), now_us)
@@ -179,7 +209,7 @@ impl Executor {
     }
 
     fn take_snapshot(&mut self, now_us: Micros) {
-        self.history.flush(&mut *self.disk, now_us);
+        self.history.flush(&mut *self.disk);
         self.snapshots.take(&mut *self.disk, &mut self.runner, now_us);
     }
 
@@ -190,7 +220,8 @@ impl Executor {
                 tracing::info!(%from, height = runner.anchor.height.0, "loaded a snapshot");
                 self.runner = runner;
                 self.download = None;
-                self.history.flush(&mut *self.disk, now_us);
+                self.history.note_loss();
+                self.history.flush(&mut *self.disk);
                 self.snapshots
                     .store(&mut *self.disk, &self.runner.anchor, now_us, |output| file.write_to(output));
                 self.feed.restart(&self.runner, &mut Context { now_us, links: &self.links, out });
@@ -204,13 +235,25 @@ impl Executor {
     fn keep_up(&mut self, now_us: Micros, out: &mut Outbox) -> Result<Micros, Halt> {
         let completed = self.disk.completed()?;
         // A node that has stopped to wait for its disk seals nothing that could end the surge.
-        if !self.surge.is_surging() || self.history.is_backed_up() {
-            self.history.poll(&mut *self.disk, completed, now_us);
-        }
-        self.snapshots.settle(&mut *self.disk, completed, &self.history.replays.shelf, now_us);
+        let is_surging = self.surge.is_surging() && !self.history.writer.is_backed_up();
+        self.history.poll(&mut *self.disk, completed, is_surging)?;
+        self.snapshots.settle(&mut *self.disk, completed, &self.history, now_us);
+        let (snapshot, snapshot_bytes) =
+            self.snapshots.newest().map_or((0, 0), |(name, bytes)| (name.index, bytes));
+        self.space.poll(&*self.disk, snapshot_bytes, now_us);
         let context = &mut Context { now_us, links: &self.links, out };
-        let snapshot = self.snapshots.newest().map_or(0, |(name, _)| name.index);
-        let feed_us = self.feed.poll(&mut self.runner, snapshot, context);
+        let is_calm = !is_surging && self.feed.is_caught_up();
+        let height = self.runner.anchor.height;
+        let repairs_us = self.repairs.poll(
+            &mut self.history,
+            &self.snapshots,
+            height,
+            is_calm,
+            !self.space.is_low,
+            context,
+        );
+        self.feed.set_disk_low(self.space.is_low);
+        let feed_us = self.feed.poll(&mut self.runner, snapshot, context).min(repairs_us);
         let Some(covering) = self.feed.needs_snapshot() else {
             self.download = None;
             return Ok(feed_us);
@@ -227,27 +270,42 @@ impl Executor {
             out.multicast(gateways, ToGateway::Heartbeat { serving, height, time: self.runner.anchor.time });
             self.heartbeat = (now_us + PACES_PER_HEARTBEAT * self.layout.pace_us, serving);
         }
-        let (history, disk) = (&self.history, &*self.disk);
+        for loaded in self.desk.collect(now_us, out) {
+            match loaded {
+                Loaded::Block(height, block) => self.block_streams.loaded(height, block),
+                Loaded::Replay(height, replay) => self.replay_streams.loaded(height, replay),
+            }
+        }
+        let (history, disk, desk) = (&self.history, &*self.disk, &mut self.desk);
         let requests_us = if serving {
-            self.requests.poll(&Reader { engine: &self.runner.engine, history, disk, now_us }, out)
+            self.requests.poll(&Reader { engine: &self.runner.engine, history, now_us }, desk, out)
         } else {
             self.requests.refuse_queries(out);
             Micros::MAX
         };
         let context = &mut Context { now_us, links: &self.links, out };
-        let blocks_us = self.block_streams.poll(&history.blocks, height, disk, context, |next, block| {
-            block.map_or(ToGateway::BlocksEnded { next, reason: QueryError::TooOld }, ToGateway::Block).into()
-        });
-        let replays_us = self.replay_streams.poll(&history.replays, height, disk, context, |_, replay| {
-            replay
-                .map_or(ToExecutor::ReplaysEnded, |replay| ToExecutor::Replay {
-                    replay,
-                    newest: serving.then_some(height),
-                })
-                .into()
-        });
+        let to_gateway = |next, block: Result<Block, QueryError>| {
+            block.map_or_else(|reason| ToGateway::BlocksEnded { next, reason }, ToGateway::Block).into()
+        };
+        let blocks_us =
+            self.block_streams.poll(&history.blocks, height, context, |at| desk.load_block(at), to_gateway);
+        let to_follower = |_, replay: Result<Arc<Replay>, QueryError>| {
+            let newest = serving.then_some(height);
+            replay.map_or(ToExecutor::ReplaysEnded, |replay| ToExecutor::Replay { replay, newest }).into()
+        };
+        let replays_us = self.replay_streams.poll(
+            &history.replays,
+            height,
+            context,
+            |at| desk.load_replay(at),
+            to_follower,
+        );
+        if serving && !self.surge.is_surging() {
+            desk.index(height, now_us);
+        }
+        let desk_us = desk.start(history, self.runner.header(), now_us);
         let lender_us = self.lender.poll(&self.snapshots, disk, context);
-        self.heartbeat.0.min(requests_us).min(blocks_us).min(replays_us).min(lender_us)
+        self.heartbeat.0.min(requests_us).min(blocks_us).min(replays_us).min(lender_us).min(desk_us)
     }
 }
 
@@ -277,7 +335,12 @@ impl Machine for Executor {
             ToExecutor::StreamReplays(height) => {
                 // A follower acknowledges nothing from an upstream that it has left.
                 self.replay_streams.forget(from);
-                self.replay_streams.set(from, height);
+                let oldest = self.runner.anchor.height.number().saturating_sub(MOST_BLOCKS_TO_REPLAY);
+                if height.is_some_and(|height| height.number() < oldest) {
+                    context.out.send(from, ToExecutor::ReplaysEnded);
+                } else {
+                    self.replay_streams.set(from, height);
+                }
             }
             ToExecutor::BlocksTaken(height) => {
                 self.block_streams.acknowledge(from, height);
@@ -295,6 +358,17 @@ impl Machine for Executor {
                     self.install(file, from, now.mono_us, out);
                 }
             }
+            ToExecutor::Repair(Repair::Need(gaps)) => {
+                out.send(from, ToExecutor::Repair(repair::offer(self.history.catalog(), &gaps)));
+            }
+            ToExecutor::Repair(Repair::Read { piece, offset }) => {
+                if let Some(piece) = Piece::parse(&piece) {
+                    self.desk.lend(from, piece, offset);
+                }
+            }
+            ToExecutor::Repair(reply) => {
+                self.repairs.handle_message(from, reply, &mut self.history, now.mono_us)
+            }
             _ => self.feed.handle_message(from, message, context),
         }
     }
@@ -308,6 +382,7 @@ impl Machine for Executor {
         } else {
             self.links.remove(&peer);
             self.requests.forget(peer);
+            self.desk.forget(peer);
             self.block_streams.forget(peer);
             self.replay_streams.forget(peer);
             if let NodeId::Gateway(gateway) = peer {
@@ -327,7 +402,7 @@ impl Machine for Executor {
                 self.take_snapshot(now_us);
             }
         }
-        let more = !self.history.is_backed_up() && self.execute(now_us, out)?;
+        let more = !self.history.writer.is_backed_up() && self.execute(now_us, out)?;
         let again_us = self.keep_up(now_us, out)?.min(self.serve(now_us, out));
         Ok(if more { now_us } else { again_us })
     }
@@ -335,7 +410,10 @@ impl Machine for Executor {
     fn status(&self, _now: Now) -> Status {
         let mut status = Status::default();
         self.feed.describe(&mut status);
-        self.history.describe(&mut status);
+        self.history.describe(self.runner.anchor.height.number(), &mut status);
+        self.repairs.describe(&mut status);
+        self.space.describe(&mut status);
+        self.desk.describe(self.runner.anchor.height, &mut status);
         if let Some(download) = &self.download {
             status.waiting_for = Some(download.describe());
         }

@@ -43,6 +43,9 @@ pub trait Feed: Send {
     /// snapshot on disk. Returns when to call again.
     fn poll(&mut self, runner: &mut Runner, snapshot: u64, context: &mut Context) -> Micros;
 
+    /// Whether this node's disk is nearly full, for the next report.
+    fn set_disk_low(&mut self, _is_low: bool) {}
+
     /// The anchor index that a snapshot must cover, when there is no other way forward.
     fn needs_snapshot(&self) -> Option<u64>;
 

@@ -7,22 +7,31 @@
 //! |---|---|
 //! | `runner` | gives the engine one step at a time |
 //! | `serve` | notices and heartbeats, look-ups and queries, streams of blocks |
-//! | `history` | old blocks, replays and keys, in memory and then on disk |
+//! | `history` | the newest blocks in memory, and all of them in the archive |
+//! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
 //! | `snapshot` | takes, stores, lends and downloads snapshots |
-//! | `verify` | re-executes kept blocks, offline |
+//! | `space` | says when the disk is nearly full |
+//! | `verify` | runs archived blocks again, offline |
 
 mod executor;
 mod feed;
 mod follower;
 mod history;
+mod ledgers;
 mod logouts;
+mod repair;
+mod replayer;
 mod replica;
 mod runner;
 mod serve;
 mod snapshot;
+mod space;
 mod surge;
+mod task;
 mod verify;
 
 pub use executor::{Executor, Role};
+pub use history::{Backlog, Sealed};
+pub use replayer::{ReplayError, Replayer};
 pub use tidewater_types::retention::Retention;
-pub use verify::{VerifyError, verify};
+pub use verify::{Verified, VerifyError, verify};

@@ -1,72 +1,186 @@
-//! Runs kept blocks again from a snapshot, and checks that they come out the same.
+//! Checks an archive: runs its blocks again from a snapshot, and confirms every hash and every balance.
 
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
-use tidewater_types::Height;
-use tidewater_types::block::BlockHeader;
-use tidewater_types::disk::Disk;
+use tidewater_archive::{Archive, InputBytes, Kind, Piece, ReadError, check};
+use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::disk::Files;
+use tidewater_types::{Digest, Height};
 
-use crate::Retention;
-use crate::history::History;
-use crate::runner::{Job, Progress};
-use crate::snapshot::{self, LoadError, Name};
+use crate::ledgers::Ledgers;
+use crate::replayer::{ReplayError, Replayer};
+use crate::snapshot::Name;
 
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
-    #[error("the folder cannot be read: {0}")]
+    #[error("it cannot be read: {0}")]
     Folder(io::Error),
-    #[error("it holds no block inputs; followers keep them, and so do replicas with `replays_on_replicas`")]
-    NoReplays,
+    #[error("it holds no archive")]
+    Empty,
     #[error("there is no block from {0} to {1}")]
     EmptyRange(Height, Height),
-    #[error("no kept snapshot leads to block {0}")]
-    NoSnapshot(Height),
-    #[error("{0}: {1}")]
-    Snapshot(String, LoadError),
-    #[error("the inputs of block {0} are not kept, or are damaged")]
+    #[error("block {0} is not in the archive")]
     Missing(Height),
-    /// The blocks were run, and came out differently.
+    #[error("{0}")]
+    Unusable(ReplayError),
+    /// A piece is damaged, or the blocks are not what their hashes or their input say.
     #[error("{0}")]
     Mismatch(String),
 }
 
-/// Verifies the blocks `from..=to` in an executor's or a follower's folder, and returns the heights
-/// that it verified. By default these are the newest unbroken run. `progress` is given each header
-/// and the last height.
+impl From<ReplayError> for VerifyError {
+    fn from(error: ReplayError) -> Self {
+        match error {
+            ReplayError::Read(ReadError::Missing(_, number)) => Self::Missing(Height(number)),
+            ReplayError::Read(ReadError::Damaged(..)) | ReplayError::Mismatch(_) => {
+                Self::Mismatch(error.to_string())
+            }
+            ReplayError::Snapshot(..) | ReplayError::OtherRules(..) => Self::Unusable(error),
+        }
+    }
+}
+
+impl From<ReadError> for VerifyError {
+    fn from(error: ReadError) -> Self {
+        ReplayError::from(error).into()
+    }
+}
+
+/// What has been checked so far.
+#[derive(Clone, Debug, Default)]
+pub struct Verified {
+    pub first: Height,
+    pub last: BlockHeader,
+    /// The number of the block to stop at.
+    pub goal: u64,
+    /// Entries that ran again, and the room that their blocks' input takes.
+    pub messages: u64,
+    pub input: InputBytes,
+    /// Blocks that were checked by their hashes alone: they ran under earlier rules, or no snapshot leads to them.
+    pub hashed_blocks: u64,
+    /// Accounts whose balance was found to be the sum of their ledger.
+    pub accounts: usize,
+}
+
+impl Verified {
+    pub fn heights(&self) -> RangeInclusive<Height> {
+        self.first..=self.last.height
+    }
+}
+
+/// Verifies the blocks `from..=to`, and those between `from` and the snapshot before it. By default these are
+/// the newest unbroken run, which is all of them if the archive has no gap.
 pub fn verify(
-    disk: &dyn Disk,
+    files: Arc<dyn Files>,
     from: Option<Height>,
     to: Option<Height>,
-    mut progress: impl FnMut(&BlockHeader, Height),
-) -> Result<RangeInclusive<Height>, VerifyError> {
-    let listing = disk.list().map_err(VerifyError::Folder)?;
-    let History { blocks, replays, .. } = History::open(&listing, &Retention::everything());
-    let newest = replays.shelf.stored_end().checked_sub(1).ok_or(VerifyError::NoReplays)?;
-    let to = to.unwrap_or(Height(newest));
-    if to > Height(newest) {
-        return Err(VerifyError::Missing(to));
+    mut progress: impl FnMut(&Verified),
+) -> Result<Verified, VerifyError> {
+    let listing = files.list().map_err(VerifyError::Folder)?;
+    let snapshots: Vec<Name> = listing.iter().filter_map(|(file, _)| Name::parse(file)).collect();
+    let archive = Archive { files, catalog: tidewater_archive::Catalog::of(&listing) };
+    let held = archive.catalog.held(Kind::Input) | archive.catalog.held(Kind::Records);
+    let to = to.unwrap_or(Height(held.last().ok_or(VerifyError::Empty)?.end - 1));
+    let run = held.get(&to.number()).ok_or(VerifyError::Missing(to))?;
+    let from = from.unwrap_or(Height(run.start));
+    if from.number() > to.number() || from.number() == 0 {
+        return Err(VerifyError::EmptyRange(from, to));
+    } else if from.number() < run.start {
+        return Err(VerifyError::Missing(Height(run.start - 1)));
     }
-    let mut names = listing.iter().filter_map(|(file, _)| Name::parse(file)).filter(|name| name.height < to);
-    let start = match from {
-        Some(from) if from > to || from == Height(0) => return Err(VerifyError::EmptyRange(from, to)),
-        Some(from) => names.rfind(|name| name.height < from),
-        None => names.find(|name| replays.shelf.span_bytes(name.height.0 + 1..to.0 + 1).is_some()),
+    let leads_to_from = |first: &u64| {
+        *first <= from.number() && archive.catalog.covers(Piece::new(Kind::Input, *first..from.number() + 1))
     };
-    let file = start.ok_or(VerifyError::NoSnapshot(from.unwrap_or(to)))?.file();
-    let (_, mut runner) =
-        snapshot::load(|| disk.open(&file)).map_err(|error| VerifyError::Snapshot(file.clone(), error))?;
-    let first = Height(runner.anchor.height.0 + 1);
-    for height in (first.0..=to.0).map(Height) {
-        let mut job = Some(Job::from(replays.get(disk, height).ok_or(VerifyError::Missing(height))?));
-        while let Progress::Ran { .. } = runner.step(|| job.take(), &mut |_, _, _| {}) {}
-        let (block, _) =
-            runner.seal(&mut |_, _| {}).map_err(|halt| VerifyError::Mismatch(halt.to_string()))?;
-        if blocks.get(disk, height).is_some_and(|kept| kept != block) {
-            return Err(VerifyError::Mismatch(format!("kept block {height} is not what its inputs make")));
+    let first =
+        snapshots.iter().map(|name| name.height.number() + 1).rfind(leads_to_from).unwrap_or(from.number());
+
+    let verified = Verified { goal: to.number(), ..Verified::default() };
+    let mut checker = Checker { archive: &archive, replaying: None, verified };
+    for number in first..=to.number() {
+        if checker.replaying.is_none()
+            && let Some(name) = snapshots.iter().find(|name| name.height.number() + 1 == number)
+        {
+            let replayer = Replayer::load(&*archive.files, &name.file())?;
+            checker.replaying = Some((Ledgers::open(replayer.engine()), replayer));
         }
-        runner.engine.take_retired();
-        progress(&block.header, to);
+        checker.check(Height(number))?;
+        progress(&checker.verified);
     }
-    Ok(first..=to)
+    checker.stop_replaying()?;
+    checker.check_fates(first)?;
+    Ok(checker.verified)
+}
+
+struct Checker<'a> {
+    archive: &'a Archive,
+    replaying: Option<(Ledgers, Replayer)>,
+    verified: Verified,
+}
+
+impl Checker<'_> {
+    fn check(&mut self, at: Height) -> Result<(), VerifyError> {
+        let stored = match self.archive.block(at) {
+            Err(ReadError::Missing(Kind::Records, _)) => None,
+            stored => Some(stored?),
+        };
+        let block = match (self.replay(at)?, stored) {
+            (Some(made), Some(stored)) if made != stored => {
+                return Err(VerifyError::Mismatch(format!(
+                    "archived block {at} is not what its input makes"
+                )));
+            }
+            (Some(made), _) => made,
+            (None, stored) => {
+                self.verified.hashed_blocks += 1;
+                stored.ok_or(VerifyError::Missing(at))?
+            }
+        };
+        let (header, parent) = (block.header, self.verified.last);
+        let is_first = self.verified.first == Height(0);
+        if Digest::of(&block.body) != header.body || header.height.number() != at.number() {
+            return Err(VerifyError::Mismatch(format!("block {at} is not what its header says")));
+        } else if !is_first && header.parent != parent.digest() {
+            return Err(VerifyError::Mismatch(format!("block {at} does not follow from the block before")));
+        }
+        if is_first {
+            self.verified.first = header.height;
+        }
+        self.verified.last = header;
+        Ok(())
+    }
+
+    /// The block as its input makes it, if it can be run.
+    fn replay(&mut self, at: Height) -> Result<Option<Block>, VerifyError> {
+        let Some((ledgers, replayer)) = &mut self.replaying else { return Ok(None) };
+        let block = match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
+            Err(ReplayError::Read(ReadError::Missing(..)) | ReplayError::OtherRules(..)) => {
+                return self.stop_replaying().map(|()| None);
+            }
+            sealed => sealed?.block,
+        };
+        ledgers.add(&block).map_err(VerifyError::Mismatch)?;
+        self.verified.messages += u64::from(block.header.executed) + u64::from(block.header.duplicates);
+        self.verified.input += self.archive.input_bytes(at)?;
+        Ok(Some(block))
+    }
+
+    fn stop_replaying(&mut self) -> Result<(), VerifyError> {
+        if let Some((ledgers, replayer)) = self.replaying.take() {
+            self.verified.accounts = ledgers.close(replayer.engine()).map_err(VerifyError::Mismatch)?;
+        }
+        Ok(())
+    }
+
+    /// Checks the pieces that hold the fates of keys made during these blocks.
+    fn check_fates(&self, first: u64) -> Result<(), VerifyError> {
+        let since = self.archive.header(Height(first)).map_or(0, |header| header.time);
+        let times = Piece::new(Kind::Fates, since.min(self.verified.last.time)..self.verified.last.time + 1);
+        for (piece, _) in self.archive.catalog.reaching_into(times) {
+            let file = self.archive.files.read(&piece.name(), 0, usize::MAX);
+            file.and_then(|file| check(piece, &file)).map_err(|error| ReadError::Damaged(piece, error))?;
+        }
+        Ok(())
+    }
 }

@@ -1,14 +1,15 @@
 //! The answers to queries.
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::{self, AccountView, BookView, MarketView, PositionView};
 use tidewater_types::units::Catalog;
 use tidewater_types::{Height, Price};
 use utoipa::ToSchema;
 
 use crate::{
-    AdminAnswer, Block, Budgets, Decimal, Fate, Fill, Header, MarketRisk, MarketSpec, OrderName, Problem,
-    Result, Side, Status, each,
+    AdminAnswer, Block, Budgets, Decimal, Fate, Fill, FillRow, Header, LedgerRow, MarketRisk, MarketSpec,
+    OrderName, OrderRow, Page, Problem, Result, Side, Status, each,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -61,6 +62,15 @@ pub enum Answer {
         risk: Vec<MarketRisk>,
     },
     Admin(AdminAnswer),
+    FillHistory {
+        fill_history: Page<FillRow>,
+    },
+    OrderHistory {
+        order_history: Page<OrderRow>,
+    },
+    Ledger {
+        ledger: Page<LedgerRow>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -199,6 +209,15 @@ impl Answer {
             }
             &A::Share([exit, cancel, make, take]) => {
                 Self::Share { share: Share { exit, cancel, make, take } }
+            }
+            A::Past(PastAnswer::Fills(page)) => {
+                Self::FillHistory { fill_history: Page::describe(page, catalog, FillRow::describe)? }
+            }
+            A::Past(PastAnswer::Orders(page)) => {
+                Self::OrderHistory { order_history: Page::describe(page, catalog, OrderRow::describe)? }
+            }
+            A::Past(PastAnswer::Ledger(page)) => {
+                Self::Ledger { ledger: Page::describe(page, catalog, LedgerRow::describe)? }
             }
             A::Header(header) => Self::Header { header: header.into() },
             A::Block(block) => Self::Block { block: Block::describe(block, catalog)? },

@@ -2,11 +2,12 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::client::{self, MAX_REQUEST_BYTES, PROTOCOL_VERSION};
+use tidewater_types::query::past::PastQuery;
 use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, Entry, Height, PublicKey, SenderId, query};
 use utoipa::ToSchema;
 
-use crate::{Action, AdminQuery, Hex, Invalid, Key, OrderName, Result};
+use crate::{Action, AdminQuery, Hex, Invalid, Key, Lines, OrderName, Result, Span};
 
 const DEFAULT_DEPTH: u16 = 20;
 
@@ -93,6 +94,31 @@ pub enum Query {
     Risk,
     /// Operator only.
     Admin(AdminQuery),
+    /// For the account's owner, its agents and the operator, as are `order_history` and `ledger`.
+    FillHistory {
+        account: u32,
+        #[serde(default)]
+        span: Span,
+    },
+    OrderHistory {
+        account: u32,
+        #[serde(default)]
+        span: Span,
+    },
+    Ledger {
+        account: u32,
+        #[serde(default)]
+        lines: Lines,
+        #[serde(default)]
+        span: Span,
+    },
+    /// Operator only. Answered with `ledger`.
+    Withdrawals {
+        #[serde(default)]
+        from_number: u64,
+        #[serde(default)]
+        span: Span,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -191,6 +217,20 @@ impl Query {
             Self::Policy => Q::Policy,
             Self::Status => Q::Status,
             Self::Risk => Q::Risk,
+            Self::FillHistory { account, span } => {
+                Q::Past(PastQuery::Fills { account: AccountId(account), span: span.into() })
+            }
+            Self::OrderHistory { account, span } => {
+                Q::Past(PastQuery::Orders { account: AccountId(account), span: span.into() })
+            }
+            Self::Ledger { account, lines, span } => Q::Past(PastQuery::Ledger {
+                account: AccountId(account),
+                lines: lines.into(),
+                span: span.into(),
+            }),
+            Self::Withdrawals { from_number, span } => {
+                Q::Past(PastQuery::Withdrawals { from_number, span: span.into() })
+            }
             Self::Admin(ref query) => Q::Admin(query.clone().into()),
         })
     }
@@ -213,6 +253,18 @@ impl Query {
             Q::Policy => Self::Policy,
             Q::Status => Self::Status,
             Q::Risk => Self::Risk,
+            Q::Past(PastQuery::Fills { account, span }) => {
+                Self::FillHistory { account: account.0, span: span.into() }
+            }
+            Q::Past(PastQuery::Orders { account, span }) => {
+                Self::OrderHistory { account: account.0, span: span.into() }
+            }
+            Q::Past(PastQuery::Ledger { account, lines, span }) => {
+                Self::Ledger { account: account.0, lines: lines.into(), span: span.into() }
+            }
+            Q::Past(PastQuery::Withdrawals { from_number, span }) => {
+                Self::Withdrawals { from_number, span: span.into() }
+            }
             Q::Admin(ref query) => Self::Admin(query.clone().into()),
         })
     }

@@ -10,7 +10,7 @@ use utoipa::{PartialSchema, ToSchema};
 use uuid::Uuid;
 
 /// Reads a string with `parse`, and says what was `expected` of anything else.
-fn parse_string<'de, D: Deserializer<'de>, T>(
+pub(crate) fn parse_string<'de, D: Deserializer<'de>, T>(
     deserializer: D,
     expected: &dyn fmt::Display,
     parse: fn(&str) -> Option<T>,

@@ -54,3 +54,14 @@ pub enum FillKind {
     /// The market was delisted.
     Settlement,
 }
+
+impl FillKind {
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Trade => "trade",
+            Self::Liquidation => "liquidation",
+            Self::Deleveraging => "deleveraging",
+            Self::Settlement => "settlement",
+        }
+    }
+}

@@ -126,6 +126,7 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Audit(_)
         | Answer::Status(_)
         | Answer::Risk(_)
+        | Answer::Past(_)
         | Answer::Admin(_)
         | Answer::Policy(_) => answer,
     }

@@ -27,6 +27,12 @@ pub trait Files: Send + Sync {
     }
 }
 
+/// What [`Files::read`] gives of a file that is in memory.
+pub fn slice(file: &[u8], offset: u64, length: usize) -> Vec<u8> {
+    let rest = file.get(offset as usize..).unwrap_or_default();
+    rest[..length.min(rest.len())].to_vec()
+}
+
 /// The size of the file system that holds a folder.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Space {

@@ -1,5 +1,7 @@
 //! Questions about the venue's state, and their answers.
 
+pub mod past;
+
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::{AdminAnswer, AdminQuery};
@@ -50,6 +52,7 @@ pub enum Query {
     Risk,
     /// Operator only.
     Admin(AdminQuery),
+    Past(past::PastQuery),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -78,6 +81,7 @@ pub enum Answer {
     Status(Status),
     Risk(Vec<MarketRisk>),
     Admin(AdminAnswer),
+    Past(past::PastAnswer),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

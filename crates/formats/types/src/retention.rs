@@ -1,43 +1,47 @@
-//! How much of the past a node keeps.
+//! How a node keeps the past.
 
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Retention {
-    /// Disk space for old blocks.
-    pub blocks_mb: u64,
-    /// Disk space for the outcomes of keys that the engine has forgotten.
-    pub keys_mb: u64,
-    /// Disk space for the inputs of old blocks, which `verify` and late followers read.
-    pub replays_mb: u64,
-    /// Followers always keep replays. On a replica they compete with the logs for the disk.
-    pub replays_on_replicas: bool,
-    /// How fast each of the three may be written. What comes faster than this for long is not kept.
-    pub write_mb_per_s: u64,
-    /// Keep all three for ever, and wait for the disk rather than leave a gap. Overrides the above.
-    pub everything: bool,
     /// The time between snapshots.
     pub snapshot_every_ms: u64,
+    /// The only way to lose history: the oldest pieces go while the archive is larger than this.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub discard_beyond_mb: Option<u64>,
+    /// Overrides `discard_beyond_mb`.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub everything: bool,
+    /// The disk is nearly full with less than this free. By default it follows from the disk and the state.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub reserve_mb: Option<u64>,
+    /// This and the next four have no effect. `init` used to write them into every cluster file, so they
+    /// are not an operator's choice to lose history.
+    #[serde(skip_serializing)]
+    pub blocks_mb: u64,
+    #[serde(skip_serializing)]
+    pub keys_mb: u64,
+    #[serde(skip_serializing)]
+    pub replays_mb: u64,
+    #[serde(skip_serializing)]
+    pub replays_on_replicas: bool,
+    #[serde(skip_serializing)]
+    pub write_mb_per_s: u64,
 }
 
 impl Default for Retention {
     fn default() -> Self {
         Self {
-            blocks_mb: 1024,
-            keys_mb: 512,
-            replays_mb: 1024,
-            replays_on_replicas: false,
-            write_mb_per_s: 12,
-            everything: false,
             snapshot_every_ms: 20_000,
+            discard_beyond_mb: None,
+            everything: false,
+            reserve_mb: None,
+            blocks_mb: 0,
+            keys_mb: 0,
+            replays_mb: 0,
+            replays_on_replicas: false,
+            write_mb_per_s: 0,
         }
-    }
-}
-
-impl Retention {
-    /// For a follower that is the venue's archive.
-    pub fn everything() -> Self {
-        Self { everything: true, ..Self::default() }
     }
 }

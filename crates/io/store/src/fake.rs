@@ -229,7 +229,6 @@ impl Files for FakeDisk {
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
         let folder = self.folder();
         let file = folder.files.get(name).ok_or(io::ErrorKind::NotFound)?;
-        let rest = file.get(offset as usize..).unwrap_or_default();
-        Ok(rest[..length.min(rest.len())].to_vec())
+        Ok(tidewater_types::disk::slice(file, offset, length))
     }
 }

@@ -41,6 +41,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(audit))
         .routes(routes!(key_owner))
         .routes(routes!(websocket::upgrade))
+        .merge(crate::past::routes())
         .split_for_parts();
     let description = axum::body::Bytes::from(description.to_json().expect("a description is plain data"));
     router
@@ -156,9 +157,9 @@ async fn submit(
     (status, headers, Json(Submitted { verdict, arrived })).into_response()
 }
 
-type Answered = Result<Json<Answer>, Failure>;
+pub type Answered = Result<Json<Answer>, Failure>;
 
-async fn ask(Caller { api, mut session, spare }: Caller, query: Query) -> Answered {
+pub async fn ask(Caller { api, mut session, spare }: Caller, query: Query) -> Answered {
     let asker = Some(session.public_key);
     // The only thing in a query that can be invalid is the market in its path.
     let not_found = |problem: Problem| match problem.code {

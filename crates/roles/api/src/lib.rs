@@ -15,6 +15,7 @@ mod linger;
 mod listener;
 mod openapi;
 mod outbox;
+mod past;
 mod places;
 mod session;
 mod websocket;

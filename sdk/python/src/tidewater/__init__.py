@@ -5,7 +5,7 @@ log in on it. Each message is retried under the same key until it has exactly on
 a `Failure`.
 """
 
-from . import actions, outcomes, streams, views
+from . import actions, outcomes, past, streams, views
 from ._client import Client
 from ._keys import SigningKey
 from ._options import Options
@@ -69,6 +69,7 @@ __all__ = [
     "Unreachable",
     "actions",
     "outcomes",
+    "past",
     "streams",
     "views",
 ]

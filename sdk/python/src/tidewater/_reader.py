@@ -1,11 +1,11 @@
 """Queries and subscriptions: all that a sender can read."""
 
 import asyncio
-from typing import TypeVar
+from typing import TypeVar, Unpack
 from uuid import UUID
 
 from . import _wire as wire
-from . import streams, views
+from . import past, streams, views
 from ._link import Link
 from ._subscription import Subscription
 from ._time import Backoff
@@ -55,6 +55,24 @@ class Reader:
         """One page of an account's fills from block `start` on, and the block to ask from next."""
         page = await self._ask("fills", account=account, **{"from": start})
         return _present(page.fills), _present(page.next)
+
+    async def fill_history(self, account: int, **span: Unpack[past.Span]) -> past.Page[past.FillRow]:
+        """One page of an account's fills, with their fees and realised profit."""
+        return _present((await self._ask("fill_history", account=account, span=span)).fill_history)
+
+    async def order_history(self, account: int, **span: Unpack[past.Span]) -> past.Page[past.OrderRow]:
+        """One page of an account's orders, each with its status now."""
+        return _present((await self._ask("order_history", account=account, span=span)).order_history)
+
+    async def ledger(
+        self, account: int, lines: past.Lines = "all", **span: Unpack[past.Span]
+    ) -> past.Page[past.LedgerRow]:
+        """One page of the changes of an account's balance."""
+        return _present((await self._ask("ledger", account=account, lines=lines, span=span)).ledger)
+
+    async def withdrawals(self, from_number: int = 1, **span: Unpack[past.Span]) -> past.Page[past.LedgerRow]:
+        """One page of every account's withdrawals, in order of number. Operator only."""
+        return _present((await self._ask("withdrawals", from_number=from_number, span=span)).ledger)
 
     async def share(self) -> PerClass:
         """This sender's share of each class, in messages a second."""

@@ -4,7 +4,7 @@ from typing import TypeAlias
 
 import msgspec
 
-from . import outcomes, streams, views
+from . import outcomes, past, streams, views
 from ._tagged import Plain, Tagged
 from .actions import PerClass
 
@@ -30,6 +30,9 @@ class AnswerBody(Plain):
     more: bool = False
     fills: list[views.FillAt] | None = None
     next: int | None = None
+    fill_history: past.Page[past.FillRow] | None = None
+    order_history: past.Page[past.OrderRow] | None = None
+    ledger: past.Page[past.LedgerRow] | None = None
     share: PerClass | None = None
     header: views.Header | None = None
     block: streams.WholeBlock | None = None

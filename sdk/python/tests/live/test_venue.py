@@ -72,6 +72,11 @@ async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login:
     assert block.header == await maker.header(traded.height)
 
     assert [at.fill for at in (await maker.fills(mine, traded.height))[0]] == [fill]
+    (row,) = (await maker.fill_history(mine, newest_first=True, limit=1)).rows
+    assert (row.price, row.size, row.maker, row.profit) == (fill.price, fill.size, True, 0)
+    assert row.order in [placed.name for placed in (await maker.order_history(mine)).rows if placed.filled]
+    lines = (await maker.ledger(mine)).rows
+    assert sum(line.amount for line in lines) == (await maker.account(mine)).balance
     assert (await maker.account(mine)).positions[0].cost == D("24.875")
     assert (
         (await maker.book(market)).bids[0].size == (await maker.open_orders(mine))[0].remaining == D("0.75")
@@ -192,5 +197,5 @@ def test_every_route_answers_as_the_openapi_description_says(folder: Path) -> No
     call("/v1/accounts/{account}/fills", query="?from=1", account=0)
     call("/v1/ws", 400)
     for route in sorted(untried):
-        call(route, key=fresh, market="BTC-PERP", account=0, height=hello["height"])
+        call(route, key=fresh, market="BTC-PERP", account=0, number=1, height=hello["height"])
     connection.close()

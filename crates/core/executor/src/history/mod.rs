@@ -1,66 +1,209 @@
-//! The past: blocks, their inputs, and the outcomes of keys that the engine has forgotten.
+//! The past: every block, its input, and the outcomes of keys that the engine has forgotten.
 //!
-//! Nothing here is needed for agreement, so it is written slowly and may have gaps. A gap, like a
-//! damaged file, reads as "too old".
+//! | module | job |
+//! |---|---|
+//! | `recent` | the newest blocks, for streams |
+//! | `writer`, `run` | from memory into the archive |
+//! | `shelf` | which pieces are on the disk, and which are damaged |
+//! | `view` | reading, on another thread |
 
-mod keys;
-mod series;
+mod recent;
+mod run;
 mod shelf;
-mod table;
+mod view;
+mod writer;
 
+use std::io::{self, Write};
 use std::sync::Arc;
+use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use tidewater_types::Micros;
-use tidewater_types::block::Block;
+use tidewater_archive::{Archive, Catalog, Kind, Piece};
+use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::machine::Status;
 use tidewater_types::peer::Replay;
+use tidewater_types::query::QueryError;
 
-pub use self::keys::KeyArchive;
-pub use self::series::{Item, Series};
-pub use self::shelf::Shelf;
-use crate::Retention;
+pub use self::recent::{Item, Recent};
+pub use self::run::{Run, Sealed};
+use self::shelf::Shelf;
+pub use self::view::View;
+pub use self::writer::Backlog;
+use self::writer::Writer;
+
+/// Further reports are dropped, and made again by the next reader.
+const MOST_DAMAGE_REPORTS: usize = 64;
 
 pub struct History {
-    pub blocks: Series<Block>,
-    pub replays: Series<Arc<Replay>>,
-    pub keys: KeyArchive,
+    pub blocks: Recent<Block>,
+    pub replays: Recent<Arc<Replay>>,
+    pub writer: Writer,
+    shelf: Shelf,
+    /// For all that may wait: records, fates, repairs and checks.
+    pub background: Box<dyn Disk>,
+    limit_bytes: Option<u64>,
+    damage: (SyncSender<Piece>, Receiver<Piece>),
+    damaged_total: u64,
+    /// Whether what is lacking may yet be fetched or made again.
+    pub is_repairing: bool,
+    /// Since this was last cleared.
+    pub has_new_loss: bool,
 }
 
 impl History {
-    pub fn open(files: &[(String, u64)], retention: &Retention) -> Self {
-        let mut blocks = Series::new(Shelf::open("blocks", retention.blocks_mb, retention, files));
+    pub fn open(disk: &dyn Disk, listing: &[(String, u64)], limit_mb: Option<u64>) -> Self {
+        let mut blocks = Recent::new();
         blocks.expect_readers();
         Self {
             blocks,
-            replays: Series::new(Shelf::open("replays", retention.replays_mb, retention, files)),
-            keys: KeyArchive::new(Shelf::open("keys", retention.keys_mb, retention, files)),
+            replays: Recent::new(),
+            writer: Writer::default(),
+            shelf: Shelf { sound: Catalog::of(listing), damaged: Catalog::default() },
+            background: disk.background_queue(),
+            limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
+            damage: sync_channel(MOST_DAMAGE_REPORTS),
+            damaged_total: 0,
+            is_repairing: true,
+            has_new_loss: false,
         }
     }
 
-    /// Notes finished writes, and starts those that are due.
-    pub fn poll(&mut self, disk: &mut dyn Disk, completed: Ticket, now_us: Micros) {
-        self.blocks.poll(disk, completed, now_us);
-        self.replays.poll(disk, completed, now_us);
-        self.keys.poll(disk, completed, now_us);
+    pub fn catalog(&self) -> &Catalog {
+        &self.shelf.sound
     }
 
-    /// Starts writing what is only in memory. A restart runs nothing from before its snapshot again,
-    /// so this goes ahead of each snapshot in the disk's queue.
-    pub fn flush(&mut self, disk: &mut dyn Disk, now_us: Micros) {
-        self.blocks.flush(disk, now_us);
-        self.replays.flush(disk, now_us);
-        self.keys.flush(disk, now_us);
+    pub fn archive(&self) -> Archive {
+        Archive { files: self.background.files(), catalog: self.shelf.sound.clone() }
     }
 
-    /// Whether execution must wait for the disk, on a node that keeps everything.
-    pub fn is_backed_up(&self) -> bool {
-        self.blocks.is_backed_up() || self.replays.is_backed_up() || self.keys.is_backed_up()
-    }
-
-    pub fn describe(&self, status: &mut Status) {
-        for shelf in [&self.blocks.shelf, &self.replays.shelf, &self.keys.shelf] {
-            shelf.describe(status);
+    pub fn view(&self, newest: BlockHeader) -> View {
+        View {
+            newest,
+            sound: self.archive(),
+            damaged: Archive { files: self.background.files(), catalog: self.shelf.damaged.clone() },
+            unwritten: self.writer.runs().cloned().collect(),
+            lacking: if self.is_repairing || self.writer.has_given_up {
+                QueryError::Unavailable
+            } else {
+                QueryError::TooOld
+            },
+            damage: self.damage.0.clone(),
         }
+    }
+
+    pub fn push(&mut self, disk: &mut dyn Disk, sealed: Sealed) {
+        self.writer.push(disk, &self.shelf.sound, sealed);
+    }
+
+    /// Queues the input that is only in memory. This must come before each snapshot, on the same `disk`.
+    pub fn flush(&mut self, disk: &mut dyn Disk) {
+        self.writer.cut(disk, &self.shelf.sound);
+    }
+
+    /// Stores a piece from elsewhere. `write` returns its length.
+    pub fn adopt(
+        &mut self,
+        piece: Piece,
+        write: impl FnOnce(&mut dyn Write) -> io::Result<u64> + Send + 'static,
+    ) {
+        self.writer.derived.start(&mut *self.background, piece, write);
+    }
+
+    /// Stores the records and fates that a replay has made again.
+    pub fn adopt_run(&mut self, run: Run) {
+        self.writer.write_derived(&mut *self.background, &self.shelf.sound, run);
+    }
+
+    /// The node has just come to lack something.
+    pub fn note_loss(&mut self) {
+        (self.is_repairing, self.has_new_loss) = (true, true);
+    }
+
+    pub fn note_damage(&mut self, piece: Piece) {
+        if self.shelf.note_damage(piece) {
+            self.damaged_total += 1;
+            self.note_loss();
+        }
+    }
+
+    /// Notes finished writes, and unless `is_surging` starts those that are due.
+    pub fn poll(&mut self, disk: &mut dyn Disk, completed: Ticket, is_surging: bool) -> io::Result<()> {
+        let done = self.background.completed()?;
+        while let Some((piece, bytes)) =
+            self.writer.input.next_done(completed).or_else(|| self.writer.derived.next_done(done))
+        {
+            for spare in self.shelf.add(piece, bytes) {
+                self.remove(spare);
+            }
+        }
+        self.writer.settle_derived(done, &mut *self.background);
+        if !is_surging {
+            self.writer.settle_input(completed, &mut *self.background, &self.shelf.sound);
+            if self.writer.is_due() {
+                self.flush(disk);
+            }
+        }
+        while let Ok(piece) = self.damage.1.try_recv() {
+            self.note_damage(piece);
+        }
+        Ok(())
+    }
+
+    fn remove(&mut self, piece: Piece) {
+        // The removal could land after a write of the same name, and the piece would be listed but gone.
+        if !self.writer.input.contains(piece) && !self.writer.derived.contains(piece) {
+            self.background.remove(&piece.name());
+        }
+    }
+
+    /// Obeys the operator's limit, if there is one, with the pieces that `may_go`.
+    pub fn discard(&mut self, may_go: impl Fn(Piece) -> bool) {
+        while let Some(piece) = self.limit_bytes.and_then(|limit| self.shelf.next_to_discard(limit, &may_go))
+        {
+            self.remove(piece);
+        }
+    }
+
+    pub fn discards(&self) -> bool {
+        self.limit_bytes.is_some()
+    }
+
+    /// The ranges that are neither on the disk nor on their way there, newest first in each kind. `newest` is
+    /// the number of the newest block.
+    pub fn gaps(&self, newest: u64) -> Vec<Piece> {
+        let mut gaps = Vec::new();
+        for kind in Kind::ALL {
+            let mut held = self.shelf.sound.held(kind).clone();
+            let coming = self.writer.runs().filter_map(|run| run.piece(kind));
+            held.extend(coming.filter(|piece| piece.start < piece.end).map(Piece::range));
+            let end = if kind == Kind::Fates { held.last().map_or(0, |last| last.end) } else { newest + 1 };
+            let start = match kind {
+                _ if self.discards() => held.first().map_or(end, |first| first.start),
+                Kind::Fates => 0,
+                Kind::Input | Kind::Records => 1,
+            };
+            let first = gaps.len();
+            gaps.extend(held.gaps(&(start..end.max(start))).map(|gap| Piece::new(kind, gap)));
+            gaps[first..].reverse();
+        }
+        gaps
+    }
+
+    pub fn describe(&self, newest: u64, status: &mut Status) {
+        let gaps = self.gaps(newest);
+        for kind in Kind::ALL {
+            let label = [("kind", kind.name())];
+            status.add("history_bytes", &label, self.shelf.sound.bytes(kind) as f64);
+            status.add("archive_gaps", &label, gaps.iter().filter(|gap| gap.kind == kind).count() as f64);
+        }
+        let damaged: usize = Kind::ALL.map(|kind| self.shelf.damaged.pieces(kind).count()).iter().sum();
+        let waiting_ms =
+            self.writer.unarchived().filter_map(|run| run.replays.front().zip(run.replays.back()));
+        let waiting_ms: u64 = waiting_ms.map(|(a, b)| b.header.time.saturating_sub(a.header.time)).sum();
+        status.add("archive_lag_seconds", &[], waiting_ms as f64 / 1e3);
+        status.add("archive_backlog_bytes", &[], self.writer.runs().map(Run::bytes).sum::<usize>() as f64);
+        status.add("archive_deferred_blocks_total", &[], self.writer.given_up as f64);
+        status.add("archive_damaged_pieces", &[], damaged as f64);
+        status.add("archive_damage_found_total", &[], self.damaged_total as f64);
     }
 }

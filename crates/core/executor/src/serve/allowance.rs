@@ -7,7 +7,6 @@ use tidewater_types::Micros;
 const SHARE: Micros = 5;
 /// The most work to start in one go.
 pub const BURST_US: Micros = 400;
-const DISK_READ_US: Micros = 40;
 /// How many bytes can be read, decoded or encoded in a microsecond.
 const BYTES_PER_US: usize = 400;
 
@@ -25,8 +24,8 @@ impl Allowance {
         self.paid_us.saturating_sub(BURST_US * SHARE)
     }
 
-    pub fn spend(&mut self, now_us: Micros, disk_reads: u64, bytes: usize) {
-        self.charge(now_us, 1 + disk_reads * DISK_READ_US + (bytes / BYTES_PER_US) as Micros);
+    pub fn spend(&mut self, now_us: Micros, bytes: usize) {
+        self.charge(now_us, 1 + (bytes / BYTES_PER_US) as Micros);
     }
 
     pub fn charge(&mut self, now_us: Micros, cost_us: Micros) {

@@ -2,12 +2,15 @@
 
 mod allowance;
 mod answer;
+mod desk;
 mod notices;
 mod queries;
 mod requests;
 mod streams;
+mod turns;
 
 pub use self::answer::Reader;
+pub use self::desk::{Desk, Loaded};
 pub use self::notices::Notices;
 pub use self::queries::Question;
 pub use self::requests::Requests;

@@ -12,8 +12,8 @@ use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId};
 
-use super::Reader;
 use super::allowance::{Allowance, BURST_US};
+use super::{Desk, Reader};
 
 const MOST_PER_HOLDER: usize = 16 << 10;
 const MOST: usize = 512 << 10;
@@ -31,7 +31,7 @@ pub struct Question {
 }
 
 impl Question {
-    fn answer(self, answer: Answer, out: &mut Outbox) {
+    pub(super) fn answer(self, answer: Answer, out: &mut Outbox) {
         out.send(self.gateway, ToGateway::Answer { id: self.id, answer });
     }
 }
@@ -83,12 +83,20 @@ impl Queries {
         common.opens_us().min(overdrawn_us)
     }
 
-    pub fn answer_next(&mut self, reader: &Reader, common: &mut Allowance, out: &mut Outbox) {
+    pub fn answer_next(
+        &mut self,
+        reader: &Reader,
+        common: &mut Allowance,
+        desk: &mut Desk,
+        out: &mut Outbox,
+    ) {
         let (now_us, before_us) = (reader.now_us, common.spent_us);
         let Some(question) = self.pop() else { return };
         let Identity { sender, holder } = question.asker;
-        let answer = reader.answer(sender, &question.query, common);
-        question.answer(answer, out);
+        match reader.answer(sender, &question.query, common) {
+            Some(answer) => question.answer(answer, out),
+            None => desk.ask(question, out),
+        }
         self.answered += 1;
 
         let cost_us = common.spent_us - before_us;

@@ -1,87 +1,36 @@
 //! Gateways' questions, queued so that they cannot crowd out trading or each other.
 //!
 //! Logins and look-ups of recent keys are part of trading and cheap: a bounded number is answered in
-//! each poll. Queries and look-ups of old keys draw on an [`Allowance`]. Gateways take turns at
-//! keys, and holders at [`Queries`].
-
-use std::collections::{BTreeMap, VecDeque};
-use std::ops::Bound;
+//! each poll. Queries draw on an [`Allowance`], and all that is about the past goes on to the [`Desk`].
+//! Gateways take turns at keys, and holders at [`Queries`].
 
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
 use tidewater_types::{Fate, Key, Micros, NodeId, PublicKey, SenderId};
 
-use super::Reader;
 use super::allowance::Allowance;
 use super::queries::Queries;
+use super::turns::Turns;
+use super::{Desk, Reader};
 
 /// For each gateway. Keys past the limit are dropped, and the gateway asks again.
 const MOST_KEYS: usize = 128 << 10;
 /// Of each kind.
 const KEYS_PER_POLL: usize = 1_024;
 
-/// A bounded queue for each gateway, served in turn.
-struct Turns<T> {
-    queues: BTreeMap<NodeId, VecDeque<T>>,
-    served: Bound<NodeId>,
-}
-
-impl<T> Default for Turns<T> {
-    fn default() -> Self {
-        Self { queues: BTreeMap::new(), served: Bound::Unbounded }
-    }
-}
-
-impl<T> Turns<T> {
-    /// Adds as many as fit.
-    fn extend(&mut self, from: NodeId, items: impl IntoIterator<Item = T>) {
-        let mut items = items.into_iter().peekable();
-        if items.peek().is_none() {
-            return;
-        }
-        let queue = self.queues.entry(from).or_default();
-        queue.extend(items.take(MOST_KEYS - queue.len()));
-    }
-
-    /// Up to `most` items of the gateway whose turn it is.
-    fn next(&mut self, most: usize) -> Option<(NodeId, Vec<T>)> {
-        let later = self.queues.range((self.served, Bound::Unbounded));
-        let gateway = *later.chain(&self.queues).next()?.0;
-        self.served = Bound::Excluded(gateway);
-        let queue = self.queues.get_mut(&gateway)?;
-        let items = queue.drain(..most.min(queue.len())).collect();
-        if queue.is_empty() {
-            self.queues.remove(&gateway);
-        }
-        Some((gateway, items))
-    }
-
-    /// Serves gateways in turn, until one poll's worth of items is done.
-    fn serve(&mut self, mut answer: impl FnMut(NodeId, Vec<T>)) {
-        let mut left = KEYS_PER_POLL;
-        while left > 0
-            && let Some((gateway, items)) = self.next(left)
-        {
-            left -= items.len();
-            answer(gateway, items);
-        }
-    }
-
-    fn is_empty(&self) -> bool {
-        self.queues.is_empty()
-    }
-}
-
-#[derive(Default)]
 pub struct Requests {
-    logins: Turns<PublicKey>,
-    look_ups: Turns<(SenderId, Key)>,
-    old_look_ups: Turns<(SenderId, Key)>,
+    logins: Turns<NodeId, PublicKey>,
+    look_ups: Turns<NodeId, (SenderId, Key)>,
     pub queries: Queries,
     allowance: Allowance,
 }
 
 impl Requests {
+    pub fn new() -> Self {
+        let (logins, look_ups) = (Turns::new(MOST_KEYS), Turns::new(MOST_KEYS));
+        Self { logins, look_ups, queries: Queries::default(), allowance: Allowance::default() }
+    }
+
     pub fn identify(&mut self, from: NodeId, keys: Vec<PublicKey>) {
         self.logins.extend(from, keys);
     }
@@ -91,9 +40,8 @@ impl Requests {
     }
 
     pub fn forget(&mut self, gateway: NodeId) {
-        self.logins.queues.remove(&gateway);
-        self.look_ups.queues.remove(&gateway);
-        self.old_look_ups.queues.remove(&gateway);
+        self.logins.forget(gateway);
+        self.look_ups.forget(gateway);
         self.queries.forget(gateway);
     }
 
@@ -103,38 +51,24 @@ impl Requests {
     }
 
     /// Answers some, and returns when to call again.
-    pub fn poll(&mut self, reader: &Reader, out: &mut Outbox) -> Micros {
-        self.logins.serve(|gateway, keys| {
+    pub fn poll(&mut self, reader: &Reader, desk: &mut Desk, out: &mut Outbox) -> Micros {
+        self.logins.serve(KEYS_PER_POLL, |gateway, keys| {
             let keys = keys.into_iter().map(|key| (key, reader.engine.identify(&key))).collect();
             out.send(gateway, ToGateway::Identified { time: reader.engine.header().time, keys });
         });
-        self.look_ups.serve(|gateway, keys| {
+        self.look_ups.serve(KEYS_PER_POLL, |gateway, keys| {
             let (old, recent): (Vec<Notice>, Vec<Notice>) = (keys.into_iter())
                 .map(|(sender, key)| Notice { sender, key, fate: reader.engine.fate(sender, key) })
                 .partition(|notice| notice.fate == Fate::TooOld);
-            self.old_look_ups.extend(gateway, old.iter().map(|notice| (notice.sender, notice.key)));
+            desk.look_up(gateway, &old.iter().map(|notice| (notice.sender, notice.key)).collect::<Vec<_>>());
             if !recent.is_empty() {
                 out.send(gateway, ToGateway::Fates(recent));
             }
         });
-        while self.slow_work_us() <= reader.now_us {
-            if self.allowance.opens_us() <= reader.now_us
-                && let Some((gateway, keys)) = self.old_look_ups.next(4)
-            {
-                let notice = |(sender, key)| Notice {
-                    sender,
-                    key,
-                    fate: reader.fate(sender, key, &mut self.allowance),
-                };
-                out.send(gateway, ToGateway::Fates(keys.into_iter().map(notice).collect()));
-            }
-            self.queries.answer_next(reader, &mut self.allowance, out);
+        while self.queries.due_us(&self.allowance) <= reader.now_us {
+            self.queries.answer_next(reader, &mut self.allowance, desk, out);
         }
-        if !self.logins.is_empty() || !self.look_ups.is_empty() { reader.now_us } else { self.slow_work_us() }
-    }
-
-    fn slow_work_us(&self) -> Micros {
-        let look_ups_us = if self.old_look_ups.is_empty() { Micros::MAX } else { self.allowance.opens_us() };
-        look_ups_us.min(self.queries.due_us(&self.allowance))
+        let has_keys = !self.logins.is_empty() || !self.look_ups.is_empty();
+        if has_keys { reader.now_us } else { self.queries.due_us(&self.allowance) }
     }
 }

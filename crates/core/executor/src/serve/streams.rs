@@ -2,13 +2,13 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use tidewater_types::disk::Disk;
 use tidewater_types::peer::Message;
+use tidewater_types::query::QueryError;
 use tidewater_types::{Height, Micros, NodeId};
 
 use super::allowance::Allowance;
 use crate::feed::Context;
-use crate::history::{Item, Series};
+use crate::history::{Item, Recent};
 
 /// Nothing more is sent to a reader that has not acknowledged this much.
 const WINDOW_BYTES: usize = 8 << 20;
@@ -22,14 +22,24 @@ struct Stream {
     sent_bytes: usize,
 }
 
-#[derive(Default)]
-pub struct Streams {
+pub struct Streams<T> {
     streams: BTreeMap<NodeId, Stream>,
-    /// For items that must be read from the disk.
+    /// For items that come from the archive.
     allowance: Allowance,
+    /// Those that have been asked for, each with what came. There is at most one for each reader.
+    loading: BTreeMap<Height, Option<Result<T, QueryError>>>,
 }
 
-impl Streams {
+impl<T: Item> Streams<T> {
+    pub fn new() -> Self {
+        Self { streams: BTreeMap::new(), allowance: Allowance::default(), loading: BTreeMap::new() }
+    }
+
+    /// Takes what [`Self::poll`] asked for.
+    pub fn loaded(&mut self, height: Height, item: Result<T, QueryError>) {
+        self.loading.insert(height, Some(item));
+    }
+
     /// Starts, restarts or ends a reader's stream. What it was sent counts against its window until it is
     /// acknowledged, since it may still be waiting in the link.
     pub fn set(&mut self, reader: NodeId, from: Option<Height>) {
@@ -56,18 +66,19 @@ impl Streams {
         self.streams.values().filter_map(|stream| stream.next).min()
     }
 
-    /// Sends each reader its next item up to `newest`, and returns when to call again. `message` is
-    /// given the height, and the item unless it is no longer kept, which ends the stream.
-    pub fn poll<T: Item>(
+    /// Sends each reader its next item up to `newest`, and returns when to call again. `load` asks the archive
+    /// for an item. `message` is given the height, and the item or else the error that ends the stream.
+    pub fn poll(
         &mut self,
-        series: &Series<T>,
+        recent: &Recent<T>,
         newest: Height,
-        disk: &dyn Disk,
         context: &mut Context,
-        message: impl Fn(Height, Option<T>) -> Message,
+        mut load: impl FnMut(Height),
+        message: impl Fn(Height, Result<T, QueryError>) -> Message,
     ) -> Micros {
-        let due =
-            |stream: &Stream| stream.next.filter(|&next| next <= newest && stream.sent_bytes < WINDOW_BYTES);
+        let due = |stream: &Stream| {
+            stream.next.filter(|next| next.number() <= newest.number() && stream.sent_bytes < WINDOW_BYTES)
+        };
         // Readers at the same height share one encoding.
         let mut groups: BTreeMap<Height, Vec<NodeId>> = BTreeMap::new();
         for (&reader, stream) in &self.streams {
@@ -75,20 +86,30 @@ impl Streams {
                 groups.entry(next).or_default().push(reader);
             }
         }
+        self.loading.retain(|height, item| item.is_none() || groups.contains_key(height));
         let mut again_us = Micros::MAX;
         for (height, readers) in groups.into_iter().rev() {
-            let is_recent = series.recent(height).is_some();
-            if !is_recent && context.now_us < self.allowance.opens_us() {
-                again_us = again_us.min(self.allowance.opens_us());
-                continue;
-            }
-            let item = series.get(disk, height);
-            let bytes = item.as_ref().map(Item::bytes);
-            if !is_recent {
-                self.allowance.spend(context.now_us, 1, bytes.unwrap_or(0));
-            }
+            let item = match (recent.get(height), self.loading.remove(&height)) {
+                (Some(item), _) => Ok(item.clone()),
+                (None, Some(Some(item))) => {
+                    self.allowance.spend(context.now_us, item.as_ref().map_or(0, Item::bytes));
+                    item
+                }
+                (None, None) if context.now_us < self.allowance.opens_us() => {
+                    again_us = again_us.min(self.allowance.opens_us());
+                    continue;
+                }
+                (None, asked) => {
+                    self.loading.insert(height, None);
+                    if asked.is_none() {
+                        load(height);
+                    }
+                    continue;
+                }
+            };
+            let sent = item.as_ref().ok().map(|item| (item.height(), item.bytes()));
             for reader in &readers {
-                let (Some(bytes), Some(stream)) = (bytes, self.streams.get_mut(reader)) else {
+                let (Some((height, bytes)), Some(stream)) = (sent, self.streams.get_mut(reader)) else {
                     self.set(*reader, None);
                     continue;
                 };

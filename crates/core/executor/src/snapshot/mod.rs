@@ -8,22 +8,23 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
 
+use tidewater_archive::{Kind, Piece};
 use tidewater_engine::Engine;
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::venue::Genesis;
-use tidewater_types::{Height, Micros, UnixMillis};
+use tidewater_types::{Micros, UnixMillis};
 
 pub use self::download::{Download, Downloaded};
 pub use self::file::{LoadError, Name, load};
 pub use self::lender::Lender;
-use crate::history::Shelf;
+use crate::history::History;
 use crate::runner::Runner;
 
 /// However short the time, a restart never has more entries than this to run again.
 const MOST_ENTRIES: u64 = 48_000_000;
-/// Among kept replays, `verify` finds a snapshot to start from at least this often.
-const MOST_REPLAY_BYTES: u64 = 16 << 30;
+/// An old snapshot is kept about this often, for replays to start from. That is about once an hour.
+pub const KEEP_EVERY_BLOCKS: u64 = 100_000;
 
 /// When snapshots are due. Replicas share the venue's clock, so offsets keep theirs apart.
 pub struct Schedule {
@@ -124,6 +125,11 @@ impl Snapshots {
         self.stored.last_key_value().map(|(&name, &length)| (name, length))
     }
 
+    /// Those that are on disk, oldest first.
+    pub fn names(&self) -> Vec<Name> {
+        self.stored.keys().copied().collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         self.stored.is_empty() && self.writing.is_empty()
     }
@@ -172,29 +178,34 @@ impl Snapshots {
     }
 
     /// Notes finished writes. Only then do older snapshots go.
-    pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket, replays: &Shelf, now_us: Micros) {
+    pub fn settle(&mut self, disk: &mut dyn Disk, completed: Ticket, history: &History, now_us: Micros) {
         while let Some(done) = self.writing.pop_front_if(|writing| writing.ticket <= completed) {
             self.stored.insert(done.name, *done.length.get().expect("a finished write has a length"));
             self.stored_us = Some(now_us);
-            self.prune(disk, replays);
+            self.prune(disk, history);
         }
     }
 
-    /// Keeps the newest two, and enough older ones to verify the kept replays from.
-    fn prune(&mut self, disk: &mut dyn Disk, replays: &Shelf) {
-        let spacing_bytes = MOST_REPLAY_BYTES.min(replays.limit_bytes / 4);
-        let older: Vec<Name> = self.stored.keys().rev().skip(2).rev().copied().collect();
-        let mut kept: Option<Height> = None;
-        for name in older {
-            let next = name.height.0 + 1;
-            let is_near_kept = kept
-                .and_then(|kept| replays.span_bytes(kept.0 + 1..next))
-                .is_some_and(|bytes| bytes < spacing_bytes);
-            if replays.span_bytes(next..next + 1).is_some() && !is_near_kept {
-                kept = Some(name.height);
+    /// Keeps the newest two, and the older ones that a replay needs: to reach any block within
+    /// [`KEEP_EVERY_BLOCKS`], and to reach missing records at once.
+    fn prune(&mut self, disk: &mut dyn Disk, history: &History) {
+        let (names, catalog) = (self.names(), history.catalog());
+        let next_block = |name: &Name| name.height.number() + 1;
+        let oldest_input = catalog.held(Kind::Input).first().map_or(0, |run| run.start);
+        let mut kept: Option<u64> = None;
+        for pair in names[..names.len() - 1].windows(2) {
+            let (first, next) = (next_block(&pair[0]), next_block(&pair[1]));
+            let has_records = |range| catalog.covers(Piece::new(Kind::Records, range));
+            let is_needed = kept.is_none_or(|kept| {
+                first - kept >= KEEP_EVERY_BLOCKS
+                    || !catalog.covers(Piece::new(Kind::Input, kept..first))
+                    || has_records(kept..first) && !has_records(first..next)
+            });
+            if is_needed && !(history.discards() && first < oldest_input) {
+                kept = Some(first);
             } else {
-                disk.remove(&name.file());
-                self.stored.remove(&name);
+                disk.remove(&pair[0].file());
+                self.stored.remove(&pair[0]);
             }
         }
     }

@@ -1,21 +1,18 @@
-//! Followers, and verifying what they keep.
+//! Followers.
 
-use tidewater_executor::{Retention, Role, VerifyError, verify};
+use std::sync::Arc;
+
+use tidewater_executor::{Retention, Role, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::peer::{Message, Step, ToExecutor};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
 
-use crate::snapshots::damage;
 use crate::venue::{ALICE, frequent};
 use crate::world::{World, executor};
 
 const FIRST: NodeId = NodeId::Follower(FollowerId(0));
 const SECOND: NodeId = NodeId::Follower(FollowerId(1));
-
-fn archive() -> Retention {
-    Retention { everything: true, ..frequent() }
-}
 
 fn follow(world: &mut World, id: NodeId, upstreams: &[NodeId], retention: Retention, disk: FakeDisk) {
     world.start(id, Role::Follower { upstreams: upstreams.to_vec() }, retention, disk);
@@ -94,12 +91,16 @@ fn a_follower_serves_only_while_its_upstream_does() {
 #[test]
 fn a_follower_that_comes_too_late_starts_from_a_snapshot() {
     let mut world = World::with_venue(1, frequent());
-    world.trade_ms(2_500, 5);
+    world.trade_ms(100, 5);
+    world.run_ms(42_000);
     let disk = world.kill(executor(0));
     world.start_replica(0, frequent(), disk);
     follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
     world.trade_ms(200, 5);
     world.assert_agreed();
+    assert!(world.metric(FIRST, "executed_total") < 200.0, "it ran the old blocks");
+    world.run_ms(2_000);
+    world.assert_whole(FIRST);
 }
 
 #[test]
@@ -108,7 +109,7 @@ fn a_follower_stops_at_a_hash_that_it_cannot_reproduce() {
     follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
     world.tamper = |_, message| {
         if let Message::Executor(ToExecutor::Replay { replay, .. }) = message {
-            std::sync::Arc::make_mut(replay).steps.retain(|step| matches!(step, Step::Advance(_)));
+            Arc::make_mut(replay).steps.retain(|step| matches!(step, Step::Advance(_)));
         }
     };
     world.trade_ms(10, 1);
@@ -121,60 +122,26 @@ fn an_archive_has_every_block_across_restarts_and_verifies() {
     let mut world = World::with_venue(1, frequent());
     let mut disk = FakeDisk::default();
     for _ in 0..4 {
-        follow(&mut world, FIRST, &[executor(0)], archive(), disk);
+        follow(&mut world, FIRST, &[executor(0)], frequent(), disk);
         world.trade_ms(1_700, 5);
         world.assert_agreed();
         disk = world.kill(FIRST);
         world.trade_ms(100, 5);
     }
-    let range = |from: Option<u64>, to: Option<u64>| {
-        verify(&*disk.handle(), from.map(Height), to.map(Height), |_, _| {})
-    };
-    let whole = range(None, None).unwrap();
-    assert!(*whole.start() == Height(1) && *whole.end() > Height(600), "{whole:?}");
-    assert!(range(Some(300), Some(310)).unwrap().contains(&Height(300)));
-    assert!(matches!(range(Some(9), Some(8)), Err(VerifyError::EmptyRange(..))));
-    assert!(matches!(range(None, Some(9_999)), Err(VerifyError::Missing(Height(9_999)))));
-
-    let (name, _) =
-        disk.handle().list().unwrap().into_iter().rfind(|(name, _)| name.starts_with("replays")).unwrap();
-    damage(&disk, &name);
-    assert!(matches!(range(None, None), Err(VerifyError::Missing(_))));
-}
-
-#[test]
-fn verify_finds_a_kept_block_that_its_inputs_do_not_make() {
-    let disks = [1, 2].map(|junk| {
-        let mut world = World::with_venue(1, archive());
-        world.trade_ms(1_500, junk);
-        world.kill(executor(0))
-    });
-    for (name, _) in disks[1].handle().list().unwrap().iter().filter(|(name, _)| name.starts_with("blocks")) {
-        let bytes = disks[1].handle().read(name, 0, usize::MAX).unwrap();
-        disks[0].handle().put(name, Box::new(move |file| file.write_all(&bytes)));
-    }
-    disks[0].settle();
-    assert!(matches!(verify(&*disks[0].handle(), None, None, |_, _| {}), Err(VerifyError::Mismatch(_))));
-}
-
-#[test]
-fn verify_says_when_no_inputs_are_kept() {
-    let mut world = World::with_venue(1, frequent());
-    world.trade_ms(1_500, 1);
-    let disk = world.kill(executor(0));
-    assert!(matches!(verify(&*disk.handle(), None, None, |_, _| {}), Err(VerifyError::NoReplays)));
+    let whole = verify(Arc::new(disk), None, None, |_| {}).unwrap();
+    assert!(whole.first == Height(1) && whole.last.height > Height(600), "{whole:?}");
 }
 
 #[test]
 fn a_late_follower_is_fed_from_its_upstreams_disk() {
-    let upstream = Retention { replays_on_replicas: true, ..frequent() };
+    let upstream = frequent();
     let mut world = World::with_venue(1, upstream);
     world.trade_ms(2_500, 5);
     let disk = world.kill(executor(0));
     world.start_replica(0, upstream, disk);
-    follow(&mut world, FIRST, &[executor(0)], archive(), FakeDisk::default());
+    follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
     world.trade_ms(1_000, 5);
     world.assert_agreed();
     let disk = world.kill(FIRST);
-    assert_eq!(*verify(&*disk.handle(), None, None, |_, _| {}).unwrap().start(), Height(1));
+    assert_eq!(verify(Arc::new(disk), None, None, |_| {}).unwrap().first, Height(1));
 }

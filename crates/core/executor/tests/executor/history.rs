@@ -1,11 +1,13 @@
-//! Old blocks and old keys.
+//! Old blocks and old keys: nothing is lost, and what is damaged or was never had is got back.
 
-use tidewater_executor::Retention;
+use std::sync::Arc;
+
+use tidewater_executor::{Backlog, Retention, VerifyError, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 
-use crate::snapshots::damage;
+use crate::snapshots::{damage, prune};
 use crate::venue::{ALICE, frequent};
 use crate::world::{World, executor};
 
@@ -13,6 +15,13 @@ const NODE: NodeId = executor(0);
 
 fn header(world: &mut World, height: Height) -> Answer {
     world.query(NODE, ALICE, Query::Header { height: Some(height) })
+}
+
+pub fn remove(disk: &FakeDisk, prefix: &str) {
+    let mut handle = disk.handle();
+    let names = handle.list().unwrap().into_iter().filter(|(name, _)| name.starts_with(prefix));
+    assert!(names.map(|(name, _)| handle.remove(&name)).count() > 0);
+    disk.settle();
 }
 
 fn restart(world: &mut World, retention: Retention) {
@@ -38,33 +47,46 @@ fn a_keys_fate_never_changes_as_it_ages_or_across_restarts() {
     }
     // By now the answers come from the archive, and without it there are none.
     let disk = world.kill(NODE);
-    world.start_replica(0, Retention { keys_mb: 0, ..frequent() }, disk);
+    remove(&disk, "fates");
+    world.start_replica(0, frequent(), disk);
     assert_eq!((world.fate(NODE, ran), world.fate(NODE, never_sent)), (Fate::TooOld, Fate::TooOld));
 }
 
 #[test]
-fn a_gap_in_the_archive_is_too_old_and_not_never_ran() {
+fn a_replica_that_jumped_never_guesses_and_then_fills_its_gap() {
     let mut world = World::with_venue(2, frequent());
     world.run_ms(20_000);
     let disk = world.kill(NODE);
     let ran = world.junk(1, 1);
+    let missed = world.header(executor(1)).height;
     world.run_ms(20_000);
-    world.base = world.chain.len() as u64 - 1;
+    prune(&mut world);
+    world.tamper = |_, message| {
+        if let peer::Message::Executor(repair @ peer::ToExecutor::Repair(_)) = message {
+            *repair = peer::ToExecutor::ReplaysEnded;
+        }
+    };
     world.start_replica(0, frequent(), disk);
     world.run_ms(5_000);
     world.assert_agreed();
-    assert!(matches!(world.fate(executor(1), ran), Fate::Ran { .. }));
     assert_eq!(world.fate(NODE, ran), Fate::TooOld);
+    assert_eq!(header(&mut world, Height(missed.0 + 9)), Answer::Error(QueryError::Unavailable));
+
+    world.tamper = |_, _| {};
+    world.run_ms(5_000);
+    assert!(matches!(world.fate(NODE, ran), Fate::Ran { .. }));
+    world.assert_whole(NODE);
 }
 
 #[test]
 fn damaged_files_give_the_right_answer_or_too_old() {
     let mut world = World::with_venue(1, frequent());
-    let keys: Vec<Key> = (0..200).map(|_| world.junk(1, 1)).collect();
+    let keys: Vec<Key> =
+        (0..6_000).map(|_| world.junk(1, 1)).collect::<Vec<_>>().into_iter().step_by(30).collect();
     world.run_ms(10);
     let fates: Vec<Fate> = keys.iter().map(|&key| world.fate(NODE, key)).collect();
     world.run_ms(20_000);
-    for name in world.files(NODE, "keys") {
+    for name in world.files(NODE, "fates") {
         damage(&world.node(NODE).disk, &name);
     }
     let now: Vec<Fate> = keys.iter().map(|&key| world.fate(NODE, key)).collect();
@@ -88,37 +110,118 @@ fn blocks_survive_a_restart_and_still_chain() {
 }
 
 #[test]
-fn load_far_above_the_write_rate_leaves_a_gap_and_the_disk_alone() {
-    let mut world =
-        World::with_venue(1, Retention { write_mb_per_s: 1, blocks_mb: 50, ..Retention::default() });
-    let mut written = Vec::new();
-    for _ in 0..2 {
-        world.trade_ms(1_000, 25_000);
-        written.push(world.metric(NODE, "history_bytes"));
-    }
-    assert!(world.metric(NODE, "history_skipped_total") > 0.0);
-    assert_eq!(written[0], written[1]);
-    assert_eq!(header(&mut world, Height(100)), Answer::Error(QueryError::TooOld));
-
-    world.run_ms(4_000);
-    assert!(world.metric(NODE, "history_bytes") > written[1]);
+fn the_released_limits_lose_nothing_at_a_high_load() {
+    let released = Retention { write_mb_per_s: 1, blocks_mb: 1, keys_mb: 1, replays_mb: 1, ..frequent() };
+    let mut world = World::with_venue(1, released);
+    world.trade_ms(1_000, 10_000);
+    restart(&mut world, released);
+    world.run_ms(1_100);
+    world.assert_whole(NODE);
 }
 
 #[test]
-fn the_disk_stays_within_its_limits() {
-    let retention =
-        Retention { blocks_mb: 1, keys_mb: 1, replays_mb: 1, replays_on_replicas: true, ..frequent() };
-    let mut world = World::with_venue(1, retention);
+fn whenever_the_power_fails_no_reported_snapshot_covers_a_block_that_is_not_archived() {
+    for disk_steps in 0..12 {
+        let mut world = World::with_venue(1, frequent());
+        world.trade_ms(1_200, 2);
+        world.node(NODE).disk_stalled = true;
+        world.trade_ms(1_200, 2);
+        for _ in 0..disk_steps {
+            world.node(NODE).disk.step();
+            world.trade_ms(10, 2);
+        }
+        // The logs keep only what the reported snapshot does not cover.
+        world.base = world.node(NODE).reported_snapshot;
+        restart(&mut world, frequent());
+        world.run_ms(2_500);
+        world.assert_agreed();
+        world.assert_whole(NODE);
+    }
+}
+
+#[test]
+fn a_slow_disk_costs_trading_nothing_and_the_records_are_made_again_by_replay() {
+    let mut world = World::with_venue(1, frequent());
+    world.backlog = Backlog { run_bytes: 20_000, derived_bytes: 200_000, ..Backlog::default() };
+    restart(&mut world, frequent());
+    world.trade_ms(1_500, 20);
+    world.node(NODE).disk_stalled = true;
+    world.trade_ms(1_000, 20);
+    let late = world.junk(1, 1);
+    world.trade_ms(11_000, 20);
+    world.assert_agreed();
+    world.node(NODE).disk_stalled = false;
+    world.run_ms(100);
+    assert!(world.metric(NODE, "archive_deferred_blocks_total") > 1_000.0);
+    assert!(world.metric(NODE, "archive_gaps") > 0.0);
+
+    world.run_ms(12_000);
+    assert!(world.metric(NODE, "archive_replayed_blocks_total") > 1_000.0);
+    assert!(matches!(world.fate(NODE, late), Fate::Ran { .. }));
+    world.assert_whole(NODE);
+}
+
+#[test]
+fn memory_is_bounded_when_the_disk_takes_nothing() {
+    let mut world = World::with_venue(1, frequent());
+    world.backlog = Backlog { run_bytes: 20_000, derived_bytes: 100_000, input_bytes: 300_000 };
+    restart(&mut world, frequent());
+    world.node(NODE).disk_stalled = true;
+    world.trade_ms(5_000, 20);
+    assert!(world.metric(NODE, "archive_backlog_bytes") < 600_000.0);
+    world.node(NODE).disk_stalled = false;
+    world.run_ms(12_000);
+    world.assert_agreed();
+    world.assert_whole(NODE);
+}
+
+#[test]
+fn damage_that_nobody_reads_is_found_and_repaired_from_a_peer_whose_copy_is_sound() {
+    let mut world = World::with_venue(3, frequent());
+    world.trade_ms(2_500, 2);
+    let retention = Retention::default();
+    for replica in 0..3 {
+        let disk = world.kill(executor(replica));
+        world.start_replica(replica, retention, disk);
+    }
+    for (node, kind) in [(NODE, "input"), (NODE, "records"), (executor(1), "input")] {
+        for name in world.files(node, kind) {
+            damage(&world.node(node).disk, &name);
+        }
+    }
+    let copy = Arc::new(world.node(NODE).disk.copy());
+    assert!(matches!(verify(copy, None, None, |_| {}), Err(VerifyError::Mismatch(_))));
+    world.run_ms(60_000);
+    assert!(world.metric(NODE, "archive_damage_found_total") >= 4.0);
+    assert_eq!(world.metric(NODE, "archive_damaged_pieces"), 0.0);
+    world.assert_whole(NODE);
+}
+
+#[test]
+fn only_the_operators_limit_discards_history() {
+    let retention = Retention { discard_beyond_mb: Some(1), ..frequent() };
+    let mut world = World::with_venue(2, retention);
+    let disk = world.kill(executor(1));
+    world.start_replica(1, Retention { everything: true, ..retention }, disk);
     let mut used = Vec::new();
     for _ in 0..6 {
         world.trade_ms(10_000, 20);
-        let disk: &FakeDisk = &world.node(NODE).disk;
-        let files = disk.handle().list().unwrap();
-        let history = files.iter().filter(|(name, _)| !name.starts_with("snapshot"));
-        assert!(history.map(|(_, bytes)| bytes).sum::<u64>() < 3_300_000);
-        used.push(disk.used_bytes());
+        assert!(world.metric(NODE, "history_bytes") <= 1e6);
+        used.push(world.node(NODE).disk.used_bytes());
     }
     assert!(used[5] < used[2] * 3 / 2, "{used:?}");
     restart(&mut world, retention);
     assert_eq!(header(&mut world, Height(10)), Answer::Error(QueryError::TooOld));
+    world.run_ms(1_100);
+    world.assert_whole(executor(1));
+}
+
+#[test]
+fn a_low_disk_is_reported_until_well_more_than_the_reserve_is_free() {
+    let mut world = World::with_venue(1, Retention { reserve_mb: Some(1_000), ..frequent() });
+    for (free_mb, is_low) in [(1_100, false), (999, true), (1_200, true), (1_260, false), (1_100, false)] {
+        world.node(NODE).disk.set_free_bytes(free_mb * 1_000_000);
+        world.run_ms(300);
+        assert_eq!(world.metric(NODE, "disk_low") == 1.0, is_low, "{free_mb} MB free");
+    }
 }

@@ -3,7 +3,10 @@
 mod commits;
 mod followers;
 mod history;
+mod past;
 mod serving;
 mod snapshots;
+mod store;
 mod venue;
+mod verify;
 mod world;

@@ -100,8 +100,8 @@ fn a_flood_of_queries_waits_or_is_refused_while_trading_goes_on() {
 
 #[test]
 fn a_stream_waits_for_its_reader_and_has_no_gap() {
-    // The blocks are more than memory keeps for nobody, and the disk keeps none.
-    let mut world = World::with_venue(1, Retention { blocks_mb: 0, ..Retention::default() });
+    // The blocks are more than memory keeps for nobody.
+    let mut world = World::with_venue(1, Retention::default());
     world.inbox.clear();
     world.send(NODE, ToExecutor::StreamBlocks(Some(Height(1))));
     world.trade_ms(1_200, 5_000);
@@ -120,8 +120,17 @@ fn a_stream_waits_for_its_reader_and_has_no_gap() {
 
     world.send(NODE, ToExecutor::StreamBlocks(None));
     world.run_ms(500);
-    let ended = ToGateway::BlocksEnded { next: Height(1), reason: QueryError::TooOld };
-    assert_eq!(world.ask(NODE, ToExecutor::StreamBlocks(Some(Height(1)))), [ended]);
+    world.send(NODE, ToExecutor::StreamBlocks(Some(Height(1))));
+    let (mut next, newest) = (1, world.header(NODE).height.0);
+    for _ in 0..1_000 {
+        world.wait_ms(2);
+        for message in world.take_inbox() {
+            assert!(matches!(message, ToGateway::Block(block) if block.header.height == Height(next)));
+            world.send(NODE, ToExecutor::BlocksTaken(Height(next)));
+            next += 1;
+        }
+    }
+    assert_eq!(next, newest + 1, "the archive serves a stream from the first block");
 }
 
 #[test]
@@ -145,7 +154,7 @@ fn one_holders_pile_of_costly_queries_delays_no_other_holder() {
 
 #[test]
 fn restarting_a_stream_does_not_open_its_window_again() {
-    let mut world = World::with_venue(1, Retention { blocks_mb: 0, ..Retention::default() });
+    let mut world = World::with_venue(1, Retention::default());
     world.send(NODE, ToExecutor::StreamBlocks(Some(Height(1))));
     world.trade_ms(1_200, 5_000);
     let heights = |messages: Vec<ToGateway>| -> Vec<Height> {

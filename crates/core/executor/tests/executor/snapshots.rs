@@ -25,19 +25,20 @@ fn open(disk: &FakeDisk, genesis: &Genesis) -> std::io::Result<Executor> {
 }
 
 /// Primaries and workers forget all that has been committed so far.
-fn prune(world: &mut World) {
+pub fn prune(world: &mut World) {
     world.base = world.chain.len() as u64 - 1;
     world.batches.clear();
 }
 
 #[test]
-fn replicas_take_snapshots_at_different_times_and_keep_two() {
+fn replicas_take_snapshots_at_different_times_and_keep_the_first_and_the_newest_two() {
     let mut world = World::with_venue(7, frequent());
     world.run_ms(5_000);
     let indexes: BTreeSet<u64> = world.nodes.values().map(|node| node.reported_snapshot).collect();
     assert_eq!(indexes.len(), 7);
     assert!(indexes.iter().all(|index| index + 101 >= world.chain.len() as u64));
-    assert_eq!(world.files(executor(3), "snapshot").len(), 2);
+    let names = world.files(executor(3), "snapshot");
+    assert!(names.len() == 3 && names[0].starts_with("snapshot-0000000000000000"), "{names:?}");
 }
 
 #[test]
@@ -83,7 +84,7 @@ fn a_damaged_snapshot_gives_way_to_the_one_before() {
     let names = world.files(executor(0), "snapshot");
     let disk = world.kill(executor(0));
     let newest = open(&disk.copy(), &GENESIS).unwrap().header().height;
-    damage(&disk, &names[1]);
+    damage(&disk, names.last().unwrap());
     assert_eq!(open(&disk.copy(), &GENESIS).unwrap().header().height.0, newest.0 - 100);
     world.start_replica(0, frequent(), disk);
     world.assert_agreed();

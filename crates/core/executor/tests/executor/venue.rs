@@ -110,6 +110,22 @@ impl World {
         }
     }
 
+    /// The node's archive has no gap, runs again from the first block, and serves every block.
+    #[track_caller]
+    pub fn assert_whole(&mut self, node: NodeId) {
+        let disk = std::sync::Arc::new(self.node(node).disk.copy());
+        let verified = tidewater_executor::verify(disk, Some(Height(1)), None, |_| {}).unwrap();
+        assert_eq!((verified.first, verified.hashed_blocks, verified.accounts), (Height(1), 0, 2));
+        assert_eq!(self.metric(node, "archive_gaps"), 0.0);
+        let newest = self.header(node).height.0;
+        for height in (1..=newest).step_by(newest as usize / 40).map(Height) {
+            let answer = self.query(node, SenderId::OPERATOR, Query::Block { height });
+            assert!(matches!(&answer, Answer::Block(block) if block.header.height == height), "{answer:?}");
+            // Readers get only part of the thread.
+            self.run_ms(10 + borsh::object_length(&answer).unwrap() as u64 / 10_000);
+        }
+    }
+
     /// The fate of one of Alice's keys.
     pub fn fate(&mut self, node: NodeId, key: Key) -> Fate {
         self.wait_ms(2);

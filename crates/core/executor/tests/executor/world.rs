@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-use tidewater_executor::{Executor, Retention, Role};
+use tidewater_archive::Store;
+use tidewater_executor::{Backlog, Executor, Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::block::BlockHeader;
@@ -40,6 +41,7 @@ pub struct Node {
     /// From its last report.
     pub reported_index: u64,
     pub reported_snapshot: u64,
+    pub reported_disk_low: bool,
     /// The last anchor that its primary has sent, once it has been asked.
     followed: Option<u64>,
 }
@@ -64,6 +66,9 @@ pub struct World {
     pub hoards: Vec<Hoard>,
     /// Changes messages on their way.
     pub tamper: fn(NodeId, &mut Message),
+    /// For nodes that start from now on.
+    pub backlog: Backlog,
+    pub store: Option<Arc<dyn Store>>,
     next: Anchor,
     links: BTreeSet<(NodeId, NodeId)>,
     dials: BTreeSet<(NodeId, NodeId)>,
@@ -89,6 +94,8 @@ impl World {
             policies: Vec::new(),
             hoards: Vec::new(),
             tamper: |_, _| {},
+            backlog: Backlog::default(),
+            store: None,
             next,
             links: BTreeSet::new(),
             dials: BTreeSet::new(),
@@ -107,7 +114,11 @@ impl World {
     }
 
     pub fn start(&mut self, id: NodeId, role: Role, retention: Retention, disk: FakeDisk) {
-        let machine = Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
+        let mut machine = Executor::open(role, layout(), &GENESIS, retention, disk.handle()).unwrap();
+        machine = machine.with_backlog(self.backlog);
+        if let Some(store) = self.store.clone() {
+            machine = machine.with_store(store, id.replica().map_or(0, |replica| replica.0.into()));
+        }
         let node = Node {
             machine,
             disk,
@@ -115,6 +126,7 @@ impl World {
             halted: None,
             reported_index: 0,
             reported_snapshot: 0,
+            reported_disk_low: false,
             followed: None,
         };
         self.nodes.insert(id, node);
@@ -286,6 +298,7 @@ impl World {
                         Err(halt) => node.halted = Some(halt.to_string()),
                     }
                 }
+                busy |= !node.disk_stalled && node.halted.is_none() && node.disk.is_busy();
                 self.route(id, out);
             }
             if !busy {
@@ -349,9 +362,10 @@ impl World {
             }
             Message::Gateway(message) => self.inbox.push((from, message)),
             Message::Primary(ToPrimary::Follow { after }) => self.node(from).followed = Some(after),
-            Message::Primary(ToPrimary::Executed { index, snapshot, .. }) => {
+            Message::Primary(ToPrimary::Executed { index, snapshot, disk_low, .. }) => {
                 let node = self.node(from);
                 (node.reported_index, node.reported_snapshot) = (index, snapshot);
+                node.reported_disk_low = disk_low;
             }
             Message::Worker(ToWorker::Stream(true)) => drop(self.streams.insert((to, from))),
             Message::Worker(ToWorker::Stream(false)) => drop(self.streams.remove(&(to, from))),

@@ -1,0 +1,36 @@
+//! Pages of the past. While a page has `more`, ask again with `after` set to its last row's cursor.
+
+use tidewater_types::AccountId;
+use tidewater_types::balance::BalanceChange;
+use tidewater_types::query::past::{Lines, Page, PastAnswer, PastFill, PastOrder, PastQuery, Span};
+use tidewater_types::query::{Answer, Query};
+
+use crate::queries::ask;
+use crate::{Error, Sender};
+
+impl Sender {
+    pub async fn fill_history(&self, account: AccountId, span: Span) -> Result<Page<PastFill>, Error> {
+        ask!(self, Query::Past(PastQuery::Fills { account, span }), Answer::Past(PastAnswer::Fills(page)) => page)
+    }
+
+    /// In the order that they ran, each with its status now.
+    pub async fn order_history(&self, account: AccountId, span: Span) -> Result<Page<PastOrder>, Error> {
+        ask!(self, Query::Past(PastQuery::Orders { account, span }), Answer::Past(PastAnswer::Orders(page)) => page)
+    }
+
+    pub async fn ledger(
+        &self,
+        account: AccountId,
+        lines: Lines,
+        span: Span,
+    ) -> Result<Page<BalanceChange>, Error> {
+        let query = PastQuery::Ledger { account, lines, span };
+        ask!(self, Query::Past(query), Answer::Past(PastAnswer::Ledger(page)) => page)
+    }
+
+    /// Every account's withdrawals, from this number on. Operator only.
+    pub async fn withdrawals(&self, from_number: u64, span: Span) -> Result<Page<BalanceChange>, Error> {
+        let query = PastQuery::Withdrawals { from_number, span };
+        ask!(self, Query::Past(query), Answer::Past(PastAnswer::Ledger(page)) => page)
+    }
+}

@@ -1,0 +1,78 @@
+//! Reads blocks, their input and the outcomes of old keys from pieces.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::disk::Files;
+use tidewater_types::peer::Replay;
+use tidewater_types::{Fate, Height, Key, SenderId};
+
+use crate::table::Table;
+use crate::{Catalog, InputBytes, Kind, Piece, fates, input, records};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReadError {
+    #[error("no {} piece holds {}", .0.name(), .1)]
+    Missing(Kind, u64),
+    #[error("{0} cannot be read: {1}")]
+    Damaged(Piece, io::Error),
+}
+
+/// The pieces that were in a folder or a store at one moment. Every read blocks. A block is found by its
+/// [`Height::number`], whatever the epoch.
+#[derive(Clone)]
+pub struct Archive {
+    pub files: Arc<dyn Files>,
+    pub catalog: Catalog,
+}
+
+impl Archive {
+    pub fn open(files: Arc<dyn Files>) -> io::Result<Self> {
+        Ok(Self { catalog: Catalog::of(&files.list()?), files })
+    }
+
+    pub fn replay(&self, height: Height) -> Result<Replay, ReadError> {
+        self.read(Kind::Input, height.number(), input::decode)
+    }
+
+    pub fn header(&self, height: Height) -> Result<BlockHeader, ReadError> {
+        Ok(self.read(Kind::Records, height.number(), records::head)?.header)
+    }
+
+    pub fn block(&self, height: Height) -> Result<Block, ReadError> {
+        self.read(Kind::Records, height.number(), |table, place| {
+            let head = records::head(table, place)?;
+            match head
+                .needs_entries
+                .then(|| self.read(Kind::Input, height.number(), input::entries))
+                .transpose()
+            {
+                Ok(entries) => records::decode(table, place, &head, &entries.unwrap_or_default()).map(Ok),
+                Err(of_input) => Ok(Err(of_input)),
+            }
+        })?
+    }
+
+    /// [`Fate::Ran`] or [`Fate::NeverRan`], for a key that the engine has retired.
+    pub fn fate(&self, sender: SenderId, key: Key) -> Result<Fate, ReadError> {
+        self.read(Kind::Fates, key.created(), |table, _| fates::find(table, sender, key))
+    }
+
+    pub fn input_bytes(&self, height: Height) -> Result<InputBytes, ReadError> {
+        self.read(Kind::Input, height.number(), input::stored_bytes)
+    }
+
+    /// `decode` is given the piece that holds `point`, and how far that is from the piece's start.
+    fn read<T>(
+        &self,
+        kind: Kind,
+        point: u64,
+        decode: impl FnOnce(&Table, u64) -> io::Result<T>,
+    ) -> Result<T, ReadError> {
+        let piece = self.catalog.covering(kind, point).ok_or(ReadError::Missing(kind, point))?;
+        Table::open(&*self.files, piece)
+            .and_then(|table| decode(&table, point - piece.start))
+            .map_err(|error| ReadError::Damaged(piece, error))
+    }
+}

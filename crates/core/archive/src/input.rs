@@ -1,0 +1,99 @@
+//! A block's input, in three parts of an `input` piece.
+//!
+//! | part | content |
+//! |---|---|
+//! | entries | the entries of all its batches, as [`columns`] |
+//! | outline | zstd of the [`Replay`] with its batches and its DAG left empty, and each batch's length |
+//! | DAG | zstd of [`Replay::dag`] |
+//!
+//! The entries can be read whatever becomes of the other types, since the block's records rest on them.
+
+use std::io;
+use std::sync::Arc;
+
+use borsh::BorshDeserialize;
+use bytes::Bytes;
+use tidewater_types::batch::Routed;
+use tidewater_types::codec;
+use tidewater_types::peer::{Replay, Step};
+
+use crate::columns::{self, Compressor, LEVEL};
+use crate::table::{Table, invalid};
+
+const PARTS: u64 = 3;
+
+/// The room that input takes in the archive.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct InputBytes {
+    pub entries: u64,
+    /// Anchors, headers and the bounds of batches.
+    pub outline: u64,
+    pub dag: u64,
+}
+
+impl std::ops::AddAssign for InputBytes {
+    fn add_assign(&mut self, other: Self) {
+        self.entries += other.entries;
+        self.outline += other.outline;
+        self.dag += other.dag;
+    }
+}
+
+pub fn bodies(replay: &Replay) -> impl Iterator<Item = &Bytes> {
+    replay.steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None })
+}
+
+/// Cuts a batch into its entries. What does not parse is one row, so any bytes come back as they were.
+fn cut<'a>(mut body: &'a [u8], rows: &mut Vec<&'a [u8]>) {
+    while !body.is_empty() {
+        let mut rest = body;
+        let length =
+            if Routed::deserialize(&mut rest).is_ok() { body.len() - rest.len() } else { body.len() };
+        rows.extend(body.split_off(..length));
+    }
+}
+
+pub fn encode(replays: &[Arc<Replay>]) -> io::Result<Vec<Vec<u8>>> {
+    let (mut by_column, mut plainly) = (Compressor::new()?, zstd::bulk::Compressor::new(LEVEL)?);
+    let (mut parts, mut rows) = (Vec::new(), Vec::new());
+    for replay in replays {
+        rows.clear();
+        bodies(replay).for_each(|body| cut(body, &mut rows));
+        let lengths: Vec<u32> = bodies(replay).map(|body| body.len() as u32).collect();
+        let mut outline = Replay { dag: Bytes::new(), ..Replay::clone(replay) };
+        for step in &mut outline.steps {
+            if let Step::Apply(body) = step {
+                body.clear();
+            }
+        }
+        parts.push(by_column.compress(&rows)?);
+        parts.push(plainly.compress(&codec::encode(&(outline, lengths)))?);
+        parts.push(plainly.compress(&replay.dag)?);
+    }
+    Ok(parts)
+}
+
+/// The batches of the block at this place in the piece, laid end to end.
+pub fn entries(table: &Table, place: u64) -> io::Result<Vec<u8>> {
+    columns::decompress(&table.part(place * PARTS)?)
+}
+
+pub fn decode(table: &Table, place: u64) -> io::Result<Replay> {
+    let plain = |part| zstd::decode_all(&table.part(place * PARTS + part)?[..]);
+    let (mut replay, lengths): (Replay, Vec<u32>) = borsh::from_slice(&plain(1)?)?;
+    let (mut entries, mut lengths) = (Bytes::from(entries(table, place)?), lengths.into_iter());
+    for step in &mut replay.steps {
+        if let Step::Apply(body) = step {
+            let length =
+                lengths.next().map(|length| length as usize).filter(|&length| length <= entries.len());
+            *body = entries.split_to(length.ok_or_else(|| invalid("a batch is longer than its entries"))?);
+        }
+    }
+    replay.dag = plain(2)?.into();
+    Ok(replay)
+}
+
+pub fn stored_bytes(table: &Table, place: u64) -> io::Result<InputBytes> {
+    let of = |part| table.stored_bytes(place * PARTS + part);
+    Ok(InputBytes { entries: of(0)?, outline: of(1)?, dag: of(2)? })
+}

@@ -1,0 +1,117 @@
+//! What a piece is called, and how a new one is made.
+
+use std::fmt;
+use std::io::{self, Write};
+use std::ops::Range;
+use std::sync::Arc;
+
+use tidewater_types::UnixMillis;
+use tidewater_types::block::Block;
+use tidewater_types::peer::{Notice, Replay};
+
+use crate::{fates, input, records, table};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// By blocks' numbers.
+    Input,
+    /// By blocks' numbers.
+    Records,
+    /// By keys' creation times.
+    Fates,
+}
+
+impl Kind {
+    pub const ALL: [Self; 3] = [Self::Input, Self::Records, Self::Fates];
+
+    pub fn name(self) -> &'static str {
+        ["input", "records", "fates"][self as usize]
+    }
+}
+
+/// A file that holds all that there is of one kind from `start` up to, but without, `end`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Piece {
+    pub kind: Kind,
+    pub start: u64,
+    pub end: u64,
+}
+
+impl Piece {
+    pub fn new(kind: Kind, range: Range<u64>) -> Self {
+        Self { kind, start: range.start, end: range.end }
+    }
+
+    /// Accepts only what [`Self::name`] gives.
+    pub fn parse(name: &str) -> Option<Self> {
+        let mut words = name.split('-');
+        let kind = words.next().and_then(|word| Kind::ALL.into_iter().find(|kind| kind.name() == word))?;
+        let piece = Self { kind, start: words.next()?.parse().ok()?, end: words.next()?.parse().ok()? };
+        (piece.start < piece.end && piece.name() == name).then_some(piece)
+    }
+
+    pub fn name(self) -> String {
+        self.to_string()
+    }
+
+    pub fn overlaps(self, other: Self) -> bool {
+        self.kind == other.kind && self.start < other.end && other.start < self.end
+    }
+
+    pub fn range(self) -> Range<u64> {
+        self.start..self.end
+    }
+}
+
+impl fmt::Display for Piece {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{:016}-{:016}", self.kind.name(), self.start, self.end)
+    }
+}
+
+type Parts = Box<dyn FnOnce() -> io::Result<Vec<Vec<u8>>> + Send>;
+
+/// A piece that has yet to be written. Making one is cheap: [`Self::write`] does all the work.
+pub struct NewPiece {
+    pub piece: Piece,
+    parts: Parts,
+}
+
+impl NewPiece {
+    /// The input of one or more consecutive blocks.
+    pub fn input(replays: Vec<Arc<Replay>>) -> Self {
+        let piece = of_heights(Kind::Input, replays.iter().map(|replay| replay.header.height.number()));
+        Self { piece, parts: Box::new(move || input::encode(&replays)) }
+    }
+
+    /// One or more consecutive blocks. One that comes with its input takes far less room, and can be read
+    /// only where that input is archived too.
+    pub fn records(blocks: Vec<(Block, Option<Arc<Replay>>)>) -> Self {
+        let piece = of_heights(Kind::Records, blocks.iter().map(|(block, _)| block.header.height.number()));
+        Self { piece, parts: Box::new(move || records::encode(&blocks)) }
+    }
+
+    /// One or more consecutive blocks whose input was not kept.
+    pub fn records_alone(blocks: Vec<Block>) -> Self {
+        Self::records(blocks.into_iter().map(|block| (block, None)).collect())
+    }
+
+    /// Every key that ran and was created in `times`. The iterator is run by [`Self::write`].
+    pub fn fates(times: Range<UnixMillis>, keys: impl Iterator<Item = Notice> + Send + 'static) -> Self {
+        Self { piece: Piece::new(Kind::Fates, times), parts: Box::new(move || fates::encode(keys)) }
+    }
+
+    /// Returns the length of the file.
+    pub fn write(self, output: &mut dyn Write) -> io::Result<u64> {
+        table::write(output, self.piece, &(self.parts)()?)
+    }
+}
+
+fn of_heights(kind: Kind, mut heights: impl Iterator<Item = u64>) -> Piece {
+    let start = heights.next().expect("a piece holds a block");
+    let end = heights.fold(start + 1, |next, height| {
+        assert_eq!(height, next, "a piece's blocks are consecutive");
+        next + 1
+    });
+    Piece { kind, start, end }
+}

@@ -1,0 +1,18 @@
+//! A place away from the replicas that keeps a copy of the archive.
+
+use std::io::{self, Read};
+
+use tidewater_types::epoch::Epoch;
+
+/// Holds a folder of pieces and snapshots for each epoch. Every call blocks.
+pub trait Store: Send + Sync {
+    /// The names that begin with `prefix` and sort after `after`, in order and with their lengths.
+    fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>>;
+
+    fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>>;
+
+    /// The file appears whole or not at all.
+    fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()>;
+
+    fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()>;
+}

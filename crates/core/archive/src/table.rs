@@ -1,0 +1,113 @@
+//! A piece's file: numbered parts, each of which can be read and checked alone.
+//!
+//! | bytes | content |
+//! |---|---|
+//! | 8 | `TWPIECE` and the version, 1 |
+//! | 4 | the number of parts |
+//! | 16 a part | its offset (8), its length (4) and a CRC-32 (4) |
+//! | | the parts |
+//!
+//! The CRC covers the file's name, the number of parts, the part's number and its bytes, so a part
+//! that is whole but is not the one asked for fails too.
+
+use std::io::{self, ErrorKind, Write};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::disk::Files;
+
+use crate::Piece;
+
+const MAGIC: [u8; 8] = *b"TWPIECE\x01";
+const HEADER_BYTES: usize = 12;
+const SLOT_BYTES: usize = 16;
+
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Slot {
+    offset: u64,
+    length: u32,
+    checksum: u32,
+}
+
+pub fn invalid(cause: impl Into<String>) -> io::Error {
+    io::Error::new(ErrorKind::InvalidData, cause.into())
+}
+
+fn checksum(name: &str, count: u32, number: u32, part: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    for bytes in [name.as_bytes(), &count.to_le_bytes(), &number.to_le_bytes(), part] {
+        hasher.update(bytes);
+    }
+    hasher.finalize()
+}
+
+/// Returns the length.
+pub fn write(mut file: &mut dyn Write, piece: Piece, parts: &[Vec<u8>]) -> io::Result<u64> {
+    let (name, count) = (piece.name(), parts.len() as u32);
+    (MAGIC, count).serialize(&mut file)?;
+    let mut offset = (HEADER_BYTES + parts.len() * SLOT_BYTES) as u64;
+    for (number, part) in (0..).zip(parts) {
+        Slot { offset, length: part.len() as u32, checksum: checksum(&name, count, number, part) }
+            .serialize(&mut file)?;
+        offset += part.len() as u64;
+    }
+    parts.iter().try_for_each(|part| file.write_all(part))?;
+    Ok(offset)
+}
+
+/// An open piece.
+pub struct Table<'a> {
+    files: &'a dyn Files,
+    name: String,
+    pub count: u32,
+}
+
+impl<'a> Table<'a> {
+    pub fn open(files: &'a dyn Files, piece: Piece) -> io::Result<Self> {
+        let name = piece.name();
+        let (magic, count): ([u8; 8], u32) = borsh::from_slice(&files.read(&name, 0, HEADER_BYTES)?)?;
+        if magic != MAGIC || count == 0 {
+            return Err(invalid("it is not a piece of version 1"));
+        }
+        Ok(Self { files, name, count })
+    }
+
+    fn slot(&self, number: u64) -> io::Result<Slot> {
+        let offset = HEADER_BYTES as u64 + number * SLOT_BYTES as u64;
+        borsh::from_slice(&self.files.read(&self.name, offset, SLOT_BYTES)?)
+    }
+
+    /// How much of the file a part takes.
+    pub fn stored_bytes(&self, number: u64) -> io::Result<u64> {
+        Ok(u64::from(self.slot(number)?.length) + SLOT_BYTES as u64)
+    }
+
+    pub fn part(&self, number: u64) -> io::Result<Vec<u8>> {
+        let slot = self.slot(number)?;
+        let part = self.files.read(&self.name, slot.offset, slot.length as usize)?;
+        let is_whole = part.len() == slot.length as usize;
+        if !is_whole || checksum(&self.name, self.count, number as u32, &part) != slot.checksum {
+            return Err(invalid(format!("part {number} has the wrong checksum")));
+        }
+        Ok(part)
+    }
+}
+
+/// Checks every byte of a piece's file.
+pub fn check(piece: Piece, file: &[u8]) -> io::Result<()> {
+    let file = Whole(file);
+    let table = Table::open(&file, piece)?;
+    (0..table.count).try_for_each(|number| table.part(number.into()).map(drop))
+}
+
+/// One file in memory, under any name.
+struct Whole<'a>(&'a [u8]);
+
+impl Files for Whole<'_> {
+    fn list(&self) -> io::Result<Vec<(String, u64)>> {
+        Ok(Vec::new())
+    }
+
+    fn read(&self, _name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
+        Ok(tidewater_types::disk::slice(self.0, offset, length))
+    }
+}

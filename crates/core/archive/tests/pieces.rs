@@ -1,0 +1,168 @@
+//! What is written comes back, in little room, and damage is never read as data.
+
+use std::sync::Arc;
+
+use rand::{Rng, SeedableRng};
+use rand_xoshiro::Xoshiro256PlusPlus as Random;
+use tidewater_archive::{Archive, Catalog, Kind, NewPiece, Piece, Ranges, ReadError, check};
+use tidewater_store::FakeDisk;
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{Block, BlockHeader, Record};
+use tidewater_types::dag::Anchor;
+use tidewater_types::disk::Files;
+use tidewater_types::peer::{Notice, Replay, Step};
+use tidewater_types::stamp::Stamp;
+use tidewater_types::*;
+
+const NOW_MS: UnixMillis = 1_800_000_000_000;
+
+/// An order or a cancel from one of 60,000 senders, whose keys have 80 random bits.
+fn entry(random: &mut Random) -> Entry {
+    let sender = random.random_range(0..60_000);
+    let action = if random.random_bool(0.5) {
+        Action::Cancel { order: Key::new(NOW_MS - random.random_range(0..2_000), random.random()) }
+    } else {
+        Action::Place(Order {
+            account: AccountId(sender),
+            market: MarketId(random.random_range(0..150)),
+            side: if random.random() { Side::Buy } else { Side::Sell },
+            time_in_force: TimeInForce::PostOnly,
+            reduce_only: false,
+            self_trade: Default::default(),
+            price: Price(random.random_range(99_900..100_100)),
+            size: Size(random.random_range(1..100)),
+        })
+    };
+    Entry {
+        sender: SenderId(sender),
+        key: Key::new(NOW_MS + random.random_range(0..30), random.random()),
+        action,
+    }
+}
+
+fn block(height: u64, messages: usize) -> (Block, Arc<Replay>) {
+    let random = &mut Random::seed_from_u64(height);
+    let entries: Vec<Entry> = (0..messages).map(|_| entry(random)).collect();
+    let (mut steps, mut body) = (vec![Step::Advance(NOW_MS)], Vec::new());
+    for (number, entries) in (0..).zip(entries.chunks(20)) {
+        let mut batch = Vec::new();
+        for entry in entries.iter().cloned() {
+            let account = Some(AccountId(entry.sender.0));
+            codec::append(&mut body, &Record::Ran { entry: entry.clone(), account, effect: Effect::Done });
+            codec::append(
+                &mut batch,
+                &Routed { gateway: GatewayId(number % 7), stamp: Stamp(number / 7), entry },
+            );
+        }
+        steps.push(Step::Apply(batch.into()));
+    }
+    let header = BlockHeader { height: Height(height), ..BlockHeader::default() };
+    let replay = Replay { steps, anchor: Arc::new(Anchor::genesis(2)), header, dag: vec![7; 90].into() };
+    (Block { header, body: body.into() }, Arc::new(replay))
+}
+
+fn notice(random: &mut Random) -> Notice {
+    let Entry { sender, key, action } = entry(random);
+    let outcome = Outcome { height: Height(9), effect: Effect::Done };
+    Notice { sender, key, fate: Fate::Ran { content: action.fingerprint(), outcome } }
+}
+
+fn archive(pieces: impl IntoIterator<Item = NewPiece>) -> Archive {
+    let folder = FakeDisk::default();
+    let mut disk = folder.handle();
+    for piece in pieces {
+        disk.put(&piece.piece.name(), Box::new(|output| piece.write(output).map(drop)));
+    }
+    folder.settle();
+    Archive::open(disk.files()).unwrap()
+}
+
+fn both(blocks: &[(Block, Arc<Replay>)]) -> [NewPiece; 2] {
+    [
+        NewPiece::input(blocks.iter().map(|(_, replay)| replay.clone()).collect()),
+        NewPiece::records(
+            blocks.iter().map(|(block, replay)| (block.clone(), Some(replay.clone()))).collect(),
+        ),
+    ]
+}
+
+#[test]
+fn blocks_of_any_size_and_any_bytes_come_back() {
+    let mut blocks: Vec<_> =
+        (5..).zip([0, 1, 47, 100, 3_000, 150_000]).map(|(h, size)| block(h, size)).collect();
+    let malformed = [vec![], vec![0xff; 3], vec![0xff; 700]].map(|body| Step::Apply(body.into()));
+    Arc::make_mut(&mut blocks[3].1).steps.extend(malformed);
+    let archive = archive(both(&blocks));
+    for (block, replay) in &blocks {
+        let height = block.header.height;
+        assert!(archive.replay(height).unwrap() == **replay && archive.block(height).unwrap() == *block);
+        assert_eq!(archive.header(height).unwrap(), block.header);
+    }
+    assert!(matches!(archive.block(Height(4)), Err(ReadError::Missing(Kind::Records, 4))));
+    assert!(matches!(archive.replay(Height(11)), Err(ReadError::Missing(Kind::Input, 11))));
+}
+
+#[test]
+fn records_that_came_without_input_need_none() {
+    let (block, _) = block(3, 500);
+    assert_eq!(archive([NewPiece::records_alone(vec![block.clone()])]).block(Height(3)).unwrap(), block);
+}
+
+#[test]
+fn a_message_with_random_keys_takes_25_bytes_or_less() {
+    const MESSAGES: usize = 2_400;
+    let archive = archive(both(&[block(1, MESSAGES)]));
+    let each = |kind| archive.catalog.bytes(kind) as f64 / MESSAGES as f64;
+    println!("input {:.1}, records {:.1}", each(Kind::Input), each(Kind::Records));
+    assert!(each(Kind::Input) <= 25.0 && each(Kind::Records) <= 12.0);
+}
+
+#[test]
+fn a_key_is_found_or_never_ran_only_within_a_pieces_times() {
+    let random = &mut Random::seed_from_u64(1);
+    let keys: Vec<Notice> = (0..10_000).map(|_| notice(random)).collect();
+    let archive = archive([NewPiece::fates(NOW_MS..NOW_MS + 30, keys.clone().into_iter())]);
+    for Notice { sender, key, fate } in keys.into_iter().step_by(97) {
+        assert_eq!(archive.fate(sender, key).unwrap(), fate);
+        assert_eq!(archive.fate(SenderId(sender.0 + 1), key).unwrap(), Fate::NeverRan);
+    }
+    assert!(matches!(archive.fate(SenderId(1), Key::new(NOW_MS + 30, 0)), Err(ReadError::Missing(..))));
+}
+
+#[test]
+fn every_changed_byte_short_file_and_wrong_name_is_noticed() {
+    let archive = archive(both(&[block(1, 3), block(2, 0)]));
+    let piece = Piece::new(Kind::Input, 1..3);
+    let file = Files::read(&*archive.files, &piece.name(), 0, usize::MAX).unwrap();
+    check(piece, &file).unwrap();
+    check(Piece::new(Kind::Input, 2..4), &file).unwrap_err();
+    for place in 0..file.len() {
+        let mut changed = file.clone();
+        changed[place] ^= 1;
+        assert!(check(piece, &changed).is_err() && check(piece, &file[..place]).is_err(), "byte {place}");
+    }
+}
+
+#[test]
+fn a_catalog_holds_the_union_of_its_pieces_however_they_overlap() {
+    let random = &mut Random::seed_from_u64(2);
+    let (mut catalog, mut on_disk) = (Catalog::default(), std::collections::BTreeSet::new());
+    for _ in 0..3_000 {
+        let start = random.random_range(0..80);
+        let piece =
+            Piece::new(Kind::ALL[random.random_range(0..3)], start..start + random.random_range(1..9));
+        if random.random_bool(0.4) {
+            on_disk.insert(piece);
+            catalog.insert(piece, 1).iter().for_each(|spare| assert!(on_disk.remove(spare)));
+            assert!(catalog.covers(piece));
+        } else if let Some(held) = catalog.covering(piece.kind, start) {
+            assert!(on_disk.remove(&held));
+            catalog.remove(held);
+        }
+        let of_kind = || on_disk.iter().copied().filter(|other| other.kind == piece.kind);
+        assert_eq!(*catalog.held(piece.kind), of_kind().map(Piece::range).collect::<Ranges>());
+        assert_eq!(catalog.bytes(piece.kind), of_kind().count() as u64);
+        let reaching = of_kind().filter(|other| other.start < piece.end && piece.start < other.end);
+        assert!(catalog.reaching_into(piece).map(|(other, _)| other).eq(reaching));
+    }
+}

@@ -1,0 +1,90 @@
+//! All of the past that this node had at one moment, for another thread to read.
+
+use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
+
+use tidewater_archive::{Archive, Kind, Piece, ReadError};
+use tidewater_past::Blocks;
+use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::peer::Replay;
+use tidewater_types::query::QueryError;
+use tidewater_types::{Fate, Height, Key, SenderId};
+
+use super::Item;
+use super::run::Run;
+
+/// Blocks are found by their numbers, whatever the epoch.
+pub struct View {
+    pub sound: Archive,
+    pub(super) newest: BlockHeader,
+    pub(super) damaged: Archive,
+    pub(super) unwritten: Vec<Run>,
+    /// What to say of a block or a key that is not here.
+    pub(super) lacking: QueryError,
+    pub(super) damage: SyncSender<Piece>,
+}
+
+impl View {
+    pub fn block(&self, height: Height) -> Result<Block, QueryError> {
+        let unwritten = self.unwritten(height, |run| &run.blocks);
+        unwritten.map_or_else(|| self.read(|archive| archive.block(height)), Ok)
+    }
+
+    pub fn header(&self, height: Height) -> Result<BlockHeader, QueryError> {
+        let unwritten = self.unwritten(height, |run| &run.replays).map(|replay| replay.header);
+        unwritten.map_or_else(|| self.read(|archive| archive.header(height)), Ok)
+    }
+
+    pub fn replay(&self, height: Height) -> Result<Arc<Replay>, QueryError> {
+        let unwritten = self.unwritten(height, |run| &run.replays);
+        unwritten.map_or_else(|| self.read(|archive| archive.replay(height)).map(Arc::new), Ok)
+    }
+
+    /// Of a key that the engine has retired.
+    pub fn fate(&self, sender: SenderId, key: Key) -> Result<Fate, QueryError> {
+        let mut retired = self.unwritten.iter().flat_map(|run| &run.retired);
+        match retired.find(|keys| keys.created().contains(&key.created())) {
+            Some(keys) => Ok(keys.get(sender, key).unwrap_or(Fate::NeverRan)),
+            None => self.read(|archive| archive.fate(sender, key)),
+        }
+    }
+
+    fn unwritten<T: Item>(&self, height: Height, items: fn(&Run) -> &imbl::Vector<T>) -> Option<T> {
+        self.unwritten.iter().map(items).find_map(|items| {
+            items.get(height.number().checked_sub(items.front()?.height().number())? as usize).cloned()
+        })
+    }
+
+    /// Reports a piece that fails, and tries the parts that are left of those known to be damaged.
+    fn read<T>(&self, read: impl Fn(&Archive) -> Result<T, ReadError>) -> Result<T, QueryError> {
+        read(&self.sound).or_else(|error| match error {
+            ReadError::Damaged(piece, _) => {
+                tracing::warn!(%error, "a piece of the archive is damaged");
+                let _ = self.damage.try_send(piece);
+                Err(QueryError::Unavailable)
+            }
+            ReadError::Missing(kind, point) => {
+                let piece = self.damaged.catalog.covering(kind, point).ok_or(self.lacking)?;
+                let mut patched = self.sound.clone();
+                patched.catalog.insert(piece, 0);
+                read(&patched).map_err(|_| self.lacking)
+            }
+        })
+    }
+}
+
+impl Blocks for View {
+    fn newest(&self) -> BlockHeader {
+        self.newest
+    }
+
+    fn block(&self, number: u64) -> Result<Block, QueryError> {
+        Self::block(self, Height(number))
+    }
+
+    fn first_from(&self, number: u64) -> Option<u64> {
+        let stored = self.sound.catalog.held(Kind::Records).overlapping(number..u64::MAX).next().cloned();
+        let unwritten = self.unwritten.iter().filter_map(|run| run.piece(Kind::Records)).map(Piece::range);
+        unwritten.chain(stored).filter(|run| number < run.end).map(|run| run.start.max(number)).min()
+    }
+}

@@ -1,0 +1,120 @@
+//! Moves sealed blocks into the archive, in two steps.
+//!
+//! **Input** shares the snapshots' queue, and all of it is queued before each snapshot. So a snapshot that is on
+//! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived.
+//!
+//! **Records and fates** follow on a queue of low priority. When that falls far behind they are given up, and
+//! made again once the load has passed. Execution waits only for a disk that cannot take even the input, which
+//! is less than the workers' logs ask of it.
+
+use std::collections::VecDeque;
+use std::mem;
+
+use tidewater_archive::{Catalog, Kind};
+use tidewater_types::disk::{Disk, Ticket};
+
+use super::run::{Run, Sealed};
+use super::shelf::Writes;
+
+/// In bytes of memory.
+#[derive(Clone, Copy, Debug)]
+pub struct Backlog {
+    /// A run is cut at this size, or at four times this while the last one is being written.
+    pub run_bytes: usize,
+    /// Records and fates are given up beyond this.
+    pub derived_bytes: usize,
+    /// Execution waits beyond this.
+    pub input_bytes: usize,
+}
+
+impl Default for Backlog {
+    fn default() -> Self {
+        Self { run_bytes: 48 << 20, derived_bytes: 512 << 20, input_bytes: 1 << 30 }
+    }
+}
+
+#[derive(Default)]
+pub struct Writer {
+    pub backlog: Backlog,
+    open: Run,
+    /// Each waits for that ticket of the snapshots' queue.
+    writing_input: VecDeque<(Ticket, Run)>,
+    /// Each waits for that ticket of the background queue.
+    writing_derived: VecDeque<(Ticket, Run)>,
+    pub input: Writes,
+    pub derived: Writes,
+    /// Blocks whose records were left for a replay.
+    pub given_up: u64,
+    /// Since this was last cleared.
+    pub has_given_up: bool,
+}
+
+impl Writer {
+    pub fn push(&mut self, disk: &mut dyn Disk, catalog: &Catalog, sealed: Sealed) {
+        if !self.open.leads_to(&sealed) || self.open.bytes() >= 4 * self.backlog.run_bytes {
+            self.cut(disk, catalog);
+        }
+        self.open.push(sealed);
+    }
+
+    /// Queues the input of every block so far.
+    pub fn cut(&mut self, disk: &mut dyn Disk, catalog: &Catalog) {
+        if self.open.replays.is_empty() {
+            return;
+        }
+        let mut run = mem::take(&mut self.open);
+        if self.runs().map(Run::bytes).sum::<usize>() > self.backlog.derived_bytes {
+            self.given_up += run.blocks.len() as u64;
+            self.has_given_up = true;
+            run.give_up_derived();
+        }
+        let write =
+            |new: tidewater_archive::NewPiece| self.input.start(disk, new.piece, |file| new.write(file));
+        self.writing_input.push_back((run.new_piece(Kind::Input, catalog).map_or(0, write), run));
+    }
+
+    pub fn is_due(&self) -> bool {
+        self.writing_input.is_empty() && self.open.bytes() >= self.backlog.run_bytes
+    }
+
+    /// Passes on the runs whose input is on the disk.
+    pub fn settle_input(&mut self, completed: Ticket, background: &mut dyn Disk, catalog: &Catalog) {
+        while let Some((_, run)) = self.writing_input.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            self.write_derived(background, catalog, run);
+        }
+    }
+
+    /// For a run whose input is archived. Fates go first, so that whoever has the records has them too.
+    pub fn write_derived(&mut self, background: &mut dyn Disk, catalog: &Catalog, run: Run) {
+        for new in [Kind::Fates, Kind::Records].into_iter().filter_map(|kind| run.new_piece(kind, catalog)) {
+            self.derived.start(background, new.piece, |file| new.write(file));
+        }
+        // An empty task, so that the run has a ticket whatever it wrote.
+        self.writing_derived.push_back((background.run(Box::new(|| {})), run));
+    }
+
+    pub fn settle_derived(&mut self, completed: Ticket, background: &mut dyn Disk) {
+        while let Some((_, run)) = self.writing_derived.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            // Freeing a run takes milliseconds.
+            background.run(Box::new(|| drop(run)));
+        }
+    }
+
+    /// All that is only in memory, or has just been written.
+    pub fn runs(&self) -> impl Iterator<Item = &Run> {
+        self.writing_derived.iter().chain(&self.writing_input).map(|(_, run)| run).chain([&self.open])
+    }
+
+    /// Those whose input may not be on the disk.
+    pub fn unarchived(&self) -> impl Iterator<Item = &Run> {
+        self.writing_input.iter().map(|(_, run)| run).chain([&self.open])
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.writing_input.is_empty() && self.writing_derived.is_empty() && self.derived.is_empty()
+    }
+
+    pub fn is_backed_up(&self) -> bool {
+        self.writing_input.iter().map(|(_, run)| run.input_bytes).sum::<usize>() > self.backlog.input_bytes
+    }
+}

@@ -1,0 +1,107 @@
+//! Keeps a copy of the archive in a store, and fetches from it what no peer has.
+//!
+//! Every replica could upload everything, but the store needs one copy. So each waits for a time of its own,
+//! and then uploads only the pieces that add something. Each epoch has a folder, since a restore gives a
+//! block's number to another block.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_archive::{Piece, Store};
+use tidewater_types::Micros;
+use tidewater_types::disk::Disk;
+use tidewater_types::epoch::Epoch;
+use tidewater_types::machine::Status;
+
+use super::remote::{Remote, Turn};
+use crate::history::History;
+use crate::snapshot::Snapshots;
+use crate::task::{Pending, finished};
+
+const TURN_EVERY_US: Micros = 1_000_000;
+/// Each replica leaves a piece to the ones before it for this much longer.
+const WAIT_PER_RANK_US: Micros = 10_000_000;
+
+pub struct Mirror {
+    store: Arc<dyn Store>,
+    queue: Box<dyn Disk>,
+    wait_us: Micros,
+    remote: Remote,
+    turn: Option<Pending<(Remote, io::Result<()>)>>,
+    turn_us: Micros,
+    wanted: Option<Piece>,
+    fetched: Option<(Piece, Vec<u8>)>,
+    /// `None` before the first turn has ended.
+    is_reachable: Option<bool>,
+    lag_us: Micros,
+}
+
+impl Mirror {
+    /// A node of a lower `rank` uploads sooner.
+    pub fn new(store: Arc<dyn Store>, queue: Box<dyn Disk>, rank: u64) -> Self {
+        Self {
+            store,
+            queue,
+            wait_us: rank * WAIT_PER_RANK_US,
+            remote: Remote::default(),
+            turn: None,
+            turn_us: 0,
+            wanted: None,
+            fetched: None,
+            is_reachable: None,
+            lag_us: 0,
+        }
+    }
+
+    pub fn holds(&self, piece: Piece) -> bool {
+        self.remote.catalog.covers(piece)
+    }
+
+    /// Fetches a piece that reaches into `gaps`. Says whether the store has one, or may have.
+    pub(super) fn want(&mut self, gaps: &[Piece]) -> bool {
+        self.wanted =
+            gaps.iter().find_map(|&gap| Some(self.remote.catalog.reaching_into(gap).next_back()?.0));
+        if self.wanted.is_some() && self.is_reachable == Some(true) {
+            self.turn_us = 0;
+        }
+        !gaps.is_empty() && self.is_reachable.is_none_or(|is_reachable| is_reachable && self.wanted.is_some())
+    }
+
+    pub(super) fn take_fetched(&mut self) -> Option<(Piece, Vec<u8>)> {
+        self.fetched.take()
+    }
+
+    pub fn poll(&mut self, history: &mut History, snapshots: &Snapshots, epoch: Epoch, now_us: Micros) {
+        if let Some((mut remote, result)) = finished(&mut self.turn) {
+            if let (Err(error), true) = (&result, self.is_reachable != Some(false)) {
+                tracing::warn!(%error, "the archive's store cannot be used; its pieces wait here");
+            }
+            remote.unreadable.drain(..).for_each(|piece| history.note_damage(piece));
+            self.fetched = remote.fetched.take();
+            self.wanted.take_if(|wanted| self.fetched.as_ref().is_some_and(|(piece, _)| piece == wanted));
+            self.turn_us = if result.is_ok() && remote.has_more { now_us } else { now_us + TURN_EVERY_US };
+            (self.remote, self.is_reachable) = (remote, Some(result.is_ok()));
+        }
+        if self.turn.is_some() || now_us < self.turn_us {
+            return;
+        }
+        if self.remote.epoch != epoch {
+            (self.remote, self.wanted) = (Remote::of(epoch), None);
+        }
+        self.lag_us = self.remote.since_us.values().min().map_or(0, |since_us| now_us - since_us);
+        let (store, local, wanted) = (self.store.clone(), history.archive(), self.wanted.take());
+        let turn = Turn { store, local, snapshots: snapshots.names(), wanted, wait_us: self.wait_us, now_us };
+        let since_us = std::mem::take(&mut self.remote.since_us);
+        let mut remote = self.remote.clone();
+        remote.since_us = since_us;
+        self.turn = Some(Pending::start(&mut *self.queue, move || {
+            let result = remote.take_turn(&turn);
+            (remote, result)
+        }));
+    }
+
+    pub fn describe(&self, status: &mut Status) {
+        status.add("archive_store_up", &[], f64::from(u8::from(self.is_reachable != Some(false))));
+        status.add("archive_store_lag_seconds", &[], self.lag_us as f64 / 1e6);
+    }
+}

@@ -1,0 +1,207 @@
+//! Finds what the archive lacks or has lost, and gets it back: from peers, then from the store, then by replay.
+//!
+//! All of it waits while the node has more pressing work.
+
+mod mirror;
+mod peers;
+mod rebuild;
+mod remote;
+
+use std::io;
+
+use tidewater_archive::{Piece, check};
+use tidewater_types::machine::Status;
+use tidewater_types::peer::Repair;
+use tidewater_types::{Height, Micros, NodeId};
+
+pub use self::mirror::Mirror;
+use self::peers::Peers;
+pub use self::peers::{CHUNK_BYTES, offer};
+use self::rebuild::Rebuild;
+use crate::feed::Context;
+use crate::history::{History, Run};
+use crate::replayer::ReplayError;
+use crate::snapshot::Snapshots;
+use crate::task::{Pending, finished};
+
+/// The rest between two rounds.
+const ROUND_EVERY_US: Micros = 1_000_000;
+/// One piece is read and checked this often, newest first and round and round.
+const SCRUB_EVERY_US: Micros = 2_000_000;
+/// The rest after records were given up, or a replay failed.
+const CALM_US: Micros = 10_000_000;
+
+type Replayed = Result<(Run, Option<Rebuild>), ReplayError>;
+
+pub struct Repairs {
+    peers: Peers,
+    pub mirror: Option<Mirror>,
+    in_round: bool,
+    round_us: Micros,
+    checking: Option<Pending<(Piece, io::Result<Vec<u8>>)>>,
+    rebuild: Option<Rebuild>,
+    replaying: Option<Pending<Replayed>>,
+    replay_us: Micros,
+    scrubbing: Option<Pending<(Piece, io::Result<()>)>>,
+    scrubbed: Option<Piece>,
+    scrub_us: Micros,
+    calm_us: Micros,
+    fetched: u64,
+    replayed: u64,
+}
+
+impl Repairs {
+    pub fn new(peers: Vec<NodeId>) -> Self {
+        Self {
+            peers: Peers::new(peers),
+            mirror: None,
+            in_round: false,
+            round_us: 0,
+            checking: None,
+            rebuild: None,
+            replaying: None,
+            replay_us: 0,
+            scrubbing: None,
+            scrubbed: None,
+            scrub_us: 0,
+            calm_us: 0,
+            fetched: 0,
+            replayed: 0,
+        }
+    }
+
+    pub fn handle_message(&mut self, from: NodeId, message: Repair, history: &mut History, now_us: Micros) {
+        if let Some((piece, chunks)) = self.peers.handle_message(from, message, now_us) {
+            self.checking = Some(Pending::start(&mut *history.background, move || {
+                let file = chunks.concat();
+                (piece, check(piece, &file).map(|()| file))
+            }));
+        }
+    }
+
+    /// Nothing new is started unless the node `is_calm`, and nothing is fetched or made unless its disk
+    /// `has_room`. Returns when to call again.
+    pub fn poll(
+        &mut self,
+        history: &mut History,
+        snapshots: &Snapshots,
+        newest: Height,
+        is_calm: bool,
+        has_room: bool,
+        context: &mut Context,
+    ) -> Micros {
+        let now_us = context.now_us;
+        if let Some(mirror) = self.mirror.as_mut().filter(|_| is_calm) {
+            mirror.poll(history, snapshots, newest.epoch(), now_us);
+        }
+        history.discard(|piece| self.mirror.as_ref().is_none_or(|mirror| mirror.holds(piece)));
+        self.collect(history, now_us);
+        if std::mem::take(&mut history.writer.has_given_up) {
+            self.calm_us = now_us + CALM_US;
+            history.note_loss();
+        }
+        if std::mem::take(&mut history.has_new_loss) {
+            // What peers have said so far was about other gaps.
+            (self.in_round, self.round_us) = (false, 0);
+        }
+        let is_busy = self.checking.is_some() || self.replaying.is_some() || !history.writer.is_idle();
+        if !is_calm || !has_room || is_busy || now_us < self.calm_us {
+            return Micros::MAX;
+        }
+        if now_us >= self.scrub_us && self.scrubbing.is_none() {
+            self.scrub(history, now_us);
+        }
+        if let Some(rebuild) = self.rebuild.take() {
+            self.replay(rebuild, history);
+            return Micros::MAX;
+        }
+        if !self.in_round && now_us >= self.round_us {
+            self.in_round = true;
+            self.peers.start_round();
+        }
+        let again_us = self.peers.poll(|| history.gaps(newest.number()), context);
+        if self.in_round && self.peers.is_done() {
+            (self.in_round, self.round_us) = (false, now_us + ROUND_EVERY_US);
+            self.end_round(history, snapshots, newest.number(), now_us);
+        }
+        again_us
+    }
+
+    /// Turns to the store and to replay, for what no peer had.
+    fn end_round(&mut self, history: &mut History, snapshots: &Snapshots, newest: u64, now_us: Micros) {
+        let gaps = history.gaps(newest);
+        let is_fetching = self.mirror.as_mut().is_some_and(|mirror| mirror.want(&gaps));
+        let may_replay = !is_fetching && now_us >= self.replay_us;
+        let rebuild =
+            may_replay.then(|| Rebuild::plan(&gaps, &snapshots.names(), &history.archive())).flatten();
+        history.is_repairing =
+            is_fetching || rebuild.is_some() || !gaps.is_empty() && !self.peers.have_denied();
+        if let Some(rebuild) = rebuild {
+            self.replay(rebuild, history);
+        }
+    }
+
+    fn replay(&mut self, rebuild: Rebuild, history: &mut History) {
+        let archive = history.archive();
+        self.replaying = Some(Pending::start(&mut *history.background, move || rebuild.step(&archive)));
+    }
+
+    fn scrub(&mut self, history: &mut History, now_us: Micros) {
+        (self.scrubbed, self.scrub_us) = (history.catalog().before(self.scrubbed), now_us + SCRUB_EVERY_US);
+        let files = history.background.files();
+        self.scrubbing = self.scrubbed.map(|piece| {
+            Pending::start(&mut *history.background, move || {
+                (piece, files.read(&piece.name(), 0, usize::MAX).and_then(|file| check(piece, &file)))
+            })
+        });
+    }
+
+    /// Takes in the results of work on other threads.
+    fn collect(&mut self, history: &mut History, now_us: Micros) {
+        let from_store = self.mirror.as_mut().and_then(Mirror::take_fetched);
+        match finished(&mut self.checking) {
+            Some((piece, Ok(file))) => self.adopt(piece, file, history),
+            Some((piece, Err(error))) => {
+                tracing::warn!(%piece, %error, "a peer's copy of a piece is damaged");
+                self.peers.leave();
+            }
+            None => {}
+        }
+        if let Some((piece, file)) = from_store {
+            self.adopt(piece, file, history);
+            self.round_us = 0;
+        }
+        if let Some((piece, Err(error))) = finished(&mut self.scrubbing) {
+            tracing::warn!(%piece, %error, "a piece of the archive is damaged");
+            history.note_damage(piece);
+        }
+        match finished(&mut self.replaying) {
+            Some(Ok((run, rest))) => {
+                self.replayed += run.blocks.len() as u64;
+                history.adopt_run(run);
+                self.rebuild = rest;
+            }
+            Some(Err(error)) => {
+                tracing::warn!(%error, "records cannot be made again by replay");
+                self.replay_us = now_us + CALM_US;
+                if let Some(piece) = error.damaged_piece() {
+                    history.note_damage(piece);
+                }
+            }
+            None => {}
+        }
+    }
+
+    fn adopt(&mut self, piece: Piece, file: Vec<u8>, history: &mut History) {
+        self.fetched += 1;
+        history.adopt(piece, move |output| output.write_all(&file).map(|()| file.len() as u64));
+    }
+
+    pub fn describe(&self, status: &mut Status) {
+        status.add("archive_fetched_pieces_total", &[], self.fetched as f64);
+        status.add("archive_replayed_blocks_total", &[], self.replayed as f64);
+        if let Some(mirror) = &self.mirror {
+            mirror.describe(status);
+        }
+    }
+}

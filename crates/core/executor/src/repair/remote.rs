@@ -1,0 +1,177 @@
+//! One turn of work on the store, on a thread of its own: list, fetch, upload and check.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use tidewater_archive::{Archive, Catalog, Kind, Piece, Store, check};
+use tidewater_types::Micros;
+use tidewater_types::epoch::Epoch;
+
+use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
+
+/// A turn uploads this many pieces at most, so that the executor hears of progress.
+const UPLOADS_PER_TURN: usize = 16;
+/// A whole listing finds what has been deleted, or added out of order.
+const RELIST_EVERY_US: Micros = 3_600_000_000;
+/// One of the store's pieces is read and checked this often.
+const SCRUB_EVERY_US: Micros = 60_000_000;
+
+/// What is known of the store. It goes to the store's thread for each turn.
+#[derive(Clone, Default)]
+pub struct Remote {
+    pub epoch: Epoch,
+    pub catalog: Catalog,
+    pub snapshots: BTreeSet<Name>,
+    /// Found damaged there, and not uploaded again since.
+    damaged: BTreeSet<Piece>,
+    listed_us: Option<Micros>,
+    scrubbed: Option<Piece>,
+    scrub_us: Micros,
+    /// When each piece that is only here was first seen to be so.
+    pub since_us: BTreeMap<Piece, Micros>,
+    pub fetched: Option<(Piece, Vec<u8>)>,
+    /// Of this node's pieces.
+    pub unreadable: Vec<Piece>,
+    pub has_more: bool,
+}
+
+pub struct Turn {
+    pub store: Arc<dyn Store>,
+    pub local: Archive,
+    pub snapshots: Vec<Name>,
+    pub wanted: Option<Piece>,
+    pub wait_us: Micros,
+    pub now_us: Micros,
+}
+
+impl Remote {
+    pub fn of(epoch: Epoch) -> Self {
+        Self { epoch, ..Self::default() }
+    }
+
+    pub fn take_turn(&mut self, turn: &Turn) -> io::Result<()> {
+        self.has_more = false;
+        self.find_lacking(turn);
+        let is_due = |since_us: &Micros| turn.now_us >= since_us + turn.wait_us;
+        if self.listed_us.is_none_or(|listed_us| turn.now_us >= listed_us + RELIST_EVERY_US) {
+            self.list_all(turn)?;
+        } else if self.since_us.values().any(is_due) {
+            self.list_new(turn)?;
+        }
+        self.find_lacking(turn);
+        if let Some(piece) = turn.wanted {
+            self.fetched = self.fetch(turn, piece)?.map(|file| (piece, file));
+        }
+        let due: Vec<Piece> =
+            self.since_us.iter().filter(|(_, at)| is_due(at)).map(|(&piece, _)| piece).collect();
+        self.has_more = due.len() > UPLOADS_PER_TURN;
+        due.into_iter().take(UPLOADS_PER_TURN).try_for_each(|piece| self.upload(turn, piece))?;
+        self.upload_snapshots(turn)?;
+        if turn.now_us >= self.scrub_us {
+            (self.scrubbed, self.scrub_us) =
+                (self.catalog.before(self.scrubbed), turn.now_us + SCRUB_EVERY_US);
+            self.scrubbed.map(|piece| self.fetch(turn, piece)).transpose()?;
+        }
+        Ok(())
+    }
+
+    fn find_lacking(&mut self, turn: &Turn) {
+        let mut lacking = BTreeMap::new();
+        for kind in Kind::ALL {
+            for gap in self.catalog.held(kind).gaps(&(0..u64::MAX)) {
+                for (piece, _) in turn.local.catalog.reaching_into(Piece::new(kind, gap)) {
+                    lacking.insert(piece, self.since_us.get(&piece).copied().unwrap_or(turn.now_us));
+                }
+            }
+        }
+        self.since_us = lacking;
+    }
+
+    fn note(&mut self, listing: Vec<(String, u64)>) {
+        for (name, bytes) in listing {
+            self.snapshots.extend(Name::parse(&name));
+            if let Some(piece) = Piece::parse(&name).filter(|piece| !self.damaged.contains(piece)) {
+                self.catalog.insert(piece, bytes);
+            }
+        }
+    }
+
+    fn list_all(&mut self, turn: &Turn) -> io::Result<()> {
+        let listing = turn.store.list(self.epoch, "", None)?;
+        (self.catalog, self.snapshots, self.listed_us) =
+            (Catalog::default(), BTreeSet::new(), Some(turn.now_us));
+        self.note(listing);
+        Ok(())
+    }
+
+    /// Lists from where the first gap that this node could fill begins, since another may have filled it.
+    fn list_new(&mut self, turn: &Turn) -> io::Result<()> {
+        for kind in Kind::ALL {
+            let Some(&first) = self.since_us.keys().find(|piece| piece.kind == kind) else { continue };
+            let held = self.catalog.reaching_into(Piece::new(kind, 0..first.start + 1)).next_back();
+            let after = held.map(|(piece, _)| piece.name());
+            self.note(turn.store.list(self.epoch, kind.name(), after.as_deref())?);
+        }
+        Ok(())
+    }
+
+    /// `None` if the store's copy is gone or damaged. It then counts as lacking there.
+    fn fetch(&mut self, turn: &Turn, piece: Piece) -> io::Result<Option<Vec<u8>>> {
+        let cause = match turn.store.get(self.epoch, &piece.name()) {
+            Ok(file) => match check(piece, &file) {
+                Ok(()) => return Ok(Some(file)),
+                Err(error) => error,
+            },
+            Err(error) if error.kind() == io::ErrorKind::NotFound => error,
+            Err(error) => return Err(error),
+        };
+        tracing::warn!(%piece, %cause, "the store's copy of a piece is damaged or gone");
+        self.catalog.remove(piece);
+        self.damaged.insert(piece);
+        Ok(None)
+    }
+
+    fn upload(&mut self, turn: &Turn, piece: Piece) -> io::Result<()> {
+        let file = turn.local.files.read(&piece.name(), 0, usize::MAX);
+        let Ok(file) = file.and_then(|file| check(piece, &file).map(|()| file)) else {
+            self.unreadable.push(piece);
+            return Ok(());
+        };
+        turn.store.put(self.epoch, &piece.name(), &mut &file[..])?;
+        self.catalog.insert(piece, file.len() as u64);
+        self.since_us.remove(&piece);
+        self.damaged.remove(&piece);
+        // A damaged piece goes once others stand in for it, or else readers might still come upon it.
+        for replaced in
+            self.damaged.iter().copied().filter(|&old| self.catalog.covers(old)).collect::<Vec<_>>()
+        {
+            turn.store.delete(self.epoch, &replaced.name())?;
+            self.damaged.remove(&replaced);
+        }
+        Ok(())
+    }
+
+    /// Uploads the snapshots that lie far from any that the store has, or that none of those leads to.
+    fn upload_snapshots(&mut self, turn: &Turn) -> io::Result<()> {
+        for &name in &turn.snapshots {
+            let number = name.height.number();
+            let adds = |remote: &Self| {
+                remote.snapshots.iter().rfind(|held| held.height.number() <= number).is_none_or(|held| {
+                    let between = Piece::new(Kind::Input, held.height.number() + 1..number + 1);
+                    between.end - between.start >= KEEP_EVERY_BLOCKS || !remote.catalog.covers(between)
+                })
+            };
+            if !self.catalog.covers(Piece::new(Kind::Input, number + 1..number + 2)) || !adds(self) {
+                continue;
+            }
+            self.note(turn.store.list(self.epoch, "snapshot", None)?);
+            // The executor may have removed it since.
+            if let (true, Ok(mut file)) = (adds(self), turn.local.files.open(&name.file())) {
+                turn.store.put(self.epoch, &name.file(), &mut file)?;
+                self.snapshots.insert(name);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,68 @@
+//! Runs archived input again, from a snapshot.
+
+use std::sync::Arc;
+
+use tidewater_archive::{Piece, ReadError};
+use tidewater_engine::Engine;
+use tidewater_types::Height;
+use tidewater_types::disk::Files;
+use tidewater_types::peer::Replay;
+use tidewater_types::seal::Rules;
+
+use crate::history::Sealed;
+use crate::runner::{Job, Progress, Runner};
+use crate::snapshot::{self, LoadError};
+
+#[derive(Debug, thiserror::Error)]
+pub enum ReplayError {
+    #[error("{0}: {1}")]
+    Snapshot(String, LoadError),
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error("block {0} ran under rules {1}, which this build does not have")]
+    OtherRules(Height, u16),
+    /// The block was run, and came out differently.
+    #[error("{0}")]
+    Mismatch(String),
+}
+
+impl ReplayError {
+    pub(crate) fn damaged_piece(&self) -> Option<Piece> {
+        if let Self::Read(ReadError::Damaged(piece, _)) = self { Some(*piece) } else { None }
+    }
+}
+
+pub struct Replayer {
+    pub(crate) runner: Runner,
+}
+
+impl Replayer {
+    /// Starts from the snapshot in that file.
+    pub fn load(files: &dyn Files, file: &str) -> Result<Self, ReplayError> {
+        let loaded = snapshot::load(|| files.open(file));
+        Ok(Self { runner: loaded.map_err(|error| ReplayError::Snapshot(file.to_owned(), error))?.1 })
+    }
+
+    pub fn engine(&self) -> &Engine {
+        &self.runner.engine
+    }
+
+    /// The height of the next block, unless that begins an epoch. Its number is right in any case.
+    pub fn next(&self) -> Height {
+        Height(self.runner.anchor.height.0 + 1)
+    }
+
+    /// Runs the next block, and checks that it has the header that it had before.
+    pub fn run(&mut self, replay: Replay) -> Result<Sealed, ReplayError> {
+        if replay.anchor.rules != Rules::CURRENT {
+            return Err(ReplayError::OtherRules(replay.header.height, replay.anchor.rules.0));
+        }
+        let replay = Arc::new(replay);
+        let mut job = Some(Job::from(replay.clone()));
+        while let Progress::Ran { .. } = self.runner.step(|| job.take(), &mut |_, _, _| {}) {}
+        let (block, _) =
+            self.runner.seal(&mut |_, _| {}).map_err(|halt| ReplayError::Mismatch(halt.to_string()))?;
+        let retired = self.runner.engine.take_retired().into_iter().map(Arc::new).collect();
+        Ok(Sealed { replay, block, retired })
+    }
+}

@@ -1,0 +1,220 @@
+//! Reads of the past. They block and decompress, so they run on a thread of low priority, and those who ask take
+//! turns.
+
+use std::collections::VecDeque;
+use std::sync::{Arc, Mutex};
+
+use tidewater_archive::Piece;
+use tidewater_past::Index;
+use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::disk::Disk;
+use tidewater_types::machine::{Outbox, Status};
+use tidewater_types::peer::{Message, Notice, Repair, Replay, ToExecutor, ToGateway};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::{Fate, Height, HolderId, Key, Micros, NodeId, SenderId};
+
+use super::Question;
+use super::allowance::Allowance;
+use super::turns::Turns;
+use crate::history::{History, View};
+use crate::repair::CHUNK_BYTES;
+use crate::task::Pending;
+
+/// For each holder or node.
+const MOST_WAITING: usize = 16 << 10;
+const MOST_IN_ALL: usize = 512 << 10;
+/// Enough to keep the thread busy, and few enough that a newcomer's turn comes soon.
+const MOST_RUNNING: usize = 4;
+const KEYS_PER_ERRAND: usize = 8;
+const INDEX_EVERY_US: Micros = 100_000;
+const INDEX_STEP_BYTES: usize = 1 << 20;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Client {
+    Holder(HolderId),
+    Node(NodeId),
+    Streams,
+    Index,
+}
+
+enum Errand {
+    Query(Question),
+    LookUp(NodeId, Vec<(SenderId, Key)>),
+    Chunk(NodeId, Piece, u64),
+    Block(Height),
+    Replay(Height),
+    Index,
+}
+
+/// What was read for a stream.
+pub enum Loaded {
+    Block(Height, Result<Block, QueryError>),
+    Replay(Height, Result<Arc<Replay>, QueryError>),
+}
+
+enum Done {
+    /// With the size of the message.
+    Send(NodeId, Message, usize),
+    Loaded(Loaded),
+    Indexed {
+        last: u64,
+        has_more: bool,
+    },
+}
+
+pub struct Desk {
+    queue: Box<dyn Disk>,
+    /// Only the queue's thread locks it.
+    index: Arc<Mutex<Index>>,
+    waiting: Turns<Client, Errand>,
+    running: VecDeque<Pending<Done>>,
+    /// For the sending of answers, which is the executor's own work.
+    allowance: Allowance,
+    /// `None` while the index is having its turn.
+    index_us: Option<Micros>,
+    indexed: u64,
+}
+
+impl Desk {
+    pub fn new(queue: Box<dyn Disk>, index: Index) -> Self {
+        Self {
+            queue,
+            index: Arc::new(Mutex::new(index)),
+            waiting: Turns::new(MOST_WAITING),
+            running: VecDeque::new(),
+            allowance: Allowance::default(),
+            index_us: Some(0),
+            indexed: 0,
+        }
+    }
+
+    pub fn replace_index(&mut self, index: Index) {
+        self.index = Arc::new(Mutex::new(index));
+    }
+
+    /// The question must be one that its asker may ask.
+    pub fn ask(&mut self, question: Question, out: &mut Outbox) {
+        let client = Client::Holder(question.asker.holder);
+        if self.waiting.len() >= MOST_IN_ALL || self.waiting.is_full(client) {
+            return question.answer(Answer::Error(QueryError::Busy), out);
+        }
+        self.waiting.extend(client, [Errand::Query(question)]);
+    }
+
+    /// Keys past the limit are dropped, and the gateway asks again.
+    pub fn look_up(&mut self, gateway: NodeId, keys: &[(SenderId, Key)]) {
+        let errands = keys.chunks(KEYS_PER_ERRAND).map(|keys| Errand::LookUp(gateway, keys.to_vec()));
+        self.waiting.extend(Client::Node(gateway), errands);
+    }
+
+    pub fn lend(&mut self, peer: NodeId, piece: Piece, offset: u64) {
+        self.waiting.extend(Client::Node(peer), [Errand::Chunk(peer, piece, offset)]);
+    }
+
+    pub fn load_block(&mut self, height: Height) {
+        self.waiting.extend(Client::Streams, [Errand::Block(height)]);
+    }
+
+    pub fn load_replay(&mut self, height: Height) {
+        self.waiting.extend(Client::Streams, [Errand::Replay(height)]);
+    }
+
+    pub fn forget(&mut self, peer: NodeId) {
+        self.waiting.forget(Client::Node(peer));
+    }
+
+    /// Gives the index a turn, if one is due.
+    pub fn index(&mut self, newest: Height, now_us: Micros) {
+        if self.indexed < newest.number() && self.index_us.take_if(|due_us| now_us >= *due_us).is_some() {
+            self.waiting.extend(Client::Index, [Errand::Index]);
+        }
+    }
+
+    /// Sends the answers that are ready, and returns what was read for streams.
+    pub fn collect(&mut self, now_us: Micros, out: &mut Outbox) -> Vec<Loaded> {
+        let mut loaded = Vec::new();
+        while let Some(done) = self.running.front().and_then(Pending::take) {
+            self.running.pop_front();
+            match done {
+                Done::Send(to, message, bytes) => {
+                    self.allowance.spend(now_us, bytes);
+                    out.send(to, message);
+                }
+                Done::Loaded(item) => loaded.push(item),
+                Done::Indexed { last, has_more } => {
+                    (self.indexed, self.index_us) =
+                        (last, Some(now_us + if has_more { 0 } else { INDEX_EVERY_US }));
+                }
+            }
+        }
+        loaded
+    }
+
+    /// Starts the next errands, and returns when to call again.
+    pub fn start(&mut self, history: &History, newest: BlockHeader, now_us: Micros) -> Micros {
+        while self.running.len() < MOST_RUNNING && !self.waiting.is_empty() {
+            if now_us < self.allowance.opens_us() {
+                return self.allowance.opens_us();
+            }
+            let Some(errand) = self.waiting.next(1).and_then(|(_, mut errands)| errands.pop()) else { break };
+            let (view, index) = (history.view(newest), self.index.clone());
+            self.running.push_back(Pending::start(&mut *self.queue, move || {
+                errand.run(&view, &mut index.lock().expect("no errand has panicked"))
+            }));
+        }
+        Micros::MAX
+    }
+
+    pub fn describe(&self, newest: Height, status: &mut Status) {
+        status.add("index_lag_blocks", &[], newest.number().saturating_sub(self.indexed) as f64);
+    }
+}
+
+impl Errand {
+    fn run(self, view: &View, index: &mut Index) -> Done {
+        let send = |to, message: Message| {
+            let bytes = borsh::object_length(&message).unwrap_or(0);
+            Done::Send(to, message, bytes)
+        };
+        match self {
+            Self::Query(Question { gateway, id, asker, query }) => {
+                let answer = answer(view, index, asker.sender, query).unwrap_or_else(Answer::Error);
+                send(gateway, ToGateway::Answer { id, answer }.into())
+            }
+            Self::LookUp(gateway, keys) => {
+                let notice = |(sender, key)| Notice {
+                    sender,
+                    key,
+                    fate: view.fate(sender, key).unwrap_or(Fate::TooOld),
+                };
+                send(gateway, ToGateway::Fates(keys.into_iter().map(notice).collect()).into())
+            }
+            Self::Chunk(peer, piece, offset) => {
+                let bytes =
+                    view.sound.files.read(&piece.name(), offset, CHUNK_BYTES).unwrap_or_default().into();
+                send(peer, ToExecutor::Repair(Repair::Chunk { piece: piece.name(), offset, bytes }).into())
+            }
+            Self::Block(height) => Done::Loaded(Loaded::Block(height, view.block(height))),
+            Self::Replay(height) => Done::Loaded(Loaded::Replay(height, view.replay(height))),
+            Self::Index => {
+                Done::Indexed { has_more: index.advance(view, INDEX_STEP_BYTES), last: index.last() }
+            }
+        }
+    }
+}
+
+fn answer(view: &View, index: &mut Index, asker: SenderId, query: Query) -> Result<Answer, QueryError> {
+    match query {
+        Query::Fate { key } => Ok(Answer::Fate(view.fate(asker, key).unwrap_or(Fate::TooOld))),
+        Query::Header { height: Some(height) } => {
+            super::answer::at(height, view.header(height)?).map(Answer::Header)
+        }
+        Query::Block { height } => {
+            let block = view.block(height)?;
+            super::answer::at(height, block.header).map(|_| Answer::Block(block))
+        }
+        Query::Fills { account, from } => index.fills_from(view, account, from),
+        Query::Past(query) => index.answer(view, query).map(Answer::Past),
+        _ => Err(QueryError::NotFound),
+    }
+}

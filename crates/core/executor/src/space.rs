@@ -1,0 +1,49 @@
+//! Says when the disk is nearly full, so that the venue can stop taking orders before it is.
+
+use tidewater_types::Micros;
+use tidewater_types::disk::{Disk, Space};
+use tidewater_types::machine::Status;
+
+const LOOK_EVERY_US: Micros = 250_000;
+/// With room for two more snapshots, this lasts for hours of cancels and exits.
+const RESERVE_BYTES: u64 = 2 << 30;
+
+#[derive(Default)]
+pub struct SpaceWatch {
+    /// The operator's reserve, in place of the default.
+    reserve_bytes: Option<u64>,
+    space: Option<Space>,
+    look_us: Micros,
+    pub is_low: bool,
+}
+
+impl SpaceWatch {
+    pub fn new(reserve_mb: Option<u64>) -> Self {
+        Self { reserve_bytes: reserve_mb.map(|mb| mb.saturating_mul(1_000_000)), ..Self::default() }
+    }
+
+    /// The disk is low below the reserve, and stays so until a quarter more than that is free.
+    pub fn poll(&mut self, disk: &dyn Disk, snapshot_bytes: u64, now_us: Micros) {
+        if now_us < self.look_us {
+            return;
+        }
+        self.look_us = now_us + LOOK_EVERY_US;
+        let Ok(space @ Space { free_bytes, total_bytes }) = disk.space() else { return };
+        let reserve_bytes =
+            self.reserve_bytes.unwrap_or(RESERVE_BYTES.min(total_bytes / 8) + 2 * snapshot_bytes);
+        let is_low =
+            free_bytes < reserve_bytes.saturating_add(if self.is_low { reserve_bytes / 4 } else { 0 });
+        if is_low != self.is_low {
+            let news = if is_low { "the disk is nearly full" } else { "the disk has room again" };
+            tracing::warn!(free_bytes, reserve_bytes, "{news}");
+        }
+        (self.space, self.is_low) = (Some(space), is_low);
+    }
+
+    pub fn describe(&self, status: &mut Status) {
+        status.add("disk_low", &[], f64::from(u8::from(self.is_low)));
+        if let Some(space) = self.space {
+            status.add("disk_free_bytes", &[], space.free_bytes as f64);
+        }
+    }
+}

@@ -1,0 +1,127 @@
+//! The copy of the archive in a store.
+
+use std::collections::BTreeMap;
+use std::io::{self, Read};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use tidewater_archive::Store;
+use tidewater_executor::Retention;
+use tidewater_store::FakeDisk;
+use tidewater_types::epoch::Epoch;
+
+use crate::history::remove;
+use crate::venue::frequent;
+use crate::world::{World, executor};
+
+#[derive(Default)]
+struct InMemory {
+    files: Mutex<BTreeMap<String, Vec<u8>>>,
+    is_down: AtomicBool,
+}
+
+impl InMemory {
+    fn reach(&self) -> io::Result<MutexGuard<'_, BTreeMap<String, Vec<u8>>>> {
+        if self.is_down.load(Ordering::Relaxed) {
+            Err(io::ErrorKind::TimedOut.into())
+        } else {
+            Ok(self.files.lock().unwrap())
+        }
+    }
+
+    /// The number of the last block of an unbroken run from the first.
+    fn verified(&self) -> u64 {
+        let disk = FakeDisk::default();
+        for (name, bytes) in self.reach().unwrap().clone() {
+            disk.handle().put(&name, Box::new(move |file| file.write_all(&bytes)));
+        }
+        disk.settle();
+        let verified = tidewater_executor::verify(Arc::new(disk), None, None, |_| {}).unwrap();
+        assert_eq!((verified.first.0, verified.hashed_blocks), (1, 0));
+        verified.last.height.0
+    }
+}
+
+impl Store for InMemory {
+    fn list(&self, _: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
+        let files = self.reach()?;
+        let wanted = files.iter().filter(|(name, _)| name.starts_with(prefix) && Some(name.as_str()) > after);
+        Ok(wanted.map(|(name, bytes)| (name.clone(), bytes.len() as u64)).collect())
+    }
+
+    fn get(&self, _: Epoch, name: &str) -> io::Result<Vec<u8>> {
+        self.reach()?.get(name).cloned().ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn put(&self, _: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()> {
+        content.read_to_end(self.reach()?.entry(name.into()).insert_entry(Vec::new()).get_mut()).map(drop)
+    }
+
+    fn delete(&self, _: Epoch, name: &str) -> io::Result<()> {
+        self.reach().map(|mut files| drop(files.remove(name)))
+    }
+}
+
+fn venue(replicas: u8, retention: Retention) -> (World, Arc<InMemory>) {
+    let (mut world, store) = (World::with_venue(replicas, retention), Arc::new(InMemory::default()));
+    world.store = Some(store.clone());
+    for replica in 0..replicas {
+        let disk = world.kill(executor(replica));
+        world.start_replica(replica, retention, disk);
+    }
+    (world, store)
+}
+
+#[test]
+fn the_store_gets_about_one_copy_and_outlives_the_replica_that_uploads() {
+    let (mut world, store) = venue(3, frequent());
+    world.trade_ms(25_000, 2);
+    let stored: usize = store.reach().unwrap().values().map(Vec::len).sum();
+    assert!((stored as f64) < 1.2 * world.metric(executor(0), "history_bytes"));
+    let height = world.header(executor(0)).height.0;
+    world.kill(executor(0));
+    world.trade_ms(15_000, 2);
+    assert!(store.verified() > height);
+}
+
+#[test]
+fn while_the_store_is_down_trading_goes_on_and_nothing_is_discarded() {
+    let (mut world, store) = venue(1, Retention { discard_beyond_mb: Some(1), ..frequent() });
+    store.is_down.store(true, Ordering::Relaxed);
+    world.trade_ms(30_000, 20);
+    world.assert_agreed();
+    assert_eq!(world.metric(executor(0), "archive_store_up"), 0.0);
+    assert!(world.metric(executor(0), "archive_store_lag_seconds") > 25.0);
+    assert!(world.metric(executor(0), "history_bytes") > 1e6);
+
+    store.is_down.store(false, Ordering::Relaxed);
+    world.run_ms(3_000);
+    assert_eq!(world.metric(executor(0), "archive_store_up"), 1.0);
+    assert!(world.metric(executor(0), "history_bytes") <= 1e6 && store.verified() > 3_000);
+}
+
+#[test]
+fn what_no_replica_has_comes_back_from_the_store() {
+    let (mut world, _) = venue(1, frequent());
+    world.trade_ms(5_000, 2);
+    world.wait_ms(2_000);
+    let disk = world.kill(executor(0));
+    remove(&disk, "input");
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(10_000);
+    world.assert_whole(executor(0));
+}
+
+#[test]
+fn a_damaged_piece_in_the_store_is_found_and_replaced() {
+    let (mut world, store) = venue(1, Retention::default());
+    world.trade_ms(22_000, 1);
+    let mut damaged = 0;
+    for (_, bytes) in store.reach().unwrap().iter_mut().filter(|(name, _)| name.starts_with("records")) {
+        *bytes.last_mut().unwrap() ^= 1;
+        damaged += 1;
+    }
+    assert!(damaged > 0);
+    world.wait_ms(400_000);
+    assert!(store.verified() > 1_000);
+}

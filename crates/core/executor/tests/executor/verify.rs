@@ -1,0 +1,83 @@
+//! Verifying an archive.
+
+use std::sync::Arc;
+
+use tidewater_archive::{Archive, Kind, NewPiece};
+use tidewater_executor::{VerifyError, verify};
+use tidewater_store::FakeDisk;
+use tidewater_types::Height;
+
+use crate::history::remove;
+use crate::snapshots::damage;
+use crate::venue::frequent;
+use crate::world::{World, executor};
+
+fn archive(junk: usize) -> FakeDisk {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_500, junk);
+    world.kill(executor(0))
+}
+
+fn check(
+    disk: &FakeDisk,
+    from: Option<u64>,
+    to: Option<u64>,
+) -> Result<tidewater_executor::Verified, VerifyError> {
+    verify(Arc::new(disk.clone()), from.map(Height), to.map(Height), |_| {})
+}
+
+/// Replaces the records with what `change` makes of them, under right checksums.
+fn rewrite_records(disk: &FakeDisk, from: &FakeDisk, change: impl Fn(&mut tidewater_types::block::Block)) {
+    let archive = Archive::open(Arc::new(from.clone())).unwrap();
+    let heights = archive.catalog.held(Kind::Records).first().unwrap().clone();
+    let mut blocks: Vec<_> = heights.map(|height| archive.block(Height(height)).unwrap()).collect();
+    blocks.iter_mut().for_each(change);
+    remove(disk, "records");
+    let piece = NewPiece::records_alone(blocks);
+    disk.handle().put(&piece.piece.name(), Box::new(|file| piece.write(file).map(drop)));
+    disk.settle();
+}
+
+#[test]
+fn any_range_verifies_and_a_wrong_one_is_refused() {
+    let disk = archive(5);
+    assert_eq!(check(&disk, None, None).unwrap().first, Height(1));
+    assert!(check(&disk, Some(200), Some(210)).unwrap().heights().contains(&Height(200)));
+    assert!(matches!(check(&disk, Some(9), Some(8)), Err(VerifyError::EmptyRange(..))));
+    assert!(matches!(check(&disk, None, Some(9_999)), Err(VerifyError::Missing(Height(9_999)))));
+    assert!(matches!(check(&FakeDisk::default(), None, None), Err(VerifyError::Empty)));
+}
+
+#[test]
+fn damage_to_any_kind_of_piece_is_a_mismatch() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(13_000, 1);
+    for kind in Kind::ALL {
+        let (disk, names) = (world.node(executor(0)).disk.copy(), world.files(executor(0), kind.name()));
+        damage(&disk, names.last().unwrap());
+        assert!(matches!(check(&disk, None, None), Err(VerifyError::Mismatch(_))), "{kind:?}");
+    }
+}
+
+#[test]
+fn a_block_that_its_input_does_not_make_is_found() {
+    let disk = archive(1);
+    rewrite_records(&disk, &archive(2), |_| {});
+    assert!(matches!(check(&disk, None, None), Err(VerifyError::Mismatch(_))));
+}
+
+#[test]
+fn blocks_without_input_are_checked_by_their_hashes() {
+    let original = archive(1);
+    let changes: [fn(&mut tidewater_types::block::Block); 3] =
+        [|_| {}, |block| block.body.clear(), |block| block.header.time += 1];
+    for (number, change) in changes.into_iter().enumerate() {
+        let disk = original.copy();
+        rewrite_records(&disk, &original, change);
+        remove(&disk, "input");
+        match check(&disk, None, None) {
+            Ok(verified) => assert!(number == 0 && verified.hashed_blocks > 200 && verified.messages == 0),
+            Err(error) => assert!(number > 0 && matches!(error, VerifyError::Mismatch(_)), "{error}"),
+        }
+    }
+}

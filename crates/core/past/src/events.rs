@@ -1,0 +1,101 @@
+//! What a block's records mean to each account.
+
+use std::io;
+
+use tidewater_types::balance::{BalanceChange, Cause, FillKind};
+use tidewater_types::block::{Block, Fill, OrderRef, Party, Record};
+use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
+use tidewater_types::{AccountId, Action, Effect, Entry, Money, Size};
+
+#[derive(Clone, Copy, Debug)]
+pub enum Event {
+    /// Each fill is two of these, with one cursor.
+    Fill(PastFill),
+    /// A change of the balance that is not a fill's.
+    Balance(BalanceChange),
+    /// With its status when it ran, and what it left resting.
+    Placed(PastOrder, Size),
+    /// A resting order left the book without filling.
+    Ended(OrderRef, OrderStatus),
+}
+
+impl Event {
+    /// The line that it adds to `account`'s ledger.
+    pub fn ledger_line(self, account: AccountId) -> Option<BalanceChange> {
+        match self {
+            Self::Balance(change) => Some(change),
+            Self::Fill(PastFill {
+                market, kind, fee, realised: Some(Realised { profit, balance }), ..
+            }) => Some(BalanceChange {
+                account,
+                amount: Money(profit.0 - fee.0),
+                balance,
+                cause: Cause::Fill { market, kind, profit },
+            }),
+            _ => None,
+        }
+    }
+}
+
+/// Gives `visit` each event of `block`, in order.
+pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io::Result<()> {
+    let mut records = (0..).zip(block.records()).peekable();
+    while let Some((place, record)) = records.next() {
+        let cursor = Cursor { height: block.header.height, place };
+        let mut emit = |account, item| visit(account, Row { cursor, time: block.header.time, item });
+        match record? {
+            Record::Fill(fill) => {
+                for (party, is_maker) in [(fill.maker, true), (fill.taker, false)] {
+                    let is_its_line = |(_, next): &(u32, io::Result<Record>)| matches!(next, Ok(Record::Balance(BalanceChange { account, cause: Cause::Fill { .. }, .. })) if *account == party.account);
+                    let line = records.next_if(is_its_line).and_then(|(_, line)| line.ok());
+                    emit(party.account, Event::Fill(side_of(fill, party, is_maker, line)));
+                }
+            }
+            Record::Balance(change) => emit(change.account, Event::Balance(change)),
+            Record::Removed { order, account, cause, .. } => {
+                emit(account, Event::Ended(order, OrderStatus::Removed(cause)));
+            }
+            Record::Ran { entry, account: Some(account), effect } => {
+                of_message(&entry, effect).into_iter().for_each(|event| emit(account, event));
+            }
+            _ => {}
+        }
+    }
+    Ok(())
+}
+
+fn side_of(fill: Fill, party: Party, is_maker: bool, line: Option<Record>) -> PastFill {
+    let (kind, realised) = match line {
+        Some(Record::Balance(BalanceChange { balance, cause: Cause::Fill { kind, profit, .. }, .. })) => {
+            (kind, Some(Realised { profit, balance }))
+        }
+        _ if party.order.is_some() => (FillKind::Trade, None),
+        _ => (if is_maker { FillKind::Deleveraging } else { FillKind::Liquidation }, None),
+    };
+    let Fill { market, price, size, taker_side, .. } = fill;
+    let side = if is_maker { taker_side.opposite() } else { taker_side };
+    PastFill { market, side, price, size, is_maker, kind, order: party.order, fee: party.fee, realised }
+}
+
+fn of_message(&Entry { sender, key, ref action }: &Entry, effect: Effect) -> Option<Event> {
+    match (action, effect) {
+        (&Action::Cancel { order: key }, Effect::Cancelled { market: Some(_), .. }) => {
+            Some(Event::Ended(OrderRef { sender, key }, OrderStatus::Cancelled))
+        }
+        (&(Action::Place(order) | Action::Replace { order, .. }), effect) => {
+            let (filled, resting, status) = match effect {
+                Effect::Placed { filled, resting, .. } if resting.0 > 0 => {
+                    (filled, resting, OrderStatus::Open)
+                }
+                Effect::Placed { filled, .. } if filled == order.size => {
+                    (filled, Size(0), OrderStatus::Filled)
+                }
+                Effect::Placed { filled, .. } => (filled, Size(0), OrderStatus::Lapsed),
+                Effect::Rejected(reason) => (Size(0), Size(0), OrderStatus::Rejected(reason)),
+                _ => return None,
+            };
+            Some(Event::Placed(PastOrder { name: OrderRef { sender, key }, order, filled, status }, resting))
+        }
+        _ => None,
+    }
+}

@@ -1,0 +1,156 @@
+//! Files each block's events in the lists, strictly in order of blocks.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::balance::Cause;
+use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::query::QueryError;
+use tidewater_types::query::past::{Cursor, Row};
+
+use crate::lists::{List, Lists, spot};
+use crate::orders::{self, Change};
+use crate::{Event, Store, events};
+
+/// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
+const FLUSH_BYTES: usize = 24 << 20;
+const FLUSH_BLOCKS: u64 = 2_048;
+/// What a block costs to file besides its body, counted in bytes of body.
+const BLOCK_COST_BYTES: usize = 2 << 10;
+
+/// Where blocks come from. They are named by their numbers.
+pub trait Blocks {
+    fn newest(&self) -> BlockHeader;
+
+    /// `TooOld` says that it will not be found, and any other error that it may yet be.
+    fn block(&self, number: u64) -> Result<Block, QueryError>;
+
+    /// The first block that is here, from `number` on.
+    fn first_from(&self, number: u64) -> Option<u64>;
+}
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+pub(crate) struct Progress {
+    /// The number of the newest block that has been filed or passed over.
+    pub last: u64,
+    /// The blocks that were passed over, each from its first to just past its last.
+    pub holes: Vec<(u64, u64)>,
+    /// The newest block with a fill of the first rules, which wrote no ledger.
+    pub last_without_ledger: u64,
+}
+
+pub struct Index {
+    pub(crate) lists: Lists,
+    pub(crate) progress: Progress,
+    /// `Progress::last` as the store has it. `None` until that has been read.
+    flushed: Option<u64>,
+}
+
+impl Index {
+    /// Reads nothing yet, so that a node's start does not wait for it.
+    pub fn new(store: Box<dyn Store>) -> Self {
+        Self { lists: Lists::new(store), progress: Progress::default(), flushed: None }
+    }
+
+    /// The number of the newest block that it covers.
+    pub fn last(&self) -> u64 {
+        self.progress.last
+    }
+
+    /// Files about `budget_bytes` of blocks, and says whether it stopped only for that.
+    pub fn advance(&mut self, blocks: &dyn Blocks, budget_bytes: usize) -> bool {
+        let result = self.try_advance(blocks, budget_bytes);
+        self.unless_damaged(result).unwrap_or(false)
+    }
+
+    /// An index that fails is made again.
+    pub(crate) fn unless_damaged<T>(&mut self, result: io::Result<T>) -> Result<T, QueryError> {
+        result.map_err(|error| {
+            tracing::warn!(%error, "the index of the past has failed, and will be made again");
+            let _ = self.start_over();
+            QueryError::Unavailable
+        })
+    }
+
+    fn start_over(&mut self) -> io::Result<()> {
+        (self.progress, self.flushed) = (Progress::default(), None);
+        self.lists.clear()
+    }
+
+    fn try_advance(&mut self, blocks: &dyn Blocks, mut budget_bytes: usize) -> io::Result<bool> {
+        if self.flushed.is_none() {
+            self.lists.each(List::Progress, |progress| self.progress = progress)?;
+            self.flushed = Some(self.progress.last);
+        }
+        let has_turned_up =
+            |&(start, end): &(u64, u64)| blocks.first_from(start).is_some_and(|first| first < end);
+        if self.progress.holes.iter().any(has_turned_up) {
+            return self.start_over().map(|()| true);
+        }
+        while self.progress.last < blocks.newest().height.number() {
+            if budget_bytes == 0 {
+                return Ok(true);
+            }
+            let next = self.progress.last + 1;
+            match (blocks.block(next), blocks.first_from(next)) {
+                (Ok(block), _) => {
+                    budget_bytes = budget_bytes.saturating_sub(block.body.len() + BLOCK_COST_BYTES);
+                    self.file(&block);
+                    self.progress.last = next;
+                }
+                (Err(QueryError::TooOld), Some(held)) if held > next => {
+                    self.progress.holes.push((next, held));
+                    self.progress.last = held - 1;
+                }
+                _ => break,
+            }
+            if self.lists.pending_bytes >= FLUSH_BYTES
+                || Some(self.progress.last.saturating_sub(FLUSH_BLOCKS)) > self.flushed
+            {
+                self.lists.flush(&self.progress)?;
+                self.flushed = Some(self.progress.last);
+            }
+        }
+        Ok(false)
+    }
+
+    fn file(&mut self, block: &Block) {
+        let BlockHeader { height, time, .. } = block.header;
+        let (lists, number) = (&mut self.lists, height.number());
+        lists.push(List::Clock, (number, 0), &Row { cursor: Cursor { height, place: 0 }, time, item: () });
+        let filed = events(block, |account, Row { cursor, time, item }| {
+            let spot = spot(cursor);
+            match item {
+                Event::Fill(item) => {
+                    lists.push(List::Fills(account), spot, &Row { cursor, time, item });
+                    if item.realised.is_none() {
+                        self.progress.last_without_ledger = number;
+                    }
+                    if let Some(order) = item.order.filter(|_| item.is_maker) {
+                        orders::note(lists, account, spot, order, Change::Filled(item.size));
+                    }
+                }
+                Event::Balance(item) => {
+                    let row = Row { cursor, time, item };
+                    let is_funding = matches!(item.cause, Cause::Funding { .. });
+                    lists.push(
+                        if is_funding { List::Funding(account) } else { List::Transfers(account) },
+                        spot,
+                        &row,
+                    );
+                    if let Cause::Withdrawal { number } = item.cause {
+                        lists.push(List::Withdrawals, spot, &row);
+                        lists.push(List::Withdrawal(number), spot, &spot);
+                    }
+                }
+                Event::Placed(..) => lists.push(List::Placings(account), (number, 0), &number),
+                Event::Ended(order, status) => {
+                    orders::note(lists, account, spot, order, Change::Ended(status))
+                }
+            }
+        });
+        if let Err(error) = filed {
+            tracing::error!(%height, %error, "a block's records cannot all be read");
+        }
+    }
+}

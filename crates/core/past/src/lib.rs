@@ -1,0 +1,16 @@
+//! Indexes blocks by account, so that a page of the past costs what it returns.
+//!
+//! The index is a set of lists, such as one account's fills. It is made from the archive alone, and can be
+//! thrown away. Rows gather in memory, and each list's new rows go to a sorted [`Store`] as one value. So the
+//! store sees a write for each active account every few seconds, not one for each message.
+
+mod events;
+mod index;
+mod lists;
+mod orders;
+mod pages;
+mod store;
+
+pub use events::{Event, events};
+pub use index::{Blocks, Index};
+pub use store::{Entries, Memory, Store, StoreKey};

@@ -1,0 +1,174 @@
+//! An account's past, and the venue's withdrawals, a page at a time.
+
+use std::fmt;
+use std::str::FromStr;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::balance::{BalanceChange, FillKind};
+use crate::block::{OrderRef, Removal};
+use crate::{AccountId, Height, MarketId, Money, Order, Price, Rejection, Side, Size, UnixMillis};
+
+pub const MOST_ROWS: u16 = 1_000;
+
+/// Where a record is: its block, and how many records come before it there. It is the same at every gateway,
+/// and is written `HEIGHT-PLACE`. A fill's cursor is its trade id.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Cursor {
+    pub height: Height,
+    pub place: u32,
+}
+
+impl fmt::Display for Cursor {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}", self.height, self.place)
+    }
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("a cursor is two whole numbers, as in 1042-17")]
+pub struct BadCursor;
+
+impl FromStr for Cursor {
+    type Err = BadCursor;
+
+    fn from_str(text: &str) -> Result<Self, BadCursor> {
+        let (height, place) = text.split_once('-').ok_or(BadCursor)?;
+        let numbers = height.parse().ok().zip(place.parse().ok());
+        numbers.map(|(height, place)| Self { height: Height(height), place }).ok_or(BadCursor)
+    }
+}
+
+/// Which rows to put on a page. The default is the first 100 that there ever were.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Span {
+    /// Rows of blocks sealed at this time or later, by the venue's clock.
+    pub since: Option<UnixMillis>,
+    /// Rows of blocks sealed before this time.
+    pub until: Option<UnixMillis>,
+    /// Rows that follow this one, in the page's direction.
+    pub after: Option<Cursor>,
+    pub newest_first: bool,
+    /// From 1 to [`MOST_ROWS`]. Any other number counts as the nearest of those.
+    pub limit: u16,
+}
+
+impl Default for Span {
+    fn default() -> Self {
+        Self { since: None, until: None, after: None, newest_first: false, limit: 100 }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PastQuery {
+    /// For the account's owner, its agents and the operator, as are `Orders` and `Ledger`.
+    Fills {
+        account: AccountId,
+        span: Span,
+    },
+    /// In the order that they ran, each with its status now.
+    Orders {
+        account: AccountId,
+        span: Span,
+    },
+    Ledger {
+        account: AccountId,
+        lines: Lines,
+        span: Span,
+    },
+    /// Operator only: every account's, from this number on.
+    Withdrawals {
+        from_number: u64,
+        span: Span,
+    },
+}
+
+impl PastQuery {
+    pub fn account(self) -> Option<AccountId> {
+        match self {
+            Self::Fills { account, .. } | Self::Orders { account, .. } | Self::Ledger { account, .. } => {
+                Some(account)
+            }
+            Self::Withdrawals { .. } => None,
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Lines {
+    /// These add up to the balance.
+    #[default]
+    All,
+    Funding,
+    /// All but fills and funding: deposits, withdrawals, penalties and insurance.
+    Transfers,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum PastAnswer {
+    Fills(Page<PastFill>),
+    Orders(Page<PastOrder>),
+    /// Also answers `Withdrawals`.
+    Ledger(Page<BalanceChange>),
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Page<T> {
+    pub rows: Vec<Row<T>>,
+    /// The span may hold more rows: ask again after the last. A page may be short and still have more.
+    pub more: bool,
+    /// The span reaches into blocks that were not kept, so rows may be missing.
+    pub incomplete: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Row<T> {
+    pub cursor: Cursor,
+    /// When its block was sealed.
+    pub time: UnixMillis,
+    pub item: T,
+}
+
+/// One account's side of a fill.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PastFill {
+    pub market: MarketId,
+    pub side: Side,
+    pub price: Price,
+    pub size: Size,
+    pub is_maker: bool,
+    pub kind: FillKind,
+    /// `None` where the venue closed the position.
+    pub order: Option<OrderRef>,
+    pub fee: Money,
+    /// `None` in a block of the first rules, which recorded neither.
+    pub realised: Option<Realised>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Realised {
+    /// Before the fee.
+    pub profit: Money,
+    /// The account's balance after the fill.
+    pub balance: Money,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct PastOrder {
+    pub name: OrderRef,
+    pub order: Order,
+    pub filled: Size,
+    pub status: OrderStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum OrderStatus {
+    Open,
+    Filled,
+    /// By a cancel of this one order.
+    Cancelled,
+    Removed(Removal),
+    /// What it could not fill at once was not to rest.
+    Lapsed,
+    Rejected(Rejection),
+}

@@ -1,0 +1,65 @@
+//! The HTTP routes that read the past.
+
+use std::sync::Arc;
+
+use tidewater_json::{Lines, Query, Span};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::Api;
+use crate::extract::{Caller, Params};
+use crate::http::{Answered, ask};
+use crate::openapi::Answers;
+
+pub fn routes() -> OpenApiRouter<Arc<Api>> {
+    OpenApiRouter::new()
+        .routes(routes!(fill_history))
+        .routes(routes!(order_history))
+        .routes(routes!(ledger))
+        .routes(routes!(funding))
+        .routes(routes!(transfers))
+        .routes(routes!(withdrawals))
+        .routes(routes!(withdrawals_from))
+}
+
+/// An account's fills, with their fees and realised profit
+#[utoipa::path(get, path = "/v1/accounts/{account}/history/fills", params(("account" = u32, Path), Span), responses(Answers))]
+async fn fill_history(caller: Caller, Params(account, span): Params<u32, Span>) -> Answered {
+    ask(caller, Query::FillHistory { account, span }).await
+}
+
+/// An account's orders, each with its status now
+#[utoipa::path(get, path = "/v1/accounts/{account}/history/orders", params(("account" = u32, Path), Span), responses(Answers))]
+async fn order_history(caller: Caller, Params(account, span): Params<u32, Span>) -> Answered {
+    ask(caller, Query::OrderHistory { account, span }).await
+}
+
+/// Every change of an account's balance
+#[utoipa::path(get, path = "/v1/accounts/{account}/history/ledger", params(("account" = u32, Path), Span), responses(Answers))]
+async fn ledger(caller: Caller, Params(account, span): Params<u32, Span>) -> Answered {
+    ask(caller, Query::Ledger { account, lines: Lines::All, span }).await
+}
+
+/// An account's funding payments
+#[utoipa::path(get, path = "/v1/accounts/{account}/history/funding", params(("account" = u32, Path), Span), responses(Answers))]
+async fn funding(caller: Caller, Params(account, span): Params<u32, Span>) -> Answered {
+    ask(caller, Query::Ledger { account, lines: Lines::Funding, span }).await
+}
+
+/// An account's deposits and withdrawals, and all else that is neither a fill nor funding
+#[utoipa::path(get, path = "/v1/accounts/{account}/history/transfers", params(("account" = u32, Path), Span), responses(Answers))]
+async fn transfers(caller: Caller, Params(account, span): Params<u32, Span>) -> Answered {
+    ask(caller, Query::Ledger { account, lines: Lines::Transfers, span }).await
+}
+
+/// Every account's withdrawals, in order of number. Operator only
+#[utoipa::path(get, path = "/v1/withdrawals", params(Span), responses(Answers))]
+async fn withdrawals(caller: Caller, Params((), span): Params<(), Span>) -> Answered {
+    ask(caller, Query::Withdrawals { from_number: 0, span }).await
+}
+
+/// The withdrawals from this number on. Operator only
+#[utoipa::path(get, path = "/v1/withdrawals/from/{number}", params(("number" = u64, Path), Span), responses(Answers))]
+async fn withdrawals_from(caller: Caller, Params(from_number, span): Params<u64, Span>) -> Answered {
+    ask(caller, Query::Withdrawals { from_number, span }).await
+}

@@ -1,0 +1,75 @@
+"""Pages of an account's past, and of the venue's withdrawals."""
+
+from decimal import Decimal
+from typing import Generic, Literal, TypeAlias, TypedDict, TypeVar
+
+from ._tagged import Plain
+from .actions import Order, Side
+from .streams import BalanceCause, Cause
+from .views import OrderName
+
+T = TypeVar("T")
+
+Lines: TypeAlias = Literal["all", "funding", "transfers"]
+
+
+class Span(TypedDict, total=False):
+    """Which rows to put on a page."""
+
+    since_ms: int | None
+    until_ms: int | None
+    after: str | None
+    """The cursor of the last row of the page before."""
+    newest_first: bool
+    limit: int
+    """100 if left out, and 1,000 at most."""
+
+
+class Page(Plain, Generic[T]):
+    rows: list[T]
+    more: bool
+    """Ask again after the last row's cursor. A page may be short and still have more."""
+    incomplete: bool
+    """The span reaches into blocks that were not kept, so rows may be missing."""
+
+
+class FillRow(Plain):
+    cursor: str
+    """Also the trade's id, which both sides share."""
+    time_ms: int
+    market: str
+    side: Side
+    price: Decimal
+    size: Decimal
+    maker: bool
+    kind: str
+    order: OrderName | None
+    fee: Decimal
+    profit: Decimal | None
+    """Realised, before the fee."""
+
+
+class OrderState(Plain):
+    type: str
+    """One of "open", "filled", "cancelled", "removed", "lapsed" and "rejected"."""
+    cause: Cause | None = None
+    reason: str | None = None
+
+
+class OrderRow(Plain):
+    cursor: str
+    time_ms: int
+    name: OrderName
+    order: Order | None
+    """`None` if it named a market that does not exist."""
+    filled: Decimal
+    status: OrderState
+
+
+class LedgerRow(Plain):
+    cursor: str
+    time_ms: int
+    account: int
+    amount: Decimal
+    balance: Decimal
+    cause: BalanceCause

@@ -1,0 +1,162 @@
+//! `tidewater history`: one page of the past.
+
+use std::io;
+
+use tidewater_json::{
+    BalanceCause, Cursor, FillRow, LedgerRow, Lines, OrderRow, OrderState, Page, Query, Span,
+};
+use tidewater_types::query::past;
+
+use super::actions::OnAccount;
+use super::session::{DEFAULT_TRADER, Venue};
+use super::show::word;
+use super::views::present;
+use crate::commands::table::{remark, table};
+
+#[derive(clap::Args)]
+pub struct Args {
+    what: What,
+    /// From this time on, in Unix milliseconds
+    #[arg(long, value_name = "TIME")]
+    since: Option<u64>,
+    /// Before this time
+    #[arg(long, value_name = "TIME")]
+    until: Option<u64>,
+    /// The cursor of the last row of the page before
+    #[arg(long, value_name = "CURSOR")]
+    after: Option<past::Cursor>,
+    #[arg(long)]
+    newest_first: bool,
+    #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..=past::MOST_ROWS as i64))]
+    limit: u32,
+    /// With `payouts`: the number of the first withdrawal
+    #[arg(long, value_name = "NUMBER", default_value_t = 1)]
+    from_number: u64,
+    #[command(flatten)]
+    on: OnAccount,
+    #[command(flatten)]
+    venue: Venue,
+}
+
+#[derive(Clone, Copy, PartialEq, clap::ValueEnum)]
+enum What {
+    /// Each with its trade id, fee and realised profit
+    Fills,
+    /// Each with its status now
+    Orders,
+    /// Every change of the balance
+    Ledger,
+    Funding,
+    /// Deposits, withdrawals, and all else that is neither a fill nor funding
+    Transfers,
+    /// Every account's withdrawals, with the operator's key
+    Payouts,
+}
+
+pub async fn run(args: Args) -> anyhow::Result<()> {
+    let span = Span {
+        since_ms: args.since,
+        until_ms: args.until,
+        after: args.after.map(Cursor),
+        newest_first: Some(args.newest_first),
+        limit: Some(args.limit),
+    };
+    let account = args.on.account;
+    let query = match args.what {
+        What::Fills => Query::FillHistory { account, span },
+        What::Orders => Query::OrderHistory { account, span },
+        What::Ledger => Query::Ledger { account, lines: Lines::All, span },
+        What::Funding => Query::Ledger { account, lines: Lines::Funding, span },
+        What::Transfers => Query::Ledger { account, lines: Lines::Transfers, span },
+        What::Payouts => Query::Withdrawals { from_number: args.from_number, span },
+    };
+    let session =
+        args.venue.login(if args.what == What::Payouts { "operator" } else { DEFAULT_TRADER }).await?;
+    let query = session.translate(|catalog| query.resolve(catalog)).await?;
+    present(&session, session.sender.query(query).await?).await
+}
+
+/// The first column must be the cursor.
+fn show<const N: usize>(
+    head: [&str; N],
+    rows: Vec<[String; N]>,
+    more: bool,
+    incomplete: bool,
+) -> io::Result<()> {
+    let last = rows.last().filter(|_| more).map(|row| row[0].clone());
+    table(head, rows)?;
+    if incomplete {
+        remark("some blocks of this span were not kept, so rows may be missing");
+    }
+    if let Some(last) = last {
+        remark(format_args!("there is more: add --after {last}"));
+    }
+    Ok(())
+}
+
+fn time(time_ms: u64) -> String {
+    time_ms.to_string()
+}
+
+pub fn show_fills(Page { rows, more, incomplete }: Page<FillRow>) -> io::Result<()> {
+    let row = |fill: FillRow| {
+        let role = if fill.kind != "trade" {
+            &fill.kind
+        } else if fill.maker {
+            "maker"
+        } else {
+            "taker"
+        };
+        let (id, side, role) = (fill.cursor.0.to_string(), word(fill.side), role.to_owned());
+        let profit = fill.profit.map(|profit| profit.0).unwrap_or_default();
+        [id, time(fill.time_ms), fill.market, side, fill.price.0, fill.size.0, role, fill.fee.0, profit]
+    };
+    let head = ["trade", "time", "market", "side", "price", "size", "role", "fee", "profit"];
+    show(head, rows.into_iter().map(row).collect(), more, incomplete)
+}
+
+/// The `type` of a tagged value.
+fn tag(value: impl serde::Serialize) -> String {
+    word(&serde_json::json!(value)["type"])
+}
+
+pub fn show_orders(Page { rows, more, incomplete }: Page<OrderRow>) -> io::Result<()> {
+    let row = |placed: OrderRow| {
+        let status = match placed.status {
+            OrderState::Removed { cause } => format!("removed: {}", tag(cause)),
+            OrderState::Rejected { reason } => format!("rejected: {}", word(reason)),
+            status => tag(status),
+        };
+        let [market, side, price, size] = placed.order.map_or_else(Default::default, |order| {
+            [
+                order.market,
+                word(order.side),
+                order.price.map_or("market".into(), |price| price.0),
+                order.size.0,
+            ]
+        });
+        let (cursor, key) = (placed.cursor.0.to_string(), placed.name.key.0.to_string());
+        [cursor, time(placed.time_ms), key, market, side, price, size, placed.filled.0, status]
+    };
+    let head = ["cursor", "time", "key", "market", "side", "price", "size", "filled", "status"];
+    show(head, rows.into_iter().map(row).collect(), more, incomplete)
+}
+
+pub fn show_ledger(Page { rows, more, incomplete }: Page<LedgerRow>) -> io::Result<()> {
+    let row = |line: LedgerRow| {
+        let cause = match line.cause {
+            BalanceCause::Withdrawal { number } => format!("withdrawal {number}"),
+            cause => tag(cause),
+        };
+        [
+            line.cursor.0.to_string(),
+            time(line.time_ms),
+            line.account.to_string(),
+            cause,
+            line.amount.0,
+            line.balance.0,
+        ]
+    };
+    let head = ["cursor", "time", "account", "cause", "amount", "balance"];
+    show(head, rows.into_iter().map(row).collect(), more, incomplete)
+}
