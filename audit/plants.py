@@ -202,6 +202,11 @@ def a_grant_outlasts_its_expiry(history: History) -> None:
             record.entry.action.expires = 0
 
 
+@_breaks(money.money)
+def a_change_of_balance_is_misreported(history: History) -> None:
+    next(history.records("Balance"))[1].value.amount += 1
+
+
 @_breaks(money.fees)
 def a_fee_is_rounded_down(history: History) -> None:
     _first_fill(history)[1].maker.fee -= 1

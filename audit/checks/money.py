@@ -14,6 +14,10 @@ class _Books:
         """By account: its balance, less what its positions cost."""
         self.lots: Counter[tuple[int, int]] = Counter()
         self._tick_values: dict[int, int] = {}
+        self.ledgers: Counter[int] = Counter()
+        """By account: the sum of its changes of balance."""
+        self._funding: dict[int, int] = {}
+        """By market: what a long lot owes at the last rate, in billionths."""
 
     def follow(self, record: Value) -> None:
         if record.kind == "Fill":
@@ -24,9 +28,16 @@ class _Books:
                 self.cash[party.account] -= bought * fill.price * self._tick_values[fill.market]
                 self.cash[party.account] -= party.fee
                 self.fees += party.fee
-        elif record.kind == "Funding":
-            for (account, market), lots in self.lots.items():
-                self.cash[account] -= lots * record.per_lot * (market == record.market)
+        elif record.kind == "FundingRate":
+            value = record.price * self._tick_values[record.market]
+            self._funding[record.market] = value * record.rate_ppb
+        elif record.kind == "Balance":
+            account, cause = record.value.account, record.value.cause
+            self.ledgers[account] += record.value.amount
+            if cause.kind == "Funding":
+                received = -self.lots[account, cause.market] * self._funding[cause.market] // 10**9
+                self.cash[account] += received
+                self.fees -= received
         elif record.kind == "Insurance":
             self.cash[record.account] += record.amount
         elif record.kind == "Ran" and record.effect.kind != "Rejected":
@@ -57,6 +68,8 @@ class _Books:
             due = {m: lots for (a, m), lots in self.lots.items() if a == account and lots}
             if (cash, held) != (self.cash[account], due):
                 yield f"account {account} has {cash, held}, not {self.cash[account], due}"
+            if balance != self.ledgers[account]:
+                yield f"account {account} has {balance}, and a ledger of {self.ledgers[account]}"
             total += cash
             net_lots.update(held)
         # With longs equal to shorts, the marks drop out of the sum of open profit.
@@ -88,6 +101,8 @@ def fees(history: History) -> Iterator[str]:
         fill, spec = record.value, specs[record.value.market]
         value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
         for party, ppm in ((fill.maker, spec.maker_fee_ppm), (fill.taker, spec.taker_fee_ppm)):
-            due = -(-value * ppm // 10**6) if party.order else 0
+            # A liquidation pays no fee, and so no rebate.
+            rate = ppm if fill.taker.order else max(ppm, 0)
+            due = -(-value * rate // 10**6) if party.order else 0
             if party.fee != due:
                 yield f"in block {height}, account {party.account} paid {party.fee}, not {due}"

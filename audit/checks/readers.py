@@ -16,6 +16,8 @@ QUIET_BLOCKS = 128
 
 
 def _as_shown(record: Value, account: int) -> Value | None:
+    if record.kind == "Balance":
+        return record if record.value.account == account else None
     if record.kind != "Fill":
         return record if vars(record).get("account") == account else None
     fill = Value(**vars(record.value))

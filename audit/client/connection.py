@@ -45,6 +45,7 @@ class Connection:
             self._recorder.write("received", connection=self._number, frame=frame.hex())
             reply = decode("Reply", frame)
             if reply.kind == "Hello":
+                self.send("Extend")
                 for signer in signers:
                     signature = signer.answer(reply.challenge, self._stream.certificate)
                     self.send("Login", version=1, public_key=signer.public_key, signature=signature)

@@ -8,6 +8,7 @@ use tidewater_client::{Error, Sender};
 use tidewater_config::{Folder, keys};
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::query::QueryError;
+use tidewater_types::risk::Control;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{AccountId, Action, Effect, Money, Order, Price, Rejection, Side, Size, TimeInForce};
 
@@ -27,6 +28,8 @@ const MAJORS: [(&str, u64, u64, u32); 3] =
 
 pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Result<()> {
     let operate = |operation| Action::Operate(Box::new(operation));
+    // Nobody has quotes here that an outage could have left exposed.
+    execute(operator, [operate(Operation::Control(Control::Reopen { in_ms: 0 }))]).await?;
     // One batch of listings may run in any order, so the majors go singly to get the first numbers.
     let listed: Vec<String> =
         operator.markets().await?.into_iter().map(|market| market.spec.symbol).collect();
@@ -57,7 +60,7 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
 /// Without fresh prices a market takes only cancels.
 pub async fn keep_prices_fresh(oracle: &Sender) {
     loop {
-        tokio::time::sleep(Duration::from_secs(5)).await;
+        tokio::time::sleep(Duration::from_secs(1)).await;
         if let Err(error) = post_prices(oracle).await {
             remark(format_args!("The demo oracle could not post prices: {error}"));
         }
@@ -89,10 +92,17 @@ async fn is_missing(operator: &Sender, account: AccountId) -> Result<bool, Error
     }
 }
 
-/// Repeats each market's mark, so that a price posted by hand stands.
+/// Repeats each market's last price, so that one posted by hand stands, and a far one is borne out.
 async fn post_prices(oracle: &Sender) -> Result<()> {
-    let prices = oracle.markets().await?.iter().map(|market| (market.id, market.mark)).collect();
-    execute(oracle, [Action::Prices(prices)]).await
+    // The key is made first, so that a price posted by hand meanwhile has the greater one.
+    let key = oracle.client().fresh_key();
+    let (markets, risks) = (oracle.markets().await?, oracle.risk().await?);
+    let listed = markets.iter().zip(risks).filter(|(_, risk)| !risk.delisted);
+    let prices = listed.map(|(market, risk)| (market.id, risk.pending_price.unwrap_or(market.mark)));
+    match oracle.resubmit(key, Action::Prices(prices.collect())).await.await?.effect {
+        Effect::Rejected(rejection) => bail!(rejection),
+        _ => Ok(()),
+    }
 }
 
 async fn quote(maker: &Sender, account: AccountId) -> Result<()> {

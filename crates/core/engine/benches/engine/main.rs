@@ -13,7 +13,7 @@ use std::time::{Duration, Instant};
 use load::{BLOCK_MS, Load, MAKERS, MARK};
 use rand::Rng;
 use tidewater_engine::Engine;
-use tidewater_engine::limits::MAX_OPEN_ORDERS;
+use tidewater_engine::limits::{FAR_PRICE_WAIT_MS, MAX_OPEN_ORDERS};
 use tidewater_types::block::Record;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
@@ -229,8 +229,12 @@ fn crash(accounts: usize) {
     load.block();
     // The next block still has work from so many fills at once.
     load.block();
+    // The fall acts in the first block after these.
+    for _ in 0..FAR_PRICE_WAIT_MS.div_ceil(BLOCK_MS) {
+        load.set_marks(MARK * 8 / 10);
+        load.block();
+    }
     let first = load.engine.header().height.0;
-    load.set_marks(MARK * 8 / 10);
     measure("crash, for each account", &mut load, |load| {
         Some(std::iter::repeat_with(|| count_records(load, is_fill)).take_while(|&fills| fills > 0).sum())
     });

@@ -10,6 +10,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use tidewater_client::{Client, Failure, Options, Sender};
 use tidewater_config::keys;
 use tidewater_types::action::Operation;
+use tidewater_types::risk::Control;
 use tidewater_types::venue::{Identity, MarketSpec, Policy};
 use tidewater_types::{
     AccountId, Action, Effect, HolderId, MarketId, Money, Outcome, PublicKey, SenderId, Shard, Size,
@@ -49,6 +50,8 @@ async fn populate(site: &Arc<Site>, population: &Population) -> Result<Roster> {
     let accounts = accounts.into_iter().zip(owners).collect();
     let roster = Roster { secret: setup.secret, house, markets, senders, accounts };
     setup.grant(&roster).await.context("granting")?;
+    // The venue may just have been restarted, or have stalled under this set-up.
+    setup.operate([Operation::Control(Control::Reopen { in_ms: 0 })]).await?;
     positions::open(&setup, &roster, house_account).await.context("opening leveraged positions")?;
     Ok(roster)
 }
