@@ -18,8 +18,8 @@ pub struct Scope {
 /// Orders in `scope` with keys below `key` are cancelled. After `key`'s deadline none can arrive.
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Fence {
-    scope: Scope,
-    key: Key,
+    pub scope: Scope,
+    pub key: Key,
 }
 
 impl Keyed for Fence {

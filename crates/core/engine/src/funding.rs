@@ -19,8 +19,8 @@ const MAX_HOURLY_PPB: i64 = 5_000_000;
 
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
 pub struct Funding {
-    premium_sum_ppb: i64,
-    samples: u32,
+    pub premium_sum_ppb: i64,
+    pub samples: u32,
     /// The last rate that was charged, the mark that it applies to, and when that was.
     pub rate_ppb: i64,
     price: Price,

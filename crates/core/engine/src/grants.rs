@@ -28,13 +28,13 @@ impl Terms {
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Grant {
-    account: AccountId,
-    agent: SenderId,
+    pub account: AccountId,
+    pub agent: SenderId,
     /// The owner's greatest key among its grants to and revocations of this agent.
-    latest: Key,
+    pub latest: Key,
     /// `None` once revoked or expired. The row then stays until `latest`'s deadline, after which no
     /// grant that it overtook can run.
-    terms: Option<Terms>,
+    pub terms: Option<Terms>,
 }
 
 impl Keyed for Grant {

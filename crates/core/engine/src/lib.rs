@@ -22,6 +22,7 @@ mod funding;
 mod grants;
 mod hoards;
 mod idle;
+mod import;
 mod insurance;
 mod key_index;
 mod key_row;

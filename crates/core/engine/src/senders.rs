@@ -10,12 +10,12 @@ use crate::timers::Timers;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Sender {
-    public_key: PublicKey,
-    identity: Identity,
-    minted: u32,
-    dead_man: Option<UnixMillis>,
+    pub public_key: PublicKey,
+    pub identity: Identity,
+    pub minted: u32,
+    pub dead_man: Option<UnixMillis>,
     /// The message that last set the switch. One that it overtook must not undo it.
-    dead_man_key: Key,
+    pub dead_man_key: Key,
 }
 
 impl Keyed for Sender {

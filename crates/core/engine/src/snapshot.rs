@@ -53,21 +53,21 @@ pub struct Snapshot {
 
 /// A [`Snapshot`] as it is read back.
 #[derive(BorshDeserialize)]
-struct Saved {
-    header: BlockHeader,
-    totals: Totals,
-    policy: Policy,
-    senders: Table<Sender>,
-    registry: Table<Fact>,
-    grants: Table<Grant>,
-    fences: Table<Fence>,
-    markets: Table<Market>,
-    accounts: Table<Account>,
-    positions: Table<Position>,
+pub(crate) struct Saved {
+    pub header: BlockHeader,
+    pub totals: Totals,
+    pub policy: Policy,
+    pub senders: Table<Sender>,
+    pub registry: Table<Fact>,
+    pub grants: Table<Grant>,
+    pub fences: Table<Fence>,
+    pub markets: Table<Market>,
+    pub accounts: Table<Account>,
+    pub positions: Table<Position>,
     /// They get their index as they go back on the books. A row that is repeated changes the hash.
-    orders: Vec<Resting>,
-    waiting: Vec<Waiting>,
-    keys: Keys,
+    pub orders: Vec<Resting>,
+    pub waiting: Vec<Waiting>,
+    pub keys: Keys,
 }
 
 impl Snapshot {
@@ -186,7 +186,7 @@ impl Saved {
         state_hash(&self.header, &self.totals, sums)
     }
 
-    fn into_engine(self) -> Option<Engine> {
+    pub(crate) fn into_engine(self) -> Option<Engine> {
         let markets = Markets::restore(self.markets);
         let mut engine = Engine {
             now: self.header.time,

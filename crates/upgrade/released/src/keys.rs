@@ -27,6 +27,8 @@ const PLACED: u16 = 7;
 pub struct KeyRow {
     pub sender: SenderId,
     pub key: Key,
+    /// The block that was open when its bucket was made.
+    pub first_height: Height,
     /// `None` if a cancel has named it, and it has not arrived.
     pub ran: Option<(Fingerprint, Outcome)>,
 }
@@ -123,6 +125,7 @@ impl Keys {
                 KeyRow {
                     sender: SenderId((row.id() >> TAIL_BITS) as u32),
                     key: Key(key.to_be_bytes()),
+                    first_height: bucket.first_height,
                     ran: row.effect().map(|effect| (row.content, Outcome { height, effect })),
                 }
             })

@@ -25,6 +25,6 @@ pub use keys::{KeyRow, Keys};
 pub use market::Market;
 pub use rows::{Account, Fence, Grant, Position, Resting, Scope, Sender, Terms, Totals};
 pub use snapshot::{SNAPSHOT_MAGIC, State};
-pub use table::Table;
+pub use table::{Row, Table};
 
 pub const RULES: Rules = Rules(1);

@@ -6,7 +6,7 @@ use borsh::BorshDeserialize;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::dag::Anchor;
 use tidewater_types::venue::{Budgets, Policy};
-use tidewater_types::{Digest, PublicKey, codec};
+use tidewater_types::{AccountId, Digest, MarketId, PublicKey, codec};
 
 use crate::table::hash;
 use crate::{
@@ -32,6 +32,17 @@ pub struct State {
 }
 
 impl State {
+    /// Deposits less withdrawals, with realised profit, fees and funding.
+    pub fn balance(&self, account: AccountId) -> i128 {
+        let funding =
+            self.positions_of(account).map(|it| i128::from(it.lots) * self.markets[&it.market].funding);
+        self.accounts[&account].cash - funding.sum::<i128>()
+    }
+
+    pub(crate) fn positions_of(&self, account: AccountId) -> impl Iterator<Item = &Position> {
+        self.positions.range((account, MarketId(0))..=(account, MarketId(u16::MAX))).map(|(_, it)| it)
+    }
+
     pub(crate) fn hash(&self) -> Digest {
         let tables = [self.senders.sum, self.grants.sum, self.fences.sum, self.markets.sum];
         let ledger = [self.accounts.sum, self.positions.sum, self.orders.sum];

@@ -58,13 +58,9 @@ impl Engine {
         held.unwrap_or(Position { account, market, ..Position::default() })
     }
 
-    fn positions(&self, account: AccountId) -> impl Iterator<Item = &Position> {
-        self.state.positions.range((account, MarketId(0))..=(account, MarketId(u16::MAX))).map(|(_, it)| it)
-    }
-
     /// In order of market.
     pub(super) fn open_positions(&self, account: AccountId) -> Vec<Position> {
-        self.positions(account).filter(|position| position.lots != 0).copied().collect()
+        self.state.positions_of(account).filter(|position| position.lots != 0).copied().collect()
     }
 
     pub(crate) fn put_position(&mut self, after: Position) {
@@ -85,7 +81,7 @@ impl Engine {
 
     pub(super) fn standing(&self, account: AccountId) -> Standing {
         let (mut equity, mut initial, mut maintenance) = (self.state.accounts[&account].cash, 0, 0);
-        for position in self.positions(account) {
+        for position in self.state.positions_of(account) {
             let market = &self.state.markets[&position.market];
             equity += i128::from(position.lots) * market.worth() - position.cost;
             initial += i128::from(position.worst_lots()) * i128::from(market.initial);
@@ -97,7 +93,8 @@ impl Engine {
     /// Pays `amount` to the account, or takes it if negative.
     pub(super) fn credit(&mut self, account: AccountId, amount: i128) {
         self.state.accounts.update(account, |row| row.cash += amount);
-        let at_triggers = self.positions(account).map(|it| i128::from(it.lots.abs()) * it.trigger - it.cost);
+        let at_triggers =
+            self.state.positions_of(account).map(|it| i128::from(it.lots.abs()) * it.trigger - it.cost);
         let row = &self.state.accounts[&account];
         if !row.distressed && row.cash + at_triggers.sum::<i128>() < 0 {
             self.review(account);

@@ -95,13 +95,11 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         require(self.owner(account)? == sender, Rejection::NotAuthorised)?;
         in_range(amount > 0)?;
-        let mut balance = self.state.accounts[&account].cash;
-        for position in self.open_positions(account) {
-            let market = &self.state.markets[&position.market];
-            require(!market.is_stale(self.now), Rejection::StaleOracle)?;
-            balance -= i128::from(position.lots) * market.funding;
-        }
-        let most = self.standing(account).free.min(balance).min(self.state.totals.deposits);
+        let is_stale =
+            self.open_positions(account).iter().any(|it| self.state.markets[&it.market].is_stale(self.now));
+        require(!is_stale, Rejection::StaleOracle)?;
+        let most =
+            self.standing(account).free.min(self.state.balance(account)).min(self.state.totals.deposits);
         require(amount <= most, Rejection::Margin)?;
         self.state.totals.deposits -= amount;
         self.credit(account, -amount);
