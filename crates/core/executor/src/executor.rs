@@ -328,6 +328,7 @@ impl Machine for Executor {
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
             ToExecutor::Recheck(keys) => crate::logouts::recheck(&self.runner.engine, from, keys, out),
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
+            ToExecutor::Probe { sender, key } => out.send(from, self.runner.probe(sender, key)),
             ToExecutor::Query { id, asker, query } => {
                 self.requests.queries.push(now.mono_us, Question { gateway: from, id, asker, query }, out);
             }

@@ -10,8 +10,8 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Halt;
-use tidewater_types::peer::{Notice, Replay, Step};
-use tidewater_types::{GatewayId, codec};
+use tidewater_types::peer::{Notice, Replay, Step, ToGateway};
+use tidewater_types::{GatewayId, Key, SenderId, codec};
 
 /// Batches run together up to this size, since the engine overlaps the cache misses of those that do.
 const GROUP_BYTES: usize = 24 << 10;
@@ -65,6 +65,12 @@ impl Runner {
 
     pub fn header(&self) -> BlockHeader {
         self.engine.header()
+    }
+
+    /// Tells a gateway whether the venue has gone on without a key.
+    pub fn probe(&self, sender: SenderId, key: Key) -> ToGateway {
+        let notice = Notice { sender, key, fate: self.engine.fate(sender, key) };
+        ToGateway::Probed { notice, time: self.anchor.time }
     }
 
     /// Runs a few steps, taking a new job from `next_job` if there is none. `notify` also learns whether

@@ -13,37 +13,32 @@
 //!
 //! News of a key, from a notice or a look-up, settles its copies in whatever stage they are.
 
+mod checks;
+
 use std::collections::VecDeque;
 use std::mem;
 
 use tidewater_admission::{Offer, Shedder};
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::machine::{Now, Outbox};
-use tidewater_types::peer::{Decline, Notice, Throttle, ToExecutor};
-use tidewater_types::{Class, Entry, Fate, Height, HolderId, Micros, NodeId, Refusal};
+use tidewater_types::peer::{Decline, Notice, Throttle};
+use tidewater_types::planted::Bug;
+use tidewater_types::{Class, Entry, Fate, Height, HolderId, Micros, NodeId, Refusal, UnixMillis};
 
 use crate::dispatch::Dispatch;
-use crate::limits::{ANSWER_TIMEOUT_US, MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
-use crate::peers::Failure;
+use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
 use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::retries::{Retries, Retry};
-use crate::routes::Routes;
+use crate::routes::{Failure, Routes};
 use crate::sessions::Sessions;
 use crate::tally::Tally;
 use crate::venue::Venue;
 use crate::{ConnectionId, shape};
 
-/// Copies checked on in one turn.
-const COPIES_PER_TURN: usize = 4096;
 const PREFETCHED_NOTICES: usize = 32;
-/// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
-const LOOKUP_EVERY_US: Micros = 1_000;
-const LOOKUPS_AT_ONCE: usize = 512;
-/// How much longer than an outage a copy waits for its first verdict, whatever the venue seems to be doing.
-const SILENCE_US: Micros = 500_000;
 
 pub struct Copies {
-    pending: Pending,
+    pub pending: Pending,
     queues: Vec<Dispatch>,
     /// When to check on each copy. All wait equally long, so this is in order.
     checks: VecDeque<(Micros, Ticket)>,
@@ -60,7 +55,7 @@ pub struct Copies {
 pub struct Context<'a> {
     pub now: Now,
     pub venue: &'a Venue,
-    pub routes: &'a Routes,
+    pub routes: &'a mut Routes,
     pub sessions: &'a mut Sessions,
 }
 
@@ -76,7 +71,7 @@ impl Copies {
     pub fn new(shards: u8, pending: Pending) -> Self {
         Self {
             pending,
-            queues: (0..shards).map(|_| Dispatch::default()).collect(),
+            queues: (0..shards).map(|_| Dispatch::new()).collect(),
             checks: VecDeque::new(),
             lookups: VecDeque::new(),
             lookups_at_us: 0,
@@ -92,10 +87,14 @@ impl Copies {
         self.pending.len()
     }
 
+    pub fn hedged_total(&self) -> u64 {
+        self.queues.iter().map(|queue| queue.hedged_total).sum()
+    }
+
     pub fn submit(&mut self, connection: ConnectionId, id: u32, entry: Entry, cx: &mut Context) {
         let overdue = entry.key.deadline() < cx.venue.committed_time();
-        let holder = match self.accept(connection, &entry, overdue, cx) {
-            Ok(holder) => holder,
+        let (holder, alone) = match self.accept(connection, &entry, overdue, cx) {
+            Ok(accepted) => accepted,
             Err(refusal) => return self.refuse(connection, id, refusal, cx),
         };
         self.tally.received += 1;
@@ -108,6 +107,10 @@ impl Copies {
             passed_over: 0,
             out_of_time: false,
             holder,
+            spare: None,
+            hedged: false,
+            // Other copies may be among many that a busy sender has waiting.
+            timed: alone || entry.action.class() == Some(Class::Cancel),
             entry,
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
@@ -134,13 +137,14 @@ impl Copies {
         cx.sessions.reply(connection, Reply::Copy { id, arrived: cx.venue.published(), verdict });
     }
 
+    /// Returns the holder, and whether the connection has no other copy waiting.
     fn accept(
         &mut self,
         connection: ConnectionId,
         entry: &Entry,
         overdue: bool,
         cx: &mut Context,
-    ) -> Result<HolderId, Refusal> {
+    ) -> Result<(HolderId, bool), Refusal> {
         let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
         let holder = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
@@ -158,13 +162,16 @@ impl Copies {
             return Err(Refusal::Unavailable);
         }
         session.pending += 1;
-        Ok(holder)
+        Ok((holder, session.pending == 1))
     }
 
     pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {
-        let Some(copy) = self.pending.get(ticket).filter(|copy| copy.stage == Stage::Sent(worker)) else {
+        let Some(copy) = self.pending.get(ticket) else { return };
+        cx.routes.workers_of(copy.holder).trials.declined((copy.entry.sender, copy.entry.key));
+        copy.spare.take_if(|spare| *spare == worker);
+        if copy.stage != Stage::Sent(worker) || Self::leave_to_spare(ticket, copy, cx) {
             return;
-        };
+        }
         if let Decline::Throttled(class, throttle) = decline {
             self.shedder.throttled(copy.since_us, offer(copy.holder, &copy.entry, class), throttle);
         }
@@ -187,21 +194,56 @@ impl Copies {
         }
     }
 
-    pub fn noticed(&mut self, notices: &[Notice], cx: &mut Context) {
+    /// The worker that a copy was sent to first is done with it. Says whether a spare may still batch it.
+    fn leave_to_spare(ticket: Ticket, copy: &mut Copy, cx: &mut Context) -> bool {
+        let Some(spare) = copy.spare.take() else { return false };
+        (copy.stage, copy.since_us) = (Stage::Sent(spare), cx.now.mono_us);
+        cx.routes.workers_of(copy.holder).adopt(cx.now.mono_us, spare, ticket);
+        true
+    }
+
+    /// The executor of rank `witness` has answered a probe, as of the anchor of `time`.
+    pub fn probed(
+        &mut self,
+        from: NodeId,
+        witness: usize,
+        notice: Notice,
+        time: UnixMillis,
+        cx: &mut Context,
+    ) {
+        match notice.fate {
+            Fate::Ran { .. } | Fate::Committed { .. } => self.settle(from, notice, cx),
+            Fate::Unseen => {
+                for ticket in self.pending.of_key(notice.sender, notice.key).collect::<Vec<_>>() {
+                    if let Some(&mut Copy { stage: Stage::Sent(worker), holder, .. }) =
+                        self.pending.get(ticket)
+                    {
+                        cx.routes.workers_of(holder).unseen(worker, ticket, time, witness);
+                    }
+                }
+            }
+            Fate::NeverRan | Fate::TooOld => {}
+        }
+    }
+
+    pub fn noticed(&mut self, from: NodeId, notices: &[Notice], cx: &mut Context) {
         for group in notices.chunks(PREFETCHED_NOTICES) {
             group.iter().for_each(|notice| self.pending.prefetch(notice.sender, notice.key));
-            group.iter().for_each(|&notice| self.settle(notice, cx));
+            group.iter().for_each(|&notice| self.settle(from, notice, cx));
         }
     }
 
     /// Settles the copies of one key.
-    fn settle(&mut self, Notice { sender, key, fate }: Notice, cx: &mut Context) {
+    fn settle(&mut self, from: NodeId, Notice { sender, key, fate }: Notice, cx: &mut Context) {
         let mut tickets = mem::take(&mut self.same_key);
         tickets.extend(self.pending.of_key(sender, key));
         tickets.sort_unstable();
         let mut share_used = false;
         for ticket in tickets.drain(..) {
             let copy = self.pending.get(ticket).expect("just found");
+            if copy.stage != Stage::Acked && matches!(fate, Fate::Ran { .. } | Fate::Committed { .. }) {
+                cx.routes.workers_of(copy.holder).delivered(cx.now.mono_us, copy);
+            }
             let verdict = match fate {
                 Fate::Ran { content, .. } | Fate::Committed { content }
                     if content != copy.entry.action.fingerprint() =>
@@ -220,14 +262,14 @@ impl Copies {
                     continue;
                 }
             };
-            self.finish(ticket, verdict, cx);
+            self.finish_from(Some(from), ticket, verdict, cx);
         }
         self.same_key = tickets;
     }
 
     fn keep_waiting(&mut self, ticket: Ticket, committed: bool, cx: &mut Context) {
         let copy = self.pending.get(ticket).expect("the caller found it");
-        let patiences = cx.now.mono_us.saturating_sub(copy.since_us) / cx.venue.patience_us;
+        let patience_us = cx.venue.patience_us.max(cx.routes.workers_of(copy.holder).wait.patience_us());
         match copy.stage {
             Stage::Acked => {}
             _ if committed => {
@@ -235,7 +277,7 @@ impl Copies {
                 let ack = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::Ack };
                 cx.sessions.reply(copy.connection, ack);
             }
-            Stage::Parked if patiences >= 1 => {
+            Stage::Parked if cx.now.mono_us >= copy.since_us + patience_us => {
                 (copy.duplicate, copy.insist) = (false, true);
                 return self.hold(ticket, cx);
             }
@@ -260,8 +302,15 @@ impl Copies {
     }
 
     fn finish(&mut self, ticket: Ticket, verdict: Verdict, cx: &mut Context) {
+        self.finish_from(None, ticket, verdict, cx);
+    }
+
+    /// `source` is the node whose word the verdict is.
+    #[inline]
+    fn finish_from(&mut self, source: Option<NodeId>, ticket: Ticket, verdict: Verdict, cx: &mut Context) {
         let copy = self.pending.remove(ticket).expect("the caller found it");
-        assert!(!(copy.in_doubt && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
+        let may_run = copy.in_doubt && !Bug::RefuseWhatIsInDoubt.is_planted();
+        assert!(!(may_run && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
         if let Some(retry) = copy.retry {
             self.retries.leave(copy.holder, retry);
         }
@@ -269,7 +318,11 @@ impl Copies {
         if let Verdict::Outcome { duplicate: false, .. } = verdict {
             self.tally.time(copy.entry.action.class(), cx.now.mono_us.saturating_sub(copy.arrived_us));
         }
-        cx.sessions.settle(copy.connection, Reply::Copy { id: copy.id, arrived: copy.arrived, verdict });
+        cx.sessions.settle(
+            copy.connection,
+            source,
+            Reply::Copy { id: copy.id, arrived: copy.arrived, verdict },
+        );
     }
 
     pub fn block_published(&mut self) {
@@ -277,13 +330,15 @@ impl Copies {
     }
 
     /// Sends again all that `worker` had not got committed. The engine runs a key only once.
-    pub fn worker_failed(&mut self, worker: NodeId, failure: Failure, cx: &Context) {
+    pub fn worker_failed(&mut self, worker: NodeId, failure: Failure, cx: &mut Context) {
         for ticket in self.pending.select(|copy| copy.stage == Stage::Sent(worker)) {
             let copy = self.pending.get(ticket).expect("just selected");
             // If a slow worker's batch has reached the next worker, it will most likely be committed.
             (copy.in_doubt, copy.insist) = (true, failure == Failure::Gone);
-            self.tally.resent += 1;
-            self.hold(ticket, cx);
+            if !Self::leave_to_spare(ticket, copy, cx) {
+                self.tally.resent += 1;
+                self.hold(ticket, cx);
+            }
         }
     }
 
@@ -301,71 +356,13 @@ impl Copies {
         let queues = &mut self.queues;
         self.shedder
             .report(cx.now.mono_us, |shed| queues[usize::from(cx.routes.shard(shed.holder).0)].report(shed));
-        for (queue, workers) in self.queues.iter_mut().zip(&cx.routes.workers) {
-            // With no executor the mark would stand still, and hold up every seal.
-            let workers = cx.routes.executor().map(|_| workers);
+        // With no blocks the mark would stand still, and hold up every seal.
+        let has_blocks = cx.routes.executor().is_some() && cx.venue.is_live(cx.now);
+        for (queue, workers) in self.queues.iter_mut().zip(&mut cx.routes.workers) {
+            let workers = has_blocks.then_some(workers);
             more |= queue.dispatch(cx.now.mono_us, workers, mark, &mut self.pending, out);
         }
         let lookups_at_us = self.send_lookups(cx, out);
         if more { Some(cx.now.mono_us) } else { lookups_at_us }
-    }
-
-    /// Looks up each copy that is taking long, and gives up on those that the venue cannot serve.
-    fn check_on_copies(&mut self, cx: &mut Context) -> bool {
-        let now_us = cx.now.mono_us;
-        for _ in 0..COPIES_PER_TURN {
-            let Some((_, ticket)) = self.checks.pop_front_if(|(due_us, _)| *due_us <= now_us) else {
-                return false;
-            };
-            let Some(copy) = self.pending.get(ticket) else { continue };
-            let stranded = copy.stage == Stage::Held && now_us >= copy.since_us + cx.venue.outage_us;
-            // Blocks and heartbeats still come when only what this gateway sends is being lost. A slow
-            // executor is another matter, so this counts only once it has run the commits of that time.
-            let uncommitted = matches!(copy.stage, Stage::Held | Stage::Sent(_) | Stage::Parked);
-            copy.passed_over += u8::from(uncommitted && cx.venue.committed_time() > copy.arrived_time);
-            let lost = Micros::from(copy.passed_over) * cx.venue.patience_us >= cx.venue.outage_us;
-            // Those signs rest on what other nodes say, so this one rests on nothing but the time. It takes
-            // two checks, since the first may end a pause of this process, with the verdict still unread.
-            let limit_us =
-                if copy.stage == Stage::Acked { ANSWER_TIMEOUT_US } else { cx.venue.outage_us + SILENCE_US };
-            let out_of_time = now_us >= copy.arrived_us + limit_us;
-            let silent = mem::replace(&mut copy.out_of_time, out_of_time) && out_of_time;
-            if stranded || lost || silent || !cx.venue.is_live(cx.now) {
-                let verdict =
-                    if copy.may_run() { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
-                self.finish(ticket, verdict, cx);
-            } else {
-                // Word is on its way for what was sent or asked. Asking would only slow a slow executor more.
-                let expects_word = match copy.stage {
-                    Stage::Held | Stage::Sent(_) => copy.entry.key.deadline() >= cx.venue.committed_time(),
-                    Stage::Overdue => true,
-                    Stage::Parked | Stage::Acked => false,
-                };
-                if !expects_word || out_of_time {
-                    self.look_up(ticket);
-                }
-                self.checks.push_back((now_us + cx.venue.patience_us, ticket));
-            }
-        }
-        true
-    }
-
-    fn send_lookups(&mut self, cx: &Context, out: &mut Outbox) -> Option<Micros> {
-        if !self.lookups.is_empty() && cx.now.mono_us >= self.lookups_at_us {
-            self.lookups_at_us = cx.now.mono_us + LOOKUP_EVERY_US;
-            let mut keys = Vec::new();
-            while keys.len() < LOOKUPS_AT_ONCE
-                && let Some(ticket) = self.lookups.pop_front()
-            {
-                let Some(copy) = self.pending.get(ticket) else { continue };
-                copy.listed = false;
-                keys.push((copy.entry.sender, copy.entry.key));
-            }
-            if let Some(executor) = cx.routes.executor().filter(|_| !keys.is_empty()) {
-                self.tally.looked_up += keys.len() as u64;
-                out.send(executor, ToExecutor::LookUp(keys));
-            }
-        }
-        (!self.lookups.is_empty()).then_some(self.lookups_at_us)
     }
 }

@@ -3,24 +3,52 @@
 use std::collections::VecDeque;
 use std::mem;
 
+use tidewater_types::failover::CopyBudget;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Shed, Submission, ToWorker};
-use tidewater_types::{Height, Micros, NodeId};
+use tidewater_types::{Class, Height, Micros, NodeId};
 
-use crate::peers::Peers;
-use crate::pending::{Pending, Stage, Ticket};
+use crate::pending::{Copy, Pending, Stage, Ticket};
+use crate::routes::Workers;
 
 const COPIES_PER_TURN: usize = 4096;
+/// Second copies of cancels that can go out at once: all that a worker holds, outside a burst.
+const SAVED_HEDGES: u32 = 1024;
 
-#[derive(Default)]
 pub struct Dispatch {
     held: VecDeque<Ticket>,
     shed: Vec<Shed>,
     /// The workers that wait for this gateway's marks, and the last that each was sent.
     marked: Vec<(NodeId, Option<Height>)>,
+    /// This turn's copies for workers other than the one in use.
+    aside: Vec<(NodeId, Submission)>,
+    hedges: CopyBudget,
+    pub hedged_total: u64,
+}
+
+fn submission(now_us: Micros, ticket: Ticket, copy: &mut Copy) -> Submission {
+    Submission {
+        ticket: ticket.0,
+        holder: copy.holder,
+        insist: mem::take(&mut copy.insist),
+        age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
+        entry: copy.entry.clone(),
+    }
 }
 
 impl Dispatch {
+    pub fn new() -> Self {
+        let (held, shed, marked, aside) = Default::default();
+        Self {
+            held,
+            shed,
+            marked,
+            aside,
+            hedges: CopyBudget::new(SAVED_HEDGES, SAVED_HEDGES),
+            hedged_total: 0,
+        }
+    }
+
     pub fn push(&mut self, ticket: Ticket) {
         self.held.push_back(ticket);
     }
@@ -33,13 +61,41 @@ impl Dispatch {
     pub fn dispatch(
         &mut self,
         now_us: Micros,
-        workers: Option<&Peers>,
+        workers: Option<&mut Workers>,
         mark: Height,
         pending: &mut Pending,
         out: &mut Outbox,
     ) -> bool {
-        // The seal waits for a lane only while it shows marks, so they overlap when traffic moves.
-        let engaged = workers.into_iter().flat_map(|workers| workers.engaged(now_us));
+        self.engage(workers.iter().flat_map(|workers| workers.peers.engaged(now_us)), out);
+        let shed = mem::take(&mut self.shed);
+        let Some((rank, workers)) = workers.and_then(|it| Some((it.peers.current_rank()?, it))) else {
+            while self.held.pop_front_if(|ticket| pending.get(*ticket).is_none()).is_some() {}
+            return false;
+        };
+        let current = workers.peers.node(rank);
+        if !shed.is_empty() {
+            out.send(current, ToWorker::Shed(shed));
+        }
+        let mut submissions = self.take(now_us, rank, workers, pending);
+        self.hedge(now_us, workers, pending);
+        let more = !self.held.is_empty();
+        for (worker, last) in &mut self.marked {
+            let mut copies = if *worker == current { mem::take(&mut submissions) } else { Vec::new() };
+            copies.extend(self.aside.extract_if(.., |(to, _)| to == worker).map(|(_, copy)| copy));
+            let mark = Some(last.filter(|_| more).unwrap_or(mark));
+            if mem::replace(last, mark) != mark || !copies.is_empty() {
+                out.send(*worker, ToWorker::Submit { copies, mark });
+            }
+        }
+        while let Some(&(worker, _)) = self.aside.first() {
+            let copies = self.aside.extract_if(.., |(to, _)| *to == worker).map(|(_, copy)| copy).collect();
+            out.send(worker, ToWorker::Submit { copies, mark: None });
+        }
+        more
+    }
+
+    /// The seal waits for a lane only while it shows marks, so they overlap when traffic moves.
+    fn engage(&mut self, engaged: impl Iterator<Item = NodeId> + Clone, out: &mut Outbox) {
         for (worker, _) in
             self.marked.extract_if(.., |(worker, _)| engaged.clone().all(|other| other != *worker))
         {
@@ -50,42 +106,41 @@ impl Dispatch {
                 self.marked.push((worker, None));
             }
         }
-
-        let shed = mem::take(&mut self.shed);
-        let Some(current) = workers.and_then(Peers::current) else {
-            while self.held.pop_front_if(|ticket| pending.get(*ticket).is_none()).is_some() {}
-            return false;
-        };
-        if !shed.is_empty() {
-            out.send(current, ToWorker::Shed(shed));
-        }
-        let mut submissions = self.take(now_us, current, pending);
-        let more = !self.held.is_empty();
-        for (worker, last) in &mut self.marked {
-            let copies = if *worker == current { mem::take(&mut submissions) } else { Vec::new() };
-            let mark = Some(last.filter(|_| more).unwrap_or(mark));
-            if mem::replace(last, mark) != mark || !copies.is_empty() {
-                out.send(*worker, ToWorker::Submit { copies, mark });
-            }
-        }
-        more
     }
 
-    fn take(&mut self, now_us: Micros, worker: NodeId, pending: &mut Pending) -> Vec<Submission> {
-        let count = self.held.len().min(COPIES_PER_TURN);
+    fn take(
+        &mut self,
+        now_us: Micros,
+        rank: usize,
+        workers: &mut Workers,
+        pending: &mut Pending,
+    ) -> Vec<Submission> {
+        let (count, current) = (self.held.len().min(COPIES_PER_TURN), workers.peers.node(rank));
         let mut copies = Vec::with_capacity(count);
         for ticket in self.held.drain(..count) {
             let Some(copy) = pending.get(ticket).filter(|copy| copy.stage == Stage::Held) else { continue };
-            let insist = mem::take(&mut copy.insist);
-            (copy.stage, copy.since_us) = (Stage::Sent(worker), now_us);
-            copies.push(Submission {
-                age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
-                ticket: ticket.0,
-                holder: copy.holder,
-                insist,
-                entry: copy.entry.clone(),
-            });
+            (copy.stage, copy.since_us) = (Stage::Sent(current), now_us);
+            copies.push(submission(now_us, ticket, copy));
+            if let Some(tried) = workers.send(now_us, rank, ticket, copy) {
+                self.aside.push((tried, Submission { insist: true, ..submission(now_us, ticket, copy) }));
+            }
         }
+        self.hedges.earn(count as u32);
         copies
+    }
+
+    /// Sends the cancels that a silent worker holds to a spare too. The engine runs a key only once.
+    fn hedge(&mut self, now_us: Micros, workers: &mut Workers, pending: &mut Pending) {
+        while let Some((ticket, silent, spare)) = workers.next_to_hedge() {
+            let Some(copy) = pending.get(ticket).filter(|it| it.stage == Stage::Sent(silent)) else {
+                continue;
+            };
+            let cancels = matches!(copy.entry.action.class(), Some(Class::Cancel | Class::Exit));
+            if cancels && copy.spare.is_none() && self.hedges.take() {
+                (copy.spare, copy.hedged) = (Some(spare), true);
+                self.hedged_total += 1;
+                self.aside.push((spare, submission(now_us, ticket, copy)));
+            }
+        }
     }
 }

@@ -10,9 +10,10 @@ use tidewater_types::client::{
 };
 use tidewater_types::machine::Now;
 use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::{
-    Action, FollowerId, GatewayId, HolderId, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
+    Action, FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
     UnixMillis,
 };
 
@@ -67,7 +68,7 @@ impl Gateway {
             certificate,
             random,
             polled_us: None,
-            venue: Venue::new(&layout),
+            venue: Venue::new(&Timers::of(&layout)),
             routes: Routes::new(home, follower, &layout),
             shadow: None,
             sessions: Sessions::default(),
@@ -156,7 +157,8 @@ impl Gateway {
             Request::Query { id, asker, query } => match self.allow(now, connection, asker, Some(&query)) {
                 Ok(holder) => {
                     let waiter = Waiter::Client { connection, id };
-                    self.queries.ask(now.mono_us, Question { waiter, asker, holder, query });
+                    let seen = self.sessions.get(connection).map(|session| session.seen).unwrap_or_default();
+                    self.queries.ask_after(now.mono_us, Question { waiter, asker, holder, query }, seen);
                 }
                 Err(error) => {
                     self.sessions.reply(connection, Reply::Answer { id, answer: Answer::Error(error) })
@@ -214,6 +216,11 @@ impl Gateway {
     pub fn set_output_written(&mut self, at_us: Micros) -> Option<Micros> {
         self.marks.announced(at_us);
         self.marks.due_us()
+    }
+
+    /// The newest block that clients of this gateway can see.
+    pub fn published(&self) -> Height {
+        self.venue.published()
     }
 
     pub fn replies(&mut self) -> Drain<'_, (ConnectionId, Reply)> {

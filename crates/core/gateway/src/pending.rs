@@ -53,6 +53,12 @@ pub struct Copy {
     pub stage: Stage,
     /// When it entered its stage.
     pub since_us: Micros,
+    /// A second worker that it was sent to, and that has not declined it.
+    pub spare: Option<NodeId>,
+    /// It went there because its own worker was silent.
+    pub hedged: bool,
+    /// Its wait is one of those by which its worker is judged. Until it is sent: it may become one.
+    pub timed: bool,
     /// It has a place among the copies that use no share.
     pub retry: Option<Retry>,
     /// It was sent to a worker that never said what became of it. It must never be refused.

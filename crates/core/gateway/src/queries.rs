@@ -14,6 +14,7 @@ use crate::limits::{
     QUERIES_PER_S,
 };
 use crate::routes::Routes;
+use crate::seen::Seen;
 use crate::{ConnectionId, Map};
 
 const QUERY_COST_US: Micros = 1_000_000 / QUERIES_PER_S;
@@ -36,6 +37,8 @@ pub struct Question {
 
 struct Asked {
     question: Question,
+    /// The answer must show all of these.
+    seen: Seen,
     since_us: Micros,
     sent_to: Option<NodeId>,
     /// It is a look-up of a key that the executor no longer keeps.
@@ -56,6 +59,8 @@ pub struct Queries {
     next_id: u64,
     /// Where to go on checking that each query is with the right node.
     route_from: u64,
+    /// The first query for which no node was fit when it was last looked at.
+    stuck_from: Option<u64>,
     allowances: Map<HolderId, Allowance>,
 }
 
@@ -66,7 +71,13 @@ fn is_lookup(query: &Query) -> bool {
 impl Queries {
     /// The first id is random, so that an answer meant for an earlier run of this gateway finds no taker.
     pub fn new(seed: u64) -> Self {
-        Self { asked: BTreeMap::new(), next_id: seed >> 1, route_from: 0, allowances: Map::default() }
+        Self {
+            asked: BTreeMap::new(),
+            next_id: seed >> 1,
+            route_from: 0,
+            stuck_from: None,
+            allowances: Map::default(),
+        }
     }
 
     pub fn len(&self) -> usize {
@@ -95,11 +106,17 @@ impl Queries {
     }
 
     pub fn ask(&mut self, now_us: Micros, question: Question) {
+        self.ask_after(now_us, question, Seen::default());
+    }
+
+    pub fn ask_after(&mut self, now_us: Micros, question: Question, seen: Seen) {
         if let Some(count) = self.in_flight(&question) {
             *count += 1;
         }
-        self.asked
-            .insert(self.next_id, Asked { question, since_us: now_us, sent_to: None, forgotten: false });
+        self.asked.insert(
+            self.next_id,
+            Asked { question, seen, since_us: now_us, sent_to: None, forgotten: false },
+        );
         self.next_id += 1;
     }
 
@@ -146,6 +163,11 @@ impl Queries {
         self.route_from = 0;
     }
 
+    /// Some node has sealed a block, and may now be able to answer the queries that wait.
+    pub fn node_advanced(&mut self) {
+        self.route_from = self.route_from.min(self.stuck_from.take().unwrap_or(u64::MAX));
+    }
+
     /// Says whether work is left for another turn.
     pub fn poll(&mut self, routes: &Routes, out: &mut Outbox) -> bool {
         for (count, (&id, asked)) in self.asked.range_mut(self.route_from..).enumerate() {
@@ -160,8 +182,8 @@ impl Queries {
             asked.sent_to = match query {
                 Query::Share => routes.worker(routes.shard(*holder)),
                 // A follower may be behind an outcome that this gateway has already given.
-                Query::Fate { .. } if !asked.forgotten => routes.executor(),
-                _ => routes.reader(),
+                Query::Fate { .. } if !asked.forgotten => routes.reader_for(&asked.seen, true),
+                _ => routes.reader_for(&asked.seen, false),
             };
             match asked.sent_to {
                 Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskShare { id, holder: *holder }),
@@ -169,7 +191,7 @@ impl Queries {
                     let asker = Identity { sender: *asker, holder: *holder };
                     out.send(node, ToExecutor::Query { id, asker, query: query.clone() });
                 }
-                None => {}
+                None => self.stuck_from = Some(self.stuck_from.map_or(id, |first| first.min(id))),
             }
         }
         self.route_from = self.next_id;

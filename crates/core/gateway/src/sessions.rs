@@ -4,15 +4,16 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use tidewater_types::admin::Logout;
-use tidewater_types::client::Reply;
+use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::venue::Identity;
-use tidewater_types::{HolderId, Micros, PublicKey, SenderId, base};
+use tidewater_types::{HolderId, Micros, NodeId, PublicKey, SenderId, base};
 
 use crate::Map;
 use crate::limits::{
     IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US, MAX_BAD_LOGINS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_HOLDER,
     MAX_LOGINS,
 };
+use crate::seen::Seen;
 
 /// Connections closed for silence in one turn.
 const TIMEOUTS_PER_TURN: usize = 32;
@@ -37,6 +38,7 @@ pub struct Session {
     pub congested: bool,
     /// The client reads more than the base protocol.
     pub extended: bool,
+    pub seen: Seen,
     pub heard_us: Micros,
     check_at_us: Micros,
 }
@@ -79,6 +81,7 @@ impl Sessions {
             opened_us: now_us,
             congested: false,
             extended: false,
+            seen: Seen::default(),
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
         };
@@ -206,11 +209,16 @@ impl Sessions {
         }
     }
 
-    /// Gives one of a connection's waiting copies its final verdict.
+    /// Gives one of a connection's waiting copies its final verdict, which is the word of `source`.
     #[inline]
-    pub fn settle(&mut self, connection: ConnectionId, reply: Reply) {
+    pub fn settle(&mut self, connection: ConnectionId, source: Option<NodeId>, reply: Reply) {
         let Some(session) = self.open.get_mut(&connection) else { return };
         session.pending -= 1;
+        if let (Some(source), Reply::Copy { verdict: Verdict::Outcome { outcome, .. }, .. }) =
+            (source, &reply)
+        {
+            session.seen.note(source, outcome.height);
+        }
         self.replies.extend(session.readable(reply).map(|reply| (connection, reply)));
     }
 

@@ -1,13 +1,17 @@
 //! What a gateway knows of the venue: its height, its clock, and whether it is making blocks.
 
+use tidewater_types::failover::LONGEST_WAIT_US;
 use tidewater_types::machine::Now;
-use tidewater_types::venue::Layout;
+use tidewater_types::timers::Timers;
 use tidewater_types::{Height, Micros, UnixMillis};
 
 /// The most that the clock is taken to be ahead of what executors say, since it may really stand still.
 const MAX_LAG_US: Micros = 10_000_000;
 /// The lag is forgotten at one part in this many of the time that passes, more than any clock drifts.
 const FORGET_ONE_IN: Micros = 1_000;
+
+/// A block takes about this many round trips to a replica, when those are what is slow.
+const ROUND_TRIPS_PER_BLOCK: Micros = 6;
 
 pub struct Venue {
     published: Height,
@@ -18,23 +22,33 @@ pub struct Venue {
     /// How old `time` was when it came. Executors that fall behind must not slow the clock down, or
     /// honest keys would seem to come from the future.
     lag_us: Micros,
-    /// How long copies are held with no sign of progress. It outlasts a change of leader.
+    /// How long copies are held with no sign of progress. It outlasts a change of leader, and grows while
+    /// blocks, commits or the links to all replicas are slow.
     pub outage_us: Micros,
+    pub least_outage_us: Micros,
+    starved_us: Micros,
+    /// The gaps between the last few blocks, newest first.
+    gaps_us: [Micros; 8],
+    /// The quickest answer of any executor since the last block.
+    round_trip_us: Option<Micros>,
     /// How long a copy may take to be committed while all is well.
     pub patience_us: Micros,
 }
 
 impl Venue {
-    pub fn new(layout: &Layout) -> Self {
-        let round_trips_us = 2 * layout.longest_round_trip_us();
+    pub fn new(timers: &Timers) -> Self {
         Self {
             published: Height(0),
             published_at_us: 0,
             time: 0,
             time_at_us: 0,
             lag_us: 0,
-            outage_us: 1_000_000 + 3 * layout.longest_round_trip_us(),
-            patience_us: 40_000 + round_trips_us + 10 * layout.pace_us,
+            outage_us: timers.unavailable_us,
+            least_outage_us: timers.unavailable_us,
+            starved_us: timers.starved_us,
+            gaps_us: [0; _],
+            round_trip_us: None,
+            patience_us: timers.copy_check_us,
         }
     }
 
@@ -47,9 +61,32 @@ impl Venue {
     pub fn publish(&mut self, now: Now, height: Height) -> bool {
         let new = height > self.published;
         if new {
+            let gap_us = now.mono_us.saturating_sub(self.published_at_us).min(self.outage_us);
+            self.gaps_us.rotate_right(1);
+            self.gaps_us[0] = if self.published > Height(0) { gap_us } else { 0 };
+            self.round_trip_us = None;
             (self.published, self.published_at_us) = (height, now.mono_us);
         }
         new
+    }
+
+    pub fn hear_round_trip(&mut self, took_us: Micros) {
+        self.round_trip_us = Some(self.round_trip_us.map_or(took_us, |us| us.min(took_us)));
+    }
+
+    /// Sets [`Self::outage_us`], given how long a worker gets to have a copy committed.
+    pub fn review(&mut self, worker_patience_us: Micros) {
+        // One long gap is an outage. Two, so close together, are how the venue now runs.
+        let mut gaps_us = self.gaps_us;
+        let gap_us = *gaps_us.select_nth_unstable(self.gaps_us.len() - 2).1;
+        let links_us = self.least_outage_us + ROUND_TRIPS_PER_BLOCK * self.round_trip_us.unwrap_or(0);
+        let measured_us = links_us.max(gap_us * 5 / 2).max(2 * worker_patience_us);
+        self.outage_us = measured_us.min(LONGEST_WAIT_US).max(self.least_outage_us);
+    }
+
+    /// Whether a block is overdue, so that replicas out of sight may be making them.
+    pub fn is_starved(&self, now: Now) -> bool {
+        now.mono_us >= self.published_at_us + self.starved_us
     }
 
     pub fn hear_time(&mut self, now: Now, time: UnixMillis) {

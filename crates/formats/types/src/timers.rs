@@ -40,6 +40,21 @@ pub struct Timers {
     /// A batch that has waited this long while others commit is lagging.
     pub lagging_us: Micros,
 
+    /// The least time for which a gateway waits on a silent worker before it sends its cancels elsewhere.
+    pub silent_worker_us: Micros,
+    /// The least time by which an executor is late with a block that another has, before a gateway leaves it.
+    pub executor_lag_us: Micros,
+    /// How long two workers get a gateway's watermarks, before and after it moves from one to the other.
+    pub overlap_us: Micros,
+    /// How long a gateway's new link gets to prove itself before one more is dialled.
+    pub dial_us: Micros,
+    /// A gateway with no block for this long dials the replicas that it has no link to.
+    pub starved_us: Micros,
+    /// How often a gateway checks on a copy that has no verdict.
+    pub copy_check_us: Micros,
+    /// The least time with no block after which a gateway says that it is unavailable.
+    pub unavailable_us: Micros,
+
     /// About half the time that a watermark takes to come round. Each block waits on the one two before it,
     /// so anything shorter makes short and long blocks alternate, and takes wait for the long ones.
     pub shortest_block_us: Micros,
@@ -57,6 +72,7 @@ impl Timers {
     pub fn new(pace_us: Micros, round_trip_us: Micros) -> Self {
         let heartbeat_us = (2 * pace_us).max(8_000);
         let shortest_block_us = round_trip_us.max(2 * pace_us).max(10_000);
+        let longest_block_us = (3 * round_trip_us).max(4 * pace_us).max(200_000);
         Self {
             pace_us,
             round_trip_us,
@@ -73,9 +89,16 @@ impl Timers {
             gateway_patience_us: 70_000 + round_trip_us + 4 * pace_us,
             quiet_gateway_us: 6_000 + 2 * pace_us,
             lagging_us: 60_000 + 2 * round_trip_us + 10 * pace_us,
+            silent_worker_us: heartbeat_us + 32_000,
+            executor_lag_us: 40_000 + round_trip_us / 2 + 20 * pace_us,
+            overlap_us: (2 * round_trip_us + 20_000).min(500_000),
+            dial_us: 100_000 + 4 * round_trip_us,
+            starved_us: longest_block_us + round_trip_us + 50_000,
+            copy_check_us: 40_000 + 2 * round_trip_us + 10 * pace_us,
+            unavailable_us: 1_000_000 + 3 * round_trip_us,
             shortest_block_us,
             idle_block_us: shortest_block_us.max(100_000),
-            longest_block_us: (3 * round_trip_us).max(4 * pace_us).max(200_000),
+            longest_block_us,
         }
     }
 
@@ -113,6 +136,12 @@ mod tests {
                     ),
                     (&[t.shortest_block_us - 1, t.idle_block_us, t.longest_block_us], "blocks"),
                     (&[t.longest_block_us, t.outage_us()], "a long block is no outage"),
+                    (
+                        &[t.silent_worker_us, t.absence_us],
+                        "resent cancels land before their lane is given up",
+                    ),
+                    (&[t.longest_block_us, t.starved_us], "a gateway with a quorum keeps to its warm links"),
+                    (&[t.longest_block_us, t.unavailable_us], "and serves"),
                     (&[t.pace_us, t.leaving_us()], "a leader has a turn in which it may leave"),
                 ] {
                     assert!(rising.is_sorted_by(|a, b| a < b), "{why}: {t:?}");

@@ -80,6 +80,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::Shadow(_)
         | E::Identify(_)
         | E::LookUp(_)
+        | E::Probe { .. }
         | E::Recheck(_)
         | E::Query { .. }
         | E::StreamBlocks(_)

@@ -5,7 +5,7 @@ use tidewater_types::client::Reply;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{Fate, Height, Micros, NodeId, Refusal};
+use tidewater_types::{Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
 use super::Gateway;
 use crate::pending::Ticket;
@@ -32,9 +32,9 @@ impl Gateway {
         }
     }
 
-    fn notices(&mut self, now: Now, notices: Vec<Notice>) {
+    fn notices(&mut self, now: Now, from: NodeId, notices: Vec<Notice>) {
         let (copies, mut cx) = self.copies(now);
-        copies.noticed(&notices, &mut cx);
+        copies.noticed(from, &notices, &mut cx);
     }
 
     fn publish(&mut self, now: Now, height: Height) {
@@ -44,17 +44,32 @@ impl Gateway {
         }
     }
 
+    /// An executor or a follower has said how far it is.
+    fn progressed(&mut self, now: Now, from: NodeId, height: Option<Height>, time: UnixMillis) {
+        if let Some(executors) = self.routes.executors_of(from) {
+            executors.heard(now.mono_us, from, height, time);
+        }
+        if height.is_some() {
+            self.queries.node_advanced();
+        }
+        self.venue.hear_time(now, time);
+    }
+
     fn review_routes(&mut self, now: Now, out: &mut Outbox) {
+        let patience_us = self.routes.workers.iter().map(|workers| workers.wait.patience_us()).max();
+        self.venue.review(patience_us.unwrap_or(0));
+        let (now_us, published, starved) = (now.mono_us, self.venue.published(), self.venue.is_starved(now));
         for shard in 0..self.routes.workers.len() {
-            let change = self.routes.workers[shard].review(now.mono_us, Height(0), out);
-            let (copies, cx) = self.copies(now);
+            let (pending, executors) = (&mut self.copies.pending, &mut self.routes.executors);
+            let change = self.routes.workers[shard].review(now_us, starved, pending, executors, out);
+            let (copies, mut cx) = self.copies(now);
             for (worker, failure) in change.failed {
-                copies.worker_failed(worker, failure, &cx);
+                copies.worker_failed(worker, failure, &mut cx);
             }
             self.moved(change.left, change.joined);
         }
 
-        let change = self.routes.executors.review(now.mono_us, self.venue.published(), out);
+        let change = self.routes.executors.review(now_us, published, starved, out);
         if let Some(executor) = change.left {
             out.send(executor, ToExecutor::Attach(false));
         }
@@ -63,6 +78,7 @@ impl Gateway {
             out.send(executor, ToExecutor::Attach(true));
             self.copies.executor_changed();
             self.logins.executor_changed();
+            self.publish(now, self.routes.executors.height(executor));
         }
         self.moved(change.left, change.joined);
         let shadow = self.routes.executors.standby();
@@ -70,10 +86,11 @@ impl Gateway {
             for (executor, shadowing) in [(self.shadow, false), (shadow, true)] {
                 executor.inspect(|&executor| out.send(executor, ToExecutor::Shadow(shadowing)));
             }
+            self.queries.routes_changed(self.shadow.filter(|&left| Some(left) != self.routes.executor()));
             self.shadow = shadow;
         }
 
-        let change = self.routes.follower.review(now.mono_us, self.venue.published(), out);
+        let change = self.routes.follower.review(now_us, published, false, out);
         self.moved(change.left, change.joined);
     }
 
@@ -88,7 +105,6 @@ impl Gateway {
 impl Machine for Gateway {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
         let (Message::Gateway(message), Some(peers)) = (message, self.routes.peers_of(from)) else { return };
-        peers.heard(now.mono_us, from);
         match message {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
             ToGateway::Declined(declines) => {
@@ -101,22 +117,33 @@ impl Machine for Gateway {
                 }
             }
             ToGateway::Heartbeat { serving, height, time } => {
-                peers.set_fit(from, serving);
-                peers.set_height(from, height);
-                self.venue.hear_time(now, time);
+                self.progressed(now, from, Some(height), time);
+                self.routes.peers_of(from).expect("found above").set_fit(from, serving);
                 if serving && self.routes.executor() == Some(from) {
                     self.publish(now, height);
                 }
             }
             // What an executor has run is committed, so it holds also from one that was just left.
             ToGateway::Executed { time, notices, sealed } => {
+                self.progressed(now, from, sealed.map(|header| header.height), time);
                 if let Some(header) = sealed {
-                    peers.set_height(from, header.height);
                     self.feeds.shelf.put(from, header, None);
                     self.publish(now, header.height);
                 }
-                self.venue.hear_time(now, time);
-                self.notices(now, notices);
+                if self.routes.executor() == Some(from) {
+                    for workers in &mut self.routes.workers {
+                        workers.trials.reported(now.mono_us, notices.iter().map(|it| (it.sender, it.key)));
+                    }
+                }
+                self.notices(now, from, notices);
+            }
+            ToGateway::Probed { notice, time } => {
+                self.progressed(now, from, None, time);
+                if let Some((rank, took_us)) = self.routes.executors.answered_probe(now.mono_us, from) {
+                    self.venue.hear_round_trip(took_us);
+                    let (copies, mut cx) = self.copies(now);
+                    copies.probed(from, rank, notice, time, &mut cx);
+                }
             }
             ToGateway::Fates(mut notices) => {
                 if let Some(archive) = self.routes.archive(from) {
@@ -126,7 +153,7 @@ impl Machine for Gateway {
                         out.send(archive, ToExecutor::LookUp(keys));
                     }
                 }
-                self.notices(now, notices);
+                self.notices(now, from, notices);
             }
             ToGateway::Identified { time, keys } => {
                 self.marks.logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
@@ -151,8 +178,8 @@ impl Machine for Gateway {
     }
 
     fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
-        if let Some(peers) = self.routes.peers_of(peer).filter(|_| !up) {
-            peers.link_down(peer);
+        if !up {
+            self.routes.link_down(peer);
         }
     }
 
@@ -161,7 +188,7 @@ impl Machine for Gateway {
         let gap_us = self.polled_us.replace(now_us).map_or(0, |last_us| now_us.saturating_sub(last_us));
         if gap_us > PAUSED_US {
             self.venue.excuse(now_us, gap_us);
-            self.routes.all().for_each(|peers| peers.excuse(now_us, gap_us));
+            self.routes.excuse(now_us, gap_us);
         }
         self.review_routes(now, out);
         self.sessions.dismiss_silent(now_us);
@@ -183,7 +210,8 @@ impl Machine for Gateway {
             | self.queries.poll(&self.routes, out)
             | self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, out);
 
-        let deadlines_us = [copies_us, self.marks.due_us(), more.then_some(now_us)];
+        let silent_us = self.routes.workers.iter().map(|workers| workers.due_us).min();
+        let deadlines_us = [copies_us, silent_us, self.marks.due_us(), more.then_some(now_us)];
         Ok(deadlines_us.into_iter().flatten().fold(now_us + TICK_US, Micros::min))
     }
 
@@ -206,6 +234,8 @@ impl Machine for Gateway {
         status.add("gateway_logins_total", &[], self.logins.logins_total as f64);
         status.add("gateway_goodbyes_total", &[], self.sessions.dismissed_total as f64);
         status.add("gateway_moves_total", &[], self.moves_total as f64);
+        status.add("gateway_hedged_total", &[], self.copies.hedged_total() as f64);
+        status.add("gateway_patience_seconds", &[], self.venue.outage_us as f64 / 1e6);
         self.copies.tally.report(&mut status);
         for node in workers.chain([self.routes.executor(), self.routes.follower.current()]).flatten() {
             status.add("gateway_using", &[("peer", &node.to_string())], 1.0);

@@ -18,6 +18,7 @@ fn replicas_dialled(rig: &Rig) -> Vec<u8> {
 fn a_failed_worker_is_left_and_its_copies_are_sent_again() {
     for (fault, within_ms) in [(Fault::Down, 1), (Fault::Unfit, 10), (Fault::Silent, 80)] {
         let mut rig = Rig::new();
+        rig.committing = true;
         let entry = rig.submit_cancel(1);
         let acked = rig.submit_cancel(2);
         rig.notify(&acked, Fate::Committed { content: acked.action.fingerprint() });
@@ -65,10 +66,10 @@ fn traffic_goes_home_after_its_marks_and_nothing_is_sent_twice() {
     rig.faults.clear();
     rig.run_ms(980);
     assert!(rig.marks[&worker(0)].is_some());
-    rig.submit_cancel(1);
+    rig.submit_order(1);
     assert_eq!(rig.submission().0, worker(1));
     rig.run_ms(50);
-    rig.submit_cancel(2);
+    rig.submit_order(2);
     assert_eq!(rig.submission().0, worker(0));
     assert!(rig.marks[&worker(1)].is_some());
     rig.run_ms(100);
@@ -80,16 +81,16 @@ fn traffic_goes_home_after_its_marks_and_nothing_is_sent_twice() {
 fn more_replicas_are_dialled_only_while_the_warm_ones_are_gone() {
     let mut rig = Rig::new();
     rig.run_ms(2_000);
-    assert_eq!(replicas_dialled(&rig), [0, 1, 3]);
-    rig.faults.extend([0, 1, 3].map(|replica| (worker(replica), Fault::Down)));
-    rig.submit_cancel(1);
+    assert_eq!(replicas_dialled(&rig), [0, 1, 3, 5]);
+    rig.faults.extend([0, 1, 3, 5].map(|replica| (worker(replica), Fault::Down)));
+    rig.submit_order(1);
     rig.submissions.clear();
     rig.run_ms(900);
     assert_eq!(rig.submission().0, worker(2));
-    assert_eq!(replicas_dialled(&rig), [0, 1, 2, 3, 4]);
+    assert_eq!(replicas_dialled(&rig), [0, 1, 2, 3, 4, 5]);
     rig.faults.clear();
     rig.run_ms(1_500);
-    assert_eq!(replicas_dialled(&rig), [0, 1, 3]);
+    assert_eq!(replicas_dialled(&rig), [0, 1, 3, 5]);
 }
 
 #[test]
@@ -112,12 +113,12 @@ fn outcomes_missed_while_changing_executor_are_looked_up() {
 #[test]
 fn a_change_of_leader_moves_nothing_even_if_a_spare_recovers_first() {
     let mut rig = Rig::new();
-    let first = rig.submit_cancel(1);
+    let first = rig.submit_order(1);
     rig.submission();
     rig.sealing = false;
     rig.faults.extend((0..7).map(|replica| (worker(replica), Fault::Unfit)));
     rig.run_ms(300);
-    let second = rig.submit_cancel(2);
+    let second = rig.submit_order(2);
     rig.sealing = true;
     rig.faults.remove(&worker(3));
     rig.run_ms(20);

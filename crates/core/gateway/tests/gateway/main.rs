@@ -3,6 +3,7 @@
 mod copies;
 mod failover;
 mod feeds;
+mod progress;
 mod properties;
 mod protocol;
 mod queries;

@@ -63,6 +63,8 @@ pub enum Fault {
     Unfit,
     /// An executor's height stands still.
     StuckAt(Height),
+    /// An executor runs, this many blocks late.
+    BehindBy(u64),
     /// It is heard, but nothing reaches it.
     Deaf,
 }
@@ -77,6 +79,12 @@ pub struct Rig {
     pub clock_stands: bool,
     /// How many blocks the next view of an account trails the newest.
     pub view_lag: u64,
+    /// The time of the newest commit, as probes are told. While `committing`, it follows the clock.
+    pub commit_ms: UnixMillis,
+    pub committing: bool,
+    pub probes: usize,
+    /// A block is sealed this often.
+    pub block_ms: u64,
     pub faults: BTreeMap<NodeId, Fault>,
     pub dialled: BTreeSet<NodeId>,
     pub attached: BTreeSet<NodeId>,
@@ -130,6 +138,10 @@ impl Rig {
             backlog_ms: 0,
             clock_stands: false,
             view_lag: 0,
+            commit_ms: 0,
+            committing: false,
+            probes: 0,
+            block_ms: 10,
             faults: BTreeMap::new(),
             dialled: BTreeSet::new(),
             attached: BTreeSet::new(),
@@ -209,6 +221,14 @@ impl Rig {
         entry
     }
 
+    /// Submits a message that is never sent to two workers at once, as a cancel may be.
+    pub fn submit_order(&mut self, id: u32) -> Entry {
+        let entry =
+            Entry { action: Action::Withdraw { account: AccountId(0), amount: Money(1) }, ..self.cancel() };
+        self.submit(id, &entry);
+        entry
+    }
+
     /// The one copy that workers have been sent since the last call.
     #[track_caller]
     pub fn submission(&mut self) -> (NodeId, Submission) {
@@ -248,6 +268,9 @@ impl Rig {
         for _ in 0..span_ms {
             self.now.mono_us += 1000;
             self.mend_links();
+            if self.committing {
+                self.commit_ms = self.venue_ms();
+            }
             if self.now.mono_us.is_multiple_of(10_000) {
                 self.beat();
             }
@@ -268,7 +291,7 @@ impl Rig {
     fn beat(&mut self) {
         self.backlog_ms += if self.clock_stands { 10 } else { 0 };
         let time = self.venue_ms() - self.backlog_ms;
-        let sealed = self.sealing.then(|| {
+        let sealed = (self.sealing && self.now.mono_us.is_multiple_of(self.block_ms * 1000)).then(|| {
             let header = BlockHeader { height: Height(self.height().0 + 1), time, ..BlockHeader::default() };
             let body: Vec<u8> = self.records.drain(..).flat_map(|record| codec::encode(&record)).collect();
             self.blocks.push(Block { header, body: body.into() });
@@ -281,6 +304,9 @@ impl Rig {
                 self.hear(node, ToGateway::Health { healthy: fit });
             } else if let Some(Fault::StuckAt(height)) = fault {
                 self.hear(node, ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS });
+            } else if let Some(Fault::BehindBy(blocks)) = fault {
+                let height = Height(self.height().0 - blocks);
+                self.hear(node, ToGateway::Heartbeat { serving: true, height, time });
             } else {
                 if self.attached.contains(&node) {
                     self.hear(node, ToGateway::Executed { time, notices: Vec::new(), sealed });
@@ -302,7 +328,7 @@ impl Rig {
         }
     }
 
-    fn hear(&mut self, from: NodeId, message: ToGateway) {
+    pub fn hear(&mut self, from: NodeId, message: ToGateway) {
         if self.linked.contains(&from) && self.faults.get(&from) != Some(&Fault::Silent) {
             self.gateway.handle_message(self.now, from, message.into(), &mut self.out);
         }
@@ -360,6 +386,14 @@ impl Rig {
             Message::Executor(ToExecutor::LookUp(keys)) => {
                 let notice = |(sender, key)| Notice { sender, key, fate: self.fate(node, sender, key) };
                 self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));
+            }
+            Message::Executor(ToExecutor::Probe { sender, key }) => {
+                self.probes += 1;
+                let (fate, time) = match self.faults.get(&node) {
+                    Some(Fault::StuckAt(_)) => (Fate::Unseen, EPOCH_MS),
+                    _ => (self.fate(node, sender, key), self.commit_ms),
+                };
+                self.hear(node, ToGateway::Probed { notice: Notice { sender, key, fate }, time });
             }
             Message::Executor(ToExecutor::Query { id, asker, query }) => {
                 let answer = self.answer(node, asker.sender, &query).unwrap_or_else(Answer::Error);

@@ -48,7 +48,7 @@ impl UsualWait {
     /// One outage must not pass for the usual, so a wait counts as twice the patience at most.
     pub fn observe(&mut self, wait_us: Micros) {
         let wait_us = wait_us.min(2 * self.patience_us());
-        self.usual_us = Some(self.usual_us.map_or(wait_us, |usual_us| (7 * usual_us + wait_us) / 8));
+        self.usual_us = Some((7 * self.usual_us.unwrap_or(self.first_guess_us.min(wait_us)) + wait_us) / 8);
         self.backed_off_us = self.backed_off_us.min(2 * wait_us);
     }
 

@@ -47,6 +47,12 @@ pub enum ToExecutor {
     Recheck(Vec<PublicKey>),
     /// Answered with [`super::ToGateway::Fates`].
     LookUp(Vec<(SenderId, Key)>),
+    /// From a gateway whose worker is silent: has this key been committed? Answered at once, with
+    /// [`super::ToGateway::Probed`].
+    Probe {
+        sender: SenderId,
+        key: Key,
+    },
     Query {
         id: u64,
         asker: Identity,

@@ -12,7 +12,7 @@ use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
 pub enum ToGateway {
     /// From a worker: copies that entered no batch.
     Declined(Vec<(u64, Decline)>),
-    /// From a worker, every ten paces and on a change, to each gateway with a link. It is healthy while its lanes keep up.
+    /// From a worker, when the link comes up and on a change: whether it takes messages.
     Health {
         healthy: bool,
     },
@@ -27,7 +27,8 @@ pub enum ToGateway {
         notices: Vec<Notice>,
         sealed: Option<BlockHeader>,
     },
-    /// From an executor, every five paces. It is serving once it has caught up.
+    /// From an executor: when the link comes up, when `serving` changes, and for each block that the
+    /// gateway is not sent in an `Executed`. It is serving once it has caught up.
     Heartbeat {
         serving: bool,
         height: Height,
@@ -39,6 +40,11 @@ pub enum ToGateway {
         keys: Vec<(PublicKey, Option<Identity>)>,
     },
     Fates(Vec<Notice>),
+    /// The answer to a probe. `time` is that of the newest anchor that has run to its end.
+    Probed {
+        notice: Notice,
+        time: UnixMillis,
+    },
     Answer {
         id: u64,
         answer: Answer,

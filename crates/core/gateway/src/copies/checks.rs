@@ -1,0 +1,86 @@
+//! Copies that are taking long: asking the executor about them, and giving up.
+
+use std::mem;
+
+use tidewater_types::client::Verdict;
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::ToExecutor;
+use tidewater_types::planted::Bug;
+use tidewater_types::{Micros, Refusal};
+
+use super::{Context, Copies};
+use crate::limits::ANSWER_TIMEOUT_US;
+use crate::pending::Stage;
+
+/// Copies checked on in one turn.
+const COPIES_PER_TURN: usize = 4096;
+/// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
+const LOOKUP_EVERY_US: Micros = 1_000;
+const LOOKUPS_AT_ONCE: usize = 512;
+/// How much longer than an outage a copy waits for its first verdict, whatever the venue seems to be doing.
+const SILENCE_US: Micros = 500_000;
+
+impl Copies {
+    /// Looks up each copy that is taking long, and gives up on those that the venue cannot serve.
+    pub(super) fn check_on_copies(&mut self, cx: &mut Context) -> bool {
+        let now_us = cx.now.mono_us;
+        for _ in 0..COPIES_PER_TURN {
+            let Some((_, ticket)) = self.checks.pop_front_if(|(due_us, _)| *due_us <= now_us) else {
+                return false;
+            };
+            let Some(copy) = self.pending.get(ticket) else { continue };
+            let stranded = copy.stage == Stage::Held && now_us >= copy.since_us + cx.venue.outage_us;
+            // Blocks and heartbeats still come when only what this gateway sends is being lost. A slow
+            // executor is another matter, so this counts only once it has run the commits of that time.
+            let uncommitted = matches!(copy.stage, Stage::Held | Stage::Sent(_) | Stage::Parked);
+            let passed_over = uncommitted && cx.venue.committed_time() > copy.arrived_time;
+            copy.passed_over = copy.passed_over.saturating_add(passed_over.into());
+            let lost = Micros::from(copy.passed_over) * cx.venue.patience_us >= cx.venue.outage_us;
+            // Those signs rest on what other nodes say, so this one rests on nothing but the time. It takes
+            // two checks, since the first may end a pause of this process, with the verdict still unread.
+            let limit_us = match copy.stage {
+                Stage::Acked => ANSWER_TIMEOUT_US + cx.venue.outage_us - cx.venue.least_outage_us,
+                _ => cx.venue.outage_us + SILENCE_US,
+            };
+            let out_of_time = now_us >= copy.arrived_us + limit_us;
+            let silent = mem::replace(&mut copy.out_of_time, out_of_time) && out_of_time;
+            if stranded || lost || silent || !cx.venue.is_live(cx.now) {
+                let in_doubt = copy.may_run() && !Bug::RefuseWhatIsInDoubt.is_planted();
+                let verdict =
+                    if in_doubt { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };
+                self.finish(ticket, verdict, cx);
+            } else {
+                // Word is on its way for what was sent or asked. Asking would only slow a slow executor more.
+                let expects_word = match copy.stage {
+                    Stage::Held | Stage::Sent(_) => copy.entry.key.deadline() >= cx.venue.committed_time(),
+                    Stage::Overdue => true,
+                    Stage::Parked | Stage::Acked => false,
+                };
+                if !expects_word || out_of_time {
+                    self.look_up(ticket);
+                }
+                self.checks.push_back((now_us + cx.venue.patience_us, ticket));
+            }
+        }
+        true
+    }
+
+    pub(super) fn send_lookups(&mut self, cx: &Context, out: &mut Outbox) -> Option<Micros> {
+        if !self.lookups.is_empty() && cx.now.mono_us >= self.lookups_at_us {
+            self.lookups_at_us = cx.now.mono_us + LOOKUP_EVERY_US;
+            let mut keys = Vec::new();
+            while keys.len() < LOOKUPS_AT_ONCE
+                && let Some(ticket) = self.lookups.pop_front()
+            {
+                let Some(copy) = self.pending.get(ticket) else { continue };
+                copy.listed = false;
+                keys.push((copy.entry.sender, copy.entry.key));
+            }
+            if let Some(executor) = cx.routes.executor().filter(|_| !keys.is_empty()) {
+                self.tally.looked_up += keys.len() as u64;
+                out.send(executor, ToExecutor::LookUp(keys));
+            }
+        }
+        (!self.lookups.is_empty()).then_some(self.lookups_at_us)
+    }
+}

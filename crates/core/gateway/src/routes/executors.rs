@@ -1,0 +1,155 @@
+//! Judges executors, or a follower. Each reports every block, so they race, and the spares show what the
+//! one in use should deliver.
+
+use tidewater_types::failover::{LIMP_US, Race, UsualWait, outdoes};
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::ToExecutor;
+use tidewater_types::timers::Timers;
+use tidewater_types::{Height, Key, Micros, NodeId, SenderId, UnixMillis};
+
+use super::peers::{Change, Peers};
+
+#[derive(Clone, Copy)]
+struct Standing {
+    height: Height,
+    /// The time of the newest anchor that it is known to have run.
+    time: UnixMillis,
+    /// How long after the first executor it usually has a block.
+    lag: UsualWait,
+    outdone_since_us: Option<Micros>,
+    /// When it was sent a probe that it has not answered.
+    probed_us: Option<Micros>,
+    /// Since when another has answered a probe that was sent no earlier.
+    outrun_since_us: Option<Micros>,
+    stalled: bool,
+}
+
+pub struct Executors {
+    pub peers: Peers,
+    /// By rank.
+    standings: Vec<Standing>,
+    race: Race,
+    patience_us: Micros,
+}
+
+impl Standing {
+    fn new(patience_us: Micros) -> Self {
+        Self {
+            height: Height(0),
+            time: 0,
+            lag: UsualWait::new(0, patience_us),
+            outdone_since_us: None,
+            probed_us: None,
+            outrun_since_us: None,
+            stalled: false,
+        }
+    }
+}
+
+impl Executors {
+    pub fn new(peers: Peers, timers: &Timers) -> Self {
+        let patience_us = timers.executor_lag_us;
+        Self {
+            standings: vec![Standing::new(patience_us); peers.len()],
+            peers,
+            race: Race::default(),
+            patience_us,
+        }
+    }
+
+    pub fn current(&self) -> Option<NodeId> {
+        self.peers.current()
+    }
+
+    /// The best good one besides the one in use.
+    pub fn standby(&self) -> Option<NodeId> {
+        self.peers.best_but(self.peers.current_rank()).map(|rank| self.peers.node(rank))
+    }
+
+    pub fn height(&self, node: NodeId) -> Height {
+        self.peers.rank(node).map_or(Height(0), |rank| self.standings[rank].height)
+    }
+
+    pub fn time(&self, rank: usize) -> UnixMillis {
+        self.standings[rank].time
+    }
+
+    /// Whether it is linked, but the others have left it behind.
+    pub fn is_behind(&self, rank: usize) -> bool {
+        let Standing { stalled, height, .. } = self.standings[rank];
+        stalled || height > Height(0) && !self.peers.is_fit(rank) && self.current().is_some()
+    }
+
+    pub fn heard(&mut self, now_us: Micros, node: NodeId, height: Option<Height>, time: UnixMillis) {
+        let Some(rank) = self.peers.rank(node) else { return };
+        let standing = &mut self.standings[rank];
+        standing.time = time;
+        if let Some(height) = height.filter(|&height| height != standing.height) {
+            self.race.heard(now_us, height);
+            if self.peers.is_fit(rank) {
+                standing.lag.observe(self.race.lag_us(now_us, standing.height));
+            }
+            standing.height = height;
+        }
+    }
+
+    pub fn link_down(&mut self, node: NodeId) {
+        if let Some(rank) = self.peers.rank(node) {
+            self.standings[rank] = Standing::new(self.patience_us);
+        }
+        self.peers.link_down(node);
+    }
+
+    /// Asks each executor that owes no answer what has become of a key.
+    pub fn probe(&mut self, now_us: Micros, sender: SenderId, key: Key, out: &mut Outbox) {
+        for (rank, standing) in self.standings.iter_mut().enumerate() {
+            if self.peers.is_fit(rank) && standing.probed_us.is_none() {
+                standing.probed_us = Some(now_us);
+                out.send(self.peers.node(rank), ToExecutor::Probe { sender, key });
+            }
+        }
+    }
+
+    /// Returns the executor's rank, and how long it took to answer.
+    pub fn answered_probe(&mut self, now_us: Micros, node: NodeId) -> Option<(usize, Micros)> {
+        let rank = self.peers.rank(node)?;
+        let probed_us = self.standings[rank].probed_us.take()?;
+        self.standings[rank].outrun_since_us = None;
+        for other in self.standings.iter_mut().filter(|it| it.probed_us.is_some_and(|us| us <= probed_us)) {
+            other.outrun_since_us.get_or_insert(now_us);
+        }
+        Some((rank, now_us - probed_us))
+    }
+
+    /// This process did not run for a while, so the delay was its own.
+    pub fn excuse(&mut self, gap_us: Micros) {
+        self.race.excuse(gap_us);
+        self.standings.iter_mut().flat_map(|it| &mut it.outrun_since_us).for_each(|us| *us += gap_us);
+    }
+
+    /// Picks the one to use. `published` is the highest block known from elsewhere.
+    pub fn review(&mut self, now_us: Micros, published: Height, starved: bool, out: &mut Outbox) -> Change {
+        self.race.heard(now_us, published);
+        let sound = |(rank, it): (usize, &Standing)| {
+            (self.peers.is_fit(rank) && !it.stalled).then(|| it.lag.usual_us())
+        };
+        let best_us = self.standings.iter().enumerate().filter_map(sound).min().unwrap_or(0);
+        for (rank, standing) in self.standings.iter_mut().enumerate() {
+            let fit = self.peers.is_fit(rank);
+            if !fit {
+                *standing = Standing { height: standing.height, ..Standing::new(self.patience_us) };
+            }
+            let outrun_us = standing.outrun_since_us.map_or(0, |since_us| now_us.saturating_sub(since_us));
+            let behind_us = self.race.lag_us(now_us, standing.height).max(outrun_us);
+            standing.stalled = fit && behind_us >= self.patience_us.max(2 * best_us);
+            let outdone = outdoes(best_us, standing.lag.usual_us());
+            standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
+            if standing.stalled || standing.outdone_since_us.is_some_and(|us| now_us >= us + LIMP_US) {
+                self.peers.bar(now_us, rank);
+            } else if !outdone && self.peers.has_served_probation(now_us, rank) {
+                self.peers.pardon(now_us, rank);
+            }
+        }
+        self.peers.review(now_us, starved, |rank| self.standings[rank].stalled, out)
+    }
+}

@@ -1,0 +1,131 @@
+//! Which worker of each shard, which executor and which follower a gateway is using. All are judged by the
+//! rule of [`tidewater_types::failover`].
+
+mod executors;
+mod peers;
+mod trial;
+mod workers;
+
+pub use executors::Executors;
+pub use peers::{Failure, Peers};
+use tidewater_types::timers::Timers;
+use tidewater_types::venue::Layout;
+use tidewater_types::{FollowerId, HolderId, Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
+pub use workers::Workers;
+
+use crate::seen::Seen;
+
+/// Every quorum has one of any this many replicas, so no partition among them hides the venue's progress.
+const WARM: usize = REPLICAS - QUORUM + 1;
+
+pub struct Routes {
+    /// By shard. A replica's workers and its executor have the same rank.
+    pub workers: Vec<Workers>,
+    pub executors: Executors,
+    pub follower: Executors,
+}
+
+/// Home, one neighbour and one replica of each other region, and then the nearest.
+fn warm(nearest: &[ReplicaId], layout: &Layout) -> Vec<ReplicaId> {
+    let region = |replica: &ReplicaId| layout.regions[replica.index()];
+    let mut spares = nearest[1..].to_vec();
+    spares.sort_by_key(|spare| nearest[1..].iter().find(|it| region(it) == region(spare)) != Some(spare));
+    [&nearest[..1], &spares[..WARM - 1]].concat()
+}
+
+impl Routes {
+    pub fn new(home: ReplicaId, follower: Option<FollowerId>, layout: &Layout) -> Self {
+        let (timers, nearest) = (&Timers::of(layout), layout.nearest(home));
+        let warm = warm(&nearest, layout);
+        let peers = |node: &dyn Fn(ReplicaId) -> NodeId| {
+            Peers::new(nearest.iter().map(|&replica| (node(replica), warm.contains(&replica))), timers)
+        };
+        let workers = |shard| Workers::new(peers(&|replica| NodeId::Worker(replica, Shard(shard))), timers);
+        Self {
+            workers: (0..layout.shards).map(workers).collect(),
+            executors: Executors::new(peers(&NodeId::Executor), timers),
+            follower: Executors::new(
+                Peers::new(follower.map(|id| (NodeId::Follower(id), true)), timers),
+                timers,
+            ),
+        }
+    }
+
+    pub fn shard(&self, holder: HolderId) -> Shard {
+        holder.shard(self.workers.len() as u8)
+    }
+
+    pub fn worker(&self, shard: Shard) -> Option<NodeId> {
+        self.workers[usize::from(shard.0)].current()
+    }
+
+    /// The workers that serve `holder`.
+    #[inline]
+    pub fn workers_of(&mut self, holder: HolderId) -> &mut Workers {
+        let shard = self.shard(holder);
+        &mut self.workers[usize::from(shard.0)]
+    }
+
+    pub fn executor(&self) -> Option<NodeId> {
+        self.executors.current()
+    }
+
+    /// Where queries and whole blocks come from.
+    pub fn reader(&self) -> Option<NodeId> {
+        self.follower.current().or(self.executor())
+    }
+
+    /// A node that can answer a query of a connection that has `seen` these outcomes, if there is one yet.
+    /// The follower is there to spare the executors, so it is waited for unless `fresh` is set.
+    pub fn reader_for(&self, seen: &Seen, fresh: bool) -> Option<NodeId> {
+        if let Some(follower) = self.follower.current().filter(|_| !fresh) {
+            return seen.is_known_to(follower, self.follower.height(follower)).then_some(follower);
+        }
+        let standby = self.executors.standby().filter(|&node| seen.source == Some(node));
+        let mut choices = self.executor().into_iter().chain(standby);
+        choices.find(|&node| seen.is_known_to(node, self.executors.height(node)))
+    }
+
+    /// The follower, which may remember a key that `asked` has forgotten.
+    pub fn archive(&self, asked: NodeId) -> Option<NodeId> {
+        self.follower.current().filter(|&follower| follower != asked)
+    }
+
+    /// The group that `node` belongs to.
+    pub fn peers_of(&mut self, node: NodeId) -> Option<&mut Peers> {
+        match node {
+            NodeId::Worker(..) => self.shard_of(node).map(|workers| &mut workers.peers),
+            _ => self.executors_of(node).map(|executors| &mut executors.peers),
+        }
+    }
+
+    pub fn link_down(&mut self, node: NodeId) {
+        if let Some(executors) = self.executors_of(node) {
+            executors.link_down(node);
+        } else if let Some(workers) = self.shard_of(node) {
+            workers.peers.link_down(node);
+        }
+    }
+
+    /// This process did not run for `gap_us`, so the silence was its own.
+    pub fn excuse(&mut self, now_us: Micros, gap_us: Micros) {
+        self.workers.iter_mut().for_each(|workers| workers.excuse(now_us));
+        self.executors.excuse(gap_us);
+        self.follower.excuse(gap_us);
+    }
+
+    /// The shard that a worker belongs to.
+    fn shard_of(&mut self, node: NodeId) -> Option<&mut Workers> {
+        let NodeId::Worker(_, shard) = node else { return None };
+        self.workers.get_mut(usize::from(shard.0))
+    }
+
+    /// The group that an executor or a follower belongs to.
+    pub fn executors_of(&mut self, node: NodeId) -> Option<&mut Executors> {
+        match node {
+            NodeId::Executor(_) => Some(&mut self.executors),
+            NodeId::Follower(_) => Some(&mut self.follower),
+            NodeId::Primary(_) | NodeId::Worker(..) | NodeId::Gateway(_) => None,
+        }
+    }
+}

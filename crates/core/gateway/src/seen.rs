@@ -1,0 +1,28 @@
+//! Read your writes. A connection's outcomes come from whichever executor is first, often before their block
+//! is sealed. Its queries must go to a node that has run them all.
+
+use tidewater_types::{Height, NodeId};
+
+/// The outcomes that one connection has been given.
+#[derive(Clone, Copy, Default)]
+pub struct Seen {
+    newest: Height,
+    /// The node that gave the last one, and the newest block of those that others gave.
+    pub source: Option<NodeId>,
+    elsewhere: Height,
+}
+
+impl Seen {
+    #[inline]
+    pub fn note(&mut self, source: NodeId, height: Height) {
+        if self.source.replace(source) != Some(source) {
+            self.elsewhere = self.newest;
+        }
+        self.newest = self.newest.max(height);
+    }
+
+    /// Whether `node`, which has sealed block `height`, has run them all.
+    pub fn is_known_to(&self, node: NodeId, height: Height) -> bool {
+        height >= if self.source == Some(node) { self.elsewhere } else { self.newest }
+    }
+}

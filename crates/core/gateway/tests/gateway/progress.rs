@@ -1,0 +1,213 @@
+//! Workers and executors that call themselves well are judged by what they deliver.
+
+use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::peer::{Decline, Notice, ToGateway};
+use tidewater_types::query::Query;
+use tidewater_types::*;
+
+use crate::rig::*;
+
+/// Plays the venue: commits each copy after the time that `wait_ms` gives its worker, if any.
+#[derive(Default)]
+struct Traffic {
+    commits: Vec<(u64, Entry)>,
+    /// When each copy went to which worker, but for those of trials.
+    sent: Vec<(u64, NodeId)>,
+    submitted: u32,
+}
+
+impl Traffic {
+    /// Sends a cancel every 4 ms.
+    fn run(&mut self, rig: &mut Rig, span_ms: u64, wait_ms: impl Fn(NodeId, u64) -> Option<u64>) {
+        for _ in 0..span_ms {
+            let now_ms = rig.now.mono_us / 1000;
+            if now_ms.is_multiple_of(4) {
+                self.submitted += 1;
+                rig.submit_cancel(self.submitted);
+            }
+            for (worker, copy) in rig.submissions.drain(..) {
+                self.sent.extend((!copy.insist).then_some((now_ms, worker)));
+                self.commits.extend(wait_ms(worker, now_ms).map(|wait_ms| (now_ms + wait_ms, copy.entry)));
+            }
+            for (_, entry) in self.commits.extract_if(.., |(at_ms, _)| *at_ms <= now_ms) {
+                rig.notify(&entry, ran(&entry));
+            }
+            rig.run_ms(1);
+        }
+    }
+
+    /// The percentage of the copies since the last call that went to `worker`.
+    fn percent_to(&mut self, worker: NodeId) -> usize {
+        let sent = std::mem::take(&mut self.sent);
+        100 * sent.iter().filter(|(_, to)| *to == worker).count() / sent.len()
+    }
+}
+
+/// A venue that has committed everything in 28 ms for a while.
+fn calm() -> (Rig, Traffic) {
+    let (mut rig, mut traffic) = (Rig::new(), Traffic::default());
+    rig.committing = true;
+    traffic.run(&mut rig, 1_000, |_, _| Some(28));
+    assert_eq!((traffic.percent_to(worker(0)), rig.probes), (100, 0), "all was well");
+    (rig, traffic)
+}
+
+fn all_ran(rig: &mut Rig) -> bool {
+    rig.verdicts().iter().all(|(_, verdict)| matches!(verdict, Verdict::Outcome { .. }))
+}
+
+#[test]
+fn a_worker_that_the_venue_goes_on_without_is_left_before_its_lane_is_given_up() {
+    let (mut rig, mut traffic) = calm();
+    traffic.run(&mut rig, 70, |to, _| (to != worker(0)).then_some(28));
+    assert!(traffic.sent.iter().filter(|(_, to)| *to == worker(1)).count() >= 17, "{:?}", traffic.sent);
+    assert_eq!((rig.marks[&worker(0)], rig.marks[&worker(1)].is_some()), (None, true));
+}
+
+#[test]
+fn on_an_idle_venue_a_spare_gets_the_cancel_and_then_the_traffic() {
+    let mut rig = Rig::new();
+    let (cancel, order) = (rig.submit_cancel(1), rig.submit_order(2));
+    rig.submissions.clear();
+    rig.run_ms(70);
+    let (to, copy) = rig.submission();
+    assert_eq!((to, &copy.entry, copy.age_us >= 40_000), (worker(1), &cancel, true));
+    rig.notify(&cancel, ran(&cancel));
+    let (to, copy) = rig.submission();
+    assert_eq!((to, &copy.entry), (worker(1), &order));
+}
+
+#[test]
+fn a_spare_that_holds_the_workers_batch_clears_it() {
+    let mut rig = Rig::new();
+    let cancel = rig.submit_cancel(1);
+    rig.submission();
+    rig.run_ms(70);
+    let second = rig.submission();
+    rig.decline(&second, Decline::Duplicate);
+    rig.notify(&cancel, ran(&cancel));
+    assert_eq!((rig.verdicts(), rig.metric("gateway_moves_total")), (vec![(1, outcome(false))], 0.0));
+}
+
+#[test]
+fn a_cancel_with_two_workers_is_refused_only_once_both_have_declined_it() {
+    let mut rig = Rig::new();
+    rig.submit_cancel(1);
+    let first = rig.submission();
+    rig.run_ms(70);
+    let second = rig.submission();
+    rig.decline(&first, THROTTLED);
+    assert_eq!(rig.verdicts(), []);
+    rig.decline(&second, THROTTLED);
+    assert!(matches!(rig.verdicts()[..], [(1, Verdict::Refused(Refusal::Throttled { .. }))]));
+}
+
+#[test]
+fn a_stalled_venue_gets_few_second_copies_of_a_burst() {
+    let mut rig = Rig::new();
+    (0..5_000).for_each(|id| _ = rig.submit_cancel(id));
+    rig.submissions.clear();
+    rig.run_ms(500);
+    assert_eq!((rig.submissions.len(), rig.metric("gateway_moves_total")), (1024, 0.0));
+}
+
+#[test]
+fn a_worker_that_limps_is_left_within_two_seconds_and_used_again_once_it_is_well() {
+    let (mut rig, mut traffic) = calm();
+    // It stops for 36 ms in every 42, which is never long enough to count as silence.
+    let limping =
+        |to, now_ms: u64| Some(28 + if to == worker(0) { 36u64.saturating_sub(now_ms % 42) } else { 0 });
+    traffic.run(&mut rig, 2_000, limping);
+    traffic.sent.clear();
+    traffic.run(&mut rig, 8_000, limping);
+    assert_eq!(traffic.percent_to(worker(0)), 0);
+    traffic.run(&mut rig, 10_000, |_, _| Some(28));
+    traffic.sent.clear();
+    traffic.run(&mut rig, 100, |_, _| Some(28));
+    assert_eq!(traffic.percent_to(worker(0)), 100);
+    assert!(all_ran(&mut rig));
+}
+
+#[test]
+fn when_all_are_slow_everything_runs_and_the_gateway_settles_down() {
+    let (mut rig, mut traffic) = calm();
+    rig.block_ms = 900;
+    traffic.run(&mut rig, 2_000, |_, _| Some(1_200));
+    rig.block_ms = 2_000;
+    traffic.run(&mut rig, 6_000, |_, _| Some(2_000));
+    let resent = rig.metric("gateway_resent_total") + rig.metric("gateway_hedged_total");
+    traffic.run(&mut rig, 6_000, |_, _| Some(2_000));
+    assert_eq!(rig.metric("gateway_resent_total") + rig.metric("gateway_hedged_total"), resent);
+    assert!(all_ran(&mut rig));
+}
+
+#[test]
+fn a_gateway_that_can_reach_a_quorum_serves_through_it() {
+    let minorities = (0..128u8).filter(|set| set.count_ones() == 3);
+    for cut in minorities.map(|set| (0..7).filter(|replica| set >> replica & 1 == 1).collect::<Vec<u8>>()) {
+        let (mut rig, mut traffic) = calm();
+        let height = rig.height();
+        rig.faults.extend(cut.iter().map(|&replica| (executor(replica), Fault::StuckAt(height))));
+        traffic.run(&mut rig, 150, |to, _| cut.iter().all(|&it| to != worker(it)).then_some(28));
+        assert!(rig.metric("gateway_pending_copies") <= 8.0, "{cut:?}");
+        assert!(all_ran(&mut rig) && rig.metric("height") == rig.height().0 as f64, "{cut:?}");
+    }
+}
+
+#[test]
+fn a_gateway_whose_warm_links_all_go_silent_finds_the_others() {
+    let (mut rig, mut traffic) = calm();
+    rig.faults.extend(
+        [0, 1, 3, 5].into_iter().flat_map(|it| [worker(it), executor(it)]).map(|it| (it, Fault::Silent)),
+    );
+    traffic.run(&mut rig, 1_000, |to, _| [2, 4, 6].map(worker).contains(&to).then_some(28));
+    assert!(rig.metric("gateway_pending_copies") <= 8.0 && all_ran(&mut rig));
+}
+
+#[test]
+fn an_executor_that_limps_is_left_within_two_seconds_unless_all_do() {
+    for (limping, attached) in [(0..1, executor(1)), (0..7, executor(0))] {
+        let mut rig = Rig::new();
+        rig.faults.extend(limping.map(|replica| (executor(replica), Fault::BehindBy(3))));
+        rig.run_ms(2_000);
+        assert_eq!(Vec::from_iter(rig.attached), [attached]);
+    }
+}
+
+#[test]
+fn an_executor_that_reports_blocks_but_hears_nothing_is_left() {
+    let mut rig = Rig::new();
+    rig.faults.insert(executor(0), Fault::Deaf);
+    rig.submit_order(1);
+    rig.run_ms(200);
+    assert!(rig.attached.contains(&executor(1)));
+}
+
+/// `source` gives a cancel's outcome, in the block that is still open.
+fn cancel_through(rig: &mut Rig, source: NodeId) {
+    let entry = rig.submit_cancel(1);
+    let outcome = Outcome { height: Height(rig.height().0 + 1), effect: Effect::Done };
+    let fate = Fate::Ran { content: entry.action.fingerprint(), outcome };
+    let notices = vec![Notice { sender: ALICE, key: entry.key, fate }];
+    rig.hear(source, ToGateway::Executed { time: rig.venue_ms(), notices, sealed: None });
+}
+
+#[test]
+fn a_query_goes_to_a_node_that_has_run_the_connections_outcomes() {
+    let follower = NodeId::Follower(FollowerId(0));
+    for (follows, sources, at_once, reader) in [
+        (false, &[0][..], true, executor(0)),
+        (false, &[1], true, executor(1)),
+        (false, &[1, 0], false, executor(0)),
+        (true, &[0], false, follower),
+    ] {
+        let mut rig = Rig::with_follower(follows.then_some(FollowerId(0)));
+        sources.iter().for_each(|&source| cancel_through(&mut rig, executor(source)));
+        let query = Query::OpenOrders { account: AccountId(0), after: None };
+        rig.send(CLIENT, Request::Query { id: 9, asker: ALICE, query: query.clone() });
+        assert_eq!(rig.queried.len(), usize::from(at_once), "{sources:?}");
+        rig.run_ms(10);
+        assert_eq!(rig.queried, [(reader, query)], "{sources:?}");
+        assert!(matches!(rig.take_replies().last(), Some(Reply::Answer { id: 9, .. })));
+    }
+}
