@@ -1,16 +1,17 @@
 //! The options of the commands that read an archive.
 
-use std::path::PathBuf;
 use std::sync::Arc;
 
+use tidewater_bucket::{Bucket, Credentials, StoredFolder};
+use tidewater_config::Store;
 use tidewater_store::Folder;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
 
 #[derive(clap::Args)]
 pub struct Blocks {
-    /// The data folder of an executor or follower. The node may be running
-    folder: PathBuf,
+    /// The data folder of an executor or follower, which may be running, or s3://BUCKET/PREFIX
+    pub source: String,
     /// The first block [default: the start of the newest unbroken run]
     #[arg(long, value_name = "HEIGHT")]
     from: Option<u64>,
@@ -21,11 +22,12 @@ pub struct Blocks {
 
 impl Blocks {
     pub fn files(&self) -> anyhow::Result<Arc<dyn Files>> {
-        Ok(Arc::new(Folder(self.folder.clone())))
-    }
-
-    pub fn source(&self) -> String {
-        self.folder.display().to_string()
+        if !self.source.starts_with("s3://") {
+            return Ok(Arc::new(Folder(self.source.clone().into())));
+        }
+        let Store { url, endpoint, region } =
+            Store::from_env(self.source.clone()).map_err(anyhow::Error::msg)?;
+        Ok(Arc::new(StoredFolder::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?))
     }
 
     pub fn from(&self) -> Option<Height> {

@@ -4,6 +4,7 @@ mod archive;
 mod bench;
 mod dashboard;
 mod demo;
+mod export;
 mod init;
 mod node;
 mod sim;
@@ -38,8 +39,10 @@ pub enum Command {
     Status(status::Args),
     /// Serve the operator's live page on loopback
     Dashboard(dashboard::Args),
-    /// Run a node's kept blocks again and confirm their hashes
+    /// Run archived blocks again, and confirm their hashes and every balance
     Verify(verify::Args),
+    /// Write archived fills and ledger lines as Parquet files
+    Export(export::Args),
     #[command(flatten)]
     Trade(trade::Command),
 }
@@ -57,6 +60,7 @@ impl Command {
             Self::Status(args) => status::run(args),
             Self::Dashboard(args) => dashboard::run(args),
             Self::Verify(args) => verify::run(args),
+            Self::Export(args) => export::run(args),
             Self::Trade(command) => trade::run(command),
         }
     }

@@ -17,7 +17,8 @@ pub struct Args {
 
 pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
     let bar = ProgressBar::no_length();
-    let result = verify(blocks.files()?, blocks.from(), blocks.to(), |so_far| {
+    let failure = || format!("cannot verify {}", blocks.source);
+    let result = verify(blocks.files().with_context(failure)?, blocks.from(), blocks.to(), |so_far| {
         bar.set_length(so_far.goal);
         bar.set_position(so_far.last.height.number());
     });
@@ -27,7 +28,7 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
         return Ok(ExitCode::FAILURE);
     }
     let Verified { first, last, messages, input, hashed_blocks, accounts, .. } =
-        result.with_context(|| format!("cannot verify {}", blocks.source()))?;
+        result.with_context(failure)?;
     print(format_args!("blocks {first} to {} match: {messages} messages ran again", last.height))?;
     print(format_args!("header {}\nstate  {}", last.digest(), last.state))?;
     print(format_args!("{accounts} balances equal the sums of their ledgers"))?;

@@ -2,6 +2,7 @@
 
 use std::io;
 
+use jiff::Timestamp;
 use tidewater_json::{
     BalanceCause, Cursor, FillRow, LedgerRow, Lines, OrderRow, OrderState, Page, Query, Span,
 };
@@ -16,11 +17,11 @@ use crate::commands::table::{remark, table};
 #[derive(clap::Args)]
 pub struct Args {
     what: What,
-    /// From this time on, in Unix milliseconds
-    #[arg(long, value_name = "TIME")]
+    /// From this time on, as 2027-01-31T09:00:00Z or in Unix milliseconds
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     since: Option<u64>,
     /// Before this time
-    #[arg(long, value_name = "TIME")]
+    #[arg(long, value_name = "TIME", value_parser = parse_time)]
     until: Option<u64>,
     /// The cursor of the last row of the page before
     #[arg(long, value_name = "CURSOR")]
@@ -94,8 +95,12 @@ fn show<const N: usize>(
     Ok(())
 }
 
-fn time(time_ms: u64) -> String {
-    time_ms.to_string()
+pub fn utc(time_ms: u64) -> String {
+    Timestamp::from_millisecond(time_ms as i64).map_or(time_ms.to_string(), |time| format!("{time:.3}"))
+}
+
+fn parse_time(text: &str) -> Result<u64, jiff::Error> {
+    text.parse().or_else(|_| Ok(text.parse::<Timestamp>()?.as_millisecond().max(0) as u64))
 }
 
 pub fn show_fills(Page { rows, more, incomplete }: Page<FillRow>) -> io::Result<()> {
@@ -109,7 +114,7 @@ pub fn show_fills(Page { rows, more, incomplete }: Page<FillRow>) -> io::Result<
         };
         let (id, side, role) = (fill.cursor.0.to_string(), word(fill.side), role.to_owned());
         let profit = fill.profit.map(|profit| profit.0).unwrap_or_default();
-        [id, time(fill.time_ms), fill.market, side, fill.price.0, fill.size.0, role, fill.fee.0, profit]
+        [id, utc(fill.time_ms), fill.market, side, fill.price.0, fill.size.0, role, fill.fee.0, profit]
     };
     let head = ["trade", "time", "market", "side", "price", "size", "role", "fee", "profit"];
     show(head, rows.into_iter().map(row).collect(), more, incomplete)
@@ -136,7 +141,7 @@ pub fn show_orders(Page { rows, more, incomplete }: Page<OrderRow>) -> io::Resul
             ]
         });
         let (cursor, key) = (placed.cursor.0.to_string(), placed.name.key.0.to_string());
-        [cursor, time(placed.time_ms), key, market, side, price, size, placed.filled.0, status]
+        [cursor, utc(placed.time_ms), key, market, side, price, size, placed.filled.0, status]
     };
     let head = ["cursor", "time", "key", "market", "side", "price", "size", "filled", "status"];
     show(head, rows.into_iter().map(row).collect(), more, incomplete)
@@ -150,7 +155,7 @@ pub fn show_ledger(Page { rows, more, incomplete }: Page<LedgerRow>) -> io::Resu
         };
         [
             line.cursor.0.to_string(),
-            time(line.time_ms),
+            utc(line.time_ms),
             line.account.to_string(),
             cause,
             line.amount.0,

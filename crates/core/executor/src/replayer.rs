@@ -1,5 +1,6 @@
 //! Runs archived input again, from a snapshot.
 
+use std::io;
 use std::sync::Arc;
 
 use tidewater_archive::{Piece, ReadError};
@@ -11,7 +12,7 @@ use tidewater_types::seal::Rules;
 
 use crate::history::Sealed;
 use crate::runner::{Job, Progress, Runner};
-use crate::snapshot::{self, LoadError};
+use crate::snapshot::{self, LoadError, Name};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReplayError {
@@ -41,6 +42,13 @@ impl Replayer {
     pub fn load(files: &dyn Files, file: &str) -> Result<Self, ReplayError> {
         let loaded = snapshot::load(|| files.open(file));
         Ok(Self { runner: loaded.map_err(|error| ReplayError::Snapshot(file.to_owned(), error))?.1 })
+    }
+
+    /// Starts from the newest snapshot among `files`.
+    pub fn newest(files: &dyn Files) -> io::Result<Self> {
+        let newest = files.list()?.iter().filter_map(|(file, _)| Name::parse(file)).max();
+        Self::load(files, &newest.ok_or_else(|| io::Error::other("it holds no snapshot"))?.file())
+            .map_err(io::Error::other)
     }
 
     pub fn engine(&self) -> &Engine {

@@ -15,6 +15,7 @@ const MAX_EDGE_NODES: usize = 4096;
 
 pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
     settings(file.shards, file.pace_us, file.history)?;
+    file.store.iter().try_for_each(crate::Store::check)?;
     round_trips(&file.round_trips_ms)?;
     counts(file.replicas.len(), file.gateways.len(), file.followers.len())?;
     let distinct = file.genesis.operator != file.genesis.oracle;
@@ -52,6 +53,7 @@ pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
     let host =
         |host: &str, key: String| Address::new(host, 1).map(drop).map_err(|problem| Mistake { key, problem });
     settings(list.shards, list.pace_us, list.history)?;
+    list.store.iter().try_for_each(crate::Store::check)?;
     round_trips(&list.round_trips_ms)?;
     counts(list.replicas.len(), list.gateways.len(), list.followers.len())?;
     Mistake::unless(list.first_port > 0, "first_port", "must be from 1 to 65535")?;

@@ -40,6 +40,8 @@ pub struct ClusterFile {
     #[serde(default)]
     pub history: Retention,
     #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub store: Option<crate::Store>,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub restore: Option<Restore>,
     /// The oldest certificate that each node may show. See [`Self::admits`].
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]

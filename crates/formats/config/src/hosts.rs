@@ -33,6 +33,8 @@ pub struct HostList {
     pub open_admin: bool,
     #[serde(default)]
     pub history: Retention,
+    #[serde(default)]
+    pub store: Option<crate::Store>,
     #[serde(rename = "replica")]
     pub replicas: Vec<ReplicaHosts>,
     #[serde(default, rename = "gateway")]
@@ -145,6 +147,7 @@ impl HostList {
             restore,
             generations: Default::default(),
             history: self.history,
+            store: self.store.clone(),
             replicas: Vec::new(),
             gateways: Vec::new(),
             followers: Vec::new(),

@@ -98,7 +98,8 @@ pub enum Change {
 
 /// The processes that differ between the two files, or whose certificates were `issued`.
 pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]) -> Vec<Change> {
-    let everywhere = before.settings_digest() != now.settings_digest() || before.history != now.history;
+    let everywhere = before.settings_digest() != now.settings_digest()
+        || (before.history, &before.store) != (now.history, &now.store);
     let differs = |node| match node {
         NodeId::Gateway(id) => before.gateway(id) != now.gateway(id),
         NodeId::Follower(id) => before.follower(id) != now.follower(id),

@@ -1,7 +1,10 @@
 //! Opens each role's machine on its disk, and runs it.
 
-use anyhow::Result;
-use tidewater_config::ClusterFile;
+use std::sync::Arc;
+
+use anyhow::{Context, Result};
+use tidewater_bucket::{Bucket, Credentials};
+use tidewater_config::{ClusterFile, Store};
 use tidewater_executor::{Executor, Role};
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
@@ -23,13 +26,17 @@ pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: 
             }
             epochs::run_primary(driver, primary, options.force_start)
         }
-        NodeId::Executor(replica) => driver.run(Executor::open(
-            Role::Replica(replica),
-            layout,
-            &cluster.genesis(),
-            cluster.history,
-            disk()?,
-        )?),
+        NodeId::Executor(replica) => {
+            let mut executor = executor(cluster, node, Role::Replica(replica), cluster.history, disk()?)?;
+            if let Some(Store { url, endpoint, region }) = &cluster.store {
+                let bucket =
+                    Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
+                let bucket = bucket.with_context(|| format!("cannot use the store {url}"))?;
+                executor =
+                    executor.with_store(Arc::new(bucket.of_venue(&cluster.genesis())), replica.0.into());
+            }
+            driver.run(executor)
+        }
         NodeId::Worker(replica, shard) => {
             driver.run(Worker::open(replica, shard, layout, incarnation(), disk()?)?)
         }
@@ -39,7 +46,18 @@ pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: 
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
-            driver.run(Executor::open(role, layout, &cluster.genesis(), history, disk()?)?)
+            driver.run(executor(cluster, node, role, history, disk()?)?)
         }
     }
+}
+
+fn executor(
+    cluster: &ClusterFile,
+    node: NodeId,
+    role: Role,
+    history: Retention,
+    disk: Box<RealDisk>,
+) -> Result<Executor> {
+    let index = tidewater_index::OnDisk::new(cluster.folder.data(node).join("index"));
+    Ok(Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?.with_index(Box::new(index)))
 }

@@ -1,0 +1,130 @@
+//! The archive in an S3-compatible store, under `PREFIX/venue-ID/epoch-NUMBER/`.
+
+mod folder;
+
+use std::io::{self, Read};
+use std::time::Duration;
+use std::{env, future};
+
+use bytes::Bytes;
+use futures_util::TryStreamExt;
+use object_store::aws::{AmazonS3, AmazonS3Builder};
+use object_store::path::Path;
+use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
+use tidewater_archive::Store;
+use tidewater_types::epoch::Epoch;
+use tidewater_types::venue::Genesis;
+use tidewater_types::{Digest, codec};
+use tokio::runtime::Runtime;
+
+pub use self::folder::StoredFolder;
+
+/// A larger file goes up in parts of this size.
+const PART_BYTES: u64 = 16 << 20;
+/// The caller tries again later, so a store that is down is soon reported as such.
+const RETRIES: usize = 2;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Nothing is ever looked up elsewhere: not in a profile, and not at a metadata service.
+pub struct Credentials {
+    pub key_id: String,
+    pub secret: String,
+    pub token: Option<String>,
+}
+
+impl Credentials {
+    pub fn from_env() -> io::Result<Self> {
+        let need = |name| env::var(name).map_err(|_| io::Error::other(format!("{name} is not set")));
+        let (key_id, secret) = (need("AWS_ACCESS_KEY_ID")?, need("AWS_SECRET_ACCESS_KEY")?);
+        Ok(Self { key_id, secret, token: env::var("AWS_SESSION_TOKEN").ok() })
+    }
+}
+
+pub struct Bucket {
+    client: AmazonS3,
+    root: Path,
+    /// It runs on the thread of whoever calls.
+    runtime: Runtime,
+}
+
+impl Bucket {
+    /// `url` is `s3://BUCKET/PREFIX`. Nothing is sent yet.
+    pub fn open(url: &str, endpoint: &str, region: &str, credentials: Credentials) -> io::Result<Self> {
+        let path = url.strip_prefix("s3://").ok_or_else(|| io::Error::other("it must begin with s3://"))?;
+        let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
+        let options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true);
+        let mut builder = AmazonS3Builder::new()
+            .with_bucket_name(bucket)
+            .with_endpoint(endpoint)
+            .with_region(region)
+            .with_client_options(options)
+            .with_retry(RetryConfig { max_retries: RETRIES, ..RetryConfig::default() })
+            .with_access_key_id(credentials.key_id)
+            .with_secret_access_key(credentials.secret);
+        if let Some(token) = credentials.token {
+            builder = builder.with_token(token);
+        }
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
+        Ok(Self { client: builder.build()?, root: Path::from(prefix), runtime })
+    }
+
+    /// Narrows it to one venue's folder, so that two venues given one prefix do not mix their blocks.
+    pub fn of_venue(self, genesis: &Genesis) -> Self {
+        let name = format!("venue-{:.16}", Digest::of(&codec::encode(genesis)));
+        Self { root: self.root.join(name), ..self }
+    }
+
+    fn folder(&self, epoch: Epoch) -> Path {
+        self.root.clone().join(format!("epoch-{:04}", epoch.0))
+    }
+
+    fn list_in(&self, folder: &Path, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
+        let objects = match after.unwrap_or(prefix) {
+            "" => self.client.list(Some(folder)),
+            offset => self.client.list_with_offset(Some(folder), &folder.clone().join(offset)),
+        };
+        let files =
+            objects.map_ok(|object| (object.location.filename().unwrap_or_default().to_owned(), object.size));
+        let wanted = files.try_take_while(|(name, _)| future::ready(Ok(name.starts_with(prefix))));
+        Ok(self.runtime.block_on(wanted.try_collect())?)
+    }
+
+    fn get_at(&self, path: &Path) -> io::Result<Bytes> {
+        Ok(self.runtime.block_on(async { self.client.get(path).await?.bytes().await })?)
+    }
+}
+
+impl Store for Bucket {
+    fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
+        self.list_in(&self.folder(epoch), prefix, after)
+    }
+
+    fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {
+        self.get_at(&self.folder(epoch).join(name)).map(Vec::from)
+    }
+
+    fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()> {
+        let mut next_part = || {
+            let mut part = Vec::new();
+            content.take(PART_BYTES).read_to_end(&mut part).map(|_| Bytes::from(part))
+        };
+        let (path, mut part) = (self.folder(epoch).join(name), next_part()?);
+        self.runtime.block_on(async {
+            if (part.len() as u64) < PART_BYTES {
+                return Ok(self.client.put(&path, part.into()).await.map(drop)?);
+            }
+            let upload = self.client.put_multipart(&path).await?;
+            let mut upload = WriteMultipart::new_with_chunk_size(upload, PART_BYTES as usize);
+            while !part.is_empty() {
+                upload.wait_for_capacity(2).await?;
+                upload.put(part);
+                part = next_part()?;
+            }
+            Ok(upload.finish().await.map(drop)?)
+        })
+    }
+
+    fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()> {
+        Ok(self.runtime.block_on(self.client.delete(&self.folder(epoch).join(name)))?)
+    }
+}

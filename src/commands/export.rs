@@ -1,0 +1,54 @@
+//! `tidewater export`: writes archived fills and ledger lines as Parquet files.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use anyhow::{Context, ensure};
+use indicatif::ProgressIterator;
+use tidewater_archive::{Archive, Kind};
+use tidewater_executor::Replayer;
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::units::Catalog;
+use tidewater_types::{Height, SenderId};
+
+use super::archive::Blocks;
+use super::table::print;
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    blocks: Blocks,
+    /// The folder for fills.parquet and ledger.parquet
+    #[arg(long, value_name = "FOLDER")]
+    out: PathBuf,
+}
+
+pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    export(&args).with_context(|| format!("cannot export {}", args.blocks.source))?;
+    Ok(ExitCode::SUCCESS)
+}
+
+fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
+    let archive = Archive::open(blocks.files()?)?;
+    let newest = archive.catalog.held(Kind::Records).last().context("it holds no archive")?;
+    let first = blocks.from().map_or(newest.start, Height::number);
+    let last = blocks.to().map_or(newest.end - 1, Height::number);
+    ensure!(first <= last, "there is no block from {first} to {last}");
+    let (markets, listed_by) = markets(&archive)?;
+    // Markets that were listed after that snapshot are learnt from their blocks.
+    let mut markets = tidewater_export::Markets(markets);
+    (listed_by + 1..first).try_for_each(|number| markets.learn(&archive.block(Height(number))?))?;
+    let read =
+        (first..=last).progress_count(last - first + 1).map(|number| Ok(archive.block(Height(number))?));
+    let [fills, lines] = tidewater_export::export(read, markets, out)?;
+    Ok(print(format_args!("blocks {first} to {last}: {fills} sides of fills and {lines} ledger lines"))?)
+}
+
+/// The markets in the newest snapshot, and the number of its block.
+fn markets(archive: &Archive) -> anyhow::Result<(Catalog, u64)> {
+    let replayer = Replayer::newest(&*archive.files)?;
+    let Some(Answer::Markets(markets)) = replayer.engine().query(SenderId::OPERATOR, &Query::Markets) else {
+        unreachable!("anyone may list the markets")
+    };
+    Ok((markets.into_iter().map(|market| market.spec).collect(), replayer.engine().header().height.number()))
+}
