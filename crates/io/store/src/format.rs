@@ -11,7 +11,7 @@ use tidewater_types::disk::SECTOR_BYTES;
 use tidewater_types::planted::Bug;
 
 /// Also raised with each change to what primaries and workers put in records, such as an action's encoding.
-pub const VERSION: u32 = 3;
+pub const VERSION: u32 = 4;
 pub const FILE_PREFIX: &str = "log-";
 pub const FRAME_BYTES: usize = 8;
 

@@ -2,7 +2,7 @@
 
 mod fake;
 mod folder;
-mod format;
+pub mod format;
 mod log;
 mod real;
 mod recover;
@@ -11,4 +11,4 @@ pub use fake::FakeDisk;
 pub use folder::Folder;
 pub use log::{Log, Position};
 pub use real::{RealDisk, slow_down_disks};
-pub use recover::Condition;
+pub use recover::{Condition, file_name, read_log, segment_headers};

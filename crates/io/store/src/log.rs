@@ -60,7 +60,7 @@ impl Log {
         mut visit: impl FnMut(Position, T),
     ) -> io::Result<(Self, Condition)> {
         let mut last = Position::default();
-        let found = recover(&*disk, |position, content| {
+        let found = recover(&*disk, VERSION, |position, content| {
             last = position;
             borsh::from_slice(content).map(|record| visit(position, record))
         })?;

@@ -35,19 +35,28 @@ pub fn file_name(file: u64) -> String {
     format!("{FILE_PREFIX}{file:06}")
 }
 
+/// The header of each of the log's files that has one, by the file's number. Any other version is an error.
+pub fn segment_headers(disk: &dyn Disk, versions: &[u32]) -> io::Result<BTreeMap<u64, Option<Header>>> {
+    let files = disk.list()?.into_iter().filter_map(|(name, _)| name.strip_prefix(FILE_PREFIX)?.parse().ok());
+    files.map(|file| Ok((file, read_header(disk, &file_name(file), versions)?))).collect()
+}
+
+/// Visits the content of each record in a log of `version`, and changes nothing.
+pub fn read_log(disk: &dyn Disk, version: u32, mut visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<Condition> {
+    Ok(recover(disk, version, |_, content| visit(content))?.condition)
+}
+
 pub fn recover(
     disk: &dyn Disk,
+    version: u32,
     mut visit: impl FnMut(Position, &[u8]) -> io::Result<()>,
 ) -> io::Result<Recovered> {
     let (mut unreadable_files, mut next_file) = (Vec::new(), 0);
-    let mut headers = BTreeMap::new();
-    for (name, length) in disk.list()? {
-        let Some(file) = name.strip_prefix(FILE_PREFIX).and_then(|file| file.parse::<u64>().ok()) else {
-            continue;
-        };
-        next_file = next_file.max(file + 1);
-        match read_header(disk, &name)? {
-            Some(header) => _ = headers.insert(header.number, (header, file, length)),
+    let (mut headers, lengths) = (BTreeMap::new(), BTreeMap::from_iter(disk.list()?));
+    for (file, header) in segment_headers(disk, &[version])? {
+        next_file = file + 1;
+        match header {
+            Some(header) => _ = headers.insert(header.number, (header, file, lengths[&file_name(file)])),
             None => unreadable_files.push(file),
         }
     }
@@ -88,11 +97,11 @@ pub fn recover(
     })
 }
 
-fn read_header(disk: &dyn Disk, name: &str) -> io::Result<Option<Header>> {
+fn read_header(disk: &dyn Disk, name: &str, versions: &[u32]) -> io::Result<Option<Header>> {
     let sector = disk.read(name, 0, SECTOR_BYTES)?;
     let Some(content) = format::parse_record(&sector, 0, 0) else { return Ok(None) };
     match u32::deserialize(&mut &content[..])? {
-        VERSION => borsh::from_slice(content).map(Some),
+        found if versions.contains(&found) => borsh::from_slice(content).map(Some),
         found => Err(io::Error::other(format!("{name} has version {found}; this build reads {VERSION}"))),
     }
 }

@@ -5,6 +5,7 @@ use std::mem;
 
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record, Removal};
+use tidewater_types::replay::Step;
 use tidewater_types::{
     AccountId, Action, Digest, Effect, Entry, Epoch, GatewayId, Height, Order, Outcome, PublicKey, Rejection,
     SenderId, Size, TimeInForce, UnixMillis, codec,
@@ -56,8 +57,7 @@ struct OpenBlock {
     held: Vec<Option<(Entry, Effect)>>,
 }
 
-/// Call [`advance`](Self::advance) for each anchor, [`apply`](Self::apply) for each of its batches, and
-/// [`seal`](Self::seal) if it ends a block.
+/// Call [`run`](Self::run) with each step of a block, and then [`seal`](Self::seal).
 #[derive(Default)]
 pub struct Engine {
     pub(crate) state: State,
@@ -101,12 +101,15 @@ impl Engine {
         (body.is_empty() && held.is_empty() && queues.iter().all(Vec::is_empty)).then_some(&self.state)
     }
 
-    pub fn advance(&mut self, time: UnixMillis) {
-        self.now = self.now.max(time);
-    }
-
-    /// Runs a batch's entries, which have no stamps, up to any that is malformed. Returns how many.
-    pub fn apply(&mut self, body: &[u8]) -> usize {
+    /// Returns the number of entries that ran. They have no stamps, and a batch ends at any that is malformed.
+    pub fn run(&mut self, step: &Step) -> usize {
+        let body = match step {
+            Step::Apply(body) => body,
+            Step::Advance(time) => {
+                self.now = self.now.max(*time);
+                return 0;
+            }
+        };
         let entries = codec::sequence::<(GatewayId, Entry)>(body).map_while(Result::ok);
         entries.map(|(_, entry)| self.commit(entry)).count()
     }
@@ -129,7 +132,7 @@ impl Engine {
             let effect = Effect::Cancelled { market: Some(order.market), size: order.remaining };
             return self.conclude(entry, Some(order.account), effect);
         }
-        let Some(phase) = phase(&entry.action) else { return self.run((entry, None)) };
+        let Some(phase) = phase(&entry.action) else { return self.answer((entry, None)) };
         let mut veto = None;
         if let Action::Replace { old, .. } = entry.action
             && !self.remove(OrderRef { sender, key: old }, Removal::Replaced { by: key })
@@ -152,7 +155,7 @@ impl Engine {
         true
     }
 
-    fn run(&mut self, (entry, veto): Queued) {
+    fn answer(&mut self, (entry, veto): Queued) {
         let (account, result) = match self.check_sender(entry.sender) {
             Ok(()) => self.execute(&entry, veto),
             Err(rejection) => (None, Err(rejection)),
@@ -235,7 +238,7 @@ impl Engine {
     }
 
     fn run_phase(&mut self, phase: Phase) {
-        mem::take(&mut self.block.queues[phase as usize]).into_iter().for_each(|queued| self.run(queued));
+        mem::take(&mut self.block.queues[phase as usize]).into_iter().for_each(|queued| self.answer(queued));
     }
 
     /// Gives the held orders their outcomes, unless the block's prices, a halt or a timer now bar them.

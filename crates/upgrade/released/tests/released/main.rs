@@ -8,6 +8,7 @@ use std::path::Path;
 
 use borsh::BorshDeserialize;
 use tidewater_released::Engine;
+use tidewater_types::replay::Step;
 use tidewater_types::{Digest, Epoch, PublicKey, UnixMillis, codec};
 
 #[derive(BorshDeserialize)]
@@ -21,6 +22,10 @@ enum Event {
     Seal(Digest),
 }
 
+fn run(engines: &mut [Engine], step: &Step) {
+ engines.iter_mut().for_each(|engine| _ = engine.run(step));
+}
+
 /// Runs each recording on two engines, the second of which goes on from each snapshot. After each seal,
 /// `visit` gets them and the hash that the release made.
 fn replay(mut visit: impl FnMut(&Path, &[Engine; 2], Digest)) {
@@ -30,8 +35,8 @@ fn replay(mut visit: impl FnMut(&Path, &[Engine; 2], Digest)) {
             match event.unwrap() {
                 Event::Begin(genesis) => engines = [genesis; 2].map(Engine::new),
                 Event::Restore(snapshot) => engines[1] = Engine::restore(&snapshot[..]).unwrap().2,
-                Event::Advance(time) => engines.iter_mut().for_each(|engine| engine.advance(time)),
-                Event::Apply(body) => engines.iter_mut().for_each(|engine| _ = engine.apply(&body)),
+                Event::Advance(time) => run(&mut engines, &Step::Advance(time)),
+                Event::Apply(body) => run(&mut engines, &Step::Apply(body.into())),
                 Event::Seal(released) => {
                     engines.iter_mut().for_each(|engine| _ = engine.seal(Epoch(0)));
                     visit(&path, &engines, released);

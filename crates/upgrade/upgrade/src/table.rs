@@ -1,0 +1,28 @@
+//! A history table of version 2: `TWTABLE`, the version, a `u32` count of parts, a slot for each, and the parts.
+
+use borsh::BorshDeserialize;
+
+const MAGIC: [u8; 8] = *b"TWTABLE\x02";
+
+#[derive(BorshDeserialize)]
+struct Slot {
+    offset: u64,
+    length: u32,
+    /// Of the file's name, the count, the part's number and the part.
+    checksum: u32,
+}
+
+/// Each part, or `None` for one that is damaged. There are none if the start of the file is.
+pub fn parts<'a>(name: &str, file: &'a [u8]) -> Vec<Option<&'a [u8]>> {
+    let Some(Ok(slots)) = file.strip_prefix(&MAGIC).map(|mut rest| Vec::<Slot>::deserialize(&mut rest)) else {
+        return Vec::new();
+    };
+    let part = |(number, slot): (u32, &Slot)| {
+        let part = file.get(usize::try_from(slot.offset).ok()?..)?.get(..slot.length as usize)?;
+        let numbers = [slots.len() as u32, number].map(u32::to_le_bytes);
+        let mut hasher = crc32fast::Hasher::new();
+        [name.as_bytes(), numbers.as_flattened(), part].into_iter().for_each(|bytes| hasher.update(bytes));
+        (hasher.finalize() == slot.checksum).then_some(part)
+    };
+    (0..).zip(&slots).map(part).collect()
+}
