@@ -42,7 +42,11 @@ pub fn segment_headers(disk: &dyn Disk, versions: &[u32]) -> io::Result<BTreeMap
 }
 
 /// Visits the content of each record in a log of `version`, and changes nothing.
-pub fn read_log(disk: &dyn Disk, version: u32, mut visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<Condition> {
+pub fn read_log(
+    disk: &dyn Disk,
+    version: u32,
+    mut visit: impl FnMut(&[u8]) -> io::Result<()>,
+) -> io::Result<Condition> {
     Ok(recover(disk, version, |_, content| visit(content))?.condition)
 }
 

@@ -27,17 +27,24 @@ fn parse(name: &str) -> Option<(Convert, Range<u64>)> {
 }
 
 pub fn archive(folder: &mut Folder) -> io::Result<()> {
-    let names = folder.disk.list()?.into_iter().filter_map(|(name, length)| Some((parse(&name)?, name, length)));
+    let names =
+        folder.disk.list()?.into_iter().filter_map(|(name, length)| Some((parse(&name)?, name, length)));
     let tables: Vec<_> = names.collect();
     for (done, ((convert, range), name, length)) in tables.iter().enumerate() {
         if done.is_multiple_of(100) {
-            tracing::info!(files_left = tables.len() - done, "moving the history of release 0.1.0 into the archive");
+            tracing::info!(
+                files_left = tables.len() - done,
+                "moving the history of release 0.1.0 into the archive"
+            );
         }
         let file = folder.disk.read(name, 0, *length as usize)?;
         let parts = table::parts(name, &file);
-        let pieces = convert(range.clone(), &parts).map_err(|error| io::Error::other(format!("{name}: {error}")))?;
+        let pieces =
+            convert(range.clone(), &parts).map_err(|error| io::Error::other(format!("{name}: {error}")))?;
         for piece in pieces {
-            folder.perform(|disk| disk.put(&piece.piece.name(), Box::new(move |out| piece.write(out).map(drop))))?;
+            folder.perform(|disk| {
+                disk.put(&piece.piece.name(), Box::new(move |out| piece.write(out).map(drop)))
+            })?;
         }
         if parts.is_empty() || parts.contains(&None) {
             tracing::warn!(name, "a history file is damaged; the archive gets the rest from other nodes");

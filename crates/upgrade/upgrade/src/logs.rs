@@ -17,7 +17,12 @@ const RELEASED_VERSION: u32 = 3;
 
 #[derive(BorshDeserialize)]
 enum StoredRecord {
-    Vote { term: Term, committed: u64, anchor: Option<StoredAnchor>, on_trust: Vec<LaneId> },
+    Vote {
+        term: Term,
+        committed: u64,
+        anchor: Option<StoredAnchor>,
+        on_trust: Vec<LaneId>,
+    },
     /// These may be on no worker's disk, although they were answered.
     Batches(Vec<Batch>),
 }
@@ -52,15 +57,18 @@ pub fn raise_version(folder: &mut Folder) -> io::Result<()> {
 /// The whole log becomes one segment, which appears at once. With that there, the old ones only have to go.
 pub fn rewrite_chain(folder: &mut Folder) -> io::Result<()> {
     let files = segment_headers(folder.disk, &[RELEASED_VERSION, VERSION])?;
-    let with_version = |version| files.iter().filter(move |(_, it)| it.is_some_and(|it| it.version == version));
+    let with_version =
+        |version| files.iter().filter(move |(_, it)| it.is_some_and(|it| it.version == version));
     if with_version(RELEASED_VERSION).next().is_some() && with_version(VERSION).next().is_none() {
         let unused = files.keys().last().map_or(0, |file| file + 1);
         for (file, segment) in (unused..).zip(segments(folder)?) {
-            folder.perform(|disk| disk.put(&file_name(file), Box::new(move |out| out.write_all(&segment))))?;
+            folder
+                .perform(|disk| disk.put(&file_name(file), Box::new(move |out| out.write_all(&segment))))?;
         }
         tracing::info!("converted the log of release 0.1.0");
     }
-    with_version(RELEASED_VERSION).try_for_each(|(&file, _)| folder.perform(|disk| disk.remove(&file_name(file))))
+    with_version(RELEASED_VERSION)
+        .try_for_each(|(&file, _)| folder.perform(|disk| disk.remove(&file_name(file))))
 }
 
 fn segments(folder: &Folder) -> io::Result<Vec<Vec<u8>>> {

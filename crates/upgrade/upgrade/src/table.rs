@@ -14,7 +14,8 @@ struct Slot {
 
 /// Each part, or `None` for one that is damaged. There are none if the start of the file is.
 pub fn parts<'a>(name: &str, file: &'a [u8]) -> Vec<Option<&'a [u8]>> {
-    let Some(Ok(slots)) = file.strip_prefix(&MAGIC).map(|mut rest| Vec::<Slot>::deserialize(&mut rest)) else {
+    let Some(Ok(slots)) = file.strip_prefix(&MAGIC).map(|mut rest| Vec::<Slot>::deserialize(&mut rest))
+    else {
         return Vec::new();
     };
     let part = |(number, slot): (u32, &Slot)| {

@@ -44,7 +44,8 @@ fn disk_with(files: Files) -> FakeDisk {
 
 fn files(disk: &FakeDisk) -> Files {
     let handle = disk.handle();
-    let read = |(name, length): (String, u64)| (name.clone(), handle.read(&name, 0, length as usize).unwrap());
+    let read =
+        |(name, length): (String, u64)| (name.clone(), handle.read(&name, 0, length as usize).unwrap());
     handle.list().unwrap().into_iter().map(read).collect()
 }
 
@@ -87,12 +88,15 @@ fn logs_keep_every_record() {
     assert!(records(&worker, 3) == records(&upgraded(WORKER, worker.copy()), format::VERSION));
 
     let primary = disk_with(released(PRIMARY));
-    let ((before, _), (after, condition)) = (records(&primary, 3), records(&upgraded(PRIMARY, primary), format::VERSION));
+    let ((before, _), (after, condition)) =
+        (records(&primary, 3), records(&upgraded(PRIMARY, primary), format::VERSION));
     assert_eq!((after.len(), condition), (before.len(), Condition::Whole));
     let mut logged_batches = 0;
     for (before, after) in before.iter().zip(&after) {
         match borsh::from_slice(after).unwrap() {
-            Record::V1 { anchor, .. } => assert!(anchor.is_none_or(|it| it.rules == tidewater_released::RULES)),
+            Record::V1 { anchor, .. } => {
+                assert!(anchor.is_none_or(|it| it.rules == tidewater_released::RULES))
+            }
             Record::BatchesV1(batches) => {
                 assert!(before == after && batches.iter().all(|batch| batch.is_intact()));
                 logged_batches += batches.len();
@@ -108,7 +112,8 @@ fn a_damaged_log_stays_damaged() {
     let is_full = |bytes: &[u8]| bytes.iter().rposition(|&byte| byte != 0) > Some(7 << 20);
     log.iter_mut().find(|(_, bytes)| is_full(bytes)).unwrap().1[(1 << 20) + 10] ^= 1;
     let disk = disk_with(log);
-    let ((before, was), (after, is)) = (records(&disk, 3), records(&upgraded(PRIMARY, disk), format::VERSION));
+    let ((before, was), (after, is)) =
+        (records(&disk, 3), records(&upgraded(PRIMARY, disk), format::VERSION));
     assert_eq!((was, is, after.len()), (Condition::Damaged, Condition::Damaged, before.len()));
 }
 
@@ -116,7 +121,12 @@ fn a_damaged_log_stays_damaged() {
 fn a_log_that_no_release_wrote_stops_the_upgrade_with_nothing_changed() {
     for node in [PRIMARY, WORKER] {
         let (mut log, mut sector) = (released(node), Vec::new());
-        format::append_record(&mut sector, 0, 0, &Header { version: 2, number: 99, previous: 0, previous_end: 0 });
+        format::append_record(
+            &mut sector,
+            0,
+            0,
+            &Header { version: 2, number: 99, previous: 0, previous_end: 0 },
+        );
         log.push(("log-000099".into(), sector));
         let disk = disk_with(log);
         let before = files(&disk);
@@ -130,7 +140,8 @@ fn a_log_that_no_release_wrote_stops_the_upgrade_with_nothing_changed() {
 fn damage_to_the_history_costs_only_the_block_or_the_keys_that_it_hit() {
     let mut history = released(FOLLOWER);
     let mut damage = |kind: &str| {
-        let (name, bytes) = history.iter_mut().filter(|(name, _)| name.starts_with(kind)).nth_back(1).unwrap();
+        let (name, bytes) =
+            history.iter_mut().filter(|(name, _)| name.starts_with(kind)).nth_back(1).unwrap();
         *bytes.last_mut().unwrap() ^= 1;
         let bounds: Vec<u64> = name.split('-').filter_map(|bound| bound.parse().ok()).collect();
         (bounds[0], bounds[1])
@@ -138,7 +149,10 @@ fn damage_to_the_history_costs_only_the_block_or_the_keys_that_it_hit() {
     let ((_, end), (first_ms, end_ms)) = (damage("blocks"), damage("keys"));
     let disk = upgraded(FOLLOWER, disk_with(history));
     let archive = Archive::open(disk.handle().files()).unwrap();
-    assert_eq!([end - 2, end - 1, end].map(|height| archive.block(Height(height)).is_ok()), [true, false, true]);
+    assert_eq!(
+        [end - 2, end - 1, end].map(|height| archive.block(Height(height)).is_ok()),
+        [true, false, true]
+    );
     let is_known = |ms| archive.catalog.covering(Kind::Fates, ms).is_some();
     assert_eq!([first_ms - 1, first_ms, end_ms - 1, end_ms].map(is_known), [true, false, false, true]);
     assert_eq!(files(&disk).iter().filter(|(name, _)| name.starts_with("damaged-")).count(), 2);

@@ -23,7 +23,7 @@ enum Event {
 }
 
 fn run(engines: &mut [Engine], step: &Step) {
- engines.iter_mut().for_each(|engine| _ = engine.run(step));
+    engines.iter_mut().for_each(|engine| _ = engine.run(step));
 }
 
 /// Runs each recording on two engines, the second of which goes on from each snapshot. After each seal,
