@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const SAFETY: [&str; 10] = [
+const SAFETY: [&str; 11] = [
     "lost",
     "unanswered",
     "refused_but_executed",
@@ -24,6 +24,7 @@ const SAFETY: [&str; 10] = [
     "revocation",
     "money",
     "forgotten",
+    "reopening",
 ];
 
 /// A workload file in a folder of its own.

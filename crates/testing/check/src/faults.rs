@@ -60,10 +60,6 @@ impl<'a> Faults<'a> {
         !self.during(span).any(|fault| fault.gateways.contains(&gateway))
     }
 
-    pub fn primary_failed(&self, span: Range<Micros>) -> bool {
-        self.during(span).any(|fault| !fault.primaries.is_empty())
-    }
-
     /// The parts of `span` in which the venue had a quorum.
     pub fn with_quorum(&self, span: Range<Micros>) -> Vec<Range<Micros>> {
         let mut parts = Vec::new();

@@ -23,10 +23,11 @@ pub enum Promise {
     Late,
     Unfair,
     Stalled,
+    Reopening,
 }
 
 impl Promise {
-    pub const ALL: [Self; 14] = [
+    pub const ALL: [Self; 15] = [
         Self::Lost,
         Self::Unanswered,
         Self::RefusedButExecuted,
@@ -41,6 +42,7 @@ impl Promise {
         Self::Late,
         Self::Unfair,
         Self::Stalled,
+        Self::Reopening,
     ];
 
     pub fn name(self) -> &'static str {
@@ -59,6 +61,7 @@ impl Promise {
             Self::Late => "late",
             Self::Unfair => "unfair",
             Self::Stalled => "stalled",
+            Self::Reopening => "reopening",
         }
     }
 

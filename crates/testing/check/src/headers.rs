@@ -11,7 +11,8 @@ use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
 use crate::run::{LONGEST_GAP_US, Run};
 
-const FAILOVER_US: Micros = 750_000;
+/// A quorum is four replicas that are caught up, which those that end an outage are not at once.
+const CATCHING_UP_US: Micros = 750_000;
 
 #[derive(Default)]
 pub(crate) struct Headers {
@@ -76,9 +77,9 @@ impl Headers {
         let times: Vec<Micros> =
             [run.facts.start_us].into_iter().chain(arrivals).chain([run.facts.end_us]).collect();
         for gap in times.windows(2).filter(|gap| gap[1] - gap[0] > LONGEST_GAP_US) {
-            let allowed_us = run.longest_gap_us(&(gap[0]..gap[1]))
-                + if run.faults.primary_failed(gap[0]..gap[1]) { FAILOVER_US } else { 0 };
+            let usual_us = run.longest_gap_us(&(gap[0]..gap[1]));
             for Range { start, end } in run.faults.with_quorum(gap[0]..gap[1]) {
+                let allowed_us = usual_us + if start > gap[0] { CATCHING_UP_US } else { 0 };
                 if end - start > allowed_us {
                     findings.add(Promise::Stalled, || {
                         let (gap_ms, allowed_ms) = ((end - start) / 1000, allowed_us / 1000);

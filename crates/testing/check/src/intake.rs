@@ -11,7 +11,7 @@ use tidewater_types::{Action, Class, Fate, Height, Micros};
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
 use crate::history::{ConnectionId, CopyId, Event, Reread, Sent, Stream, invalid};
-use crate::records::{CopyNumber, End, Evidence, KeyRecord, Kind, Offer, Transmission};
+use crate::records::{CopyNumber, End, Evidence, KeyRecord, Kind, Offer, Transmission, list_price};
 use crate::run::{Run, SECOND_US};
 use crate::spill::{Spill, SpillWriter};
 
@@ -21,6 +21,8 @@ pub(crate) struct Summary {
     pub copies: u32,
     pub headers: Headers,
     pub audits: Vec<Audit>,
+    /// When each copy of a cancel-all was sent.
+    pub cancel_alls: Vec<(OrderRef, Micros)>,
     pub rereads: Vec<(Height, Option<Reread>)>,
     pub findings: Findings,
 }
@@ -29,6 +31,7 @@ pub(crate) struct Summary {
 struct Open {
     name: OrderRef,
     class: Option<Class>,
+    cost: u32,
     connection: ConnectionId,
     copy: Transmission,
 }
@@ -119,7 +122,11 @@ impl Intake<'_> {
             ended_us: 0,
         };
         let name = OrderRef { sender: entry.sender, key: entry.key };
-        self.open.insert(CopyId(number.index), Open { name, class: entry.action.class(), connection, copy });
+        if copy.kind == Kind::CancelAll {
+            self.summary.cancel_alls.push((name, sent_us));
+        }
+        let (class, cost) = (entry.action.class(), list_price(&entry.action));
+        self.open.insert(CopyId(number.index), Open { name, class, cost, connection, copy });
         Ok(())
     }
 
@@ -144,7 +151,7 @@ impl Intake<'_> {
         self.file(open, admitted)
     }
 
-    fn file(&mut self, Open { name, class, copy, .. }: Open, admitted: bool) -> io::Result<()> {
+    fn file(&mut self, Open { name, class, cost, copy, .. }: Open, admitted: bool) -> io::Result<()> {
         if let (Some(sender), Some(class)) = (self.run.sender(name.sender), class)
             && let Some(offset_us) = self.run.offset_us(copy.sent_us)
             && !copy.end.is_duplicate()
@@ -154,9 +161,9 @@ impl Intake<'_> {
                 copy: copy.number,
                 holder: sender.holder,
                 class,
-                cost: 1,
+                cost,
                 admitted,
-                throttled: copy.end == End::Throttled,
+                throttled: copy.end.is_throttled(),
                 served: self.run.is_served(sender),
                 unjudged: (copy.end == End::Unheard && !admitted)
                     || self.run.faults.excuse(copy.sent_us, copy.gateway),

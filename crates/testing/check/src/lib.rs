@@ -69,15 +69,21 @@ pub fn check(history: &History) -> io::Result<Report> {
     findings.merge(order_findings?);
     let copies: Vec<u32> = streams.iter().map(|stream| stream.copies).collect();
     let (mut headers, mut audits, mut rereads) = (Headers::default(), Vec::new(), Vec::new());
+    let mut cancel_alls = keys::FirstSent::default();
     for stream in streams {
         findings.merge(stream.findings);
         headers.merge(stream.headers, &mut findings);
         audits.extend(stream.audits);
         rereads.extend(stream.rereads);
+        for (name, sent_us) in stream.cancel_alls {
+            let first_us = cancel_alls.entry(name).or_insert(sent_us);
+            *first_us = sent_us.min(*first_us);
+        }
     }
     headers.compare(&chain, &mut findings);
     headers.check_gaps(&run, &mut findings);
     chain::check_rereading(&chain, &rereads, &mut findings);
+    chain::check_reopenings(&run, &chain, &headers, &mut findings);
     chain::check_solvency(&audits, &mut findings);
     let capacity = Capacity::new(&run, &chain, &headers);
 
@@ -86,12 +92,13 @@ pub fn check(history: &History) -> io::Result<Report> {
         let findings = fairness::check(&run, &capacity, &shares, &by_second)?;
         Ok((shares, findings))
     };
-    let (shares, money_findings) = rayon::join(judge_shares, || chain::replay_money(blocks, audits));
+    let (shares, money_findings) =
+        rayon::join(judge_shares, || chain::replay_money(run.facts, blocks, audits));
     let (shares, fairness_findings) = shares?;
     findings.merge(fairness_findings);
     findings.merge(money_findings?);
     drop(by_second);
 
-    let (tally, stale) = keys::check(&run, &chain, &shares, &by_key, &mut findings)?;
+    let (tally, stale) = keys::check(&run, &chain, &shares, &cancel_alls, &by_key, &mut findings)?;
     Ok(Report::new(&run, &chain, &headers, &tally, &stale, findings))
 }

@@ -7,7 +7,8 @@ use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
 use tidewater_types::{
-    Action, Class, Fate, GatewayId, Height, HolderId, Micros, Outcome, Refusal, TimeInForce,
+    Action, Class, Effect, Fate, GatewayId, Height, HolderId, Micros, Outcome, Refusal, Rejection,
+    TimeInForce,
 };
 
 use crate::spill::SpillWriter;
@@ -35,15 +36,32 @@ pub(crate) enum Kind {
 impl Kind {
     pub fn of(action: &Action) -> Self {
         match action {
-            Action::Cancel { .. } => Self::Cancel,
-            Action::Place(order) | Action::Replace { order, .. } => {
-                if order.time_in_force == TimeInForce::PostOnly { Self::Quote } else { Self::Take }
+            Action::Cancel { .. } | Action::CancelMany { .. } => Self::Cancel,
+            Action::Quote(_) => Self::Quote,
+            _ if let Some(order) = action.order() => {
+                if order.time_in_force == TimeInForce::PostOnly {
+                    Self::Quote
+                } else {
+                    Self::Take
+                }
             }
             Action::CancelAll { .. } => Self::CancelAll,
             Action::Revoke { .. } => Self::Revocation,
             _ => Self::Other,
         }
     }
+}
+
+/// What a message uses of a share: 1, or the number of its parts.
+pub(crate) fn list_price(action: &Action) -> u32 {
+    let parts = match action {
+        Action::CancelMany { orders } => orders.len(),
+        Action::Quote(ladder) => {
+            ladder.bids.iter().chain(&ladder.asks).filter(|(_, size)| size.0 > 0).count()
+        }
+        _ => 1,
+    };
+    parts.max(1) as u32
 }
 
 /// How a copy ended.
@@ -80,6 +98,16 @@ impl End {
             Verdict::KeyReused => Self::KeyReused,
             Verdict::TooOld => Self::TooOld,
         })
+    }
+
+    /// A mass quote over its share is not refused, but cut down to its cancels.
+    pub fn is_throttled(self) -> bool {
+        match self {
+            Self::Outcome { outcome, duplicate: false } => {
+                outcome.effect == Effect::Rejected(Rejection::CancelsOnly)
+            }
+            end => end == Self::Throttled,
+        }
     }
 
     pub fn is_refusal(self) -> bool {
@@ -119,7 +147,7 @@ impl Transmission {
     /// Whether it used share and got in.
     pub fn is_admitted(&self) -> bool {
         match self.end {
-            End::Outcome { duplicate, .. } => !duplicate,
+            End::Outcome { duplicate, .. } => !duplicate && !self.end.is_throttled(),
             _ => self.acked_us.is_some(),
         }
     }
@@ -144,6 +172,10 @@ pub(crate) enum Evidence {
     /// A cancel of this order succeeded while the order was not on the book.
     CancelledUnseen {
         position: Position,
+    },
+    /// This order rested before that cancel-all ran, was in its scope, and still rested afterwards.
+    Outlived {
+        cancel_all: OrderRef,
     },
     /// A copy of a cancel of this order was sent.
     CancelSent {

@@ -60,7 +60,7 @@ impl Shares {
         let mut holders = HashMap::<(HolderId, Class), Activity>::default();
         for near in second.saturating_sub(CONTEXT_SECONDS)..=second + CONTEXT_SECONDS {
             by_second.read(near, |offer| {
-                idle.count(offer.sent_us);
+                idle.count(&offer);
                 holders.entry((offer.holder, offer.class)).or_default().add(&offer, start_us);
                 if near == second && offer.throttled {
                     throttled[((offer.sent_us - start_us) / TENTH_US) as usize][offer.class as usize] = true;
@@ -71,14 +71,15 @@ impl Shares {
         let crowds = Class::ALL.map(|class| Crowd::new(run, class, &holders));
         for (&(holder, class), activity) in &mut holders {
             activity.recent.sort_unstable();
-            for (index, &(sent_us, copy, served)) in activity.recent.iter().enumerate() {
+            let spent = running_totals(activity.recent.iter().map(|&(.., cost)| cost.into()));
+            for (index, &(sent_us, copy, served, _)) in activity.recent.iter().enumerate() {
                 let under_floor = || {
                     // Where the capacity changes, the copy must be within its share of every figure that bears on it.
                     let least = capacity.least_per_s(sent_us.saturating_sub(SECOND_US)..sent_us + TENTH_US);
                     let budget = f64::from(least) * f64::from(run.facts.budgets[class as usize]) / 100.0;
                     let rate_per_s = budget * f64::from(run.weight(holder))
                         / crowds[class as usize].weight(sent_us) as f64;
-                    keeps_to(rate_per_s, &activity.recent[..=index])
+                    keeps_to(rate_per_s, &activity.recent[..=index], &spent[..=index + 1])
                 };
                 if sent_us >= start_us && (served || is_idle(sent_us) || under_floor()) {
                     self.word(copy).fetch_or(1 << (copy.index % 64), Ordering::Relaxed);
@@ -89,12 +90,12 @@ impl Shares {
     }
 }
 
-type Recent = (Micros, CopyNumber, bool);
+type Recent = (Micros, CopyNumber, bool, u32);
 
 /// What one holder sent in one class, around the second being judged.
 #[derive(Default)]
 struct Activity {
-    /// The copies of this second and the one before, and whether their group is served.
+    /// The copies of this second and the one before, whether their group is served, and their cost.
     recent: Vec<Recent>,
     /// Its last copy before this second ended, and its first after.
     last_us: Option<Micros>,
@@ -109,7 +110,7 @@ impl Activity {
         }
         self.last_us = self.last_us.max(Some(offer.sent_us));
         if offer.sent_us + SECOND_US >= start_us {
-            self.recent.push((offer.sent_us, offer.copy, offer.served));
+            self.recent.push((offer.sent_us, offer.copy, offer.served, offer.cost));
         }
     }
 }
@@ -145,31 +146,32 @@ impl Crowd {
     }
 }
 
-/// Test 1: in every interval `t` of up to 1 s that ends with the last of `copies`, there were at
-/// most 1 + rate × (`t` + 100 ms).
-fn keeps_to(rate_per_s: f64, copies: &[Recent]) -> bool {
-    let last = copies.len() - 1;
-    let mut earlier = 0;
-    while earlier <= last {
-        let interval_us = copies[last].0 - copies[last - earlier].0;
+/// Test 1: in every interval `t` of up to 1 s that ends with the last of `copies`, they cost at most
+/// 1 + rate × (`t` + 100 ms). `spent` has the cost of those before each, and then of all.
+fn keeps_to(rate_per_s: f64, copies: &[Recent], spent: &[u64]) -> bool {
+    let (mut first, total) = (copies.len() - 1, spent[copies.len()]);
+    loop {
+        let interval_us = copies[copies.len() - 1].0 - copies[first].0;
         if interval_us > SECOND_US {
-            break;
+            return true;
         }
-        let allowed = (rate_per_s * (interval_us + TENTH_US) as f64 / 1e6) as usize;
-        if earlier > allowed {
+        let allowed = 1 + (rate_per_s * (interval_us + TENTH_US) as f64 / 1e6) as u64;
+        if total - spent[first] > allowed {
             return false;
         }
-        // Longer intervals allow at least as many, so none can fail before it holds more than this.
-        earlier = allowed.saturating_add(1);
+        // Longer intervals allow at least as much, so none can fail before it costs more than this.
+        match spent[..first].partition_point(|&before| total - before > allowed).checked_sub(1) {
+            Some(next) => first = next,
+            None => return true,
+        }
     }
-    true
 }
 
 /// Test 2: in every 100 ms within 2 s either side, all that was offered fitted in half the capacity.
 /// The windows move in steps of 1 ms.
 struct IdleTest {
     start_us: Micros,
-    /// Copies in each millisecond, from 2 s before the second being judged to 2 s after it.
+    /// Cost in each millisecond, from 2 s before the second being judged to 2 s after it.
     offered: Vec<u64>,
 }
 
@@ -181,8 +183,8 @@ impl IdleTest {
         Self { start_us, offered: vec![0; 2 * Self::CONTEXT_MS + 1000] }
     }
 
-    fn count(&mut self, sent_us: Micros) {
-        self.offered[((sent_us + CONTEXT_US - self.start_us) / 1000) as usize] += 1;
+    fn count(&mut self, offer: &Offer) {
+        self.offered[((offer.sent_us + CONTEXT_US - self.start_us) / 1000) as usize] += u64::from(offer.cost);
     }
 
     fn finish(self, capacity: &Capacity) -> impl Fn(Micros) -> bool + use<> {

@@ -1,7 +1,10 @@
 //! Who may trade each account, as the blocks tell it.
 
-use foldhash::HashMap;
+use std::collections::BTreeSet;
+
+use foldhash::{HashMap, HashSet};
 use tidewater_types::action::Operation;
+use tidewater_types::admin::Admin;
 use tidewater_types::block::Record;
 use tidewater_types::{AccountId, Action, Effect, Height, Key, SenderId};
 
@@ -12,6 +15,10 @@ use crate::records::Position;
 pub(super) struct Authority {
     owners: HashMap<AccountId, SenderId>,
     agents: HashMap<(SenderId, AccountId), Delegation>,
+    /// For each owner, all that it ever granted an account.
+    granted: HashMap<SenderId, BTreeSet<SenderId>>,
+    retired: HashSet<SenderId>,
+    newest_sender: SenderId,
 }
 
 #[derive(Default)]
@@ -36,15 +43,16 @@ impl Authority {
         for (record, position) in records.iter().zip(first..) {
             let Record::Ran { entry, effect, .. } = record else { continue };
             match (&entry.action, *effect) {
-                (Action::Operate(operation), Effect::Opened { account }) => {
-                    if let Operation::OpenAccount { owner, .. } = **operation {
-                        self.owners.insert(account, owner);
-                    }
-                }
+                (Action::Operate(operation), Effect::Opened { account }) => self.open(account, operation),
                 (&Action::Grant { account, agent, ref markets, expires }, effect) if succeeded(effect) => {
                     let limited = !markets.is_empty() || expires.is_some();
-                    self.agents.entry((agent, account)).or_default().grant(entry.key, height, limited);
+                    self.grant(agent, account).grant(entry.key, height, limited);
                 }
+                (Action::GrantWithin(grant), effect) if succeeded(effect) => {
+                    self.grant(grant.agent, grant.account).grant(entry.key, height, true);
+                }
+                (&Action::RetireKey { agent }, effect) if succeeded(effect) => _ = self.retired.insert(agent),
+                (_, Effect::Registered { sender }) => self.newest_sender = sender,
                 (&Action::Revoke { account, agent }, effect) if succeeded(effect) => {
                     let could_trade = self.may_trade(agent, account, height);
                     let delegation = self.agents.entry((agent, account)).or_default();
@@ -56,6 +64,38 @@ impl Authority {
             }
         }
         revoked
+    }
+
+    fn grant(&mut self, agent: SenderId, account: AccountId) -> &mut Delegation {
+        if let Some(owner) = self.owner(account) {
+            self.granted.entry(owner).or_default().insert(agent);
+        }
+        self.agents.entry((agent, account)).or_default()
+    }
+
+    /// An enrolment names no owner: it is the sender that comes next.
+    fn open(&mut self, account: AccountId, operation: &Operation) {
+        match *operation {
+            Operation::OpenAccount { owner, .. } => _ = self.owners.insert(account, owner),
+            Operation::Admin(Admin::Enrol { .. }) => {
+                self.newest_sender = SenderId(self.newest_sender.max(SenderId::ORACLE).0 + 1);
+                self.owners.insert(account, self.newest_sender);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn owner(&self, account: AccountId) -> Option<SenderId> {
+        self.owners.get(&account).copied()
+    }
+
+    /// Whether it may cancel any order on the account.
+    pub fn controls(&self, sender: SenderId, account: AccountId) -> bool {
+        sender == SenderId::OPERATOR || self.owner(account) == Some(sender)
+    }
+
+    pub fn agents_of(&self, owner: SenderId) -> impl Iterator<Item = SenderId> {
+        self.granted.get(&owner).into_iter().flatten().copied()
     }
 
     pub fn may_trade(&self, sender: SenderId, account: AccountId, height: Height) -> bool {
@@ -81,7 +121,7 @@ impl Authority {
         self.agents
             .get(&(sender, account))
             .and_then(|agent| agent.owed_from)
-            .is_some_and(|from| from <= height)
+            .is_some_and(|from| from <= height && !self.retired.contains(&sender))
     }
 
     /// The block of the agent's newest revocation on this account.

@@ -1,23 +1,28 @@
 //! Replays the recorded blocks: their hashes, the order within each, and what each key did.
 
 mod authority;
+mod ledger;
 mod money;
 mod orders;
+mod reopening;
 mod rereading;
 mod solvency;
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use tidewater_types::action::Operation;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
-use tidewater_types::{Action, Digest, Effect, Entry, Height, Order, Outcome, TimeInForce};
+use tidewater_types::{Action, Digest, Effect, Entry, Height, Outcome, Rejection, TimeInForce, UnixMillis};
 
 pub(crate) use money::replay_money;
 pub(crate) use orders::replay_orders;
+pub(crate) use reopening::check_reopenings;
 pub(crate) use rereading::check_rereading;
 pub(crate) use solvency::check_solvency;
 pub use solvency::insolvent;
 
+use self::reopening::{Markets, Trading};
 use crate::findings::{Findings, Promise};
 use crate::headers;
 use crate::history::{Stream, invalid};
@@ -37,6 +42,7 @@ pub(crate) struct BlockSummary {
     pub duplicates: u64,
     /// The capacity that it commits, if it changes that.
     pub capacity: Option<u32>,
+    trading: Trading,
 }
 
 impl Chain {
@@ -89,6 +95,7 @@ pub(crate) fn index(
     by_key: &Spill<KeyRecord>,
 ) -> io::Result<(Chain, Findings)> {
     let (mut chain, mut findings, mut by_key) = (Chain::default(), Findings::default(), by_key.writer());
+    let mut markets = Markets::default();
     replay(stream, |block, records, first| {
         let height = block.header.height;
         check_body(block, &mut findings);
@@ -98,12 +105,15 @@ pub(crate) fn index(
             });
         }
         check_order(height, records, &mut findings);
+        let trading = markets.apply(&block.header, records, &mut findings);
+        let ran = chain.blocks.last().map_or(0, |last| last.header.time)..=block.header.time;
         let capacity = records.iter().rev().find_map(committed_capacity);
-        let mut summary = BlockSummary { header: block.header, entries: 0, duplicates: 0, capacity };
+        let mut summary = BlockSummary { header: block.header, entries: 0, duplicates: 0, capacity, trading };
         for (record, position) in records.iter().zip(first..) {
             match *record {
                 Record::Ran { ref entry, effect, .. } => {
                     let (content, outcome) = (entry.action.fingerprint(), Outcome { height, effect });
+                    check_deadline(entry, outcome, &ran, &mut findings);
                     by_key.file(name(entry), Evidence::Ran { position, content, outcome })?;
                     summary.entries += 1;
                 }
@@ -158,7 +168,7 @@ fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
     let takes = |record: &Record| match record {
         Record::Fill(_) => true,
         Record::Ran { entry, effect: Effect::Placed { .. }, .. } => {
-            order_of(&entry.action).is_some_and(|order| order.time_in_force != TimeInForce::PostOnly)
+            entry.action.order().is_some_and(|order| order.time_in_force != TimeInForce::PostOnly)
         }
         _ => false,
     };
@@ -166,7 +176,10 @@ fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
         if let Record::Ran { entry, .. } = record
             && matches!(
                 entry.action,
-                Action::Cancel { .. } | Action::CancelAll { .. } | Action::Revoke { .. }
+                Action::Cancel { .. }
+                    | Action::CancelMany { .. }
+                    | Action::CancelAll { .. }
+                    | Action::Revoke { .. }
             )
         {
             findings.add(Promise::BlockOrder, || format!("block {height} runs {entry:?} after a take"));
@@ -174,15 +187,29 @@ fn check_order(height: Height, records: &[Record], findings: &mut Findings) {
     }
 }
 
-fn name(entry: &Entry) -> OrderRef {
-    OrderRef { sender: entry.sender, key: entry.key }
+/// The message ran at some time in `ran`.
+fn check_deadline(
+    entry: &Entry,
+    outcome: Outcome,
+    ran: &RangeInclusive<UnixMillis>,
+    findings: &mut Findings,
+) {
+    let deadline = match &entry.action {
+        Action::PlaceWith(placement) => placement.deadline.unwrap_or(UnixMillis::MAX),
+        _ => UnixMillis::MAX,
+    };
+    let (promise, problem) = match outcome.effect {
+        Effect::Placed { .. } if *ran.start() > deadline => (Promise::RefusedButExecuted, "runs"),
+        Effect::Rejected(Rejection::Late) if *ran.end() < deadline => (Promise::WronglyThrottled, "rejects"),
+        _ => return,
+    };
+    findings.add(promise, || {
+        format!("block {}, at {ran:?}, {problem} {entry:?}, against its deadline", outcome.height)
+    });
 }
 
-fn order_of(action: &Action) -> Option<&Order> {
-    match action {
-        Action::Place(order) | Action::Replace { order, .. } => Some(order),
-        _ => None,
-    }
+fn name(entry: &Entry) -> OrderRef {
+    OrderRef { sender: entry.sender, key: entry.key }
 }
 
 fn succeeded(effect: Effect) -> bool {

@@ -8,21 +8,25 @@ use std::io;
 
 use foldhash::HashMap;
 use tidewater_types::action::Operation;
+use tidewater_types::admin::Admin;
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::Audit;
 use tidewater_types::{AccountId, Action, Effect, MarketId, Side};
 
+use super::ledger::Ledger;
 use super::{replay, succeeded};
 use crate::findings::{Findings, Promise};
-use crate::history::Stream;
+use crate::history::{Facts, Stream};
 
 #[derive(Default)]
-struct Ledger {
+struct Books {
     /// Deposits less withdrawals, those into the insurance fund included.
     deposited: i128,
     accounts: HashMap<AccountId, Account>,
     markets: HashMap<MarketId, Market>,
+    /// The deposits that can be reversed, by reference.
+    payments: HashMap<String, (AccountId, i128)>,
 }
 
 #[derive(Default)]
@@ -39,13 +43,24 @@ struct Market {
     funding: i128,
 }
 
-pub(crate) fn replay_money(stream: &Stream, audits: Vec<Audit>) -> io::Result<Findings> {
-    let (mut ledger, mut findings, mut checked) = (Ledger::default(), Findings::default(), 0);
+pub(crate) fn replay_money(facts: &Facts, stream: &Stream, audits: Vec<Audit>) -> io::Result<Findings> {
+    let (mut books, mut findings, mut checked) = (Books::default(), Findings::default(), 0);
+    let mut ledger = (!facts.has_no_ledger).then(Ledger::default);
     replay(stream, |block, records, _| {
-        records.iter().for_each(|record| ledger.apply(record));
+        for record in records {
+            books.apply(record);
+            match (record, &mut ledger) {
+                (Record::Balance(change), Some(ledger)) => {
+                    ledger.apply(block.header.height, change, &mut findings)
+                }
+                (&Record::Funding { market, per_lot }, None) => books.charge_every_lot(market, per_lot.0),
+                _ => {}
+            }
+        }
         for audit in audits.iter().filter(|audit| audit.height == block.header.height) {
-            ledger.check_totals(audit, &mut findings);
-            ledger.check_accounts(audit, &mut findings);
+            books.check_totals(audit, &mut findings);
+            books.check_accounts(audit, &mut findings);
+            ledger.iter().for_each(|ledger| ledger.check(audit, &mut findings));
             checked += 1;
         }
         Ok(())
@@ -56,7 +71,7 @@ pub(crate) fn replay_money(stream: &Stream, audits: Vec<Audit>) -> io::Result<Fi
     Ok(findings)
 }
 
-impl Ledger {
+impl Books {
     fn apply(&mut self, record: &Record) {
         match *record {
             Record::Ran { ref entry, effect, .. } if succeeded(effect) => match entry.action {
@@ -88,6 +103,22 @@ impl Ledger {
             (&Operation::OpenAccount { deposit: amount, .. }, Effect::Opened { account })
             | (&Operation::Deposit { account, amount }, _) => self.deposit(account, amount.0),
             (Operation::FundInsurance { amount }, _) => self.deposited += amount.0,
+            (
+                &Operation::Admin(Admin::Enrol { deposit: amount, ref reference, .. }),
+                Effect::Opened { account },
+            )
+            | (&Operation::Admin(Admin::Credit { account, amount, ref reference }), _) => {
+                self.deposit(account, amount.0);
+                self.payments.insert(reference.clone(), (account, amount.0));
+            }
+            (Operation::Admin(Admin::Reverse { reference }), _) => {
+                if let Some((account, amount)) = self.payments.remove(reference) {
+                    self.deposit(account, -amount);
+                }
+            }
+            (Operation::Admin(Admin::PayFees { amount, to_insurance: false, .. }), _) => {
+                self.deposited -= amount.0
+            }
             (Operation::ListMarket(spec), Effect::Listed { market }) => {
                 let unit = i128::from(spec.tick_micros) * i128::from(spec.lot_micros) / 1_000_000;
                 self.markets.entry(market).or_default().unit = unit;
@@ -99,6 +130,12 @@ impl Ledger {
     fn deposit(&mut self, account: AccountId, amount: i128) {
         self.deposited += amount;
         self.accounts.entry(account).or_default().cash += amount;
+    }
+
+    fn charge_every_lot(&mut self, market: MarketId, per_lot: i128) {
+        for account in self.accounts.values_mut() {
+            account.cash -= account.positions.get(&market).map_or(0, |lots| lots * per_lot);
+        }
     }
 
     fn market(&self, market: MarketId) -> Market {

@@ -39,6 +39,9 @@ pub struct Facts {
     /// Each has a file of its own, since each machine writes one.
     #[serde(skip)]
     pub hosts: Vec<Host>,
+    /// The history has version 2, whose venues wrote no ledger and charged funding by the lot.
+    #[serde(skip)]
+    pub has_no_ledger: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,8 +143,9 @@ impl Facts {
         let path = folder.join(FACTS_FILE);
         let read = || {
             let json = fs::read(&path)?;
-            require_version(serde_json::from_slice::<Versioned<()>>(&json)?.version)?;
-            Ok(serde_json::from_slice(&json)?)
+            let version = serde_json::from_slice::<Versioned<()>>(&json)?.version;
+            require_version(version)?;
+            Ok(Self { has_no_ledger: version == 2, ..serde_json::from_slice(&json)? })
         };
         read().map_err(|error| in_file(&path, error))
     }

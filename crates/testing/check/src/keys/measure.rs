@@ -57,7 +57,7 @@ impl Case<'_> {
 
     fn count_key(&self, scope: Scope, tally: &mut Tally) {
         tally.count(scope, Count::Keys);
-        if self.copies.iter().any(|copy| copy.end == End::Throttled) {
+        if self.copies.iter().any(|copy| copy.end.is_throttled()) {
             tally.count(scope, Count::Throttled);
         }
         if let Some(ran) = self.executions.first() {
@@ -121,7 +121,7 @@ impl Case<'_> {
             if effect.is_some() {
                 tally.count(scope, Count::Executed);
             }
-            if let Some(Effect::Cancelled { size: Size(1..), .. }) = effect {
+            if let Some(Effect::Cancelled { size: Size(1..), .. } | Effect::Swept { orders: 1.. }) = effect {
                 tally.count(scope, Count::Removed);
             }
             if let Some(wait_us) = wait_us {

@@ -8,6 +8,7 @@ use std::fmt::Write;
 use std::io;
 use std::sync::Mutex;
 
+use foldhash::HashMap;
 use rayon::prelude::*;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
@@ -22,6 +23,9 @@ use crate::spill::Spill;
 use crate::stale::StaleFills;
 use crate::tally::Tally;
 
+/// When the first copy of each cancel-all was sent.
+pub(crate) type FirstSent = HashMap<OrderRef, Micros>;
+
 /// The evidence about one key.
 struct Case<'a> {
     run: &'a Run<'a>,
@@ -35,6 +39,8 @@ struct Case<'a> {
     executions: Vec<Execution>,
     /// The first cancel of it that succeeded while it was not on the book.
     cancelled: Option<Position>,
+    /// When the last cancel-all that it outlived was sent.
+    outlived_us: Option<Micros>,
 }
 
 #[derive(Clone, Copy)]
@@ -48,6 +54,7 @@ pub(crate) fn check(
     run: &Run,
     chain: &Chain,
     shares: &Shares,
+    cancel_alls: &FirstSent,
     by_key: &Spill<KeyRecord>,
     findings: &mut Findings,
 ) -> io::Result<(Tally, StaleFills)> {
@@ -63,7 +70,7 @@ pub(crate) fn check(
         let mut case = Case::new(run, chain, shares);
         for places in order.chunk_by(|a, b| (a.0, a.1) == (b.0, b.1)) {
             let evidence = places.iter().map(|&(_, _, at): &(_, _, u32)| &records[at as usize]);
-            case.load(evidence.clone());
+            case.load(evidence.clone(), cancel_alls);
             case.note_fills(evidence, &stale);
             case.check_safety(&mut findings);
             case.check_service(&mut tally, &mut findings);
@@ -91,14 +98,15 @@ impl<'a> Case<'a> {
             lookups: Vec::new(),
             executions: Vec::new(),
             cancelled: None,
+            outlived_us: None,
         }
     }
 
-    fn load<'r>(&mut self, records: impl Iterator<Item = &'r KeyRecord>) {
+    fn load<'r>(&mut self, records: impl Iterator<Item = &'r KeyRecord>, cancel_alls: &FirstSent) {
         self.copies.clear();
         self.lookups.clear();
         self.executions.clear();
-        self.cancelled = None;
+        (self.cancelled, self.outlived_us) = (None, None);
         for &(name, evidence) in records {
             self.name = name;
             match evidence {
@@ -109,6 +117,9 @@ impl<'a> Case<'a> {
                 }
                 Evidence::CancelledUnseen { position } => {
                     self.cancelled = self.cancelled.into_iter().chain([position]).min()
+                }
+                Evidence::Outlived { cancel_all } => {
+                    self.outlived_us = self.outlived_us.max(cancel_alls.get(&cancel_all).copied())
                 }
                 Evidence::CancelSent { .. } | Evidence::Made { .. } | Evidence::Took { .. } => {}
             }

@@ -65,6 +65,9 @@ impl Case<'_> {
     }
 
     fn cancel_missed(&self, ran: Execution) -> Option<&'static str> {
+        if self.outlived_us.is_some_and(|sent_us| self.outcomes().any(|(at_us, ..)| at_us < sent_us)) {
+            return Some("outlived a cancel-all that was sent after its outcome came");
+        }
         let cancelled = self.cancelled?;
         let live = matches!(ran.outcome.effect, Effect::Placed { filled, resting, .. } if filled.0 > 0 || resting.0 > 0);
         (live && ran.position > cancelled).then_some("rested or filled after its cancel succeeded")

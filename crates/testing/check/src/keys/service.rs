@@ -23,7 +23,7 @@ impl Case<'_> {
         let within = self.copies.iter().filter(|copy| self.is_within_share(copy));
         let excused = |copy: &Transmission| self.run.faults.excuse(copy.sent_us, copy.gateway);
         for copy in within.clone() {
-            if copy.end == End::Throttled || (copy.end == End::Unavailable && !excused(copy)) {
+            if copy.end.is_throttled() || (copy.end == End::Unavailable && !excused(copy)) {
                 broken(Promise::WronglyThrottled, Count::WronglyThrottled, "refused within its share");
             }
         }

@@ -6,3 +6,5 @@ mod report;
 mod safety;
 mod script;
 mod service;
+mod sweeps;
+mod timing;

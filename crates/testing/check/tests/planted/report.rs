@@ -28,7 +28,7 @@ fn the_report_counts_keys_and_times_them_from_their_due_time() {
     script.answer(11 * T, &refused, client::Verdict::Refused(Refusal::KeyInFuture));
     let report = serde_json::to_value(script.report()).unwrap();
     assert_eq!(report["ok"], true);
-    assert_eq!(report["violations"].as_object().unwrap().len(), 14);
+    assert_eq!(report["violations"].as_object().unwrap().len(), 15);
     assert_eq!(report["stale_fills"], json!({"0": 1, "2": 1, "5": 1, "10": 0, "25": 0}));
     assert_eq!([&report["copies_sent"], &report["executed"], &report["blocks"]], [4, 3, 900]);
     assert_eq!([&report["per_second"][1]["admitted"], &report["per_second"][2]["refused"]], [2, 1]);

@@ -2,6 +2,8 @@ use tidewater_check::Promise::{
     self, BlockOrder, CancelMissed, Diverged, ExecutedTwice, Lost, RefusedButExecuted, Revocation, Unanswered,
 };
 use tidewater_check::history::{ConnectionId, Event, Fault, Reread};
+use tidewater_types::action::Operation;
+use tidewater_types::admin::Admin;
 use tidewater_types::block::{BlockHeader, Record, Removal};
 use tidewater_types::client::Verdict;
 use tidewater_types::*;
@@ -26,11 +28,6 @@ fn planted(promise: Promise, plant: impl FnOnce(&mut Script)) {
 
 fn look_up(script: &mut Script, entry: &Entry, fate: Fate) {
     script.events.push(Event::LookedUp { sender: entry.sender, key: entry.key, at_us: 9 * T, fate });
-}
-
-fn remove(script: &mut Script, at_us: Micros, order: &Entry, cause: Removal) {
-    let (order, account, market) = (name(order), ACCOUNTS[0], MarketId(0));
-    script.record(next(at_us), Record::Removed { order, account, market, size: Size(1), cause });
 }
 
 #[test]
@@ -169,7 +166,7 @@ fn a_cancel_all_covers_smaller_keys_whether_they_rest_or_are_on_the_way() {
     });
     planted(CancelMissed, |script| {
         let (resting, delayed) = (script.run(T, MAKER, quote(), RESTS), script.entry(T, MAKER, quote()));
-        remove(script, 2 * T, &resting, Removal::CancelAll);
+        script.remove(2 * T, &resting, Removal::CancelAll);
         script.run(2 * T, MAKER, CANCEL_ALL, Effect::Swept { orders: 1 });
         script.run(3 * T, MAKER, quote(), RESTS);
         script.holds();
@@ -182,7 +179,7 @@ fn a_revocation_must_clear_the_book_in_its_own_block() {
     planted(Revocation, |script| {
         let resting = script.run(T, AGENT, quote(), RESTS);
         script.run(2 * T, MAKER, REVOKE, Effect::Swept { orders: 1 });
-        remove(script, 2 * T + 10 * MS, &resting, Removal::Revoked);
+        script.remove(2 * T + 10 * MS, &resting, Removal::Revoked);
     });
 }
 
@@ -216,13 +213,10 @@ fn trade(script: &mut Script) {
     let (market, rate_ppb) = (MarketId(0), 7_000_000);
     script.record(next(3 * T), Record::FundingRate { market, rate_ppb, price: Price(500) });
     for (account, size) in ACCOUNTS.into_iter().zip([-1, 1]) {
-        let (amount, cause) = (Money((-7 * size).into()), balance::Cause::Funding { market, size, rate_ppb });
-        let change = balance::BalanceChange { account, amount, balance: Money(0), cause };
-        script.record(next(3 * T), Record::Balance(change));
+        script.credit(3 * T, account, (-7 * size).into(), balance::Cause::Funding { market, size, rate_ppb });
     }
     script.run(4 * T, TAKER, Action::Withdraw { account: ACCOUNTS[1], amount: Money(50) }, Effect::Done);
-    script.audit.accounts[0].0.0 += 7;
-    script.audit.accounts[1].0.0 -= 57;
+    script.credit(4 * T, ACCOUNTS[1], -50, balance::Cause::Withdrawal { number: 1 });
     script.holds();
 }
 
@@ -242,6 +236,63 @@ fn one_unit_of_money_or_one_lot_out_of_place_is_caught() {
             spoil(&mut script.audit);
         });
     }
+}
+
+#[test]
+fn a_ledger_line_that_is_missing_wrong_or_out_of_turn_is_caught() {
+    let spoilers: [fn(&mut balance::BalanceChange); 3] = [
+        |line| (line.amount.0, line.balance.0) = (0, line.balance.0 + 50),
+        |line| line.amount.0 += 1,
+        |line| line.cause = balance::Cause::Withdrawal { number: 2 },
+    ];
+    for spoil in spoilers {
+        planted(Promise::Money, |script| {
+            trade(script);
+            let Some(Record::Balance(line)) = script.records.get_mut(&next(4 * T)).unwrap().last_mut() else {
+                panic!("the withdrawal has a line")
+            };
+            spoil(line);
+        });
+    }
+}
+
+#[test]
+fn credits_reversals_and_fees_paid_out_move_money_in_and_out() {
+    planted(Promise::Money, |script| {
+        trade(script);
+        let (account, amount, reference) = (ACCOUNTS[0], Money(9), String::from("wire"));
+        script.operate(
+            5 * T,
+            Operation::Admin(Admin::Credit { account, amount, reference: reference.clone() }),
+        );
+        script.credit(5 * T, account, 9, balance::Cause::Deposit);
+        script.holds();
+        script.operate(6 * T, Operation::Admin(Admin::Reverse { reference: reference.clone() }));
+        script.credit(6 * T, account, -9, balance::Cause::Reversal);
+        script.holds();
+        script.operate(
+            7 * T,
+            Operation::Admin(Admin::PayFees { amount: Money(2), to_insurance: false, reference }),
+        );
+        script.audit.fees.0 -= 2;
+        script.holds();
+        script.audit.insurance.0 += 2;
+    });
+}
+
+#[test]
+fn a_history_of_version_2_has_no_ledger_and_pays_funding_by_the_lot() {
+    let mut script = Script::new();
+    let resting = script.run(T, MAKER, quote(), RESTS);
+    script.take(2 * T, &resting);
+    script.record(next(3 * T), Record::Funding { market: MarketId(0), per_lot: Money(7) });
+    script.records.values_mut().for_each(|records| records.retain(|it| !matches!(it, Record::Balance(_))));
+    script.breaks(Promise::Money);
+    script.facts.has_no_ledger = true;
+    script.breaks(Promise::Money);
+    script.audit.accounts[0].0.0 += 7;
+    script.audit.accounts[1].0.0 -= 7;
+    script.holds();
 }
 
 #[test]

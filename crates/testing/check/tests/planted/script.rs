@@ -9,7 +9,8 @@ use tidewater_check::history::{
 };
 use tidewater_check::{History, Promise, Report, check};
 use tidewater_types::action::{Operation, SelfTrade};
-use tidewater_types::block::{Block, BlockHeader, Fill, OrderRef, Party, Record};
+use tidewater_types::balance::{BalanceChange, Cause, FillKind};
+use tidewater_types::block::{Block, BlockHeader, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::client::Verdict;
 use tidewater_types::query::{Audit, MarketView, PositionView};
 use tidewater_types::venue::MarketSpec;
@@ -38,6 +39,9 @@ pub struct Script {
     pub audit: Audit,
     /// Blocks due in this time arrive at its end.
     pub stall_us: std::ops::Range<Micros>,
+    /// The venue's clock leaps by this many milliseconds before this block.
+    pub outage: (Height, u64),
+    balances: [i128; 2],
     copies: u32,
     keys: u128,
 }
@@ -108,7 +112,7 @@ impl Script {
             gateways: vec![Gateway { id: GatewayId(0), region: 0 }],
             ..Facts::default()
         };
-        let accounts = vec![(Money(DEPOSIT), Vec::new()); 2];
+        let accounts = vec![(Money(0), Vec::new()); 2];
         let audit = Audit {
             height: Height(BLOCKS),
             fees: Money(0),
@@ -122,6 +126,8 @@ impl Script {
             records: BTreeMap::new(),
             audit,
             stall_us: 0..0,
+            outage: (Height(0), 0),
+            balances: [0; 2],
             copies: 0,
             keys: 0,
         };
@@ -151,6 +157,7 @@ impl Script {
         for (operation, effect) in [list, open(MAKER, ACCOUNTS[0]), open(TAKER, ACCOUNTS[1])] {
             self.run(0, SenderId::OPERATOR, Action::Operate(Box::new(operation)), effect);
         }
+        ACCOUNTS.into_iter().for_each(|account| self.credit(0, account, DEPOSIT, Cause::Deposit));
         self.run(0, MAKER, grant(), Effect::Done);
     }
 
@@ -210,6 +217,21 @@ impl Script {
         self.run(at_us, SenderId::OPERATOR, Action::Operate(Box::new(operation)), Effect::Done);
     }
 
+    /// Writes a line of the account's ledger, and brings the audit up to date.
+    pub fn credit(&mut self, at_us: Micros, account: AccountId, amount: i128, cause: Cause) {
+        let place = account.0 as usize;
+        self.balances[place] += amount;
+        self.audit.accounts[place].0.0 += amount;
+        let change =
+            BalanceChange { account, amount: Money(amount), balance: Money(self.balances[place]), cause };
+        self.record(next(at_us), Record::Balance(change));
+    }
+
+    pub fn remove(&mut self, at_us: Micros, order: &Entry, cause: Removal) {
+        let (order, account, market) = (name(order), ACCOUNTS[0], MarketId(0));
+        self.record(next(at_us), Record::Removed { order, account, market, size: Size(1), cause });
+    }
+
     pub fn commit_capacity(&mut self, at_us: Micros, per_second: u32) {
         self.operate(at_us, Operation::SetCapacity { per_second });
     }
@@ -229,6 +251,8 @@ impl Script {
             taker: taking,
         };
         self.record(next(at_us), Record::Fill(fill));
+        let cause = Cause::Fill { market: MarketId(0), kind: FillKind::Trade, profit: Money(0) };
+        self.credit(at_us, ACCOUNTS[1], -3, cause);
         self.run_in(
             next(at_us),
             at_us,
@@ -236,7 +260,6 @@ impl Script {
             Effect::Placed { market: MarketId(0), filled: Size(1), resting: Size(0) },
         );
         self.audit.fees.0 += 3;
-        self.audit.accounts[1].0.0 -= 3;
         for ((_, positions), lots) in self.audit.accounts.iter_mut().zip([-1, 1]) {
             let size = positions.pop().map_or(0, |position| position.size) + lots;
             positions.push(PositionView { market: MarketId(0), size, cost: Money(i128::from(size) * 200) });
@@ -254,7 +277,7 @@ impl Script {
                 .for_each(|record| codec::append(&mut body, record));
             let header = BlockHeader {
                 height,
-                time: height.0 * 10,
+                time: height.0 * 10 + if height >= self.outage.0 { self.outage.1 } else { 0 },
                 parent,
                 body: Digest::of(&body),
                 ..Default::default()

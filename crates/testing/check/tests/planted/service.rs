@@ -61,6 +61,30 @@ fn keys_of_one_holder_draw_on_one_floor() {
 }
 
 #[test]
+fn a_message_uses_as_much_share_as_it_has_parts() {
+    let after_cancelling = |parts: usize| {
+        throttled_after(0, |script| {
+            busy_at(script, 5 * T);
+            let orders = vec![block::OrderRef { sender: MAKER, key: Key::default() }; parts];
+            script.run(5 * T, MAKER, Action::CancelMany { orders }, Effect::Swept { orders: 0 });
+        })
+    };
+    after_cancelling(45).breaks(WronglyThrottled);
+    after_cancelling(46).holds();
+    // A mass quote that is cut down to its cancels was throttled. The venue is idle up to 50.
+    let cut_down = |slots: usize| {
+        let mut script = Script::new();
+        let quotes = |count| vec![(Price(100), Size(1)); count];
+        let (account, market, bids, asks) = (ACCOUNTS[0], MarketId(0), quotes(25), quotes(slots - 25));
+        let ladder = orders::Ladder { account, market, bids, asks, cancels_only: false };
+        script.run(T, MAKER, Action::Quote(Box::new(ladder)), Effect::Rejected(Rejection::CancelsOnly));
+        script
+    };
+    cut_down(50).breaks(WronglyThrottled);
+    cut_down(51).holds();
+}
+
+#[test]
 fn duplicates_use_no_share() {
     let script = throttled_after(40, |script| {
         busy_at(script, 5 * T);
@@ -183,7 +207,7 @@ fn the_longest_gap_depends_on_the_topology_and_on_what_failed() {
     };
     allows(250, &|_| ());
     allows(880, &|script| script.facts.longest_round_trip_us = 220 * MS);
-    allows(1000, &|script| script.facts.faults.push(fault(&[0])));
+    allows(250, &|script| script.facts.faults.push(fault(&[0, 1, 2])));
     allows(250, &|script| {
         script.facts.faults.push(Fault { workers: vec![(ReplicaId(0), Shard(0))], ..fault(&[]) })
     });

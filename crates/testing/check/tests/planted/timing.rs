@@ -1,0 +1,121 @@
+//! The rules that go by the venue's clock: reopening, and an order's own deadline.
+
+use tidewater_check::Promise::{RefusedButExecuted, Reopening, WronglyThrottled};
+use tidewater_types::action::Operation;
+use tidewater_types::balance::{Cause, FillKind};
+use tidewater_types::orders::Placement;
+use tidewater_types::risk::Control;
+use tidewater_types::*;
+
+use crate::script::*;
+
+const T: Micros = 1000 * MS;
+const TURNED_AWAY: Effect = Effect::Rejected(Rejection::Reopening);
+const MARKET: MarketId = MarketId(0);
+
+/// The block at 2 s comes this long after the one before. The venue is never idle for a second.
+fn after_gap(gap_ms: u64, then: impl FnOnce(&mut Script, &Entry)) -> Script {
+    let mut script = Script::new();
+    script.outage = (height(2 * T), gap_ms - 10);
+    let resting = script.run(0, MAKER, quote(), RESTS);
+    (1..20).for_each(|half| burst(&mut script, half * T / 2 - 20 * MS, QUIET, 1));
+    then(&mut script, &resting);
+    script
+}
+
+/// Runs in the block this long after the gap.
+fn take_after(ms: u64) -> impl FnOnce(&mut Script, &Entry) {
+    move |script, resting| script.take(2 * T + (ms - 10) * MS, resting)
+}
+
+fn liquidate(script: &mut Script, at_us: Micros) {
+    let cause = Cause::Fill { market: MARKET, kind: FillKind::Liquidation, profit: Money(0) };
+    script.credit(at_us, ACCOUNTS[0], 0, cause);
+}
+
+#[test]
+fn after_an_outage_nothing_is_taken_for_as_long_again_and_at_least_2_s() {
+    after_gap(1000, take_after(10)).holds();
+    for (gap_ms, lasts_ms) in [(1001, 2000), (5000, 5000)] {
+        after_gap(gap_ms, take_after(lasts_ms - 10)).breaks(Reopening);
+        after_gap(gap_ms, take_after(lasts_ms)).holds();
+    }
+    after_gap(3000, |script, _| liquidate(script, 4 * T)).breaks(Reopening);
+    after_gap(3000, |script, _| liquidate(script, 5 * T)).holds();
+    let on_long_links = |gap_ms| {
+        let mut script = after_gap(gap_ms, take_after(10));
+        script.facts.longest_round_trip_us = 300 * MS;
+        script
+    };
+    on_long_links(1200).holds();
+    on_long_links(1201).breaks(Reopening);
+}
+
+#[test]
+fn the_operator_may_end_or_lengthen_a_reopening() {
+    let set = |in_ms, take_ms| {
+        after_gap(3000, |script, resting| {
+            script.operate(2500 * MS, Operation::Control(Control::Reopen { in_ms }));
+            take_after(take_ms)(script, resting);
+        })
+    };
+    set(0, 600).holds();
+    set(5000, 5400).breaks(Reopening);
+    set(5000, 5600).holds();
+}
+
+#[test]
+fn only_takes_are_rejected_for_a_reopening_and_only_in_one() {
+    let take = order(ACCOUNTS[1], Side::Buy, TimeInForce::ImmediateOrCancel);
+    let rejected = |gap_ms, at_us, action: &Action| {
+        after_gap(gap_ms, |script, _| drop(script.run(at_us, TAKER, action.clone(), TURNED_AWAY)))
+    };
+    rejected(1500, 3 * T, &take).holds();
+    rejected(1500, 5 * T, &take).breaks(Reopening);
+    rejected(100, 3 * T, &take).breaks(Reopening);
+    rejected(1500, 3 * T, &quote()).breaks(Reopening);
+    rejected(1500, 3 * T, &junk_cancel()).breaks(Reopening);
+}
+
+#[test]
+fn nobody_is_liquidated_within_2_s_of_the_end_of_a_halt_a_stale_price_or_full_disks() {
+    let endings: [fn(&mut Script); 3] = [
+        |script| {
+            script.operate(T, Operation::Halt { market: MARKET });
+            script.operate(6 * T, Operation::Resume { market: MARKET });
+        },
+        |script| {
+            script.outage = (height(T), 30_000);
+            script.operate(T, Operation::Control(Control::Reopen { in_ms: 0 }));
+            script.run(6 * T, SenderId::ORACLE, Action::Prices(vec![(MARKET, Price(100))]), Effect::Done);
+        },
+        |script| drop(script.run(6 * T, MAKER, quote(), Effect::Rejected(Rejection::DisksFull))),
+    ];
+    for end in endings {
+        let liquidating_at = |at_us| {
+            let mut script = Script::new();
+            end(&mut script);
+            liquidate(&mut script, at_us);
+            script
+        };
+        liquidating_at(8 * T - 20 * MS).breaks(Reopening);
+        liquidating_at(8 * T).holds();
+    }
+}
+
+#[test]
+fn an_order_is_rejected_after_its_own_deadline_and_not_before() {
+    // It runs between 1,000 and 1,010 by the venue's clock.
+    let with = |deadline, effect| {
+        let mut script = Script::new();
+        let placement = Placement { order: *quote().order().unwrap(), after: None, deadline };
+        script.run(T, MAKER, placement.into(), effect);
+        script
+    };
+    with(Some(1000), RESTS).holds();
+    with(Some(999), RESTS).breaks(RefusedButExecuted);
+    let late = Effect::Rejected(Rejection::Late);
+    with(Some(1010), late).holds();
+    with(Some(1011), late).breaks(WronglyThrottled);
+    with(None, late).breaks(WronglyThrottled);
+}
