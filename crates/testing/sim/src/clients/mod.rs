@@ -124,6 +124,7 @@ impl Clients {
         self.serial += 1;
         self.desk(gateway).connection = Some(ConnectionId(self.serial.into()));
         self.call(gateway, Call::Open);
+        self.call(gateway, Call::Request(Request::Extend));
         (0..self.registered).for_each(|place| self.call(gateway, Call::LogIn(public_key(place))));
     }
 
