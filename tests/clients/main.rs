@@ -9,6 +9,7 @@ mod failover;
 mod http;
 mod python;
 mod released;
+mod risk;
 mod stolen_gateway;
 mod support;
 mod websocket;
