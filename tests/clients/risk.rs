@@ -4,10 +4,10 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tidewater_types::balance::{Cause, FillKind};
-use tidewater_types::client::{Topic, Update};
-use tokio::time::timeout;
 use tidewater_types::block::Record;
+use tidewater_types::client::{Topic, Update};
 use tidewater_types::{Action, Effect, Height, MarketId, Price, Rejection};
+use tokio::time::timeout;
 
 use crate::assert_says;
 use crate::cli::run;

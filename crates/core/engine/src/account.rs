@@ -76,7 +76,8 @@ pub struct Position {
     pub lots: i64,
     /// What the open lots cost. Negative is short.
     pub cost: i128,
-    /// The account is reviewed once the health of a lot falls below this. 0 if it guards nothing.
+    /// The account is reviewed once the health of a lot falls below this. If it guards nothing, this is a lot's
+    /// share of the account's deficit.
     pub trigger: i128,
     pub guard: Guard,
     /// The last round of its market's funding that it has paid.

@@ -35,11 +35,9 @@ impl Engine {
     /// As many as `budget` allows to close. Each source has a part of it that the others can't use up.
     pub(crate) fn find_distressed(&mut self, budget: usize) -> BTreeSet<Rank> {
         let mut found = BTreeSet::new();
-        let mut steps = self.review_triggered(budget * 3 / 4, &mut found);
-        for (turn, ranks) in [BANKRUPT, SOLVENT].into_iter().enumerate() {
-            let left = budget.saturating_sub(steps).max(budget / 8);
-            steps += self.review_again(turn, ranks, left, &mut found);
-        }
+        let steps = self.review_markets(budget * 3 / 4, &mut found)
+            + self.review_again(0, BANKRUPT, MIN_LIQUIDATION_STEPS / 8, &mut found);
+        self.review_again(1, SOLVENT, budget.saturating_sub(steps).max(budget / 8), &mut found);
         found
     }
 
@@ -51,27 +49,39 @@ impl Engine {
         positions * if is_new { 1 + CLOSING_STEPS } else { 1 }
     }
 
-    /// Markets take turns, and each turn reviews the position whose trigger the mark has passed furthest.
-    fn review_triggered(&mut self, budget: usize, found: &mut BTreeSet<Rank>) -> usize {
+    /// The sides of markets take turns. A turn reviews the worst of the holders that are known to be bankrupt and
+    /// can be closed, or else the one whose trigger the mark has passed furthest.
+    fn review_markets(&mut self, budget: usize, found: &mut BTreeSet<Rank>) -> usize {
         let mut turns = VecDeque::new();
         for market in self.markets.ids() {
-            let sides = [Side::Buy, Side::Sell].into_iter();
-            let passed =
-                sides.filter(|&side| self.ledger.watch.triggered(&self.markets[market], side).is_some());
-            turns.extend(passed.map(|side| (market, side)));
-        }
-        turns.rotate_left(turns.partition_point(|&(market, _)| market < self.totals.turns.market));
-        let (mut owed, mut steps) = (turns.len().div_ceil(BLOCKS_PER_TURN), 0);
-        while (owed > 0 || steps < budget)
-            && let Some((market, side)) = turns.pop_front()
-        {
-            owed = owed.saturating_sub(1);
-            if let Some(account) = self.ledger.watch.triggered(&self.markets[market], side) {
-                steps += self.review_into(account, found);
-                turns.push_back((market, side));
+            let has_bankrupt = self.markets[market].is_unsettled && self.liquidates_in(market);
+            for side in [Side::Buy, Side::Sell] {
+                if has_bankrupt || self.ledger.watch.triggered(&self.markets[market], side).is_some() {
+                    turns.push_back((market, side, Vec::new()));
+                }
             }
         }
-        self.totals.turns.market = turns.front().map_or(MarketId(0), |&(market, _)| market);
+        let each = (budget / turns.len().max(1 + CLOSING_STEPS)).max(1);
+        for (market, side, bankrupt) in
+            turns.iter_mut().filter(|turn| self.liquidates_in(turn.0)).collect::<Vec<_>>()
+        {
+            *bankrupt = self.ledger.watch.bankrupt(*market, *side, each);
+            bankrupt.reverse();
+        }
+        turns.rotate_left(turns.partition_point(|turn| turn.0 < self.totals.turns.market));
+
+        let (mut owed, mut steps) = (turns.len().div_ceil(BLOCKS_PER_TURN), 0);
+        while (owed > 0 || steps < budget)
+            && let Some((market, side, mut bankrupt)) = turns.pop_front()
+        {
+            owed = owed.saturating_sub(1);
+            let triggered = || self.ledger.watch.triggered(&self.markets[market], side);
+            if let Some(account) = bankrupt.pop().or_else(triggered) {
+                steps += self.review_into(account, found);
+                turns.push_back((market, side, bankrupt));
+            }
+        }
+        self.totals.turns.market = turns.front().map_or(MarketId(0), |turn| turn.0);
         steps
     }
 

@@ -266,10 +266,10 @@ impl Ledger {
 
 /// Lets a lot lose up to `room`, and at most half of its value, before the trigger.
 fn set_trigger(position: &mut Position, market: &Market, guard: Guard, room: i128) {
-    (position.guard, position.trigger) = match position.side() {
-        Some(side) if guard != Guard::Nothing => {
-            (guard, guard.health(market, side) - room.min(market.worth() / 2))
-        }
-        _ => (Guard::Nothing, 0),
+    let room = room.min(market.worth() / 2);
+    (position.guard, position.trigger) = match (position.side(), guard) {
+        (None, _) => (Guard::Nothing, 0),
+        (Some(_), Guard::Nothing) => (guard, -room),
+        (Some(side), _) => (guard, guard.health(market, side) - room),
     };
 }

@@ -44,8 +44,10 @@ pub const MAX_MATCHES: usize = 4096;
 pub const MAX_LIQUIDATION_STEPS: usize = 8192;
 pub const MIN_LIQUIDATION_STEPS: usize = 1024;
 pub const MESSAGES_PER_STEP: usize = 4;
-/// Closing costs more than was budgeted if it takes many fills. No account is begun past this many budgets.
+/// Closing costs more than was budgeted if it takes many fills. Past this many budgets, only markets that have had
+/// no turn get one, of this many fills.
 pub const LIQUIDATION_OVERRUN: usize = 2;
+pub const SHORT_TURN_FILLS: usize = 256;
 /// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
 /// Positions that pay funding in one block.

@@ -10,7 +10,7 @@ use tidewater_types::block::Removal;
 use crate::Engine;
 use crate::account::Standing;
 use crate::fences::Scope;
-use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP};
+use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS};
 use crate::market::{MILLION, div_up};
 use crate::matching::Taker;
 use crate::store::Slot;
@@ -48,13 +48,18 @@ impl Engine {
     pub(crate) fn liquidate(&mut self) {
         let budget = self.liquidation_budget();
         let mut accounts: Vec<_> = self.find_distressed(budget).into_iter().map(|rank| rank.1).collect();
-        let mut steps = 0;
+        let (mut steps, mut served) = (0, BTreeSet::new());
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !accounts.is_empty() {
             let mut bankrupted = BTreeSet::new();
             for account in accounts {
+                // Past the budget, each market that has had no turn still gets a short one.
+                let markets = self.ledger.open_positions(account).map(|(_, position)| position.market);
+                let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
                 if steps < LIQUIDATION_OVERRUN * budget {
-                    steps += self.liquidate_account(account, &mut bankrupted);
+                    steps += self.liquidate_account(account, MAX_MATCHES, &mut bankrupted);
+                } else if is_first {
+                    self.liquidate_account(account, SHORT_TURN_FILLS, &mut bankrupted);
                 }
             }
             accounts = bankrupted.into_iter().collect();
@@ -73,7 +78,12 @@ impl Engine {
     }
 
     /// Returns the steps taken. Each leaves a sound state, from which a later block goes on.
-    fn liquidate_account(&mut self, account: AccountId, bankrupted: &mut BTreeSet<AccountId>) -> usize {
+    fn liquidate_account(
+        &mut self,
+        account: AccountId,
+        most: usize,
+        bankrupted: &mut BTreeSet<AccountId>,
+    ) -> usize {
         self.pay_all_funding(account);
         let open: Vec<Slot> = self.ledger.open_positions(account).map(|(slot, _)| slot).collect();
         let closable: Vec<Slot> = open
@@ -81,7 +91,7 @@ impl Engine {
             .copied()
             .filter(|&slot| self.liquidates_in(self.ledger.positions[slot].market))
             .collect();
-        let mut turn = Turn { account, orders_left: MAX_MATCHES, closings_left: MAX_MATCHES, bankrupted };
+        let mut turn = Turn { account, orders_left: most, closings_left: most, bankrupted };
         let (standing, mut swept) = (self.standing(account), 0);
         if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
             swept = self.sweep_all(
@@ -95,7 +105,7 @@ impl Engine {
             }
         }
         let positions = self.ledger.review(&self.markets, account);
-        positions + swept / MESSAGES_PER_STEP + 2 * MAX_MATCHES - turn.orders_left - turn.closings_left
+        positions + swept / MESSAGES_PER_STEP + 2 * most - turn.orders_left - turn.closings_left
     }
 
     /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never

@@ -16,12 +16,10 @@ const AHEAD: usize = 8;
 #[derive(Default)]
 struct Holders {
     /// By what the triggers guard.
-    by_trigger: [Heap<Reverse<(i128, AccountId)>>; 2],
+    by_trigger: [Heap<Reverse<(i128, AccountId)>>; 3],
     /// By cost per lot, which is negative for shorts: the most profitable come first.
     by_entry: Heap<(i64, AccountId)>,
     lots: u64,
-    /// Positions of accounts that are known to be bankrupt.
-    bankrupt: u32,
 }
 
 /// What the heaps need to follow a change in one position.
@@ -54,15 +52,8 @@ impl Watch {
 
     /// Follows a change in one position.
     pub fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
-        let sides = &mut self.markets[usize::from(market.id.0)];
-        if let Some(holders) = before.side().map(|side| &mut sides[side as usize]) {
-            holders.lots -= before.lots.unsigned_abs();
-            holders.bankrupt -= u32::from(before.guard == Guard::Nothing);
-        }
-        if let Some(holders) = after.side().map(|side| &mut sides[side as usize]) {
-            holders.lots += after.lots.unsigned_abs();
-            holders.bankrupt += u32::from(after.guard == Guard::Nothing);
-        }
+        let longs = &mut self.markets[usize::from(market.id.0)][Side::Buy as usize].lots;
+        *longs = *longs - before.lots.max(0) as u64 + after.lots.max(0) as u64;
         let value = i128::from(after.lots.abs()) * i128::from(market.tick_value);
         self.changes.push_back(Change {
             position,
@@ -90,19 +81,19 @@ impl Watch {
         let Change { position, account, before, after, guards: [old, new], trigger, .. } = change;
         let sides = &mut self.markets[usize::from(change.market.0)];
         if let Some(holders) = before.map(|side| &mut sides[side as usize]) {
-            if let Some(heap) =
-                holders.by_trigger.get_mut(old as usize).filter(|_| (before, old) != (after, new))
-            {
-                heap.remove(&mut self.trigger_places, position);
+            if (before, old) != (after, new) {
+                holders.by_trigger[old as usize].remove(&mut self.trigger_places, position);
             }
             if before != after {
                 holders.by_entry.remove(&mut self.entry_places, position);
             }
         }
         if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
-            if let Some(heap) = holders.by_trigger.get_mut(new as usize) {
-                heap.set(&mut self.trigger_places, position, Reverse((trigger, account)));
-            }
+            holders.by_trigger[new as usize].set(
+                &mut self.trigger_places,
+                position,
+                Reverse((trigger, account)),
+            );
             holders.by_entry.set(&mut self.entry_places, position, (change.entry_ticks, account));
         }
     }
@@ -130,11 +121,18 @@ impl Watch {
             .or_else(|| self.passed(market, side, Guard::Maintenance, 0))
     }
 
+    /// Up to `most` of the holders on `side` that are known to be bankrupt, the worst first.
+    pub fn bankrupt(&mut self, market: MarketId, side: Side, most: usize) -> Vec<AccountId> {
+        self.catch_up(usize::MAX);
+        let holders = self.holders(market, side).by_trigger[Guard::Nothing as usize].ascending();
+        holders.take(most).map(|Reverse((_, account))| account).collect()
+    }
+
     /// Whether a holder is bankrupt, or the market has moved far enough that one not yet reviewed could be.
     pub fn may_hold_bankrupt(&mut self, market: &Market) -> bool {
         [Side::Buy, Side::Sell].into_iter().any(|side| {
-            self.holders(market.id, side).bankrupt > 0
-                || self.passed(market, side, Guard::Solvency, 0).is_some()
+            self.passed(market, side, Guard::Solvency, 0).is_some()
+                || self.holders(market.id, side).by_trigger[Guard::Nothing as usize].least().is_some()
                 || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
         })
     }

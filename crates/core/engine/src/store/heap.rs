@@ -1,6 +1,9 @@
 //! A binary heap whose members can change rank. A change usually moves a member a step or two, where a
 //! tree would search from its root twice, and the library's heap cannot find a member at all.
 
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::iter;
 use std::num::NonZeroU32;
 
 use super::{Pages, Slot, prefetch};
@@ -35,6 +38,17 @@ impl<Rank> Default for Heap<Rank> {
 impl<Rank: Copy + Ord> Heap<Rank> {
     pub fn least(&self) -> Option<Rank> {
         self.cells.first().map(|&(rank, _)| rank)
+    }
+
+    /// From the least, at a cost that depends only on how many are taken.
+    pub fn ascending(&self) -> impl Iterator<Item = Rank> {
+        let cell = |at: usize| self.cells.get(at).map(|&(rank, _)| Reverse((rank, at)));
+        let mut next: BinaryHeap<_> = cell(0).into_iter().collect();
+        iter::from_fn(move || {
+            let Reverse((rank, at)) = next.pop()?;
+            next.extend([2 * at + 1, 2 * at + 2].into_iter().filter_map(cell));
+            Some(rank)
+        })
     }
 
     /// Adds `slot`, or changes its rank. It must not be in another heap of these `places`.

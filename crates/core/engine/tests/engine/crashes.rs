@@ -4,6 +4,7 @@ use tidewater_engine::limits::*;
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Record;
+use tidewater_types::risk::Control;
 use tidewater_types::*;
 
 use crate::desk::{A, B, Trader, changes};
@@ -69,6 +70,39 @@ fn a_lone_bankrupt_among_600000_is_closed_at_once_whatever_else_moves() {
     venue.move_marks(&[(crashes, 5_000), (dips, 8_850), (quiet, 8_850)]);
     assert_eq!(lone.map(|(trader, market)| venue.lots(trader, market)), [0, 0]);
     assert_eq!(venue.open_interest(dips), 9 * 300_000);
+}
+
+#[test]
+fn a_lone_bankrupt_that_waited_out_a_pause_is_not_behind_another_market_s_crash() {
+    let mut venue = Venue::new();
+    venue.list("B");
+    lever_up(&mut venue, A, 100, 30_000, 100);
+    let lone = lever_up(&mut venue, B, 100, 1, 1)[0];
+    venue.operate(Operation::Control(Control::Reopen { in_ms: 5_000 }));
+    venue.move_marks(&[(A, 5_000), (B, 8_850)]);
+    (0..30).for_each(|_| drop(venue.seal()));
+    assert_eq!(venue.engine.status().negative_equity, 30_001);
+    venue.wait(5_000);
+    venue.seal();
+    assert_eq!(venue.lots(lone, B), 0);
+    (0..20).for_each(|_| drop(venue.seal()));
+    assert_eq!(venue.open_interest(A), 0);
+}
+
+#[test]
+fn a_lone_bankrupt_is_not_behind_accounts_that_take_many_fills() {
+    let mut venue = Venue::new();
+    venue.list("B");
+    for _ in 0..10 {
+        let whale = venue.open(50_000 * DOLLAR);
+        for _ in 0..MAX_MATCHES {
+            let short = venue.open(RICH);
+            venue.cross(A, whale, short, 1);
+        }
+    }
+    let lone = lever_up(&mut venue, B, 100, 1, 1)[0];
+    venue.move_marks(&[(A, 5_000), (B, 8_850)]);
+    assert_eq!((venue.lots(lone, B), venue.open_interest(A)), (0, 6 * MAX_MATCHES as u64));
 }
 
 #[test]
