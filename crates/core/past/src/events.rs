@@ -3,9 +3,10 @@
 use std::io;
 
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
-use tidewater_types::block::{Block, Fill, OrderRef, Party, Record};
+use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
+use tidewater_types::orders::Quoted;
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
-use tidewater_types::{AccountId, Action, Effect, Entry, Money, Size};
+use tidewater_types::{AccountId, Action, Effect, Entry, MarketId, Money, Size};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
@@ -16,7 +17,9 @@ pub enum Event {
     /// With its status when it ran, and what it left resting.
     Placed(PastOrder, Size),
     /// A resting order left the book without filling.
-    Ended(OrderRef, OrderStatus),
+    Ended(OrderRef, MarketId, OrderStatus),
+    /// A resting order lost this much of its size.
+    Reduced(OrderRef, MarketId, Size),
 }
 
 impl Event {
@@ -52,8 +55,23 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 }
             }
             Record::Balance(change) => emit(change.account, Event::Balance(change)),
-            Record::Removed { order, account, cause, .. } => {
-                emit(account, Event::Ended(order, OrderStatus::Removed(cause)));
+            Record::Removed { order, account, market, cause, .. } => {
+                let status = if cause == Removal::Cancelled {
+                    OrderStatus::Cancelled
+                } else {
+                    OrderStatus::Removed(cause)
+                };
+                emit(account, Event::Ended(order, market, status));
+            }
+            Record::Reduced { order, account, market, size } => {
+                emit(account, Event::Reduced(order, market, size))
+            }
+            Record::Quoted(Quoted { name, order, rejection }) => {
+                let status = rejection.map_or(OrderStatus::Open, OrderStatus::Rejected);
+                emit(
+                    order.account,
+                    Event::Placed(PastOrder { name, order, filled: Size(0), status }, order.size),
+                );
             }
             Record::Ran { entry, account: Some(account), effect } => {
                 of_message(&entry, effect).into_iter().for_each(|event| emit(account, event));
@@ -78,24 +96,17 @@ fn side_of(fill: Fill, party: Party, is_maker: bool, line: Option<Record>) -> Pa
 }
 
 fn of_message(&Entry { sender, key, ref action }: &Entry, effect: Effect) -> Option<Event> {
-    match (action, effect) {
-        (&Action::Cancel { order: key }, Effect::Cancelled { market: Some(_), .. }) => {
-            Some(Event::Ended(OrderRef { sender, key }, OrderStatus::Cancelled))
-        }
-        (&(Action::Place(order) | Action::Replace { order, .. }), effect) => {
-            let (filled, resting, status) = match effect {
-                Effect::Placed { filled, resting, .. } if resting.0 > 0 => {
-                    (filled, resting, OrderStatus::Open)
-                }
-                Effect::Placed { filled, .. } if filled == order.size => {
-                    (filled, Size(0), OrderStatus::Filled)
-                }
-                Effect::Placed { filled, .. } => (filled, Size(0), OrderStatus::Lapsed),
-                Effect::Rejected(reason) => (Size(0), Size(0), OrderStatus::Rejected(reason)),
-                _ => return None,
-            };
-            Some(Event::Placed(PastOrder { name: OrderRef { sender, key }, order, filled, status }, resting))
-        }
-        _ => None,
+    if let (&Action::Cancel { order: key }, Effect::Cancelled { market: Some(market), .. }) = (action, effect)
+    {
+        return Some(Event::Ended(OrderRef { sender, key }, market, OrderStatus::Cancelled));
     }
+    let order = *action.order()?;
+    let (filled, resting, status) = match effect {
+        Effect::Placed { filled, resting, .. } if resting.0 > 0 => (filled, resting, OrderStatus::Open),
+        Effect::Placed { filled, .. } if filled == order.size => (filled, Size(0), OrderStatus::Filled),
+        Effect::Placed { filled, .. } => (filled, Size(0), OrderStatus::Lapsed),
+        Effect::Rejected(reason) => (Size(0), Size(0), OrderStatus::Rejected(reason)),
+        _ => return None,
+    };
+    Some(Event::Placed(PastOrder { name: OrderRef { sender, key }, order, filled, status }, resting))
 }

@@ -127,7 +127,7 @@ impl Index {
                         self.progress.last_without_ledger = number;
                     }
                     if let Some(order) = item.order.filter(|_| item.is_maker) {
-                        orders::note(lists, account, spot, order, Change::Filled(item.size));
+                        orders::note(lists, account, spot, (order, item.market), Change::Filled(item.size));
                     }
                 }
                 Event::Balance(item) => {
@@ -144,8 +144,11 @@ impl Index {
                     }
                 }
                 Event::Placed(..) => lists.push(List::Placings(account), (number, 0), &number),
-                Event::Ended(order, status) => {
-                    orders::note(lists, account, spot, order, Change::Ended(status))
+                Event::Ended(order, market, status) => {
+                    orders::note(lists, account, spot, (order, market), Change::Ended(status))
+                }
+                Event::Reduced(order, market, size) => {
+                    orders::note(lists, account, spot, (order, market), Change::Reduced(size))
                 }
             }
         });

@@ -31,6 +31,8 @@ pub enum List {
     Placings(AccountId),
     /// What became of the account's resting orders whose keys were made in one period.
     OrderChanges(AccountId, u32),
+    /// What became of the account's orders in one slot of mass quotes. Their keys have no time.
+    SlotChanges(AccountId, u32),
 }
 
 /// A block's number and a record's place in it. Unlike a [`Cursor`], it can be compared with a number alone.
@@ -50,6 +52,12 @@ pub trait Placed: BorshDeserialize {
 impl<T: BorshDeserialize> Placed for Row<T> {
     fn spot(&self) -> Spot {
         spot(self.cursor)
+    }
+}
+
+impl<T: BorshDeserialize> Placed for (Spot, T) {
+    fn spot(&self) -> Spot {
+        self.0
     }
 }
 
@@ -73,6 +81,7 @@ impl List {
             Self::Transfers(account) => (6, of(account)),
             Self::Placings(account) => (7, of(account)),
             Self::OrderChanges(account, period) => (8, of(account) | u64::from(period)),
+            Self::SlotChanges(account, slot) => (9, of(account) | u64::from(slot)),
         };
         let mut key = [tag; 21];
         key[1..9].copy_from_slice(&id.to_be_bytes());

@@ -7,12 +7,13 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::OrderRef;
+use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::QueryError;
 use tidewater_types::query::past::{OrderStatus, PastOrder, Row};
-use tidewater_types::{AccountId, Size};
-use xxhash_rust::xxh3::xxh3_64_with_seed;
+use tidewater_types::{AccountId, MarketId, Size, codec};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::lists::{List, Lists, Spot, spot};
+use crate::lists::{EVERYWHERE, List, Lists, Spot, spot};
 use crate::{Blocks, Event, events};
 
 /// Changes are filed by when their order's key was made, in periods of 16 s.
@@ -20,11 +21,29 @@ const PERIOD_BITS: u32 = 14;
 /// A page that has a row ends after reading this much.
 const PAGE_BLOCKS: usize = 16;
 const PAGE_BYTES: usize = 2 << 20;
+/// A slot's list is read this many rows at a time.
+const SLOT_ROWS: usize = 32;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub enum Change {
     Filled(Size),
     Ended(OrderStatus),
+    Reduced(Size),
+}
+
+impl Change {
+    fn apply(self, (Row { item: order, .. }, resting): &mut Placing) {
+        match self {
+            Self::Ended(status) => order.status = status,
+            Self::Reduced(size) => resting.0 = resting.0.saturating_sub(size.0),
+            Self::Filled(size) => {
+                (order.filled.0, resting.0) = (order.filled.0 + size.0, resting.0.saturating_sub(size.0));
+                if resting.0 == 0 {
+                    order.status = OrderStatus::Filled;
+                }
+            }
+        }
+    }
 }
 
 fn period(order: OrderRef) -> u32 {
@@ -36,8 +55,27 @@ fn short_name(order: OrderRef) -> u64 {
     xxh3_64_with_seed(&order.key.0, order.sender.0.into())
 }
 
-pub fn note(lists: &mut Lists, account: AccountId, spot: Spot, order: OrderRef, change: Change) {
-    lists.push(List::OrderChanges(account, period(order)), spot, &(short_name(order), change));
+/// The list of the slot that a mass quote put this order in. Slots that share one cost a longer read, and no more.
+fn slot_list(account: AccountId, order: OrderRef, market: MarketId) -> Option<List> {
+    let slot = QuoteSlot::of(order.key)?;
+    Some(List::SlotChanges(
+        account,
+        xxh3_64(&codec::encode(&(order.sender, market, slot.side, slot.number))) as u32,
+    ))
+}
+
+pub fn note(
+    lists: &mut Lists,
+    account: AccountId,
+    spot: Spot,
+    (order, market): (OrderRef, MarketId),
+    change: Change,
+) {
+    let row = (short_name(order), change);
+    match slot_list(account, order, market) {
+        Some(list) => lists.push(list, spot, &(spot, row)),
+        None => lists.push(List::OrderChanges(account, period(order)), spot, &row),
+    }
 }
 
 /// An order as it ran, and what it left resting.
@@ -94,26 +132,40 @@ pub fn bring_up_to_date(
     account: AccountId,
     mut page: Vec<Placing>,
 ) -> io::Result<Vec<Row<PastOrder>>> {
-    let open = page.iter().enumerate().filter(|(_, (row, _))| row.item.status == OrderStatus::Open);
-    let periods: BTreeSet<u32> = open.clone().map(|(_, (row, _))| period(row.item.name)).collect();
-    let places: BTreeMap<u64, usize> =
-        open.map(|(place, (row, _))| (short_name(row.item.name), place)).collect();
+    let (mut periods, mut places) = (BTreeSet::new(), BTreeMap::new());
+    for (place, placing) in
+        page.iter_mut().enumerate().filter(|(_, (row, _))| row.item.status == OrderStatus::Open)
+    {
+        let PastOrder { name, order, .. } = placing.0.item;
+        if let Some(list) = slot_list(account, name, order.market) {
+            follow_slot(lists, list, placing)?;
+        } else {
+            periods.insert(period(name));
+            places.insert(short_name(name), place);
+        }
+    }
     for period in periods {
         lists.each(List::OrderChanges(account, period), |(name, change): (u64, Change)| {
-            let Some((Row { item: order, .. }, resting)) = places.get(&name).map(|&place| &mut page[place])
-            else {
-                return;
-            };
-            match change {
-                Change::Ended(status) => order.status = status,
-                Change::Filled(size) => {
-                    (order.filled.0, resting.0) = (order.filled.0 + size.0, resting.0.saturating_sub(size.0));
-                    if resting.0 == 0 {
-                        order.status = OrderStatus::Filled;
-                    }
-                }
+            if let Some(&place) = places.get(&name) {
+                change.apply(&mut page[place]);
             }
         })?;
     }
     Ok(page.into_iter().map(|(row, _)| row).collect())
+}
+
+/// A slot holds one order at a time, so this order's changes are the next in its list.
+fn follow_slot(lists: &Lists, list: List, placing: &mut Placing) -> io::Result<()> {
+    let (name, mut from) = (short_name(placing.0.item.name), spot(placing.0.cursor));
+    while placing.0.item.status == OrderStatus::Open {
+        let changes: Vec<(Spot, (u64, Change))> =
+            lists.rows(list, &(from..EVERYWHERE.end), false, SLOT_ROWS)?;
+        let Some(&((number, place), _)) = changes.last() else { break };
+        from = (number, place + 1);
+        changes
+            .into_iter()
+            .filter(|(_, (of, _))| *of == name)
+            .for_each(|(_, (_, change))| change.apply(placing));
+    }
+    Ok(())
 }
