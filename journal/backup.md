@@ -1,15 +1,39 @@
-# A backup is one stopped replica
+# One history: backups, epochs and generations
 
-Every replica's logs and snapshots hold the same chain, and nothing in them depends on which replica
-wrote them. So the runbook backs up one replica and restores it under all seven numbers, with no backup
-format of its own. A snapshot alone would be smaller, but the primaries would need a way to start a
-chain from it.
+The first runbook copied one stopped replica's folders under all seven numbers. Tried as an operator would, it failed four ways.
+A host that was out of reach came back, and its abandoned chain won the next cold start. A stream ran across the restore with no error,
+because heights were used again. Seven unmounted volumes made a new venue. A retired machine evicted its replacement.
 
-The first rehearsal hung. All seven restored replicas waited for 71 batches that none of them had, with
-blocks still being sealed. I guessed that the workers had been stopped before they had fetched the
-newest batches. That was wrong: the batches were old, and covered by a snapshot. Replicas that were
-catching up did not count towards pruning, so in a cold start nobody's base could move past them. The
-simulator had found the same deadlock, and with its fix (commit 4cc705e) the same archive restored.
+## Where the epoch lives
 
-The guess is still possible in principle, so the runbook stops the primary first and waits until its
-workers miss no batch. `tests/operations/deploy.rs` runs those steps.
+A header's fields are fixed on the wire, so the epoch is in the height. Block numbers run on through epochs, which lets the archive
+file blocks without gaps, and makes a released client's stale cursor fail with no new code on its side.
+
+| way to begin an epoch | why not, or why |
+|---|---|
+| Offline: make a new genesis from a snapshot | A forced start must first agree on a chain, so it would need a second mechanism |
+| Cut forced primaries off from the rest before they vote | A survivor with a better chain that lacks the flag would be ignored, and then wiped |
+| **An anchor that jumps the height, with links fenced once it commits** | One mechanism for a restore, a forced start and the clock, and elections stay as they were |
+
+None of the first two was built. Only the operator's folder can know that a number is unused, so a restore takes two steps. That folder never hears of
+forced starts, so restores count in tens.
+
+## What a backup is
+
+An archive and a snapshot are immutable files, so they can be copied from a running node and verified offline. A restore then seeds each primary's chain with
+the last block's anchor. Logs are copied only from a stopped replica: a consistent copy of three live logs that prune each other is hard to take, and harder to check.
+
+## Telling a retired machine from its successor
+
+| option | why not, or why |
+|---|---|
+| Compare addresses | Nodes behind relays or NAT rightly disagree about them |
+| Pin each certificate's hash in the cluster file | Losing `hosts/` would then mean new pins and a restart of everything |
+| **A generation in the certificate, and a floor in the cluster file** | It can be issued again, and peers remember the newest that they have seen, so a stale file is no hole |
+
+Two processes with the same certificate are told apart by age: every peer prefers the older one that is still alive.
+
+## Setting the clock back
+
+The engine forgets keys after 11 s, so it cannot tell which ran at a time that will come again. Keeping them after every leap would tax each cold start.
+Refusing all keys of those times would stop the venue, a year later, for as long as the mistake lasted. So the clock skips those times and then runs slow.

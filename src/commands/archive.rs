@@ -10,7 +10,7 @@ use tidewater_types::disk::Files;
 
 #[derive(clap::Args)]
 pub struct Blocks {
-    /// The data folder of an executor or follower, which may be running, or s3://BUCKET/PREFIX
+    /// The data folder of an executor or follower, which may be running, a backup, or s3://BUCKET/PREFIX
     pub source: String,
     /// The first block [default: the start of the newest unbroken run]
     #[arg(long, value_name = "HEIGHT")]

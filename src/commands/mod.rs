@@ -1,6 +1,7 @@
 //! One module for each command.
 
 mod archive;
+mod backup;
 mod bench;
 mod dashboard;
 mod demo;
@@ -35,6 +36,10 @@ pub enum Command {
     Init(init::Args),
     /// Run one node of a venue
     Node(node::Args),
+    /// Copy a replica's or a follower's history to a new folder. The node may be running
+    Backup(backup::BackupArgs),
+    /// Put the venue back to a backup, in a new epoch
+    Restore(backup::RestoreArgs),
     /// Show each replica's height, hash, lag and lanes
     Status(status::Args),
     /// Serve the operator's live page on loopback
@@ -57,6 +62,8 @@ impl Command {
             Self::Sim(args) => sim::run(args),
             Self::Init(args) => init::run(args),
             Self::Node(args) => node::run(args),
+            Self::Backup(args) => backup::back_up(args),
+            Self::Restore(args) => backup::restore(args),
             Self::Status(args) => status::run(args),
             Self::Dashboard(args) => dashboard::run(args),
             Self::Verify(args) => verify::run(args),

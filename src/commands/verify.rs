@@ -1,10 +1,12 @@
 //! `tidewater verify`: runs archived blocks again and confirms their hashes.
 
+use std::path::Path;
 use std::process::ExitCode;
 
 use anyhow::Context;
 use indicatif::ProgressBar;
 use tidewater_executor::{Verified, VerifyError, verify};
+use tidewater_node::backup::Manifest;
 
 use super::archive::Blocks;
 use super::table::print;
@@ -16,6 +18,14 @@ pub struct Args {
 }
 
 pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
+    let folder = Path::new(&blocks.source);
+    if let Some(manifest) = Manifest::load(folder)? {
+        if let Err(error) = manifest.check(folder) {
+            print(format_args!("MISMATCH: {error:#}"))?;
+            return Ok(ExitCode::FAILURE);
+        }
+        print(format_args!("all {} files of the backup are as they were written", manifest.files.len()))?;
+    }
     let bar = ProgressBar::no_length();
     let failure = || format!("cannot verify {}", blocks.source);
     let result = verify(blocks.files().with_context(failure)?, blocks.from(), blocks.to(), |so_far| {

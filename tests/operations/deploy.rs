@@ -1,19 +1,17 @@
-//! The runbook's steps, with each host on a loopback address of its own and only its own folder.
+//! The runbook's steps.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, PipeWriter};
-use std::path::Path;
 use std::process::Stdio;
 
 use serde_json::Value;
-use tempfile::TempDir;
 use tidewater_bench::clock;
-use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::{NodeId, ReplicaId, Shard};
 
+use crate::deployment::{Deployment, in_replicas, init};
 use crate::support::{
-    Running, all_agree, await_status, command, eventually, fail, get, one_venue_at_a_time, succeed,
+    Running, all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed,
 };
 
 const LOAD: &str = r#"
@@ -30,80 +28,6 @@ rate = 500
 mix = { quote = 45, cancel = 45, take = 10 }
 region = 0
 "#;
-
-struct Deployment {
-    nodes: BTreeMap<NodeId, Running>,
-    cluster: ClusterFile,
-    dir: TempDir,
-}
-
-/// No two test processes share an address.
-fn host(number: u8) -> String {
-    let [low, high, ..] = std::process::id().to_le_bytes();
-    format!("127.{}.{low}.{}", high.max(1), number + 1)
-}
-
-fn init(dir: &Path, replica_hosts: [u8; 7]) -> ClusterFile {
-    let replicas =
-        replica_hosts.map(|number| format!("{{ region = 0, host = '{}' }}", host(number))).join(", ");
-    let list = format!(
-        "version = 1\nshards = 2\npace_us = 10000\nround_trips_ms = [[2]]\nopen_admin = true\n\
-         replica = [{replicas}]\n\
-         gateway = [{{ home = 0, host = '{0}' }}]\n\
-         follower = [{{ region = 0, host = '{0}', archive = true }}]\n",
-        host(100)
-    );
-    fs::write(dir.join("hosts.toml"), list).unwrap();
-    succeed(dir, "init hosts.toml --dir .");
-    ClusterFile::load(&Folder::new(dir).cluster_file()).unwrap()
-}
-
-impl Deployment {
-    fn new() -> Self {
-        let dir = tempfile::tempdir().unwrap();
-        let mut venue =
-            Self { nodes: BTreeMap::new(), cluster: init(dir.path(), [0, 1, 2, 3, 4, 5, 6]), dir };
-        venue.start(|_| true, "");
-        await_status(venue.dir.path(), all_agree);
-        venue
-    }
-
-    fn folder_of(&self, node: NodeId) -> Folder {
-        let (host, _) =
-            self.cluster.nodes_by_host().into_iter().find(|(_, nodes)| nodes.contains(&node)).unwrap();
-        self.cluster.folder.host(host)
-    }
-
-    fn start(&mut self, which: impl Fn(NodeId) -> bool, primary_flags: &str) {
-        for node in self.cluster.processes().filter(|&node| which(node)) {
-            let flags = if matches!(node, NodeId::Primary(_)) { primary_flags } else { "" };
-            let mut command = command(self.folder_of(node).path(), &format!("node {node}{flags}"));
-            self.nodes.insert(node, Running(command.stderr(Stdio::null()).spawn().unwrap()));
-        }
-    }
-
-    fn stop(&mut self, which: impl Fn(NodeId) -> bool) {
-        self.nodes.retain(|&node, _| !which(node));
-    }
-
-    fn set_capacity(&self, capacity: u32) {
-        succeed(self.dir.path(), &format!("operator capacity {capacity}"));
-    }
-
-    fn capacity(&self) -> Value {
-        let policy: Value =
-            serde_json::from_str(&succeed(self.dir.path(), "policy --as operator --json")).unwrap();
-        policy["policy"]["capacity"].clone()
-    }
-
-    fn admin(&self, node: NodeId, path: &str) -> (u16, String) {
-        get(&format!("http://{}/{path}", self.cluster.admin_address(node)), None)
-    }
-}
-
-fn in_replicas(numbers: &[u8]) -> impl Fn(NodeId) -> bool {
-    |node| node.replica().is_some_and(|replica| numbers.contains(&replica.0))
-}
 
 #[test]
 fn a_replica_is_replaced_at_another_address_and_then_carries_the_quorum() {

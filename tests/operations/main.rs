@@ -1,6 +1,8 @@
 //! The binary as an operator uses it, on real processes. Waits are generous, and no test times anything.
 
 mod deploy;
+mod deployment;
 mod faults;
+mod history;
 mod support;
 mod up;

@@ -74,6 +74,8 @@ pub enum Command {
     StopTrading,
     /// Undo stop-trading
     StartTrading,
+    /// Move the venue's clock to the replicas' wall clocks, once those are right
+    SetClock,
     /// End a reopening, or set how long from now it lasts. Nothing matches meanwhile
     Reopen {
         #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u32).range(..=86_400))]
@@ -187,6 +189,7 @@ pub async fn run(command: Command, Sending { key, venue }: Sending) -> anyhow::R
         Command::Halt { market } => Action::Halt { market },
         Command::Resume { market } => Action::Resume { market },
         Command::StopTrading => Action::StopTrading {},
+        Command::SetClock => Action::SetClock {},
         Command::StartTrading => Action::StartTrading {},
         Command::Reopen { in_seconds } => Action::Reopen { in_ms: in_seconds * 1000 },
         Command::Terms { market, terms } => Action::SetTerms { market, terms: terms.into() },

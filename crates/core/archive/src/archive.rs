@@ -56,7 +56,12 @@ impl Archive {
 
     /// [`Fate::Ran`] or [`Fate::NeverRan`], for a key that the engine has retired.
     pub fn fate(&self, sender: SenderId, key: Key) -> Result<Fate, ReadError> {
-        self.read(Kind::Fates, key.created(), |table, _| fates::find(table, sender, key))
+        self.fate_at(key.created(), sender, key)
+    }
+
+    /// `place` is the key's creation time, plus its [`shift`](tidewater_types::key::shift).
+    pub fn fate_at(&self, place: u64, sender: SenderId, key: Key) -> Result<Fate, ReadError> {
+        self.read(Kind::Fates, place, |table, _| fates::find(table, sender, key))
     }
 
     pub fn input_bytes(&self, height: Height) -> Result<InputBytes, ReadError> {

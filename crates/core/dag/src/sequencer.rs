@@ -96,6 +96,10 @@ impl Sequencer {
             return anchor;
         }
         anchor.rules = Rules::CURRENT;
+        // The clock goes back only at a seal that begins an epoch.
+        if anchor.time < parent.time {
+            self.epoch = self.epoch.max(parent.height.epoch().next());
+        }
         let mut furthest = parent.cut.clone();
         if self.start == Start::Warm {
             advance_lanes(parent, linked, choices.cancels, &mut anchor, &mut furthest);

@@ -10,6 +10,7 @@ use tidewater_types::{HolderId, Key, MarketId, Rejection, UnixMillis};
 
 use crate::Engine;
 use crate::limits::*;
+use crate::set_back::SetBack;
 
 /// Something that the operator sets. Of two messages that set it, the one with the greater key stands.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -35,6 +36,17 @@ pub struct Controls {
     liquidates_from: UnixMillis,
     /// The keys that decided settings, for as long as a smaller key can still run.
     decided: BTreeMap<Setting, Key>,
+}
+
+impl Controls {
+    pub fn set_back(&mut self, back: SetBack) {
+        self.traded_at = self.traded_at.map(|at| back.time(at));
+        // Gateways start afresh, and for a second no key runs.
+        self.reopening_until =
+            back.time(self.reopening_until).max(back.to + KEY_FUTURE_MS + MIN_REOPENING_MS);
+        self.liquidates_from = back.time(self.liquidates_from);
+        self.decided.clear();
+    }
 }
 
 impl Engine {
@@ -148,6 +160,7 @@ impl Engine {
                 self.decide(Setting::Reopening, key)?;
                 self.totals.controls.reopening_until = self.now.saturating_add(in_ms.into());
             }
+            Control::SetClock => self.clock_command = Some(self.header.height.epoch()),
             Control::SetTerms { market, terms } => self.set_terms(market, terms, key)?,
             Control::Delist { market, price } => self.delist(market, price)?,
         }

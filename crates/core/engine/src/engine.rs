@@ -10,8 +10,8 @@ use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{
-    AccountId, Action, Digest, Effect, Entry, Fate, GatewayId, Height, HolderId, Key, Outcome, Rejection,
-    SenderId, Size, UnixMillis,
+    AccountId, Action, Digest, Effect, Entry, Epoch, Fate, GatewayId, Height, HolderId, Key, Outcome,
+    Rejection, SenderId, Size, UnixMillis,
 };
 
 use crate::book::Books;
@@ -31,6 +31,7 @@ use crate::open_block::{Claim, OpenBlock, Phase, may_be_mended, order_of};
 use crate::order::{Resting, order_id};
 use crate::registry::Registry;
 use crate::senders::Senders;
+use crate::set_back::Times;
 use crate::spent::Piles;
 use crate::stakes::Stakes;
 use crate::store::{Sum, Table};
@@ -49,6 +50,7 @@ pub(crate) struct Totals {
     pub fees: i128,
     pub insurance: i128,
     pub ticks: Ticks,
+    pub times: Times,
     /// How many there have been.
     pub withdrawals: u64,
     pub cover: Cover,
@@ -72,6 +74,10 @@ pub struct Engine {
     pub(crate) header: BlockHeader,
     /// The heights that the open block passes over, if it begins an epoch.
     pub(crate) skipped_heights: u64,
+    /// The time of the newest anchor, which may be before `now`.
+    pub(crate) offered_time: UnixMillis,
+    /// Not state: the epoch in which the operator has asked for the clock to be set.
+    pub(crate) clock_command: Option<Epoch>,
     pub(crate) totals: Totals,
     pub(crate) policy: Policy,
     pub(crate) policy_version: u64,
@@ -112,6 +118,8 @@ impl Engine {
             now: 0,
             header: BlockHeader::default(),
             skipped_heights: 0,
+            offered_time: UnixMillis::MAX,
+            clock_command: None,
             totals: Totals::default(),
             policy: Policy::default(),
             policy_version: 0,
@@ -134,9 +142,10 @@ impl Engine {
         }
     }
 
-    /// Moves the venue's clock on. It never goes back.
+    /// Moves the venue's clock on. It goes back only at the end of a block that begins an epoch.
     pub fn advance(&mut self, time: UnixMillis) {
-        self.now = self.now.max(time);
+        self.totals.times.advance(self.now, time);
+        (self.now, self.offered_time) = (self.now.max(time), time);
         self.totals.ticks.follow(self.now);
         self.senders.switches.advance(self.now);
         self.grants.lapse(self.now);
@@ -167,6 +176,9 @@ impl Engine {
     #[inline(always)]
     fn commit(&mut self, routed: &Routed, content: Fingerprint, mut tell: impl FnMut(Fate)) {
         let Routed { gateway, stamp, ref entry } = *routed;
+        if self.totals.times.is_spent(entry.key) {
+            return tell(self.skip(gateway, entry.sender, entry.key));
+        }
         let Some((ticket, is_cancelled)) =
             self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
         else {
@@ -301,6 +313,9 @@ impl Engine {
 
     /// Runs all that waited, and ends the block.
     pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+        let set_back = self.set_back_due();
+        // No take may wait for a time that will not come.
+        let terms = if set_back.is_some() { Seal { complete: UnixMillis::MAX, ..terms } } else { terms };
         self.follow_seal(&terms);
         self.fire_dead_men();
         self.expire_grants();
@@ -328,6 +343,7 @@ impl Engine {
         self.fences.forget(self.now);
         self.grants.forget(self.now);
         self.tidy();
+        set_back.into_iter().for_each(|back| self.set_back(back));
 
         let (body, body_hash) = self.block.body.finish();
         self.header = BlockHeader {
@@ -379,7 +395,7 @@ impl Engine {
 
     /// [`Fate::TooOld`] for a key whose creation time has been retired.
     pub fn fate(&self, sender: SenderId, key: Key) -> Fate {
-        self.keys.fate(sender, key, self.now)
+        if self.totals.times.is_spent(key) { Fate::TooOld } else { self.keys.fate(sender, key, self.now) }
     }
 
     /// The keys that seals have retired since the last call. They stay in memory until taken.

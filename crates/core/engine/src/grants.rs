@@ -8,6 +8,7 @@ use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
 use crate::limits::MAX_GRANTS_PER_ACCOUNT;
+use crate::set_back::SetBack;
 use crate::store::{Keyed, Row, Table};
 use crate::timers::Timers;
 
@@ -63,6 +64,19 @@ impl Grants {
         let mut grants = Self::default();
         table.iter().for_each(|(_, grant)| grants.put(grant.clone()));
         grants
+    }
+
+    pub fn set_back(&mut self, back: SetBack) {
+        let before = std::mem::take(self);
+        for (_, grant) in before.table.iter() {
+            let mut grant = grant.clone();
+            if let Some(terms) = &mut grant.terms {
+                terms.expires = terms.expires.map(|at| back.deadline(at, grant.latest));
+            }
+            self.put(Grant { latest: back.key(grant.latest), ..grant });
+        }
+        self.version = before.version + 1;
+        self.lapse(back.to);
     }
 
     /// Changes whenever an agent may have lost authority.

@@ -12,6 +12,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::quality::RandomState;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::key::shift;
 use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis, codec};
 
 use crate::key_index::{KeyIndex, Vacancy};
@@ -93,6 +94,8 @@ pub struct Keys {
     /// Keys created before this have left memory.
     horizon: UnixMillis,
     retired: Vec<RetiredKeys>,
+    /// See [`shift`].
+    pub shift: u64,
 }
 
 impl Keys {
@@ -219,14 +222,25 @@ impl Keys {
         for bucket in self.buckets.drain(..self.buckets.partition_point(|bucket| bucket.number < first_kept))
         {
             let end = (bucket.number + 1) * BUCKET_MS;
-            let created = mem::replace(&mut self.horizon, end)..end;
+            let created = self.shift + mem::replace(&mut self.horizon, end)..self.shift + end;
             self.retired.push(RetiredKeys { created, bucket: Some(bucket) });
         }
         let end = first_kept * BUCKET_MS;
         if self.horizon < end {
-            self.retired
-                .push(RetiredKeys { created: mem::replace(&mut self.horizon, end)..end, bucket: None });
+            let created = self.shift + mem::replace(&mut self.horizon, end)..self.shift + end;
+            self.retired.push(RetiredKeys { created, bucket: None });
         }
+    }
+
+    /// Retires every key, and starts again at `now`. Call only between blocks, when no key is queued.
+    pub fn set_back(&mut self, now: UnixMillis, set_backs: u32) {
+        if let Some(last) = self.buckets.last() {
+            self.retire((last.number + 1) * BUCKET_MS + KEY_LIFETIME_MS + KEY_GRACE_MS);
+        }
+        let created = self.shift + self.horizon..shift(set_backs);
+        self.retired.extend((!created.is_empty()).then_some(RetiredKeys { created, bucket: None }));
+        (self.shift, self.horizon) = (shift(set_backs), 0);
+        self.retire(now);
     }
 
     pub fn take_retired(&mut self) -> Vec<RetiredKeys> {

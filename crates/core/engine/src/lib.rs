@@ -47,6 +47,7 @@ mod queue;
 mod registry;
 mod rosters;
 mod senders;
+mod set_back;
 mod snapshot;
 mod spent;
 mod stakes;

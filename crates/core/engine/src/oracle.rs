@@ -7,6 +7,7 @@ use tidewater_types::{Effect, Key, MarketId, Price, Rejection, Side, UnixMillis}
 use crate::Engine;
 use crate::limits::FAR_PRICE_WAIT_MS;
 use crate::market::Market;
+use crate::set_back::SetBack;
 
 /// The lowest and the highest mark of some time.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -50,6 +51,11 @@ pub struct Prices {
 }
 
 impl Prices {
+    pub fn set_back(&mut self, back: SetBack) {
+        (self.marked_at, self.key) = (back.time(self.marked_at), back.key(self.key));
+        self.pending.iter_mut().for_each(|pending| pending.since = back.time(pending.since));
+    }
+
     pub fn new(mark: Price, marked_at: UnixMillis) -> Self {
         Self { marked_at, key: Key::default(), pending: None, ranges: [Range::at(mark); 2] }
     }

@@ -7,6 +7,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::admin::{Activity, Logout, Payment};
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
+use crate::set_back::SetBack;
 use crate::store::{Keyed, Row, Table};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -88,6 +89,18 @@ impl Registry {
         let mut registry = Self { owned: owned.collect(), ..Self::default() };
         table.iter().for_each(|(_, &fact)| registry.put(fact));
         registry
+    }
+
+    pub fn set_back(&mut self, back: SetBack) {
+        for mut fact in self.table.iter().map(|(_, &fact)| fact).collect::<Vec<_>>() {
+            if let Fact::Freeze { by, .. }
+            | Fact::Restriction { by, .. }
+            | Fact::Credential(_, Credential { next_from: by, .. }) = &mut fact
+            {
+                *by = back.key(*by);
+                self.put(fact);
+            }
+        }
     }
 
     /// Takes the place of any fact about the same subject.

@@ -5,6 +5,7 @@ use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
 use crate::limits::{MAX_HOLDERS, MAX_MINTED, MAX_MINTED_PER_HOLDER, MINT_PARTS};
+use crate::set_back::SetBack;
 use crate::store::{Keyed, Row, Table};
 use crate::timers::Timers;
 
@@ -45,6 +46,17 @@ impl Senders {
         }
         let minted = table.iter().map(|(_, sender)| sender.minted as usize).sum();
         Self { table, switches, minted }
+    }
+
+    pub fn set_back(&mut self, back: SetBack) {
+        for slot in 0..self.table.len() as u32 {
+            self.table.update(slot, |row| {
+                row.dead_man = row.dead_man.map(|at| back.deadline(at, row.dead_man_key));
+                row.dead_man_key = back.key(row.dead_man_key);
+            });
+        }
+        *self = Self::restore(std::mem::take(&mut self.table));
+        self.switches.advance(back.to);
     }
 
     #[inline]

@@ -9,6 +9,7 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::BlockHeader;
+use tidewater_types::key::shift;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Digest, codec};
 
@@ -206,6 +207,7 @@ impl Saved {
             ..Engine::empty()
         };
         // This sets the horizon. What lies before it was retired before the snapshot.
+        engine.keys.shift = shift(engine.totals.times.set_backs);
         engine.keys.retire(engine.now);
         engine.keys.take_retired();
         engine.senders.switches.advance(engine.now);

@@ -69,7 +69,7 @@ impl FollowerFeed {
     }
 
     fn lag(&self) -> Option<u64> {
-        self.newest.map(|newest| newest.0.saturating_sub(self.acknowledged.0))
+        self.newest.map(|newest| newest.number().saturating_sub(self.acknowledged.number()))
     }
 
     /// Keeps the tree of followers in the shape that it was given. Otherwise every pause in the blocks
@@ -114,7 +114,7 @@ impl Feed for FollowerFeed {
             return;
         }
         match message {
-            ToExecutor::Replay { replay, newest } if replay.header.height.0 == self.received.0 + 1 => {
+            ToExecutor::Replay { replay, newest } if replay.header.height.follows(self.received) => {
                 (self.received, self.newest) = (replay.header.height, newest);
                 (self.heard_us, self.lacking) = (context.now_us, 0);
                 self.replays.push_back(replay);

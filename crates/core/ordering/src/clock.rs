@@ -4,8 +4,9 @@
 //! and is steered gently toward theirs, so it follows no leap. If they are far from it, nobody can tell
 //! which is right: it runs on, says so, and moves only on the operator's command.
 
+use tidewater_types::peer::ClockOrder;
 use tidewater_types::planted::Bug;
-use tidewater_types::{Micros, QUORUM, UnixMillis};
+use tidewater_types::{Epoch, Micros, QUORUM, UnixMillis};
 
 /// Clocks this close agree. A key may be as far in the future.
 const AGREE_MS: u64 = 1_000;
@@ -13,7 +14,7 @@ const AGREE_MS: u64 = 1_000;
 const STEER_MS: u64 = 5_000;
 /// Steering changes the rate by one part in this many at most.
 const STEER_ONE_IN: u64 = 20;
-/// The operator's command holds for long enough that a new leader would obey it too.
+/// An order holds for long enough that a new leader would obey it too.
 const COMMAND_US: Micros = 2_000_000;
 
 #[derive(Default)]
@@ -22,8 +23,13 @@ pub struct Clock {
     last: (u64, Micros),
     /// This replica has been caught up, so the anchors that it has seen are of the present.
     running: bool,
+    /// The time of the newest anchor at that reading.
+    reached: UnixMillis,
     commanded_until_us: Micros,
-    /// How far ahead of four wall clocks it is, or behind if negative.
+    easing_until_us: Micros,
+    skip_to: UnixMillis,
+    set_back_to: Option<UnixMillis>,
+    /// How far ahead of four wall clocks it is, or behind if negative. A lead that is on purpose is left out.
     error_ms: i64,
 }
 
@@ -32,9 +38,19 @@ impl Clock {
         self.running = true;
     }
 
-    /// The operator says that the wall clocks are right.
-    pub fn correct(&mut self, now_us: Micros) {
-        self.commanded_until_us = now_us + COMMAND_US;
+    /// A command from before the present `epoch` has been carried out.
+    pub fn obey(&mut self, now_us: Micros, order: ClockOrder, epoch: Epoch) {
+        match order {
+            ClockOrder::Set(given) if given == epoch => self.commanded_until_us = now_us + COMMAND_US,
+            ClockOrder::Set(_) => {}
+            ClockOrder::SkipTo(time) => self.skip_to = time,
+            ClockOrder::Ease => self.easing_until_us = now_us + COMMAND_US,
+        }
+    }
+
+    /// The time for the next anchor instead of the last reading, if the operator has it go back.
+    pub fn set_back_to(&self) -> Option<UnixMillis> {
+        self.set_back_to
     }
 
     /// `clocks` are those of the replicas in reach, and `reached` is the time of the newest anchor.
@@ -45,22 +61,29 @@ impl Clock {
         let earliest = clocks.iter().rev().nth(wrong).copied().unwrap_or(0);
         let latest = clocks.get(QUORUM - 1).copied().unwrap_or(UnixMillis::MAX);
 
+        if reached + AGREE_MS < std::mem::replace(&mut self.reached, reached) {
+            // An anchor has set the clock back.
+            (self.last.0, self.commanded_until_us, self.skip_to) = (0, 0, 0);
+        }
         let elapsed_us = now_us - self.last.1;
         // A new clock has no reading to run on from.
         let run_on_us = if self.last.0 == 0 { 0 } else { self.last.0 + elapsed_us };
-        let mut time_us = run_on_us.max(reached * 1_000);
+        let mut time_us = run_on_us.max(reached.max(self.skip_to) * 1_000);
         let (time, most_us) = (time_us / 1_000, elapsed_us / STEER_ONE_IN);
         let wall = time.min(latest).max(earliest);
-        if wall > time && (now_us < self.commanded_until_us || Bug::TrustTheClocksInReach.is_planted()) {
+        let (is_commanded, is_easing) =
+            (now_us < self.commanded_until_us, now_us < self.easing_until_us && wall < time);
+        self.set_back_to = (is_commanded && wall + AGREE_MS < reached).then_some(wall);
+        if wall > time && (is_commanded || Bug::TrustTheClocksInReach.is_planted()) {
             time_us = wall * 1_000;
-        } else if self.running && wall != time && wall.abs_diff(time) <= STEER_MS {
+        } else if self.running && wall != time && (wall.abs_diff(time) <= STEER_MS || is_easing) {
             time_us = (wall * 1_000).clamp(time_us.saturating_sub(most_us), time_us + most_us);
         }
         self.last = (time_us, now_us);
         // Until this replica has caught up, only an anchor of a cold start can make that leap the venue's.
         let time = if self.running { time_us / 1_000 } else { (time_us / 1_000).max(wall) };
-        self.error_ms = time as i64 - wall as i64;
-        time
+        self.error_ms = if is_easing { 0 } else { time as i64 - wall as i64 };
+        time.max(reached)
     }
 
     pub fn error_seconds(&self) -> f64 {

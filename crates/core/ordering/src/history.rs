@@ -24,7 +24,7 @@ impl History {
     /// a block in it.
     pub(crate) fn epoch_of_term(self, start: Start, chain: &Chain) -> Epoch {
         let reached = chain.tip().height.epoch();
-        self.epoch.max(if start == Start::Forced { reached.after_forced_start() } else { reached })
+        self.epoch.max(if start == Start::Forced { reached.next() } else { reached })
     }
 
     /// Whether a replica with this chain may stand for leader.

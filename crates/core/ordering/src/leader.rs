@@ -123,8 +123,7 @@ impl Leader {
             longest_block_us: timers.longest_block_us,
             outage_us: timers.outage_us(),
         };
-        let choices =
-            Choices { time: time.max(parent.time), constants, successors: self.successors, cancels };
+        let choices = Choices { time, constants, successors: self.successors, cancels };
         let mut sequencer = self.sequencer.clone();
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
         let gist = |it: &Anchor| (it.height, it.members, it.start, it.rules);

@@ -160,7 +160,9 @@ impl Primary {
                     ToWorker::Demand(shard, demand),
                 );
             }
-            (NodeId::Executor(_), ToPrimary::SetClock) => self.clock.correct(now_us),
+            (NodeId::Executor(_), ToPrimary::SetClock(order)) => {
+                self.clock.obey(now_us, order, self.view.chain.tip().height.epoch());
+            }
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (NodeId::Executor(_), ToPrimary::Executed { index, height, header, snapshot, disk_low }) => {
                 self.feed.record(index, snapshot, disk_low);

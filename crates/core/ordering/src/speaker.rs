@@ -70,7 +70,7 @@ impl Primary {
                 let view = &self.view;
                 let time =
                     self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
-                leader.propose(&mut vertex, time, view)
+                leader.propose(&mut vertex, self.clock.set_back_to().unwrap_or(time), view)
             }
             _ => None,
         };

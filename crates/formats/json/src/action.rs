@@ -133,6 +133,8 @@ pub enum Action {
     /// Stops all orders, liquidations and withdrawals. Cancels still run.
     StopTrading {},
     StartTrading {},
+    /// Moves the venue's clock to the replicas' wall clocks. Moving it back begins an epoch.
+    SetClock {},
     /// Rejects orders that would take liquidity for this long from now. 0 ends a reopening.
     Reopen {
         in_ms: u32,
@@ -247,6 +249,7 @@ impl Action {
             &Self::RetireKey { agent } => A::RetireKey { agent: SenderId(agent) },
             Self::Admin(admin) => operate(Operation::Admin(admin.resolve()?)),
             Self::StopTrading {} => control(Control::StopTrading),
+            Self::SetClock {} => control(Control::SetClock),
             Self::StartTrading {} => control(Control::StartTrading),
             &Self::Reopen { in_ms } => control(Control::Reopen { in_ms }),
             Self::SetTerms { market, terms } => {
@@ -345,6 +348,7 @@ impl Action {
             Operation::SetWeight { holder, weight } => Self::SetWeight { holder: holder.0, weight },
             Operation::Admin(ref admin) => Self::Admin(admin.clone().into()),
             Operation::Control(Control::StopTrading) => Self::StopTrading {},
+            Operation::Control(Control::SetClock) => Self::SetClock {},
             Operation::Control(Control::StartTrading) => Self::StartTrading {},
             Operation::Control(Control::Reopen { in_ms }) => Self::Reopen { in_ms },
             Operation::Control(Control::SetTerms { market, terms }) => {

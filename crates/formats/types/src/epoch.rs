@@ -37,11 +37,12 @@ impl Epoch {
     /// Its heights are below 2^53, and so are exact in any JSON parser.
     pub const LAST: Self = Self(9_000);
 
-    pub fn after_forced_start(self) -> Self {
+    /// After a forced start, or when the clock is set back.
+    pub fn next(self) -> Self {
         Self(self.0 + 1)
     }
 
-    /// A restore is planned where nothing may be known of the forced starts since the last, so it leaves
+    /// A restore is planned where nothing may be known of the epochs since the last, so it leaves
     /// room for nine.
     pub fn after_restore(self) -> Self {
         Self((self.0 / 10).saturating_add(1).saturating_mul(10))
@@ -128,8 +129,8 @@ impl Lineage {
         let afresh = Self { since: theirs.epoch, ..theirs };
         match (me, peer) {
             _ if theirs.epoch <= self.epoch => self,
-            // A replica's parts go where their primary goes, and keep their data if it kept its own.
-            (NodeId::Executor(own) | NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
+            // A worker goes where its primary goes, and keeps its data if that kept its own.
+            (NodeId::Worker(own, _), NodeId::Primary(_)) if own == replica => {
                 if theirs.since <= self.epoch {
                     Self { since: self.since, ..theirs }
                 } else {

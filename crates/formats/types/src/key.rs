@@ -13,6 +13,12 @@ pub const KEY_LIFETIME_MS: u64 = 10_000;
 /// A key created further than this ahead of the venue's clock is refused.
 pub const KEY_FUTURE_MS: u64 = 1_000;
 
+/// What is added to keys' creation times where they are filed, once the venue's clock has been set back so
+/// often. Times then come twice, and places in the archive do not.
+pub fn shift(set_backs: u32) -> u64 {
+    u64::from(set_backs) << 48
+}
+
 /// A message's idempotency key, scoped to its sender: the 16 bytes of a UUIDv7 or ULID, whose first
 /// six are its creation time, big-endian. Keys compare as byte strings. An order is named by its key.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -23,6 +23,8 @@ pub enum Control {
         market: MarketId,
         price: Option<Price>,
     },
+    /// Moves the venue's clock to the replicas' wall clocks. Moving it back begins an epoch.
+    SetClock,
 }
 
 /// Changes to a market's terms. `None` leaves a term as it is.

@@ -11,9 +11,9 @@ fn numbers_run_on_through_an_epoch_and_heights_are_never_used_again() {
 
 #[test]
 fn a_restore_passes_the_forced_starts_that_it_has_not_heard_of() {
-    let forced = (0..9).fold(Epoch(10), |epoch, _| epoch.after_forced_start());
+    let forced = (0..9).fold(Epoch(10), |epoch, _| epoch.next());
     assert!(Epoch(10).after_restore() > forced);
-    assert!(forced.after_forced_start().after_restore() > forced.after_forced_start());
+    assert!(forced.next().after_restore() > forced.next());
 }
 
 #[test]

@@ -77,7 +77,7 @@ fn of_two_live_processes_under_one_name_the_younger_is_expelled() {
     venue.file.replicas[3].primary = free_address();
     let mut younger = venue.start(B);
     younger.command(Dial(A));
-    let speak = |ends: &mut [&mut End]| ends[1].command(Send(A, ToPrimary::SetClock.into()));
+    let speak = |ends: &mut [&mut End]| ends[1].command(Send(A, ToPrimary::Follow { after: 0 }.into()));
     assert!(expulsion(&mut [&mut younger, &mut older, &mut a], speak).contains("another process"));
     assert!(!older.net.take_news().iter().any(|news| matches!(news, News::Expelled(_))));
 }

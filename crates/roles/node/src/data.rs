@@ -118,6 +118,11 @@ pub(crate) fn lineage(folder: &Path) -> io::Result<Lineage> {
     Ok(get_name(folder, EPOCH_PREFIX)?.and_then(parse).unwrap_or_default())
 }
 
+/// The start of the id of the venue that wrote `folder`, if it is marked.
+pub(crate) fn venue(folder: &Path) -> io::Result<Option<String>> {
+    Ok(get_name(folder, OWNER_PREFIX)?.and_then(|owner| Some(owner.split_once("-of-")?.1.to_owned())))
+}
+
 /// The names of what a node has stored in `folder`.
 pub(crate) fn contents(folder: &Path) -> io::Result<Vec<String>> {
     let others = [OWNER_PREFIX, EPOCH_PREFIX, DISCARDED_PREFIX, DISCARDING, "lost+found", "."];

@@ -3,8 +3,8 @@
 //! A primary enters the epoch of its own commits. Any other node enters one on its peers' word, as
 //! [`Lineage::after_hearing`] says, and then starts afresh: nothing that it remembers may outlive its epoch.
 
-use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;
 use std::time::Duration;
 
@@ -26,6 +26,8 @@ pub(crate) struct Epochs {
     marks: Marks,
     data: Arc<[Data]>,
     pub lineage: Lineage,
+    /// A primary's, for the executor in its process to follow.
+    shared: Arc<Mutex<Lineage>>,
 }
 
 impl Epochs {
@@ -41,9 +43,16 @@ impl Epochs {
             lineage = std::cmp::max_by_key(data::lineage(&data.path)?, lineage, |it| it.epoch);
         }
         data.iter().try_for_each(|data| data.enter(lineage))?;
+        let shared = Arc::new(Mutex::new(lineage));
         Ok(nodes
             .iter()
-            .map(|&node| Self { node, marks: marks.clone(), data: data.clone(), lineage })
+            .map(|&node| Self {
+                node,
+                marks: marks.clone(),
+                data: data.clone(),
+                lineage,
+                shared: shared.clone(),
+            })
             .collect())
     }
 
@@ -51,8 +60,7 @@ impl Epochs {
     pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
         let lineage = self.lineage.after_hearing(self.node, peer, theirs);
         match self.node {
-            // Its primary, in the same process, keeps the marks.
-            NodeId::Executor(_) => self.lineage = lineage,
+            NodeId::Executor(_) => self.lineage = *lock(&self.shared),
             _ if lineage.epoch == self.lineage.epoch => self.note(lineage),
             node => {
                 if matches!(node, NodeId::Primary(_)) {
@@ -68,11 +76,13 @@ impl Epochs {
 
     /// A node that cannot write its marks loses a safeguard, which is no reason to stop trading.
     fn note(&mut self, lineage: Lineage) {
-        if std::mem::replace(&mut self.lineage, lineage) != lineage
-            && let Err(error) = self.marks.set_lineage(lineage)
-        {
+        if std::mem::replace(&mut self.lineage, lineage) == lineage {
+            return;
+        }
+        if let Err(error) = self.marks.set_lineage(lineage) {
             tracing::warn!("{error:#}");
         }
+        *lock(&self.shared) = lineage;
     }
 
     fn follow_commits(&mut self, epoch: Epoch) -> Result<()> {
@@ -86,6 +96,10 @@ impl Epochs {
         }
         Ok(())
     }
+}
+
+fn lock(shared: &Mutex<Lineage>) -> MutexGuard<'_, Lineage> {
+    shared.lock().unwrap_or_else(PoisonError::into_inner)
 }
 
 /// A primary's whole loop.

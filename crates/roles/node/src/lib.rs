@@ -2,6 +2,7 @@
 //! The main thread serves the admin endpoints, and waits for the first machine to stop.
 
 mod admin;
+pub mod backup;
 mod data;
 mod driver;
 mod epochs;

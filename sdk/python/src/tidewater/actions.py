@@ -272,6 +272,10 @@ class StartTrading(Tagged):
     pass
 
 
+class SetClock(Tagged):
+    """Moves the venue's clock to the replicas' wall clocks. Moving it back begins an epoch."""
+
+
 class Reopen(Tagged):
     """Rejects orders that would take liquidity for this long from now. 0 ends a reopening."""
 
@@ -343,6 +347,7 @@ Action: TypeAlias = (
     Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
+    | SetClock
     | Amend | CancelMany | Quote | Protect
 )  # fmt: skip
 

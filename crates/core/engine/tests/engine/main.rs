@@ -10,6 +10,7 @@ mod reference;
 mod reopening;
 mod scale;
 mod script;
+mod set_back;
 mod snapshots;
 mod timers;
 mod venue;

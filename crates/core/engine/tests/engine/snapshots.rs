@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "6aa5a02f142908fb1dc1890b52f743509439b2e3e8a8829853a58f852dd38c37"
+        "c93441dd5a87a8dc8f07b8f008811443809b175f0949ad4f72e8a176a682a89a"
     );
 }
 

@@ -6,6 +6,7 @@ use std::sync::mpsc::SyncSender;
 use tidewater_archive::{Archive, Kind, Piece, ReadError};
 use tidewater_past::Blocks;
 use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::key::shift;
 use tidewater_types::peer::Replay;
 use tidewater_types::query::QueryError;
 use tidewater_types::{Fate, Height, Key, SenderId};
@@ -40,13 +41,21 @@ impl View {
         unwritten.map_or_else(|| self.read(|archive| archive.replay(height)).map(Arc::new), Ok)
     }
 
-    /// Of a key that the engine has retired.
+    /// Of a key that the engine has retired. It may have run before or after each time that the clock was set back.
     pub fn fate(&self, sender: SenderId, key: Key) -> Result<Fate, QueryError> {
-        let mut retired = self.unwritten.iter().flat_map(|run| &run.retired);
-        match retired.find(|keys| keys.created().contains(&key.created())) {
+        let retired = self.unwritten.iter().flat_map(|run| &run.retired);
+        let filed = self.sound.catalog.held(Kind::Fates).last().map(|times| times.end);
+        let end = retired.clone().map(|keys| keys.created().end).chain(filed).max().unwrap_or(0);
+        let at = |place: u64| match retired.clone().find(|keys| keys.created().contains(&place)) {
             Some(keys) => Ok(keys.get(sender, key).unwrap_or(Fate::NeverRan)),
-            None => self.read(|archive| archive.fate(sender, key)),
-        }
+            None => self.read(|archive| archive.fate_at(place, sender, key)),
+        };
+        let mut later =
+            (1..).map(|set_backs| shift(set_backs) + key.created()).take_while(|&place| place < end);
+        later.try_fold(
+            at(key.created())?,
+            |fate, place| if fate == Fate::NeverRan { at(place) } else { Ok(fate) },
+        )
     }
 
     fn unwritten<T: Item>(&self, height: Height, items: fn(&Run) -> &imbl::Vector<T>) -> Option<T> {

@@ -273,6 +273,9 @@ impl Feed for ReplicaFeed {
         self.lanes.drop_ended(&self.taken.cut, context.now_us);
         self.fetch(context);
         self.report(runner, snapshot, context.out);
+        if let Some(order) = runner.engine.take_clock_order().filter(|_| self.caught_up) {
+            context.out.send(self.primary(), ToPrimary::SetClock(order));
+        }
         // News from the past would be worse than what the workers have.
         if self.caught_up {
             self.inform_workers(&mut runner.engine, context);

@@ -16,7 +16,7 @@ use tidewater_types::venue::Genesis;
 use tidewater_types::{Micros, UnixMillis};
 
 pub use self::download::{Download, Downloaded};
-pub use self::file::{LoadError, Name, load};
+pub use self::file::{LoadError, Name, load, write};
 pub use self::lender::Lender;
 use crate::history::History;
 use crate::runner::Runner;

@@ -153,7 +153,13 @@ impl Shelf {
                     self.rest_until_us.max(now_us) + (body.len() / FETCH_BYTES_PER_US) as u64;
                 self.put(source, header, Some(body));
             }
-            (_, Answer::Error(QueryError::TooOld)) => self.note_missing(height),
+            (_, Answer::Error(QueryError::TooOld | QueryError::EpochEnded)) => self.note_missing(height),
+            // A reader may trail a little. A block far below the newest is one that no epoch has.
+            (_, Answer::Error(QueryError::NotFound))
+                if self.blocks.range(Height(height.0 + REACH_BLOCKS)..).next().is_some() =>
+            {
+                self.note_missing(height);
+            }
             _ => self.rest_until_us = now_us + RETRY_US,
         }
     }

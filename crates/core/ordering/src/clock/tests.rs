@@ -1,4 +1,4 @@
-use super::Clock;
+use super::*;
 
 const START_MS: u64 = 1_800_000_000_000;
 const HOUR_MS: i64 = 3_600_000;
@@ -72,7 +72,8 @@ fn a_clock_that_is_ahead_keeps_running_also_after_a_cold_start() {
     let mut restarted = Clock::default();
     restarted.read(0, Vec::new(), START_MS + HOUR_MS as u64);
     for mut clock in [running(HOUR_MS), restarted] {
-        assert_eq!(error_ms(&mut clock, 20, &[0; 7]), HOUR_MS);
+        let reached = START_MS + HOUR_MS as u64;
+        assert_eq!(clock.read(20_000_000, vec![START_MS + 20_000; 7], reached), reached + 20_000);
         assert!(clock.complaint().is_some());
     }
 }
@@ -80,7 +81,30 @@ fn a_clock_that_is_ahead_keeps_running_also_after_a_cold_start() {
 #[test]
 fn the_operators_command_moves_it_on_once() {
     let mut clock = running(0);
-    clock.correct(1_000_000);
+    clock.obey(1_000_000, ClockOrder::Set(Epoch(0)), Epoch(0));
     assert_eq!(error_ms(&mut clock, 1, &[HOUR_MS; 7]), HOUR_MS);
     assert_eq!(error_ms(&mut clock, 9, &[2 * HOUR_MS; 7]), HOUR_MS);
+}
+
+#[test]
+fn the_operators_command_sets_it_back_only_in_its_own_epoch_and_once() {
+    let (mut clock, ahead) = (running(HOUR_MS), START_MS + HOUR_MS as u64);
+    for (given, back) in [(Epoch(0), None), (Epoch(1), Some(START_MS))] {
+        clock.obey(0, ClockOrder::Set(given), Epoch(1));
+        assert_eq!(clock.read(0, vec![START_MS; 7], ahead), ahead);
+        assert_eq!(clock.set_back_to(), back);
+    }
+    assert_eq!(error_ms(&mut clock, 0, &[0; 7]), 0);
+    assert_eq!((clock.set_back_to(), clock.complaint()), (None, None));
+}
+
+#[test]
+fn after_a_skip_it_runs_slow_until_the_wall_clocks_catch_up() {
+    let mut clock = running(0);
+    clock.obey(0, ClockOrder::SkipTo(START_MS + 20_000), Epoch(0));
+    assert_eq!(error_ms(&mut clock, 0, &[0; 7]), 20_000);
+    for seconds in 1..=400 {
+        clock.obey(seconds * 1_000_000, ClockOrder::Ease, Epoch(0));
+        assert_eq!(error_ms(&mut clock, seconds, &[0; 7]), 20_000 - 50 * seconds as i64);
+    }
 }

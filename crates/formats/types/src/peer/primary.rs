@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::batch::{LaneId, Tip};
 use crate::dag::Anchor;
 use crate::vertex::Watermark;
-use crate::{Digest, Height, Incarnation};
+use crate::{Digest, Epoch, Height, Incarnation, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToPrimary {
@@ -46,8 +46,19 @@ pub enum ToPrimary {
         /// The replica's disk is nearly full.
         disk_low: bool,
     },
-    /// From the executor: the operator has said that the replicas' wall clocks are right.
-    SetClock,
+    /// From the executor, once it is caught up.
+    SetClock(ClockOrder),
+}
+
+/// What the engine asks of the venue's clock.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum ClockOrder {
+    /// The operator has said, in this epoch, that the replicas' wall clocks are right.
+    Set(Epoch),
+    /// The times before this have been lived through once already.
+    SkipTo(UnixMillis),
+    /// It is ahead because of such a skip, and should run slow until it no longer is.
+    Ease,
 }
 
 /// A worker has synced all of `lane` up to `tip`, whose batch has this `mark`.

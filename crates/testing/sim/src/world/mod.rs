@@ -6,7 +6,7 @@ use rand::Rng;
 use tidewater_gateway::ConnectionId;
 use tidewater_types::machine::{Command, Halt, Machine, Now, Outbox};
 use tidewater_types::peer::Message;
-use tidewater_types::peer::ToPrimary;
+use tidewater_types::peer::{ClockOrder, ToPrimary};
 use tidewater_types::{GatewayId, Micros, NodeId, ReplicaId};
 
 use crate::agenda::Agenda;
@@ -138,11 +138,12 @@ impl<'a> World<'a> {
 
     /// What the operator's `set-clock` has each executor tell its primary.
     pub fn set_clock(&mut self) {
+        let order = ClockOrder::Set(self.witness.newest.height.epoch());
         for replica in ReplicaId::all() {
             let (index, now_us) = (self.index(NodeId::Primary(replica)), self.now_us());
             let now = self.nodes[index].now(now_us);
             if let Some(program) = &mut self.nodes[index].program {
-                let (from, message) = (NodeId::Executor(replica), ToPrimary::SetClock.into());
+                let (from, message) = (NodeId::Executor(replica), ToPrimary::SetClock(order).into());
                 program.machine().handle_message(now, from, message, &mut Outbox::default());
             }
         }

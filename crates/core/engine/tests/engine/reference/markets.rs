@@ -194,6 +194,7 @@ impl Exchange {
     pub fn control(&mut self, control: Control, key: Key) -> Result<(), Rejection> {
         let now = self.now;
         match control {
+            Control::SetClock => {}
             Control::StopTrading | Control::StartTrading => {
                 self.decide("stop".into(), key)?;
                 self.controls.stopped = control == Control::StopTrading;

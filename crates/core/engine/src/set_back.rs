@@ -1,0 +1,143 @@
+//! Setting the venue's clock back, after a start on clocks that were ahead.
+//!
+//! It happens at the end of a block that begins an epoch. Timers keep the time that they had left. The engine
+//! no longer remembers the keys that ran at times that will now come again, so those times are *spent*: no key
+//! that was created in them ever runs. When the clock reaches such times it skips them, and then runs slow until
+//! the wall clocks have caught up.
+
+use std::ops::Range;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
+use tidewater_types::peer::ClockOrder;
+use tidewater_types::{Key, UnixMillis};
+
+use crate::Engine;
+use crate::fences::Fences;
+
+/// Beyond this many, the oldest two runs count as one, with the outage between them.
+const MOST_RUNS: usize = 16;
+/// A gateway's idea of the time may be a little ahead of the newest anchor's.
+const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
+/// After a skip, the clock may run slow for this many times its length.
+const EASE_TIMES: u64 = 25;
+
+/// The times through which the clock has run.
+#[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
+pub struct Times {
+    /// When it last leapt.
+    since: UnixMillis,
+    /// For each run before that, the creation times of the keys that could run in it.
+    runs: Vec<Range<UnixMillis>>,
+    spent: Vec<Range<UnixMillis>>,
+    pub set_backs: u32,
+}
+
+impl Times {
+    #[inline(always)]
+    pub fn is_spent(&self, key: Key) -> bool {
+        self.spent.iter().any(|times| times.contains(&key.created()))
+    }
+
+    #[inline]
+    pub fn advance(&mut self, before: UnixMillis, now: UnixMillis) {
+        if now > before + KEY_LIFETIME_MS + KEY_LEAD_MS {
+            self.leap(before, now);
+        }
+    }
+
+    fn leap(&mut self, before: UnixMillis, now: UnixMillis) {
+        self.runs.push(self.since.saturating_sub(KEY_LIFETIME_MS)..before + KEY_LEAD_MS);
+        self.since = now;
+        if self.runs.len() > MOST_RUNS {
+            let oldest = self.runs.remove(0);
+            self.runs[0].start = oldest.start;
+        }
+    }
+
+    fn set_back(&mut self, before: UnixMillis, now: UnixMillis) {
+        self.leap(before, now);
+        self.spent.append(&mut self.runs);
+        self.spent.retain(|times| times.end > now);
+        // Keys that were made from the true time have expired meanwhile.
+        self.spent.push(0..now + KEY_FUTURE_MS);
+        self.set_backs += 1;
+    }
+
+    fn order(&self, now: UnixMillis) -> Option<ClockOrder> {
+        let ahead = self
+            .spent
+            .iter()
+            .filter(|times| times.start <= now + KEY_LEAD_MS && times.end > now + KEY_LEAD_MS);
+        let is_easing = |times: &Range<UnixMillis>| {
+            times.start > 0
+                && (times.start..times.end + EASE_TIMES * (times.end - times.start)).contains(&now)
+        };
+        let skip = ahead.map(|times| times.end).max().map(ClockOrder::SkipTo);
+        skip.or_else(|| self.spent.iter().any(is_easing).then_some(ClockOrder::Ease))
+    }
+}
+
+/// How what is stored changes when the clock goes back.
+#[derive(Clone, Copy)]
+pub struct SetBack {
+    pub from: UnixMillis,
+    pub to: UnixMillis,
+}
+
+impl SetBack {
+    /// A time that keeps its distance from the present.
+    pub fn time(self, time: UnixMillis) -> UnixMillis {
+        time.saturating_sub(self.from - self.to)
+    }
+
+    /// A time that the message `by` has set. One from before the clock went wrong was meant as it stands.
+    pub fn deadline(self, at: UnixMillis, by: Key) -> UnixMillis {
+        if by.created() > self.to || at < self.from { self.time(at) } else { at }
+    }
+
+    /// The key of the message that last decided something. It must bar no new one.
+    pub fn key(self, key: Key) -> Key {
+        key.min(Key::new(self.to, 0))
+    }
+}
+
+impl Engine {
+    /// Where the open block leaves the clock, if that is in the past.
+    pub(crate) fn set_back_due(&self) -> Option<SetBack> {
+        (self.skipped_heights > 0 && self.offered_time < self.now)
+            .then_some(SetBack { from: self.now, to: self.offered_time })
+    }
+
+    /// Call only between blocks, when no key is queued.
+    pub(crate) fn set_back(&mut self, back: SetBack) {
+        self.now = back.to;
+        self.totals.times.set_back(back.from, back.to);
+        self.totals.ticks.follow(back.to);
+        self.totals.controls.set_back(back);
+        self.keys.set_back(back.to, self.totals.times.set_backs);
+        self.fences = Fences::default();
+        self.senders.set_back(back);
+        self.grants.set_back(back);
+        self.registry.set_back(back);
+        for id in self.markets.ids() {
+            self.markets.change(id, |market| {
+                market.prices.set_back(back);
+                market.funding.at = market.funding.at.min(back.to);
+                market.liquidates_from = back.time(market.liquidates_from);
+                market.old_leverage =
+                    market.old_leverage.map(|(leverage, until)| (leverage, back.time(until)));
+            });
+        }
+    }
+
+    /// How many times the clock has been set back. The archive files keys by that and their creation times.
+    pub fn set_backs(&self) -> u32 {
+        self.totals.times.set_backs
+    }
+
+    /// What the primary should do with the clock. The operator's command is given only once.
+    pub fn take_clock_order(&mut self) -> Option<ClockOrder> {
+        self.clock_command.take().map(ClockOrder::Set).or_else(|| self.totals.times.order(self.now))
+    }
+}

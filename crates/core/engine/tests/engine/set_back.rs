@@ -1,0 +1,140 @@
+//! A venue that was started on clocks a year ahead, and is then corrected.
+
+use tidewater_types::action::Operation;
+use tidewater_types::block::{Record, Removal};
+use tidewater_types::peer::ClockOrder;
+use tidewater_types::risk::Control;
+use tidewater_types::seal::Seal;
+use tidewater_types::*;
+
+use crate::desk::A;
+use crate::venue::{DOLLAR, START, Venue, order, post_only, restored};
+
+const YEAR_MS: u64 = 365 * 86_400_000;
+const TRUE_MS: u64 = START + 60_000;
+
+/// With a funded owner, and a fresh price.
+fn ahead() -> (Venue, (SenderId, AccountId)) {
+    let mut venue = Venue::new();
+    let owner = venue.open(10_000 * DOLLAR);
+    venue.seal();
+    venue.wait(YEAR_MS);
+    price(&mut venue, 10_000);
+    (venue, owner)
+}
+
+fn price(venue: &mut Venue, cents: u32) -> Effect {
+    venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(cents))]))
+}
+
+/// It carries on from a snapshot, which must hold all that the correction changed.
+fn correct(venue: &mut Venue) {
+    venue.engine.advance(TRUE_MS);
+    let header = venue.engine.header();
+    venue.engine.enter_epoch_of(header.height.in_epoch(header.height.epoch().next()));
+    venue.seal_on(Seal { complete: TRUE_MS, ..Venue::SEAL });
+    assert_eq!(venue.engine.header().time, TRUE_MS);
+    assert!(venue.engine.header().height.follows(header.height));
+    venue.engine = restored(&venue.engine.snapshot());
+    venue.now = TRUE_MS;
+    venue.wait(1_000);
+}
+
+fn runs(venue: &mut Venue, entry: &Entry) -> bool {
+    venue.commit(entry.clone());
+    venue.seal().iter().any(|record| matches!(record, Record::Ran { .. }))
+}
+
+#[test]
+fn no_key_that_ran_or_expired_runs_again_and_the_clock_skips_their_times() {
+    let (mut venue, (owner, account)) = ahead();
+    let withdraw = || Action::Withdraw { account, amount: Money(DOLLAR) };
+    let (ran, honest) = (
+        venue.entry(owner, withdraw()),
+        Entry { sender: owner, key: Key::new(TRUE_MS, 1), action: withdraw() },
+    );
+    assert!(runs(&mut venue, &ran) && !runs(&mut venue, &honest));
+    (0..6).for_each(|_| venue.wait(5_000));
+    let left = venue.now;
+    correct(&mut venue);
+
+    assert!(!runs(&mut venue, &ran) && !runs(&mut venue, &honest));
+    let fresh = venue.entry(owner, withdraw());
+    assert!(runs(&mut venue, &fresh));
+    assert_eq!(venue.engine.take_clock_order(), None);
+
+    venue.wait(ran.key.created() - venue.now);
+    assert!(!runs(&mut venue, &ran));
+    let Some(ClockOrder::SkipTo(time)) = venue.engine.take_clock_order() else { panic!("no skip") };
+    assert!((left..left + 5_000).contains(&time));
+    venue.wait(time - venue.now);
+    let fresh = venue.entry(owner, withdraw());
+    assert!(runs(&mut venue, &fresh));
+    assert_eq!(venue.engine.take_clock_order(), Some(ClockOrder::Ease));
+}
+
+#[test]
+fn retired_keys_are_filed_without_a_gap_or_an_overlap() {
+    let (mut venue, _) = ahead();
+    venue.engine.advance(TRUE_MS);
+    venue.engine.enter_epoch_of(Height(0).in_epoch(Epoch(1)));
+    venue.seal();
+    let retired = venue.engine.take_retired();
+    assert!(retired.windows(2).all(|pair| pair[0].created().end == pair[1].created().start));
+    assert!(retired.iter().any(|keys| keys.created().contains(&venue.now) && keys.len() == 1));
+    assert!(retired.last().unwrap().created().end > key::shift(1));
+}
+
+#[test]
+fn timers_keep_the_time_that_they_had_left() {
+    let (mut venue, (owner, account)) = ahead();
+    let agent = venue.mint(owner);
+    venue.seal();
+    let at = venue.now + 4_000;
+    venue.run(owner, Action::Grant { account, agent, markets: Vec::new(), expires: Some(at + 2_000) });
+    venue.send(owner, Action::DeadMan { at: Some(at) });
+    for sender in [owner, agent] {
+        venue.run(sender, Action::Place(post_only(account, Side::Buy, 1, 9_900)));
+    }
+    correct(&mut venue);
+
+    let mut removals = |ms| {
+        venue.wait(ms);
+        let cause = |record| if let Record::Removed { cause, .. } = record { Some(cause) } else { None };
+        [venue.seal(), venue.seal()].concat().into_iter().filter_map(cause).collect::<Vec<_>>()
+    };
+    assert_eq!(removals(2_900), []);
+    assert_eq!(removals(200), [Removal::DeadMan]);
+    assert_eq!(removals(2_000), [Removal::GrantExpired]);
+    venue.wait(30_000);
+    let refused = venue.run(owner, Action::Place(post_only(account, Side::Buy, 1, 9_900)));
+    assert_eq!(refused, Effect::Rejected(Rejection::StaleOracle));
+}
+
+#[test]
+fn nothing_that_was_decided_a_year_ahead_bars_what_comes_after() {
+    let (mut venue, (owner, account)) = ahead();
+    let agent = venue.mint(owner);
+    venue.seal();
+    let sweep = || Action::CancelAll { account: None, market: None, agent: None };
+    let quote = || Action::Place(post_only(account, Side::Buy, 1, 9_900));
+    let control = |control| Action::Operate(Operation::Control(control).into());
+    for action in [sweep(), Action::Revoke { account, agent }, Action::DeadMan { at: None }, quote()] {
+        venue.run(owner, action);
+    }
+    venue.run(SenderId::OPERATOR, control(Control::StartTrading));
+    let waiting = venue.send(owner, Action::Place(order(account, Side::Buy, 1, 9_800)));
+    assert!(matches!(venue.engine.fate(owner, waiting), Fate::Committed { .. }));
+    correct(&mut venue);
+
+    assert_eq!(price(&mut venue, 10_001), Effect::Done);
+    assert_eq!(
+        venue.run(owner, Action::Cancel { order: waiting }),
+        Effect::Cancelled { market: Some(A), size: Size(1) }
+    );
+    let grant = Action::Grant { account, agent, markets: Vec::new(), expires: None };
+    for action in [grant, Action::DeadMan { at: None }, quote()] {
+        assert!(!matches!(venue.run(owner, action.clone()), Effect::Rejected(_)), "{action:?}");
+    }
+    assert_eq!(venue.run(SenderId::OPERATOR, control(Control::StopTrading)), Effect::Done);
+}

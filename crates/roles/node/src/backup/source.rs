@@ -1,0 +1,118 @@
+//! What can be restored: a backup, a replica's folders that were copied by hand, or a bare archive.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use tidewater_archive::Piece;
+use tidewater_config::{ClusterFile, NodeName};
+use tidewater_executor::newest_snapshot;
+use tidewater_types::{Digest, Epoch, Height, NodeId, ReplicaId, Shard, codec};
+
+use super::manifest::{Manifest, hash};
+use crate::data;
+
+/// Files by their paths within a backup.
+pub(super) type Listing = BTreeMap<String, PathBuf>;
+
+/// Where in a backup the data of a node of this role is.
+pub(super) fn part(node: NodeId) -> String {
+    match node {
+        NodeId::Primary(_) => "logs/primary/".to_owned(),
+        NodeId::Worker(_, shard) => format!("logs/worker-{shard}/"),
+        _ => String::new(),
+    }
+}
+
+/// The primary and the workers of `replica`.
+pub(super) fn log_keepers(cluster: &ClusterFile, replica: ReplicaId) -> Vec<NodeId> {
+    let workers = (0..cluster.shards).map(|shard| NodeId::Worker(replica, Shard(shard)));
+    workers.chain([NodeId::Primary(replica)]).collect()
+}
+
+/// The files in `node`'s data `folder`.
+pub(super) fn list(node: NodeId, folder: &Path) -> io::Result<Listing> {
+    let files = data::contents(folder)?.into_iter().filter(|name| !name.ends_with(".partial"));
+    let files = files.map(|name| (part(node) + &name, folder.join(name)));
+    Ok(files.filter(|(_, path)| !path.is_dir()).collect())
+}
+
+/// Whether it is a piece of the archive or a snapshot, which never change once they have their names.
+pub(super) fn is_archived(name: &String) -> bool {
+    Piece::parse(name).is_some() || newest_snapshot([name]).is_some()
+}
+
+pub(super) struct Source {
+    pub files: Listing,
+    pub epoch: Epoch,
+    /// Of its newest snapshot.
+    pub height: Height,
+    /// Of the names and contents of all its files.
+    pub digest: Digest,
+}
+
+impl Source {
+    /// Reads all of it. With `archive_only` its logs are left out.
+    pub(super) fn open(cluster: &ClusterFile, path: &Path, archive_only: bool) -> Result<Self> {
+        ensure!(path.is_dir(), "it is no folder. If it is a tar file, unpack it into one");
+        let manifest = Manifest::load(path)?;
+        let (mut files, epoch) = match &manifest {
+            Some(manifest) => {
+                ensure!(manifest.venue == cluster.venue_id().to_string(), "it is a backup of another venue");
+                manifest.check(path)?;
+                (manifest.files.keys().map(|name| (name.clone(), path.join(name))).collect(), manifest.epoch)
+            }
+            None => by_hand(cluster, path)?,
+        };
+        files.retain(|name, _| !(archive_only && name.contains('/')));
+        let height = newest_snapshot(files.keys()).context("it holds no snapshot")?;
+        let hash = |name: &String, path| {
+            manifest.as_ref().map_or_else(|| hash(path), |it| Ok(it.files[name].clone()))
+        };
+        let hashes: Vec<_> = files
+            .iter()
+            .map(|(name, path): (_, &PathBuf)| Ok((name, hash(name, path.as_path())?)))
+            .collect::<Result<_>>()?;
+        let digest = Digest::of(&codec::encode(&hashes));
+        Ok(Self { files, epoch: epoch.max(height.epoch()), height, digest })
+    }
+
+    pub(super) fn has_logs(&self) -> bool {
+        self.files.keys().any(|name| name.contains('/'))
+    }
+
+    /// The files for `node`'s data folder, by their names there.
+    pub(super) fn files_for(&self, node: NodeId) -> impl Iterator<Item = (&str, &Path)> {
+        let part = part(node);
+        self.files.iter().filter_map(move |(name, path)| {
+            name.strip_prefix(&part).filter(|name| !name.contains('/')).map(|name| (name, path.as_path()))
+        })
+    }
+}
+
+fn by_hand(cluster: &ClusterFile, path: &Path) -> Result<(Listing, Epoch)> {
+    let replica = |name: &String| match name.parse() {
+        Ok(NodeName(NodeId::Executor(replica))) => Some(replica),
+        _ => None,
+    };
+    let folders = match data::names(path)?.iter().filter_map(replica).collect::<Vec<_>>()[..] {
+        [] => vec![(NodeId::Executor(ReplicaId(0)), path.to_owned())],
+        [replica] => {
+            let nodes = log_keepers(cluster, replica).into_iter().chain([NodeId::Executor(replica)]);
+            nodes.map(|node| (node, path.join(node.to_string()))).collect()
+        }
+        _ => bail!("it holds the folders of several replicas. Keep those of one"),
+    };
+    let (mut files, mut epoch) = (Listing::new(), Epoch(0));
+    for (node, folder) in folders {
+        files.extend(list(node, &folder).with_context(|| format!("cannot read {}", folder.display()))?);
+        let venue = data::venue(&folder)?;
+        ensure!(
+            venue.is_none_or(|id| cluster.venue_id().to_string().starts_with(&id)),
+            "it is of another venue"
+        );
+        epoch = epoch.max(data::lineage(&folder)?.epoch);
+    }
+    Ok((files, epoch))
+}

@@ -1,0 +1,109 @@
+//! `tidewater backup`.
+
+use std::fs::{self, DirBuilder, File};
+use std::io::ErrorKind;
+use std::os::unix::fs::DirBuilderExt;
+use std::path::Path;
+
+use anyhow::{Context, Result, ensure};
+use tidewater_archive::Piece;
+use tidewater_config::ClusterFile;
+use tidewater_executor::newest_snapshot;
+use tidewater_types::NodeId;
+
+use super::manifest::{Manifest, hash};
+use super::source::{self, Listing};
+use super::{copy, nodes_here, roll_forward};
+use crate::data::{self, Data};
+
+/// The executor or follower to back up: that of the process `named`, or the first that has data here.
+pub fn source_node(cluster: &ClusterFile, named: Option<NodeId>) -> Result<NodeId> {
+    let is_wanted = |node: NodeId| {
+        named.is_none_or(|it| it == node || it.replica().is_some() && it.replica() == node.replica())
+    };
+    let mut keepers =
+        nodes_here(cluster).filter(|node| matches!(node, NodeId::Executor(_) | NodeId::Follower(_)));
+    keepers.find(|&node| is_wanted(node) && cluster.folder.data(node).exists()).with_context(|| {
+        let (path, what) = (
+            cluster.folder.path().display(),
+            named.map_or("a replica or a follower".into(), |it| it.to_string()),
+        );
+        format!("{path} holds no data of {what}. Run this on its host")
+    })
+}
+
+pub fn is_running(cluster: &ClusterFile, node: NodeId) -> bool {
+    Data::lock(cluster, node).is_err()
+}
+
+/// Copies `node`'s archive to the new folder `to`, and its replica's logs if all of that is here and stopped.
+pub fn back_up(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(to)
+        .with_context(|| format!("cannot make {}", to.display()))?;
+    ensure!(data::names(to)?.is_empty(), "{} is not empty", to.display());
+    let folder = cluster.folder.data(node);
+    let epoch = data::lineage(&folder)?.epoch;
+    let keepers = node.replica().map(|replica| source::log_keepers(cluster, replica)).unwrap_or_default();
+    let lock =
+        |&node: &NodeId| cluster.folder.data(node).exists().then(|| Data::lock(cluster, node).ok()).flatten();
+    let stopped: Vec<Data> = keepers.iter().map(lock).collect::<Option<_>>().unwrap_or_default();
+
+    let mut names = Vec::new();
+    if stopped.is_empty() {
+        copy_archive(node, &folder, to)?;
+        roll_forward(cluster, to)
+            .with_context(|| format!("{} is of no use as a backup", folder.display()))?;
+        names = data::names(to)?;
+    } else {
+        for node in keepers.into_iter().chain([node]) {
+            for (name, path) in source::list(node, &cluster.folder.data(node))? {
+                copy_whole(&name, &path, to)?;
+                names.push(name);
+            }
+            File::open(to.join(source::part(node)))?.sync_all()?;
+        }
+    }
+    ensure!(data::lineage(&folder)?.epoch == epoch, "a new epoch began during the backup. Take another");
+    let height =
+        newest_snapshot(&names).with_context(|| format!("{} holds no snapshot", folder.display()))?;
+    let files =
+        names.into_iter().map(|name| Ok((name.clone(), hash(&to.join(name))?))).collect::<Result<_>>()?;
+    let manifest = Manifest::new(cluster.venue_id().to_string(), epoch, height, files);
+    manifest.save(to)?;
+    Ok(manifest)
+}
+
+/// A running node removes a file only once a newer one covers it, so this ends with a pass that missed none.
+fn copy_archive(node: NodeId, folder: &Path, to: &Path) -> Result<()> {
+    loop {
+        let mut listing: Listing = source::list(node, folder)?;
+        listing.retain(|name, _| source::is_archived(name) && !to.join(name).exists());
+        let mut is_whole = true;
+        for (name, path) in listing {
+            let copied = copy_whole(&name, &path, to);
+            // A large file is shortened on its way out, so a copy of it may be short too.
+            if !path.exists() {
+                is_whole = false;
+                fs::remove_file(to.join(name))
+                    .or_else(|it| if it.kind() == ErrorKind::NotFound { Ok(()) } else { Err(it) })?;
+            } else {
+                copied?;
+            }
+        }
+        if is_whole {
+            return Ok(());
+        }
+    }
+}
+
+/// A piece's checksums are checked on the copy.
+fn copy_whole(name: &str, path: &Path, to: &Path) -> Result<()> {
+    copy(path, &to.join(name))
+        .with_context(|| format!("cannot copy {} to {}", path.display(), to.display()))?;
+    let Some(piece) = Piece::parse(name) else { return Ok(()) };
+    tidewater_archive::check(piece, &fs::read(to.join(name))?)
+        .with_context(|| format!("{} is damaged. Back up another replica", path.display()))
+}

@@ -1,0 +1,112 @@
+//! `tidewater backup` and `tidewater restore`.
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, ensure};
+use tidewater_cluster::status::{fetch, metric};
+use tidewater_config::{ClusterFile, Folder, NodeName};
+use tidewater_node::backup::{self, Restored};
+use tidewater_types::NodeId;
+
+use super::table::{print, remark};
+
+/// A node that runs no block for this long will store no snapshot.
+const PATIENCE: Duration = Duration::from_secs(15);
+
+#[derive(clap::Args)]
+pub struct BackupArgs {
+    /// A new folder for the backup
+    to: PathBuf,
+    /// The host's folder, or that of `tidewater up`
+    #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Such as primary-4 or follower-0 [default: the first that has data there]
+    #[arg(long)]
+    node: Option<NodeName>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreArgs {
+    /// A backup, or a copy of an archive or of one stopped replica's data folders
+    backup: PathBuf,
+    /// The operator's folder first, and then each host's. For `tidewater up`, its folder
+    #[arg(long, env = "TIDEWATER_DIR", default_value = crate::commands::DEFAULT_DIR)]
+    dir: PathBuf,
+    /// Leave out the backup's logs, and with them what was not archived yet
+    #[arg(long)]
+    archive_only: bool,
+}
+
+pub fn back_up(BackupArgs { to, dir, node }: BackupArgs) -> Result<ExitCode> {
+    let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
+    let node = backup::source_node(&cluster, node.map(|name| name.0))?;
+    let is_running = backup::is_running(&cluster, node);
+    if is_running {
+        await_snapshot(&cluster, node)?;
+    }
+    let manifest = backup::back_up(&cluster, node, &to)?;
+    let logs = if manifest.has_logs() { ", and its logs beyond that" } else { "" };
+    print(format_args!("{} holds {node}'s history up to block {}{logs}.", to.display(), manifest.height))?;
+    if !is_running && !manifest.has_logs() && node.replica().is_some() {
+        remark("Its logs are left out, since not all of its workers are here and stopped.");
+    }
+    Ok(ExitCode::SUCCESS)
+}
+
+/// Waits until a running node has stored all that it has answered so far.
+fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
+    let advice = "Back up another node, or stop this one's processes and back up what they hold";
+    let heights = || -> Result<[u64; 2]> {
+        let reports = fetch(cluster, &[node], PATIENCE)
+            .remove(0)
+            .with_context(|| format!("{node} does not answer. {advice}"))?;
+        let report = reports.iter().find(|report| report.node.0 == node).context("it has no report")?;
+        if let Some(what) = &report.status.waiting_for {
+            anyhow::bail!("{node} may be out of date, since it is waiting for: {what}. {advice}");
+        }
+        Ok(["height", "snapshot_height"].map(|name| metric(report, name).unwrap_or(0.0) as u64))
+    };
+    let [sealed, _] = heights()?;
+    remark(format_args!("Waiting for {node}'s next snapshot."));
+    let mut progress = (sealed, Instant::now());
+    loop {
+        let [height, snapshot] = heights()?;
+        // Cancels are answered while their block is still open.
+        if snapshot > sealed {
+            return Ok(());
+        }
+        if height > progress.0 {
+            progress = (height, Instant::now());
+        }
+        ensure!(progress.1.elapsed() < PATIENCE, "{node} gets no blocks. {advice}");
+        thread::sleep(Duration::from_millis(200));
+    }
+}
+
+pub fn restore(RestoreArgs { backup, dir, archive_only }: RestoreArgs) -> Result<ExitCode> {
+    let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
+    let Restored { epoch, height, planned, nodes, discarded } =
+        backup::restore(&cluster, &backup, archive_only)?;
+    print(format_args!(
+        "Epoch {epoch} begins from this backup, whose newest snapshot is of block {height}."
+    ))?;
+    discarded
+        .iter()
+        .try_for_each(|folder| print(format_args!("What it replaces is kept in {}", folder.display())))?;
+    if !nodes.is_empty() {
+        let names: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
+        print(format_args!("Restored {}. Start them again.", names.join(" ")))?;
+    } else if planned {
+        let path = cluster.folder.cluster_file();
+        print(format_args!(
+            "Copy {} and the backup to each host, and run `tidewater restore` there.",
+            path.display()
+        ))?;
+    } else {
+        print("No node here keeps data, so there is nothing to restore.")?;
+    }
+    Ok(ExitCode::SUCCESS)
+}

@@ -1,0 +1,96 @@
+//! A venue with each host on a loopback address of its own, and with only its own folder.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::path::Path;
+
+use serde_json::Value;
+use tempfile::TempDir;
+use tidewater_config::{ClusterFile, Folder};
+use tidewater_types::NodeId;
+
+use crate::support::{Running, all_agree, await_status, command, get, succeed};
+
+pub struct Deployment {
+    pub nodes: BTreeMap<NodeId, Running>,
+    pub cluster: ClusterFile,
+    pub dir: TempDir,
+}
+
+/// No two test processes share an address.
+pub fn host(number: u8) -> String {
+    let [low, high, ..] = std::process::id().to_le_bytes();
+    format!("127.{}.{low}.{}", high.max(1), number + 1)
+}
+
+pub fn init(dir: &Path, replica_hosts: [u8; 7]) -> ClusterFile {
+    let replicas =
+        replica_hosts.map(|number| format!("{{ region = 0, host = '{}' }}", host(number))).join(", ");
+    let list = format!(
+        "version = 1\nshards = 2\npace_us = 10000\nround_trips_ms = [[2]]\nopen_admin = true\n\
+         history = {{ snapshot_every_ms = 2000 }}\n\
+         replica = [{replicas}]\n\
+         gateway = [{{ home = 0, host = '{0}' }}]\n\
+         follower = [{{ region = 0, host = '{0}', archive = true }}]\n",
+        host(100)
+    );
+    fs::write(dir.join("hosts.toml"), list).unwrap();
+    succeed(dir, "init hosts.toml --dir .");
+    ClusterFile::load(&Folder::new(dir).cluster_file()).unwrap()
+}
+
+impl Deployment {
+    pub fn new() -> Self {
+        let dir = tempfile::tempdir().unwrap();
+        let mut venue =
+            Self { nodes: BTreeMap::new(), cluster: init(dir.path(), [0, 1, 2, 3, 4, 5, 6]), dir };
+        venue.start(|_| true, "");
+        await_status(venue.dir.path(), all_agree);
+        venue
+    }
+
+    pub fn folder_of(&self, node: NodeId) -> Folder {
+        let (host, _) =
+            self.cluster.nodes_by_host().into_iter().find(|(_, nodes)| nodes.contains(&node)).unwrap();
+        self.cluster.folder.host(host)
+    }
+
+    pub fn start(&mut self, which: impl Fn(NodeId) -> bool, primary_flags: &str) {
+        self.start_with(which, primary_flags, &[]);
+    }
+
+    pub fn start_with(&mut self, which: impl Fn(NodeId) -> bool, primary_flags: &str, env: &[(&str, &str)]) {
+        for node in self.cluster.processes().filter(|&node| which(node)) {
+            let flags = if matches!(node, NodeId::Primary(_)) { primary_flags } else { "" };
+            let mut command = command(self.folder_of(node).path(), &format!("node {node}{flags}"));
+            let log = File::options()
+                .create(true)
+                .append(true)
+                .open(self.dir.path().join(format!("{node}.log")))
+                .unwrap();
+            self.nodes.insert(node, Running(command.envs(env.iter().copied()).stderr(log).spawn().unwrap()));
+        }
+    }
+
+    pub fn stop(&mut self, which: impl Fn(NodeId) -> bool) {
+        self.nodes.retain(|&node, _| !which(node));
+    }
+
+    pub fn set_capacity(&self, capacity: u32) {
+        succeed(self.dir.path(), &format!("operator capacity {capacity}"));
+    }
+
+    pub fn capacity(&self) -> Value {
+        let policy: Value =
+            serde_json::from_str(&succeed(self.dir.path(), "policy --as operator --json")).unwrap();
+        policy["policy"]["capacity"].clone()
+    }
+
+    pub fn admin(&self, node: NodeId, path: &str) -> (u16, String) {
+        get(&format!("http://{}/{path}", self.cluster.admin_address(node)), None)
+    }
+}
+
+pub fn in_replicas(numbers: &[u8]) -> impl Fn(NodeId) -> bool {
+    |node| node.replica().is_some_and(|replica| numbers.contains(&replica.0))
+}

@@ -1,0 +1,302 @@
+//! There is one history: restores, forced starts, lost volumes and machines that come back.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+
+use serde_json::Value;
+use tidewater_config::{Address, ClusterFile, Folder};
+use tidewater_types::{Epoch, GatewayId, Height, NodeId, ReplicaId, Shard};
+
+use crate::deployment::{Deployment, host, in_replicas, init};
+use crate::support::{
+    Running, all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed,
+};
+
+const MANUAL: &str = include_str!("../../docs/recovery.md");
+const DO_NOT_RESTART: Option<i32> = Some(78);
+
+fn primary(number: u8) -> NodeId {
+    NodeId::Primary(ReplicaId(number))
+}
+
+impl Deployment {
+    fn with_customer() -> Self {
+        let venue = Self::new();
+        for words in ["keygen ann", "operator onboard ann", "operator open-account ann --deposit 100"] {
+            succeed(venue.dir.path(), words);
+        }
+        venue
+    }
+
+    fn deposit(&self, amount: u32) {
+        succeed(self.dir.path(), &format!("operator deposit 0 {amount}"));
+    }
+
+    /// Ann's balance, and the height that it is of.
+    fn account(&self) -> (String, Height) {
+        let answer: Value =
+            serde_json::from_str(&succeed(self.dir.path(), "account --as ann --account 0 --json")).unwrap();
+        let view = answer.get("account").unwrap_or(&answer);
+        (view["balance"].as_str().unwrap().to_owned(), Height(view["height"].as_u64().unwrap()))
+    }
+
+    fn await_problem(&self, words: &str) {
+        await_status(self.dir.path(), |status| status["problems"].to_string().contains(words));
+    }
+
+    /// Follows the commands under `heading` in the manual, on the hosts of the nodes that `reach` picks.
+    fn follow_manual(&mut self, heading: &str, reach: impl Fn(NodeId) -> bool) {
+        let script = MANUAL.split(heading).nth(1).unwrap().split("```").nth(1).unwrap();
+        let mut hosts: Vec<PathBuf> =
+            self.cluster.nodes().filter(|&it| reach(it)).map(|it| self.folder_of(it).path().into()).collect();
+        hosts.sort();
+        hosts.dedup();
+        let dir = self.dir.path().to_owned();
+        for line in script.lines().skip(1).filter(|line| !line.starts_with('#')) {
+            let line = line.replace("/backups", dir.to_str().unwrap()).replace("--dir venue", "--dir .");
+            match line.split_once(' ').unwrap() {
+                ("systemctl", "stop 'tidewater@*'") => self.stop(&reach),
+                ("systemctl", "start --all 'tidewater@*'") => self.start(&reach, ""),
+                ("scp", "operator:venue/cluster.toml /var/lib/tidewater/cluster.toml") => {
+                    hosts.iter().for_each(|host| {
+                        _ = fs::copy(dir.join("cluster.toml"), host.join("cluster.toml")).unwrap()
+                    });
+                }
+                ("tidewater", words) if words.contains("/var/lib/tidewater") => {
+                    hosts
+                        .iter()
+                        .for_each(|host| _ = succeed(host, &words.replace("/var/lib/tidewater", ".")));
+                }
+                ("tidewater", words) => _ = succeed(&dir, words),
+                _ => panic!("the manual has a step that this test lacks: {line}"),
+            }
+        }
+    }
+}
+
+fn copy(from: &Path, to: &Path) {
+    assert!(Command::new("cp").arg("-r").args([from, to]).status().unwrap().success());
+}
+
+/// Runs a node that must give up by itself, and returns its last words.
+fn gives_up(folder: &Path, node: NodeId) -> String {
+    let output = command(folder, &format!("node {node}")).output().unwrap();
+    let log = String::from_utf8(output.stderr).unwrap();
+    assert_eq!(output.status.code(), DO_NOT_RESTART, "{log}");
+    log.lines().rfind(|line| line.contains("ERROR")).unwrap().to_owned()
+}
+
+#[test]
+fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    venue.follow_manual("## Back up", in_replicas(&[4]));
+    let mut watch = command(&dir, "watch account --as ann --account 0");
+    let mut watch = Running(watch.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap());
+    let mut shown = BufReader::new(watch.0.stdout.take().unwrap()).lines().map(Result::unwrap);
+    shown.next().unwrap();
+    venue.deposit(1_000_000);
+    shown.find(|line| line.contains("1000000")).unwrap();
+    let (_, undone) = venue.account();
+    // A later backup puts the deposit in the archive, and elections give the abandoned chain a high term.
+    succeed(venue.folder_of(primary(0)).path(), "backup later");
+    for _ in 0..2 {
+        venue.stop(|node| node.replica().is_some());
+        venue.start(|node| node.replica().is_some(), "");
+        await_status(&dir, all_agree);
+    }
+
+    // The seventh replica and the gateway's host are out of reach, and run on.
+    venue.follow_manual("## Restore", in_replicas(&[0, 1, 2, 3, 4, 5]));
+    await_status(&dir, all_agree);
+    venue.deposit(7);
+    let (balance, height) = venue.account();
+    assert_eq!((balance.as_str(), height.epoch()), ("107", Epoch(10)));
+    let complaint = std::io::read_to_string(watch.0.stderr.take().unwrap()).unwrap();
+    assert!(complaint.contains("epoch that has ended"), "{complaint}");
+    assert!(fail(&dir, &format!("block {undone} --as operator")).contains("epoch"));
+
+    venue.stop(|_| true);
+    let host = venue.folder_of(primary(0));
+    assert!(fail(host.path(), "restore ../../monday").contains("has already run in epoch 10"));
+    venue.start(|_| true, "");
+    await_status(&dir, all_agree);
+    assert_eq!(venue.account().0, "107");
+    let discarded = succeed(host.path(), "verify data/executor-0/discarded-epoch-0");
+    assert!(discarded.contains("blocks 1 to "), "{discarded}");
+    assert!(venue.folder_of(primary(6)).data(primary(6)).join("discarded-epoch-0").exists());
+    succeed(venue.folder_of(primary(6)).path(), "backup afterwards");
+    eventually("the whole history on the replica that came back", || {
+        succeed(venue.folder_of(primary(6)).path(), "verify data/executor-6").contains("blocks 1 to 10000")
+    });
+}
+
+#[test]
+fn folders_that_are_put_back_by_hand_are_refused_and_the_command_restores_them() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    await_status(&dir, all_agree);
+    venue.stop(|node| node == primary(4));
+    for worker in [0, 1].map(|shard| NodeId::Worker(ReplicaId(4), Shard(shard))) {
+        let complete = format!("tidewater_missing_batches{{node=\"{worker}\"}} 0.0");
+        eventually("a worker with every batch", || venue.admin(worker, "metrics").1.contains(&complete));
+    }
+    venue.stop(in_replicas(&[4]));
+    let source = venue.folder_of(primary(4));
+    assert!(succeed(source.path(), "backup ../../stopped").contains("and its logs"));
+    copy(&source.path().join("data"), &dir.join("monday"));
+    venue.deposit(1_000);
+    venue.stop(|_| true);
+
+    let (host, copied) = (venue.folder_of(primary(0)), dir.join("monday/primary-4"));
+    fs::remove_dir_all(host.data(primary(0))).unwrap();
+    copy(&copied, &host.data(primary(0)));
+    assert!(gives_up(host.path(), primary(0)).contains("tidewater restore"));
+    let owner = format!("owner-primary-4-of-{:.16}", venue.cluster.venue_id());
+    fs::remove_file(host.data(primary(0)).join(owner)).unwrap();
+    assert!(gives_up(host.path(), primary(0)).contains("tidewater restore"));
+    assert!(fail(host.path(), "restore ../../monday").contains("operator's folder first"));
+
+    for epoch in [10, 20] {
+        venue.follow_manual("## Restore", |_| true);
+        await_status(&dir, all_agree);
+        let (balance, height) = venue.account();
+        assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(epoch)));
+        venue.deposit(5);
+        fs::remove_dir_all(dir.join("monday")).unwrap();
+        copy(&dir.join("stopped"), &dir.join("monday"));
+    }
+    let log = fs::read_dir(dir.join("monday/logs/primary")).unwrap().next().unwrap().unwrap().path();
+    fs::write(log, "damaged").unwrap();
+    assert_eq!(command(&dir, "verify monday").output().unwrap().status.code(), Some(1));
+    assert!(fail(&dir, "restore monday").contains("has changed since it was backed up"));
+}
+
+#[test]
+fn empty_volumes_make_no_venue_even_by_force_and_three_survivors_can() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let data = |venue: &Deployment, number, name| venue.folder_of(primary(number)).path().join(name);
+    eventually("every primary's mark", || {
+        let is_marked = |number| {
+            fs::read_dir(venue.folder_of(primary(number)).marks(primary(number))).unwrap().count() == 2
+        };
+        (0..7).all(is_marked)
+    });
+    venue.stop(|_| true);
+    (0..7).for_each(|it| fs::rename(data(&venue, it, "data"), data(&venue, it, "unmounted")).unwrap());
+    for flags in ["", " --force-start"] {
+        venue.start(|_| true, flags);
+        venue.await_problem(if flags.is_empty() {
+            "volume is not mounted"
+        } else {
+            "refuses to force a start"
+        });
+        // Seven that hear each other would have made a venue long before each has said so twenty times.
+        for _ in 0..20 {
+            let status = await_status(venue.dir.path(), |it| {
+                it["problems"].to_string().contains("7 of 7 replicas are in reach")
+            });
+            assert!(
+                status["replicas"]
+                    .as_array()
+                    .unwrap()
+                    .iter()
+                    .all(|it| it["height"].as_u64().unwrap_or(0) == 0)
+            );
+        }
+        venue.stop(|_| true);
+    }
+
+    for number in 0..3 {
+        fs::remove_dir_all(data(&venue, number, "data")).unwrap();
+        fs::rename(data(&venue, number, "unmounted"), data(&venue, number, "data")).unwrap();
+    }
+    venue.start(in_replicas(&[0, 1, 2]), " --force-start");
+    venue.start(|node| node.replica().is_none_or(|replica| replica.0 == 3), "");
+    await_status(venue.dir.path(), |status| status["ready_nodes"] == 4 * 4 + 2);
+    let (balance, height) = venue.account();
+    assert_eq!((balance.as_str(), height.epoch()), ("100", Epoch(1)));
+    venue.start(in_replicas(&[4, 5, 6]), "");
+    await_status(venue.dir.path(), all_agree);
+}
+
+#[test]
+fn retired_removed_and_duplicate_nodes_are_shut_out_of_a_running_venue() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (dir, retired) = (venue.dir.path().to_owned(), venue.folder_of(primary(6)));
+    venue.stop(in_replicas(&[6]));
+    venue.cluster = init(&dir, [0, 1, 2, 3, 4, 5, 60]);
+    venue.start(in_replicas(&[6]), "");
+    await_status(&dir, all_agree);
+    let (worker, gateway) = (NodeId::Worker(ReplicaId(6), Shard(0)), NodeId::Gateway(GatewayId(0)));
+    for node in [primary(6), worker] {
+        assert!(gives_up(retired.path(), node).contains("another machine has replaced it"));
+    }
+
+    // A clone has the right certificate, and its own address in its own cluster file.
+    let clone = Folder::new(dir.join("clone"));
+    fs::create_dir(clone.path()).unwrap();
+    for from in [venue.folder_of(worker), venue.folder_of(gateway)] {
+        [from.path().join("certs"), from.ca_certificate()].iter().for_each(|it| copy(it, clone.path()));
+    }
+    let mut file = venue.cluster.clone();
+    let (replica, entry) = (&mut file.replicas[6], &mut file.gateways[0]);
+    let tidewater_config::Worker { address, admin } = &mut replica.workers[0];
+    let own = [&mut replica.primary, &mut replica.executor, &mut replica.admin, address, admin];
+    for (port, address) in
+        (7000..).zip(own.into_iter().chain([&mut entry.clients, &mut entry.http, &mut entry.admin]))
+    {
+        *address = Address::new(&host(61), port).unwrap();
+    }
+    file.save(&clone).unwrap();
+    std::thread::scope(|scope| {
+        for node in [primary(6), worker, gateway] {
+            let path = clone.path();
+            scope.spawn(move || {
+                assert!(gives_up(path, node).contains("another process is running as the same node"))
+            });
+        }
+    });
+    await_status(&dir, all_agree);
+    venue.deposit(1);
+
+    // The follower's own host keeps the old file, as a stolen machine would.
+    let follower = venue.cluster.processes().last().unwrap();
+    let file = ClusterFile { followers: Vec::new(), ..venue.cluster.clone() };
+    (0..7).for_each(|number| file.save(&venue.folder_of(primary(number))).unwrap());
+    venue.await_problem("it is not in the cluster file");
+    assert!(
+        venue.admin(follower, "metrics").1.contains(&format!("tidewater_links{{node=\"{follower}\"}} 0.0"))
+    );
+}
+
+#[test]
+fn a_venue_that_was_started_a_year_ahead_says_so_and_one_command_corrects_it() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let (dir, library) = (venue.dir.path().to_owned(), venue.dir.path().join("clock.so"));
+    let source = concat!(env!("CARGO_MANIFEST_DIR"), "/audit/rig/clock.c");
+    assert!(
+        Command::new("cc").args(["-shared", "-fPIC", source, "-o"]).arg(&library).status().unwrap().success()
+    );
+    let is_primary = |node| matches!(node, NodeId::Primary(_));
+    let a_year_ahead = [("LD_PRELOAD", library.to_str().unwrap()), ("AUDIT_CLOCK_SHIFT_S", "31536000")];
+    venue.stop(is_primary);
+    venue.start_with(is_primary, "", &a_year_ahead);
+    await_status(&dir, |status| status["ready_nodes"] == status["nodes"]);
+    let ran = succeed(&dir, "withdraw 1 --as ann --json");
+    let key = serde_json::from_str::<Value>(&ran).unwrap()["key"].as_str().unwrap().to_owned();
+
+    venue.stop(is_primary);
+    venue.start(is_primary, "");
+    venue.await_problem("s ahead of most replicas'");
+    succeed(&dir, "operator set-clock");
+    await_status(&dir, all_agree);
+    eventually("the new epoch", || venue.account().1.epoch() == Epoch(1));
+    eventually("a key of the true time that runs", || {
+        command(&dir, "withdraw 2 --as ann").output().unwrap().status.success()
+    });
+    assert_eq!(venue.account().0, "97");
+    assert!(succeed(&dir, &format!("fate {key} --as ann --json")).contains("\"ran\""));
+}
