@@ -1,13 +1,15 @@
 //! The venue's time as this client knows it, and the keys made from it.
 
-use std::time::{Instant, SystemTime};
+use std::time::{Duration, Instant, SystemTime};
 
-use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Height, Key, UnixMillis};
 
 /// The local clock is used while it is this near the venue's, so that the keys of two processes on one
 /// host stay in order. A cancel-all relies on that order.
 const TOLERANCE_MS: u64 = KEY_FUTURE_MS / 2;
+/// Keys that are ahead of the venue by up to this much are kept, and retried until it takes them.
+const MOST_AHEAD_MS: u64 = KEY_LIFETIME_MS / 2;
 
 #[derive(Default)]
 pub struct Clock {
@@ -15,35 +17,64 @@ pub struct Clock {
     last_key: Key,
 }
 
+/// The venue's time lay within these bounds when the reading was taken.
 struct Reading {
     height: Height,
-    time: UnixMillis,
+    bounds: (UnixMillis, UnixMillis),
     taken: Instant,
 }
 
 impl Clock {
-    /// Takes a gateway's reading. One without a newer block comes from a stopped clock, and is ignored.
-    pub fn observe(&mut self, height: Height, time: UnixMillis) {
+    /// Takes a gateway's reading, which may be as old as the `round_trip` that fetched it. One without a
+    /// newer block comes from a stopped clock, and is ignored.
+    pub fn observe(&mut self, height: Height, time: UnixMillis, round_trip: Duration) {
         if height > self.reading.as_ref().map_or(Height(0), |reading| reading.height) {
-            self.reading = Some(Reading { height, time, taken: Instant::now() });
+            let latest = time.saturating_add(round_trip.as_millis() as u64);
+            let (low, high) = self.bounds().unwrap_or((time, latest));
+            let bounds = (low.clamp(time, latest), high.clamp(time, latest));
+            self.reading = Some(Reading { height, bounds, taken: Instant::now() });
         }
+    }
+
+    fn bounds(&self) -> Option<(UnixMillis, UnixMillis)> {
+        let Reading { bounds: (low, high), taken, .. } = self.reading.as_ref()?;
+        let elapsed_ms = taken.elapsed().as_millis() as u64;
+        Some((low + elapsed_ms, high + elapsed_ms))
     }
 
     pub fn now(&self) -> UnixMillis {
         let local = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-        let Some(reading) = &self.reading else { return local };
-        let venue = reading.time + reading.taken.elapsed().as_millis() as u64;
-        if local.abs_diff(venue) <= TOLERANCE_MS { local } else { venue }
+        let Some((low, high)) = self.bounds() else { return local };
+        if local.abs_diff(local.clamp(low, high)) <= TOLERANCE_MS { local } else { low }
     }
 
-    /// A UUIDv7 above every earlier key, except those so far ahead that the venue refuses them.
+    /// A UUIDv7 above every earlier key, except those so far ahead that the venue would never take them.
     pub fn fresh_key(&mut self) -> Key {
         let now = self.now();
-        self.last_key = if (now..=now + KEY_FUTURE_MS).contains(&self.last_key.created()) {
+        self.last_key = if (now..=now + MOST_AHEAD_MS).contains(&self.last_key.created()) {
             Key((self.last_key.as_u128() + 1).to_be_bytes())
         } else {
             Key(uuid::Builder::from_unix_timestamp_millis(now, &rand::random()).into_uuid().into_bytes())
         };
         self.last_key
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn late_replies_never_turn_keys_back() {
+        let local = Clock::default().now();
+        for venue in [local, local + 3_600_000] {
+            for (late_ms, round_trip_ms) in [(1_300, 1_300), (8_000, 8_000), (1_300, 0)] {
+                let mut clock = Clock::default();
+                clock.observe(Height(1), venue, Duration::ZERO);
+                let before = clock.fresh_key();
+                clock.observe(Height(2), venue - late_ms, Duration::from_millis(round_trip_ms));
+                assert!(clock.fresh_key() > before, "{late_ms} ms late");
+            }
+        }
     }
 }

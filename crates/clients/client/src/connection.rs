@@ -1,27 +1,30 @@
 //! One connection to one gateway: it matches replies to requests, and retries nothing. When it ends,
 //! everyone who waits on it is woken empty-handed.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 use std::io;
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
 
 use ed25519_dalek::{Signer, SigningKey};
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Height, PublicKey, UnixMillis};
+use tidewater_types::{Height, PublicKey, SenderId, UnixMillis};
 use tokio::io::AsyncWriteExt;
 use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::Instant;
 
 use crate::wire::{Reader, Writer};
 
 /// Updates held for a subscriber that is not reading. Past that, it resumes from its cursor.
 const FEED_DEPTH: usize = 1024;
+/// While a reply longer than this is arriving, answers wait behind it, and the gateway counts as heard.
+const LONG_REPLY_BYTES: usize = 256 << 10;
 
 pub struct Connection {
     /// What senders sign to log in here.
     login_message: Vec<u8>,
+    opened: Instant,
     state: Mutex<State>,
     unsent: Notify,
     /// Signalled when the gateway says that it cannot serve.
@@ -32,6 +35,10 @@ pub struct Connection {
 struct State {
     closed: bool,
     last_id: u32,
+    senders: HashSet<SenderId>,
+    /// When a request was last answered. A feed does not show that the gateway reads.
+    heard: Option<Instant>,
+    newest_outcome: Option<(Height, Instant)>,
     /// Bounded by the client's windows, since each frame has a caller that waits for its reply.
     frames: Vec<u8>,
     calls: HashMap<u32, oneshot::Sender<Reply>>,
@@ -49,7 +56,13 @@ impl State {
         }
     }
 
-    fn deliver(&mut self, reply: Reply) -> io::Result<()> {
+    fn deliver(&mut self, reply: Reply, now: Instant) -> io::Result<()> {
+        if !matches!(reply, Reply::Feed { .. } | Reply::FeedEnded { .. }) {
+            self.heard = Some(now);
+        }
+        if let Reply::Copy { verdict: Verdict::Outcome { outcome, .. }, .. } = reply {
+            self.newest_outcome = self.newest_outcome.max(Some((outcome.height, now)));
+        }
         match reply {
             Reply::Copy { verdict: Verdict::Ack, .. } => {}
             Reply::Copy { id, .. } | Reply::Answer { id, .. } | Reply::Pong { id, .. } => {
@@ -67,7 +80,10 @@ impl State {
                     feed.try_send(reply).ok();
                 }
             }
-            Reply::LoggedIn { public_key, identity } => self.finish_login(public_key, &Ok(identity)),
+            Reply::LoggedIn { public_key, identity } => {
+                self.senders.insert(identity.sender);
+                self.finish_login(public_key, &Ok(identity));
+            }
             Reply::LoginFailed { public_key, reason } => self.finish_login(public_key, &Err(reason)),
             Reply::Goodbye { reason } => return Err(io::Error::other(format!("goodbye: {reason}"))),
             Reply::Hello { .. } => return Err(io::Error::other("the gateway said hello twice")),
@@ -95,6 +111,7 @@ impl Connection {
         append_frame(&mut state.frames, &Request::Extend);
         Arc::new(Self {
             login_message,
+            opened: Instant::now(),
             state: Mutex::new(state),
             unsent: Notify::new(),
             unavailable: Notify::new(),
@@ -127,12 +144,29 @@ impl Connection {
         })
     }
 
-    /// The gateway's newest block and the venue's time.
-    pub async fn ping(&self) -> Option<(Height, UnixMillis)> {
-        match self.call(|id| Request::Ping { id })?.await {
-            Ok(Reply::Pong { height, time, .. }) => Some((height, time)),
-            _ => None,
+    /// Asks at once for the gateway's newest block and the venue's time.
+    pub fn ping(&self) -> impl Future<Output = Option<(Height, UnixMillis)>> + use<> {
+        let reply = self.call(|id| Request::Ping { id });
+        async {
+            match reply?.await {
+                Ok(Reply::Pong { height, time, .. }) => Some((height, time)),
+                _ => None,
+            }
         }
+    }
+
+    /// Whether `sender` is logged in here.
+    pub fn has(&self, sender: SenderId) -> bool {
+        self.state().senders.contains(&sender)
+    }
+
+    pub fn heard(&self) -> Instant {
+        self.state().heard.unwrap_or(self.opened)
+    }
+
+    /// The block of the newest outcome that came this way, and when it came.
+    pub fn newest_outcome(&self) -> Option<(Height, Instant)> {
+        self.state().newest_outcome
     }
 
     pub async fn login(&self, key: &SigningKey) -> Option<Result<Identity, String>> {
@@ -164,17 +198,20 @@ impl Connection {
         *self.state() = State { closed: true, ..State::default() };
     }
 
-    pub async fn read(&self, mut reader: Reader, silence: Duration) -> io::Result<Infallible> {
+    pub async fn read(&self, mut reader: Reader) -> io::Result<Infallible> {
         loop {
+            let now = Instant::now();
             while let Some(reply) = reader.buffered()? {
-                self.state().deliver(reply)?;
+                self.state().deliver(reply, now)?;
+            }
+            if reader.unread_bytes() > LONG_REPLY_BYTES {
+                self.state().heard = Some(now);
             }
             // Dropping a subscriber that has fallen behind queues a frame.
             if !self.state().frames.is_empty() {
                 self.unsent.notify_one();
             }
-            let filled = tokio::time::timeout(silence, reader.fill()).await;
-            filled.map_err(|_| io::Error::other("the gateway went silent"))??;
+            reader.fill().await?;
         }
     }
 

@@ -1,8 +1,9 @@
 //! Folds the copies of one key into one fate.
 //!
-//! One copy is in flight at a time. A copy that is not explicitly refused may have entered a batch, and
-//! from then on only the venue's replicated word settles the key: an outcome, or "never ran".
+//! One copy is in flight at a time, or two of a late cancel. A copy that is not explicitly refused may have
+//! entered a batch, and from then on only the venue's replicated word settles the key: an outcome, or "never ran".
 
+use std::future::pending;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -27,6 +28,9 @@ pub struct Tracker {
     in_doubt: bool,
     last_refusal: Refusal,
     in_flight: Option<Copy>,
+    /// A cancel's copy at the second gateway, and when to consider sending one.
+    extra: Option<Copy>,
+    review_at: Option<Instant>,
     retry_until: Instant,
     deadline: Instant,
 }
@@ -34,6 +38,16 @@ pub struct Tracker {
 struct Copy {
     connection: Arc<Connection>,
     reply: oneshot::Receiver<Reply>,
+    sent: Instant,
+}
+
+impl Copy {
+    async fn verdict(&mut self) -> Verdict {
+        match (&mut self.reply).await {
+            Ok(Reply::Copy { verdict, .. }) => verdict,
+            _ => Verdict::InDoubt,
+        }
+    }
 }
 
 impl Tracker {
@@ -42,11 +56,18 @@ impl Tracker {
         let (client, now) = (sender.client(), Instant::now());
         let life_ms = entry.key.deadline().saturating_sub(client.now()).min(KEY_LIFETIME_MS + KEY_FUTURE_MS);
         let deadline = now + Duration::from_millis(life_ms);
-        let retry_until = now + client.shared.options.retry_for.min(deadline - now);
-        let connection = client.shared.current_connection();
-        let last_refusal = Refusal::Unavailable;
-        let mut tracker =
-            Self { sender, entry, in_doubt, last_refusal, in_flight: None, retry_until, deadline };
+        let connection = client.link.current(Some(entry.sender));
+        let mut tracker = Self {
+            in_doubt,
+            last_refusal: Refusal::Unavailable,
+            in_flight: None,
+            extra: None,
+            review_at: client.link.sent(&entry.action, now),
+            retry_until: now + client.link.options.retry_for.min(deadline - now),
+            deadline,
+            sender,
+            entry,
+        };
         if borsh::object_length(&tracker.entry).is_ok_and(|n| n + SUBMIT_HEADER_BYTES > MAX_REQUEST_BYTES) {
             // The gateway would close the connection, on every other message too.
             tracker.last_refusal = Refusal::Invalid(format!("the message is over {MAX_REQUEST_BYTES} bytes"));
@@ -60,17 +81,21 @@ impl Tracker {
         let mut backoff = Backoff::new();
         let mut not_before = Instant::now();
         while let Some(copy) = self.next_copy(not_before).await {
-            let verdict = match timeout_at(self.deadline, copy.reply).await {
-                Ok(Ok(Reply::Copy { verdict, .. })) => verdict,
-                _ => Verdict::InDoubt,
+            let Ok((copy, verdict)) = timeout_at(self.deadline, self.next_verdict(copy)).await else {
+                self.in_doubt = true;
+                break;
             };
             not_before = Instant::now() + backoff.next_wait();
             match verdict {
-                Verdict::Outcome { outcome, .. } => return Ok(outcome),
+                Verdict::Outcome { outcome, .. } => {
+                    self.sender.client().link.ran(&self.entry.action, outcome.effect, copy.sent.elapsed());
+                    return Ok(outcome);
+                }
                 Verdict::Expired => return Err(Failure::Expired),
                 Verdict::KeyReused => return Err(Failure::KeyReused),
                 Verdict::TooOld => {
-                    return Err(if self.in_doubt { Failure::Unknown } else { Failure::Expired });
+                    let may_have_run = self.in_doubt || self.in_flight.is_some();
+                    return Err(if may_have_run { Failure::Unknown } else { Failure::Expired });
                 }
                 Verdict::Ack | Verdict::InDoubt => self.in_doubt = true,
                 Verdict::Refused(refusal) => {
@@ -85,17 +110,49 @@ impl Tracker {
                     self.last_refusal = refusal;
                 }
             }
+            self.review_at = self.review_at.map(|_| not_before);
         }
         if !self.in_doubt {
             return Err(Failure::Refused(self.last_refusal));
         }
-        let give_up = self.deadline.max(Instant::now()) + self.sender.client().shared.options.patience;
+        let give_up = self.deadline.max(Instant::now()) + self.sender.client().link.options.patience;
         timeout_at(give_up, self.look_up()).await.unwrap_or(Err(Failure::Unknown))
+    }
+
+    /// The verdict on `copy` or on an extra one, whichever comes first. The other stays in flight.
+    async fn next_verdict(&mut self, mut copy: Copy) -> (Copy, Verdict) {
+        let (connection, sent) = (copy.connection.clone(), copy.sent);
+        let verdict = tokio::select! {
+            biased;
+            verdict = copy.verdict() => verdict,
+            verdict = self.extra_verdict(connection, sent) => {
+                self.in_flight = Some(copy);
+                return (self.extra.take().expect("it has a verdict"), verdict);
+            }
+        };
+        self.in_flight = self.extra.take();
+        (copy, verdict)
+    }
+
+    /// Sends a cancel to the second gateway too, once the link advises it.
+    async fn extra_verdict(&mut self, first: Arc<Connection>, sent: Instant) -> Verdict {
+        let Some(review_at) = self.review_at else { return pending().await };
+        sleep_until(review_at).await;
+        let link = self.sender.client().link.clone();
+        let mut route = link.route.subscribe();
+        while self.extra.is_none() && Instant::now() < self.retry_until {
+            match link.second_for(self.entry.sender, &first, sent) {
+                Ok(second) => self.extra = self.send(second),
+                Err(later) => drop(timeout_at(later, route.changed()).await),
+            }
+        }
+        let Some(extra) = &mut self.extra else { return pending().await };
+        extra.verdict().await
     }
 
     fn send(&self, connection: Arc<Connection>) -> Option<Copy> {
         let reply = connection.call(|id| Request::Submit { id, entry: self.entry.clone() })?;
-        Some(Copy { connection, reply })
+        Some(Copy { connection, reply, sent: Instant::now() })
     }
 
     /// The next copy to wait for, or `None` when sending again is useless or too late.
@@ -116,7 +173,8 @@ impl Tracker {
         }
         sleep_until(due).await;
         loop {
-            let connection = timeout_at(self.retry_until, self.sender.client().shared.connection()).await;
+            let connection = self.sender.client().link.connection(Some(self.entry.sender));
+            let connection = timeout_at(self.retry_until, connection).await;
             if let Some(copy) = self.send(connection.ok()?) {
                 return Some(copy);
             }

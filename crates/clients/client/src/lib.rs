@@ -1,6 +1,7 @@
 //! The async client of a Tidewater venue, over the binary protocol.
 //!
-//! A [`Client`] keeps one connection up, moving to another gateway when its own fails. Any number of
+//! A [`Client`] keeps a connection up, and a second while orders rest. It leaves a gateway that fails or limps.
+//! Any number of
 //! [`Sender`]s log in on it. Each message is retried under the same key until it has exactly one
 //! fate: an [`Outcome`](tidewater_types::Outcome) or a [`Failure`].
 
@@ -10,10 +11,13 @@ mod clock;
 mod connection;
 mod error;
 mod fate;
+mod keeper;
+mod link;
 mod options;
 mod past;
 mod queries;
 mod sender;
+mod session;
 mod subscription;
 mod wire;
 

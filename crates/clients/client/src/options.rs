@@ -1,5 +1,6 @@
 //! Where a client connects, and how long it keeps trying.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,12 +21,14 @@ pub struct Options {
     /// This many are tried first, in the order given. The others follow in an order that each client draws
     /// for itself, so that a lost gateway's clients do not all land on the next.
     pub preferred: usize,
+    /// The region of each gateway, by its address. A second gateway is sought in another region.
+    pub regions: HashMap<String, u8>,
     pub tls: Arc<rustls::ClientConfig>,
     /// How long connecting, a login, a query, or a look-up after a key's deadline may take.
     pub patience: Duration,
     /// How long a message is sent again. Shorten it for orders that are worthless when late.
     pub retry_for: Duration,
-    /// A gateway that is silent, or shows no new block, for this long is left for the next.
+    /// A gateway that answers nothing, or shows no new block, for this long is left for the next.
     pub silence: Duration,
     /// Messages of one class that may be without a fate. Submitting more waits.
     pub window: usize,
@@ -36,6 +39,7 @@ impl Options {
         Self {
             gateways,
             preferred: 0,
+            regions: HashMap::new(),
             tls,
             patience: Duration::from_secs(10),
             retry_for: Duration::from_millis(KEY_LIFETIME_MS),
@@ -62,6 +66,11 @@ impl Options {
             address: gateway.clients.to_string(),
             server_name: tls::GATEWAY_NAME.into(),
         });
-        Ok(Self::new(gateways.collect(), tls::client_config(&cluster.folder.ca_certificate())?))
+        let region = |it: &Gateway| (it.clients.to_string(), cluster.replicas[it.home.index()].region);
+        let tls = tls::client_config(&cluster.folder.ca_certificate())?;
+        Ok(Self {
+            regions: cluster.gateways.iter().map(region).collect(),
+            ..Self::new(gateways.collect(), tls)
+        })
     }
 }

@@ -26,12 +26,12 @@ pub(crate) use ask;
 impl Sender {
     /// Asks any query. The result is never [`Answer::Error`].
     pub async fn query(&self, query: Query) -> Result<Answer, Error> {
-        let shared = &self.client().shared;
-        let _room = shared.queries.acquire().await;
+        let link = &self.client().link;
+        let _room = self.client().shared.queries.acquire().await;
         let asking = async {
             let mut backoff = Backoff::new();
             loop {
-                let connection = shared.connection().await;
+                let connection = link.reader(self.id()).await;
                 let request = |id| Request::Query { id, asker: self.id(), query: query.clone() };
                 let Some(reply) = connection.call(request) else { continue };
                 match reply.await {
@@ -47,7 +47,7 @@ impl Sender {
                 backoff.wait().await;
             }
         };
-        shared.patiently(asking).await
+        link.patiently(asking).await
     }
 
     /// What the venue knows of one of this sender's keys.

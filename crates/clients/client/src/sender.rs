@@ -10,8 +10,8 @@ use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::client::lock;
 use crate::fate::Tracker;
+use crate::link::lock;
 use crate::{Client, Failure};
 
 #[derive(Clone)]

@@ -36,7 +36,7 @@ impl Sender {
             backoff: Backoff::new(),
             resume_at: Instant::now(),
         };
-        subscription.feed = self.client().shared.patiently(async { Ok(subscription.open().await) }).await?;
+        subscription.feed = self.client().link.patiently(async { Ok(subscription.open().await) }).await?;
         Ok(subscription)
     }
 }
@@ -83,7 +83,7 @@ impl Subscription {
 
     async fn open(&self) -> Option<Feed> {
         let (asker, topic, from) = (self.sender.id(), self.topic, self.cursor);
-        let connection = self.sender.client().shared.connection().await;
+        let connection = self.sender.client().link.connection(Some(asker)).await;
         connection.subscribe(|id| Request::Subscribe { id, asker, topic, from })
     }
 }

@@ -48,6 +48,10 @@ impl Reader {
         frame.map(borsh::from_slice).transpose()
     }
 
+    pub fn unread_bytes(&self) -> usize {
+        self.buffer.len() - self.start
+    }
+
     /// Waits for more bytes.
     pub async fn fill(&mut self) -> io::Result<()> {
         self.buffer.drain(..std::mem::take(&mut self.start));

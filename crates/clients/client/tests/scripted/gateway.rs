@@ -1,6 +1,7 @@
 //! A gateway whose lines the test writes. It answers logins and pings by itself.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::PrivateKeyDer;
@@ -28,6 +29,7 @@ pub struct Peer {
     replies: mpsc::UnboundedSender<Reply>,
     tasks: JoinSet<Option<()>>,
     reader: tokio::task::AbortHandle,
+    pongs: Arc<AtomicBool>,
 }
 
 pub fn local_ms() -> UnixMillis {
@@ -37,6 +39,10 @@ pub fn local_ms() -> UnixMillis {
 impl Venue {
     /// Two gateways, whose clock is `ahead_ms` ahead of this machine's.
     pub async fn new(ahead_ms: i64) -> Self {
+        Self::of(2, ahead_ms).await
+    }
+
+    pub async fn of(count: usize, ahead_ms: i64) -> Self {
         let issued = rcgen::generate_simple_self_signed(["gateway".to_owned()]).unwrap();
         let key = PrivateKeyDer::try_from(issued.signing_key.serialize_der()).unwrap();
         let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
@@ -56,7 +62,7 @@ impl Venue {
             .with_no_client_auth();
 
         let ((accepted, connections), mut gateways) = (mpsc::unbounded_channel(), Vec::new());
-        for gateway in 0..2 {
+        for gateway in 0..count {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             gateways.push(Endpoint {
                 address: listener.local_addr().unwrap().to_string(),
@@ -116,6 +122,8 @@ impl Peer {
                 output.flush().await.ok()?;
             }
         });
+        let pongs = Arc::new(AtomicBool::new(true));
+        let ponging = pongs.clone();
         let reader = tasks.spawn(async move {
             let mut logged_in = false;
             loop {
@@ -126,6 +134,7 @@ impl Peer {
                         let identity = Identity { sender: SenderId(5), holder: HolderId(5) };
                         logged_in = automatic.send(Reply::LoggedIn { public_key, identity }).is_ok();
                     }
+                    Request::Ping { .. } if !ponging.load(Relaxed) => {}
                     Request::Ping { id } => {
                         automatic.send(Reply::Pong { id, time: now(), height: HEIGHT }).ok()?
                     }
@@ -137,7 +146,11 @@ impl Peer {
                 }
             }
         });
-        Self { gateway, requests, replies, tasks, reader }
+        Self { gateway, requests, replies, tasks, reader, pongs }
+    }
+
+    pub fn ignore_pings(&self) {
+        self.pongs.store(false, Relaxed);
     }
 
     pub async fn request(&mut self) -> Request {
@@ -145,7 +158,8 @@ impl Peer {
     }
 
     pub fn reply(&self, reply: Reply) {
-        self.replies.send(reply).unwrap();
+        // The client may have left.
+        self.replies.send(reply).ok();
     }
 
     /// Takes the next request, which must be a copy, and gives it `verdict`.

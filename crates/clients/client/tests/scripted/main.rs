@@ -1,6 +1,7 @@
 //! The client against gateways that follow a script.
 
 mod gateway;
+mod second;
 
 use std::time::{Duration, Instant};
 

@@ -158,8 +158,8 @@ impl Pair {
 
     /// The first gateway has answered a request.
     #[inline]
-    pub fn heard(&mut self, now_us: Micros) {
-        self.heard_us = now_us;
+    pub fn heard(&mut self, at_us: Micros) {
+        self.heard_us = self.heard_us.max(at_us);
     }
 
     /// A cancel or a post-only order got its outcome after `wait_us`.

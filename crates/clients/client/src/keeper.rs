@@ -1,0 +1,248 @@
+//! Keeps a first gateway connected, and a second while orders rest or the first is in doubt.
+//! [`Pair`](tidewater_types::failover::Pair) decides when to ping them and when to leave one.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures_util::StreamExt;
+use futures_util::future::BoxFuture;
+use futures_util::stream::FuturesUnordered;
+use rand::seq::SliceRandom;
+use tidewater_types::failover::{Line, Step};
+use tidewater_types::{Height, UnixMillis};
+use tokio::sync::mpsc;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep_until};
+
+use crate::backoff::Backoff;
+use crate::connection::Connection;
+use crate::link::{Link, Route, lock};
+use crate::{Endpoint, session};
+
+/// A second gateway is kept for this long after it was last wanted: a maker's orders come and go.
+const LINGER: Duration = Duration::from_secs(60);
+/// For this long after it failed, a gateway is tried only after all others.
+const SHUNNED: Duration = Duration::from_secs(30);
+/// A timer that fires this late shows that this process was not running.
+const PAUSED: Duration = Duration::from_millis(100);
+
+struct Slot {
+    /// An index into the keeper's `gateways`.
+    gateway: usize,
+    task: tokio::task::AbortHandle,
+    began: Instant,
+    /// Set once every sender is logged in.
+    connection: Option<Arc<Connection>>,
+    /// The newest block that it has shown, and when it first did.
+    newest: (Height, Instant),
+}
+
+struct Pong {
+    connection: Arc<Connection>,
+    asked: Instant,
+    reading: Option<(Height, UnixMillis)>,
+}
+
+pub struct Keeper {
+    link: Arc<Link>,
+    /// In the order to try them, each with the time when it last failed.
+    gateways: Vec<(Endpoint, Option<Instant>)>,
+    /// By [`Line`].
+    slots: [Option<Slot>; 2],
+    sessions: JoinSet<String>,
+    ready: mpsc::UnboundedSender<(tokio::task::Id, Arc<Connection>)>,
+    pongs: FuturesUnordered<BoxFuture<'static, Pong>>,
+    backoff: Backoff,
+    /// Failures since the last wait, and when the next gateway may be dialled.
+    round: usize,
+    dial_at: Instant,
+    second_until: Option<Instant>,
+    trouble: Option<String>,
+}
+
+impl Keeper {
+    pub async fn run(link: Arc<Link>) {
+        let mut gateways: Vec<_> = link.options.gateways.iter().map(|it| (it.clone(), None)).collect();
+        gateways.get_mut(link.options.preferred..).unwrap_or_default().shuffle(&mut rand::rng());
+        let (ready, mut readied) = mpsc::unbounded_channel();
+        let mut keeper = Self {
+            link: link.clone(),
+            gateways,
+            slots: [None, None],
+            sessions: JoinSet::new(),
+            ready,
+            pongs: FuturesUnordered::new(),
+            backoff: Backoff::new(),
+            round: 0,
+            dial_at: Instant::now(),
+            second_until: None,
+            trouble: None,
+        };
+        loop {
+            let due = keeper.review().max(Instant::now());
+            tokio::select! {
+                biased;
+                Some(pong) = keeper.pongs.next() => keeper.pong(pong),
+                Some((task, connection)) = readied.recv() => keeper.opened(task, connection),
+                Some(ended) = keeper.sessions.join_next_with_id() => {
+                    let (task, why) = ended.unwrap_or_else(|error| (error.id(), error.to_string()));
+                    if let Some(line) = keeper.find(|slot| slot.task.id() == task) {
+                        keeper.leave(line, &why);
+                    }
+                }
+                () = link.review.notified() => {}
+                () = sleep_until(due) => {}
+            }
+            if due.elapsed() > PAUSED {
+                lock(&link.judgement).pair.excuse(due.elapsed().as_micros() as u64);
+            }
+        }
+    }
+
+    fn find(&self, is_it: impl Fn(&Slot) -> bool) -> Option<Line> {
+        [Line::First, Line::Second]
+            .into_iter()
+            .find(|&line| self.slots[line as usize].as_ref().is_some_and(&is_it))
+    }
+
+    fn connection(&self, line: Line) -> Option<Arc<Connection>> {
+        self.slots[line as usize].as_ref()?.connection.clone()
+    }
+
+    fn opened(&mut self, task: tokio::task::Id, connection: Arc<Connection>) {
+        let Some(mut line) = self.find(|slot| slot.task.id() == task) else { return };
+        if self.connection(Line::First).is_none() && line == Line::Second {
+            self.slots.swap(0, 1);
+            line = Line::First;
+        }
+        self.slots[line as usize].as_mut().expect("just found").connection = Some(connection);
+        let (pair, now_us) = (&mut lock(&self.link.judgement).pair, self.link.micros(Instant::now()));
+        match line {
+            Line::First => pair.closed(now_us, Line::First),
+            Line::Second => pair.second_opened(now_us),
+        }
+    }
+
+    fn pong(&mut self, Pong { connection, asked, reading }: Pong) {
+        let line = self.find(|slot| slot.connection.as_ref().is_some_and(|it| Arc::ptr_eq(it, &connection)));
+        let (Some(line), Some((height, time)), now) = (line, reading, Instant::now()) else { return };
+        lock(&self.link.clock).observe(height, time, now - asked);
+        lock(&self.link.judgement).pair.pong(self.link.micros(now), line, height);
+        let newest = &mut self.slots[line as usize].as_mut().expect("just found").newest;
+        if height > newest.0 {
+            *newest = (height, now);
+        } else if now - newest.1 > self.link.options.silence && self.gateways.len() > 1 && self.is_alone() {
+            self.leave(line, "it shows no new blocks");
+        }
+    }
+
+    /// With a second gateway to compare with, a lack of blocks at both is the venue's.
+    fn is_alone(&self) -> bool {
+        self.connection(Line::Second).is_none()
+    }
+
+    fn leave(&mut self, line: Line, why: &str) {
+        let Some(slot) = self.close(line) else { return };
+        let (gateway, failed) = &mut self.gateways[slot.gateway];
+        tracing::debug!(gateway = gateway.address, why, "left a gateway");
+        (*failed, self.trouble) = (Some(Instant::now()), Some(format!("{}: {why}", gateway.address)));
+        if slot.connection.is_some() && slot.began.elapsed() > self.link.options.silence {
+            (self.backoff, self.round) = (Backoff::new(), 0);
+        }
+        self.round += 1;
+        if self.round >= self.gateways.len() {
+            (self.round, self.dial_at) = (0, Instant::now() + self.backoff.next_wait());
+        }
+    }
+
+    fn close(&mut self, line: Line) -> Option<Slot> {
+        let slot = self.slots[line as usize].take()?;
+        slot.task.abort();
+        if let Some(connection) = &slot.connection {
+            connection.close();
+            lock(&self.link.judgement).pair.closed(self.link.micros(Instant::now()), line);
+        }
+        if line == Line::First {
+            self.slots.swap(0, 1);
+        }
+        Some(slot)
+    }
+
+    /// Dials the gateway that comes first among those that have not failed lately. A second is sought in
+    /// another region.
+    fn dial(&mut self, line: Line) {
+        let region = |gateway: usize| self.link.options.regions.get(&self.gateways[gateway].0.address);
+        let first = self.slots[0].as_ref().map(|slot| slot.gateway);
+        let is_beside =
+            |gateway| first.is_some_and(|first| region(first).is_some() && region(first) == region(gateway));
+        let choices = (0..self.gateways.len()).filter(|&gateway| Some(gateway) != first);
+        let rank = |&gateway: &usize| {
+            let failed = self.gateways[gateway].1.filter(|at| at.elapsed() < SHUNNED);
+            (failed.is_some(), is_beside(gateway), failed)
+        };
+        let Some(gateway) = choices.min_by_key(rank) else { return };
+        let (link, endpoint, ready) =
+            (self.link.clone(), self.gateways[gateway].0.clone(), self.ready.clone());
+        let task = self.sessions.spawn(async move {
+            let Err(error) =
+                session::run(&link, &endpoint, |it| _ = ready.send((tokio::task::id(), it))).await;
+            error.to_string()
+        });
+        let began = Instant::now();
+        self.slots[line as usize] =
+            Some(Slot { gateway, task, began, connection: None, newest: (Height(0), began) });
+    }
+
+    /// Does what is due, and returns when more may be.
+    fn review(&mut self) -> Instant {
+        let (link, now) = (self.link.clone(), Instant::now());
+        let mut due = now + link.options.silence / 8;
+        while let Some(first) = self.connection(Line::First) {
+            let mut judgement = lock(&link.judgement);
+            judgement.pair.heard(link.micros(first.heard()));
+            if judgement.resting > 0 || judgement.pair.wants_second(link.micros(now)) {
+                self.second_until = Some(now + LINGER);
+            }
+            let (step, due_us) = (judgement.pair.poll(link.micros(now)), judgement.pair.due_us());
+            drop(judgement);
+            match step {
+                None => {
+                    due = due.min(link.instant(due_us));
+                    break;
+                }
+                Some(Step::Ping(line)) => self.pongs.extend(self.connection(line).map(|connection| {
+                    let ping = connection.ping();
+                    Box::pin(async move { Pong { reading: ping.await, asked: now, connection } })
+                        as BoxFuture<_>
+                })),
+                Some(Step::Leave(line, why)) => self.leave(line, why),
+                Some(Step::Swap) => self.slots.swap(0, 1),
+            }
+        }
+        if self.second_until.take_if(|until| now >= *until).is_some() {
+            self.close(Line::Second);
+        }
+        for (line, wanted) in [(Line::First, true), (Line::Second, self.second_until.is_some())] {
+            match self.slots[line as usize] {
+                None if wanted && now >= self.dial_at => self.dial(line),
+                None if wanted => due = due.min(self.dial_at),
+                _ => {}
+            }
+        }
+        self.publish();
+        due
+    }
+
+    fn publish(&mut self) {
+        let (first, second) = (self.connection(Line::First), self.connection(Line::Second));
+        let (diverted, trouble) = (lock(&self.link.judgement).pair.is_diverted(), self.trouble.take());
+        let names = |route: &Route| {
+            ([&route.first, &route.second].map(|it| it.as_ref().map(Arc::as_ptr)), route.diverted)
+        };
+        self.link.route.send_if_modified(|route| {
+            let trouble = trouble.unwrap_or_else(|| std::mem::take(&mut route.trouble));
+            let old = std::mem::replace(route, Route { first, second, diverted, trouble });
+            names(&old) != names(route)
+        });
+    }
+}

@@ -1,0 +1,173 @@
+//! What the senders of one client share: the connections that are ready, and the judgement of them.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::time::Duration;
+
+use ed25519_dalek::SigningKey;
+use tidewater_types::failover::{Advice, Pair};
+use tidewater_types::{Action, Class, Effect, Micros, SenderId, Size};
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, timeout};
+
+use crate::clock::Clock;
+use crate::connection::Connection;
+use crate::{Error, Options};
+
+/// The gateway that gave an outcome shows it in its answers at once. Others may need this long.
+const CATCH_UP: Duration = Duration::from_secs(1);
+
+pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of this lock panics")
+}
+
+#[derive(Clone, Default)]
+pub struct Route {
+    pub first: Option<Arc<Connection>>,
+    pub second: Option<Arc<Connection>>,
+    /// The second gateway has beaten the first, and takes new messages.
+    pub diverted: bool,
+    /// What went wrong last.
+    pub trouble: String,
+}
+
+#[derive(Default)]
+pub struct Keys {
+    pub by_sender: HashMap<SenderId, SigningKey>,
+    /// Each sender as it logged in, so that a connection need only look at the new ones.
+    pub order: Vec<SenderId>,
+}
+
+pub struct Judgement {
+    pub pair: Pair,
+    /// Orders that may be resting. Fills go unseen here, so it errs on the high side.
+    pub resting: u32,
+}
+
+pub struct Link {
+    pub options: Options,
+    pub route: watch::Sender<Route>,
+    pub clock: Mutex<Clock>,
+    /// Every connection logs these in.
+    pub keys: watch::Sender<Keys>,
+    pub judgement: Mutex<Judgement>,
+    /// Makes the keeper look at the judgement again.
+    pub review: Notify,
+    began: Instant,
+}
+
+impl Link {
+    pub fn new(options: Options) -> Self {
+        let pair = Pair::new(0, options.silence.as_micros().min(u32::MAX.into()) as Micros);
+        Self {
+            options,
+            route: watch::Sender::new(Route { trouble: "still connecting".into(), ..Route::default() }),
+            clock: Mutex::default(),
+            keys: watch::Sender::default(),
+            judgement: Mutex::new(Judgement { pair, resting: 0 }),
+            review: Notify::new(),
+            began: Instant::now(),
+        }
+    }
+
+    pub fn micros(&self, at: Instant) -> Micros {
+        (at - self.began).as_micros() as Micros
+    }
+
+    pub fn instant(&self, us: Micros) -> Instant {
+        self.began + Duration::from_micros(us)
+    }
+
+    /// A sender whose key has been retired is left for the gateway to refuse.
+    fn carries(&self, connection: &Connection, sender: Option<SenderId>) -> bool {
+        let lacks = |sender| !connection.has(sender) && self.keys.borrow().by_sender.contains_key(&sender);
+        !connection.is_closed() && !sender.is_some_and(lacks)
+    }
+
+    /// The connection for new messages, with `sender` logged in.
+    pub fn current(&self, sender: Option<SenderId>) -> Option<Arc<Connection>> {
+        let Route { first, second, diverted, .. } = &*self.route.borrow();
+        let choices = if *diverted { [second, first] } else { [first, second] };
+        choices.into_iter().flatten().find(|it| self.carries(it, sender)).cloned()
+    }
+
+    pub async fn connection(&self, sender: Option<SenderId>) -> Arc<Connection> {
+        let mut route = self.route.subscribe();
+        loop {
+            if let Some(connection) = self.current(sender) {
+                return connection;
+            }
+            route.changed().await.expect("`self` holds the sending end");
+        }
+    }
+
+    /// The connection for a query: the second, if that has just given this client's newest outcome.
+    pub async fn reader(&self, sender: SenderId) -> Arc<Connection> {
+        let current = self.connection(Some(sender)).await;
+        let second = self.route.borrow().second.clone().filter(|it| self.carries(it, Some(sender)));
+        let is_ahead = |second: &Arc<Connection>| {
+            let newest = second.newest_outcome();
+            newest > current.newest_outcome() && newest.is_some_and(|(_, at)| at.elapsed() < CATCH_UP)
+        };
+        second.filter(is_ahead).unwrap_or(current)
+    }
+
+    /// Gives `work` the client's patience, and then says what was wrong.
+    pub async fn patiently<T>(&self, work: impl Future<Output = Result<T, Error>>) -> Result<T, Error> {
+        timeout(self.options.patience, work).await.unwrap_or_else(|_| {
+            let route = self.route.borrow();
+            let trouble = route.first.is_none().then(|| route.trouble.clone());
+            Err(Error::Unreachable(trouble.unwrap_or_else(|| "connected, but not answered in time".into())))
+        })
+    }
+
+    /// Counts a new message. Returns when to ask [`Self::second_for`] about it, if it is a cancel.
+    pub fn sent(&self, action: &Action, now: Instant) -> Option<Instant> {
+        let pair = &mut lock(&self.judgement).pair;
+        pair.sent();
+        let may_copy =
+            self.options.gateways.len() > 1 && matches!(action.class(), Some(Class::Cancel | Class::Exit));
+        may_copy.then(|| self.instant(pair.review_at_us(self.micros(now))))
+    }
+
+    /// Where to send another copy of a cancel that `connection` has not answered, or when to ask again.
+    pub fn second_for(
+        &self,
+        sender: SenderId,
+        connection: &Arc<Connection>,
+        sent: Instant,
+    ) -> Result<Arc<Connection>, Instant> {
+        let (Route { first, second, .. }, now) = (self.route.borrow().clone(), Instant::now());
+        let later = now + self.options.silence;
+        if !first.is_some_and(|first| Arc::ptr_eq(&first, connection)) {
+            return Err(later);
+        }
+        let pair = &mut lock(&self.judgement).pair;
+        pair.heard(self.micros(connection.heard()));
+        let advice = pair.review_cancel(self.micros(now), self.micros(sent));
+        self.review.notify_one();
+        match advice {
+            Advice::Copy => second.filter(|it| self.carries(it, Some(sender))).ok_or(later),
+            Advice::Wait(at_us) => Err(self.instant(at_us)),
+        }
+    }
+
+    /// Learns from an outcome: how long the venue takes, and whether orders rest.
+    pub fn ran(&self, action: &Action, effect: Effect, waited: Duration) {
+        let Judgement { pair, resting } = &mut *lock(&self.judgement);
+        if matches!(action.class(), Some(Class::Cancel | Class::Make)) {
+            pair.waited(waited.as_micros() as Micros);
+        }
+        let before = *resting;
+        *resting = match effect {
+            Effect::Placed { resting: Size(1..), .. } if action.predecessor().is_some() => before.max(1),
+            Effect::Placed { resting: Size(1..), .. } | Effect::Quoted { .. } => before.saturating_add(1),
+            Effect::Cancelled { size: Size(1..), .. } => before.saturating_sub(1),
+            Effect::Swept { orders } => before.saturating_sub(orders),
+            _ => before,
+        };
+        if before == 0 && *resting > 0 {
+            self.review.notify_one();
+        }
+    }
+}

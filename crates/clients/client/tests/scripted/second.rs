@@ -1,0 +1,72 @@
+//! The second gateway, which a client keeps while its orders rest.
+
+use std::time::Duration;
+
+use tidewater_client::{Failure, Sender};
+use tidewater_types::client::{Reply, Topic, Verdict};
+use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Outcome, Size};
+
+use crate::gateway::{HEIGHT, Peer, Venue};
+use crate::{CANCEL, DONE, RAN, feed, subscribed, throttled};
+
+const OTHER: Action = Action::Withdraw { account: AccountId(0), amount: Money(1) };
+
+/// A sender whose order rests, and its two connections.
+async fn resting(venue: &mut Venue) -> (Sender, Peer, Peer) {
+    let (sender, mut first) = venue.login().await;
+    let pending = sender.submit(OTHER).await;
+    let effect = Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(1) };
+    first.judge(Verdict::Outcome { outcome: Outcome { effect, ..DONE }, duplicate: false }).await;
+    pending.await.unwrap();
+    (sender, first, venue.accept().await)
+}
+
+#[tokio::test]
+async fn a_cancel_goes_to_another_region_when_its_gateway_stops_reading() {
+    let mut venue = Venue::of(3, 0).await;
+    let addresses = venue.options.gateways.iter().map(|gateway| gateway.address.clone());
+    (venue.options.regions, venue.options.preferred) = (addresses.zip([0, 0, 1]).collect(), 3);
+    let (sender, first, mut second) = resting(&mut venue).await;
+    assert_eq!(second.gateway, 2);
+    first.freeze();
+    let pending = sender.submit(CANCEL).await;
+    assert_eq!(second.judge(RAN).await.key, pending.key());
+    assert_eq!(pending.await, Ok(DONE));
+    // The frozen one is left long before its `silence` is up, and its neighbour becomes the second.
+    assert_eq!(venue.accept().await.gateway, 1);
+}
+
+#[tokio::test]
+async fn a_cancel_is_not_called_refused_while_its_first_copy_is_unanswered() {
+    let mut venue = Venue::new(0).await;
+    let (sender, mut first, mut second) = resting(&mut venue).await;
+    first.ignore_pings();
+    let pending = sender.submit(CANCEL).await;
+    let (id, _) = first.copy().await;
+    second.judge(Verdict::Refused(throttled(60_000))).await;
+    // Its answer comes after the refusal.
+    sender.client().height().await.unwrap();
+    first.reply(Reply::Copy { id, arrived: HEIGHT, verdict: Verdict::KeyReused });
+    assert_eq!(pending.await, Err(Failure::KeyReused));
+}
+
+#[tokio::test]
+async fn a_gateway_that_sends_its_feed_but_reads_nothing_is_left() {
+    let mut venue = Venue::new(0).await;
+    venue.options.silence = Duration::from_millis(500);
+    let (sender, mut first) = venue.login().await;
+    let _trades = sender.subscribe(Topic::Trades(MarketId(0)), Some(HEIGHT)).await.unwrap();
+    let (id, _) = subscribed(&mut first).await;
+    first.freeze();
+    let pending = sender.submit(OTHER).await;
+    let feeding = async {
+        for height in HEIGHT.0.. {
+            first.reply(feed(id, height));
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    tokio::select! {
+        (_, entry) = async { venue.accept().await.copy().await } => assert_eq!(entry.key, pending.key()),
+        () = feeding => {}
+    }
+}
