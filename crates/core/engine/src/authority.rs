@@ -1,14 +1,17 @@
 //! Who may act on an account: minting, grants, revocations and expiry.
 
 use tidewater_types::block::Removal;
+use tidewater_types::orders::Limits;
 use tidewater_types::{
-    AccountId, Effect, HolderId, Key, MarketId, PublicKey, Rejection, SenderId, UnixMillis,
+    AccountId, Effect, HolderId, Key, MarketId, Money, Order, Price, PublicKey, Rejection, SenderId, Size,
+    UnixMillis,
 };
 
 use crate::Engine;
 use crate::fences::Scope;
 use crate::grants::Terms;
-use crate::limits::TIMER_STEPS_PER_BLOCK;
+use crate::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
+use crate::matching::reaches;
 use crate::store::{Keyed, Slot};
 
 fn agent_scope(account: AccountId, agent: SenderId) -> Scope {
@@ -39,11 +42,10 @@ impl Engine {
         {
             return Ok(slot);
         }
-        if self.ledger.owner(account)? != sender
-            && !self.grants.terms(account, sender).is_some_and(|terms| terms.covers(market))
-        {
-            return Err(Rejection::NotAuthorised);
-        }
+        let is_limited = self.ledger.owner(account)? != sender && {
+            let terms = self.grants.terms(account, sender).filter(|terms| terms.covers(market));
+            terms.ok_or(Rejection::NotAuthorised)?.limits.is_some()
+        };
         if self.registry.is_retired(sender) {
             return Err(Rejection::NotAuthorised);
         }
@@ -52,7 +54,34 @@ impl Engine {
         self.drop_idle_rows();
         let stake = self.stake(account, sender, market);
         self.stakes.slab[stake].authorised_at = version;
+        self.stakes.slab[stake].is_limited = is_limited;
         Ok(stake)
+    }
+
+    /// An order that only closes is within any limit on positions.
+    #[inline(never)]
+    pub(crate) fn check_grant_limits(
+        &self,
+        agent: SenderId,
+        order: &Order,
+        position: Slot,
+        price: Price,
+        size: Size,
+    ) -> Result<(), Rejection> {
+        let limits = self.grants.terms(order.account, agent).and_then(|terms| terms.limits.as_deref());
+        let Limits { max_order_value, max_position_value, max_distance_bps } =
+            limits.copied().unwrap_or_default();
+        let (market, position) = (&self.markets[order.market], &self.ledger.positions[position]);
+        let fits = |lots: i64, most: Option<Money>| {
+            most.is_none_or(|most| i128::from(lots) * market.worth() <= most.0)
+        };
+        let lots = i64::from(size.0);
+        let reached = order.side.sign() * position.lots + position.open_lots[order.side as usize] + lots;
+        let is_within = fits(lots, max_order_value)
+            && (order.reduce_only || fits(reached, max_position_value))
+            && max_distance_bps
+                .is_none_or(|bps| reaches(order.side, market.limit(order.side, bps.into()), price));
+        if is_within { Ok(()) } else { Err(Rejection::GrantLimit) }
     }
 
     pub(crate) fn check_owner(&self, sender: SenderId, account: AccountId) -> Result<(), Rejection> {
@@ -87,33 +116,35 @@ impl Engine {
         &mut self,
         sender: SenderId,
         key: Key,
-        account: AccountId,
-        agent: SenderId,
+        (account, agent): (AccountId, SenderId),
         markets: &[MarketId],
         expires: Option<UnixMillis>,
+        limits: Option<Limits>,
     ) -> Result<(), Rejection> {
         self.check_delegation(sender, account, agent)?;
         self.check_unfrozen(account)?;
         markets.iter().try_for_each(|&market| self.markets.get(market).map(drop))?;
-        if expires.is_some_and(|expires| expires < self.now) {
+        let values = limits.iter().flat_map(|limits| [limits.max_order_value, limits.max_position_value]);
+        if expires.is_some_and(|expires| expires < self.now) || values.flatten().any(|value| value.0 < 0) {
             return Err(Rejection::OutOfRange);
         }
         let grantor = self.senders.holder(sender).expect("the sender was checked");
-        let mut terms = Terms { markets: markets.to_vec(), expires, grantor };
+        let mut terms = Terms { markets: markets.to_vec(), expires, grantor, limits: limits.map(Box::new) };
         terms.markets.sort_unstable();
         terms.markets.dedup();
         terms.markets.shrink_to_fit();
         // A grant replaces the one before, so orders in markets that it leaves out must go.
-        let mut lost = self.stakes.in_scope(agent_scope(account, agent), None);
+        let stakes = self.stakes.in_scope(agent_scope(account, agent)).into_iter();
+        let mut lost: Vec<MarketId> = stakes.map(|stake| self.stakes.slab[stake].market).collect();
+        lost.retain(|&market| !terms.covers(market));
         let has_expired = self.grants.is_overdue(account, agent);
-        lost.retain(|&stake| has_expired || !terms.covers(self.stakes.slab[stake].market));
-        self.grants.grant(account, agent, key, terms)?;
-        self.sweep(
-            &lost,
-            None,
-            usize::MAX,
-            if has_expired { Removal::GrantExpired } else { Removal::Revoked },
-        );
+        self.grants.grant(sender, account, agent, key, terms)?;
+        if has_expired {
+            self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
+        }
+        for market in lost {
+            self.sweep_all(Scope { market: Some(market), ..agent_scope(account, agent) }, Removal::Revoked);
+        }
         Ok(())
     }
 
@@ -125,7 +156,7 @@ impl Engine {
         agent: SenderId,
     ) -> Result<Effect, Rejection> {
         self.check_delegation(sender, account, agent)?;
-        self.grants.revoke(account, agent, key);
+        self.grants.revoke(sender, account, agent, key);
         Ok(Effect::Swept { orders: self.sweep_all(agent_scope(account, agent), Removal::Revoked) as u32 })
     }
 
@@ -142,7 +173,9 @@ impl Engine {
         while steps < TIMER_STEPS_PER_BLOCK
             && let Some((account, agent)) = self.grants.pop_expired(&mut self.totals.next_to_expire)
         {
-            steps += 1 + self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
+            steps += 1 + self
+                .sweep_all(agent_scope(account, agent), Removal::GrantExpired)
+                .min(SMALL_SWEEP as usize);
         }
     }
 }

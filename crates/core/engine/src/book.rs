@@ -42,6 +42,8 @@ pub struct Level {
     newest: Priority,
     /// The least priority of an order that joined behind a greater one. Those with less are in order, at the front.
     unsorted_from: Option<Priority>,
+    /// Some order here has had a note, so each that leaves looks for its own.
+    has_notes: bool,
     /// It is in `Books::changed`.
     changed: bool,
 }
@@ -56,7 +58,7 @@ impl Keyed for Level {
 }
 
 /// Turns a price into a number that is least for the best price of its side, and back.
-fn rank(side: Side, price: u32) -> u32 {
+pub fn rank(side: Side, price: u32) -> u32 {
     if side == Side::Buy { !price } else { price }
 }
 
@@ -147,13 +149,20 @@ impl Books {
         });
     }
 
+    /// Says whether the order may have a note.
     #[inline(always)]
-    pub fn remove(&mut self, order: &Resting) {
+    pub fn remove(&mut self, order: &Resting) -> bool {
         let (at, seat) = order.seat();
+        let has_notes = self.slab[at].has_notes;
         self.change(at, |level, queues| {
             level.lots -= u64::from(order.remaining.0);
             queues.leave(&mut level.orders, seat);
         });
+        has_notes
+    }
+
+    pub fn expect_notes(&mut self, order: &Resting) {
+        self.slab[order.seat().0].has_notes = true;
     }
 
     pub fn reduce(&mut self, order: &Resting, by: Size) {
@@ -190,6 +199,7 @@ impl Books {
             lots: 0,
             newest: Priority::default(),
             unsorted_from: None,
+            has_notes: false,
             changed: false,
         });
         self.set_rung(id, Some(slot));

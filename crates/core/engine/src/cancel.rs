@@ -1,35 +1,61 @@
 //! Cancels: of one order, of many, and by the dead-man switch.
 
-use tidewater_types::block::Removal;
+use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
-use tidewater_types::{AccountId, Effect, Key, MarketId, Rejection, SenderId};
+use tidewater_types::orders::MAX_CANCELS;
+use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId};
 
 use crate::Engine;
 use crate::fences::Scope;
-use crate::limits::TIMER_STEPS_PER_BLOCK;
-use crate::order::{StakeList, order_id};
-use crate::store::{Keyed, Slot};
-
-/// Stakes whose orders are loaded together.
-const WINDOW: usize = 32;
+use crate::limits::{MAX_AGENTS_SEARCHED, SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
+use crate::operate::in_range;
+use crate::order::{Resting, order_id};
 
 impl Engine {
-    /// The cancel half of a replace. It runs even if the replace is itself cancelled, so that a chain
-    /// of replaces leaves only its last order, whichever way round they arrive.
+    /// Cancels `order`, which is not one of the sender's own that rests. Unless it is the sender's and queued, the key
+    /// also names every order on the sender's accounts that has it. Returns the first of those that rested.
     #[inline]
-    pub(crate) fn cancel_replaced(&mut self, sender: SenderId, key: Key, old: Key) -> Result<(), Rejection> {
-        if !self.remove(order_id(sender, old), Removal::Replaced { by: key }) {
-            self.cancel_early(sender, key, old)?;
+    pub(crate) fn cancel_absent(
+        &mut self,
+        OrderRef { sender, key }: OrderRef,
+        order: Key,
+        cause: Removal,
+    ) -> Result<Option<Resting>, Rejection> {
+        if self.grants.agents(sender).next().is_none() || self.is_queued(sender, order) {
+            self.check_cancellable(key, order)?;
+            return self.cancel_early(sender, order).map(|()| None);
         }
-        Ok(())
+        let agents: Vec<SenderId> = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED + 1).collect();
+        let (searched, mut first) = (&agents[..agents.len().min(MAX_AGENTS_SEARCHED)], None);
+        for &agent in searched {
+            first = first.or(self.remove_for_owner(sender, OrderRef { sender: agent, key: order }, cause));
+        }
+        if first.is_some() && searched.len() == agents.len() {
+            return Ok(first);
+        }
+        self.check_cancellable(key, order)?;
+        let early = self.cancel_early(sender, order);
+        self.bars.raise(sender, order);
+        match searched.iter().any(|&agent| matches!(self.fate(agent, order), Fate::Ran { .. })) {
+            _ if first.is_some() => Ok(first),
+            _ if searched.len() < agents.len() => Err(Rejection::Ambiguous),
+            true => Err(Rejection::OrderGone),
+            false => early.map(|()| None),
+        }
+    }
+
+    pub(crate) fn is_queued(&self, sender: SenderId, key: Key) -> bool {
+        matches!(self.fate(sender, key), Fate::Committed { .. })
+    }
+
+    /// A cancel is remembered until the order's deadline, which must not be far off.
+    fn check_cancellable(&self, key: Key, order: Key) -> Result<(), Rejection> {
+        in_range(order != key && order.created().saturating_sub(KEY_FUTURE_MS) <= self.now.max(key.created()))
     }
 
     /// Cancels an order that is queued or still on its way.
-    pub(crate) fn cancel_early(&mut self, sender: SenderId, key: Key, order: Key) -> Result<(), Rejection> {
-        // The cancel is remembered until the order's deadline, which must not be far off.
-        if order == key || order.created().saturating_sub(KEY_FUTURE_MS) > self.now.max(key.created()) {
-            return Err(Rejection::OutOfRange);
-        }
+    #[inline]
+    pub(crate) fn cancel_early(&mut self, sender: SenderId, order: Key) -> Result<(), Rejection> {
         if self.keys.cancel(sender, order, self.now, self.open_height()) {
             Ok(())
         } else {
@@ -37,6 +63,48 @@ impl Engine {
         }
     }
 
+    /// The operator may do all that an owner may to end orders.
+    fn rules(&self, sender: SenderId, account: AccountId) -> Result<bool, Rejection> {
+        Ok(self.ledger.owner(account)? == sender || sender == SenderId::OPERATOR)
+    }
+
+    fn remove_for_owner(&mut self, owner: SenderId, name: OrderRef, cause: Removal) -> Option<Resting> {
+        let id = order_id(name.sender, name.key);
+        let order = *self.orders.by_id(id).filter(|order| self.rules(owner, order.account) == Ok(true))?;
+        self.remove(id, cause).then_some(order)
+    }
+
+    /// None of the named orders that the sender may cancel rests or fills after this.
+    pub(crate) fn cancel_many(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        names: &[OrderRef],
+    ) -> Result<Effect, Rejection> {
+        in_range(names.len() <= MAX_CANCELS)?;
+        for name in names {
+            self.senders.check(name.sender)?;
+            self.check_cancellable(key, name.key)?;
+        }
+        let mut orders = 0;
+        for &name in names {
+            let is_removed = match name.sender == sender {
+                true => self.remove(order_id(sender, name.key), Removal::Cancelled),
+                false => self.remove_for_owner(sender, name, Removal::Cancelled).is_some(),
+            };
+            if is_removed {
+                orders += 1;
+            } else if name.sender == sender || sender == SenderId::OPERATOR {
+                _ = self.cancel_early(name.sender, name.key);
+            } else {
+                self.bars.raise(sender, name.key);
+            }
+        }
+        Ok(Effect::Swept { orders })
+    }
+
+    /// Its key decides only what is still on its way. Keys come from clients' clocks, so they can't tell
+    /// whether an order that rests was answered before this was sent.
     pub(crate) fn cancel_all(
         &mut self,
         sender: SenderId,
@@ -45,7 +113,7 @@ impl Engine {
         market: Option<MarketId>,
         agent: Option<SenderId>,
     ) -> Result<Effect, Rejection> {
-        let is_owner = account.map(|account| self.ledger.owner(account)).transpose()? == Some(sender);
+        let is_owner = account.map(|account| self.rules(sender, account)).transpose()? == Some(true);
         if !is_owner && agent.is_some_and(|agent| agent != sender) {
             return Err(Rejection::NotAuthorised);
         }
@@ -53,8 +121,7 @@ impl Engine {
         market.map(|market| self.markets.get(market)).transpose()?;
         let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
         self.fences.raise(scope, key);
-        let stakes = self.stakes.in_scope(scope, Some(key));
-        Ok(Effect::Swept { orders: self.sweep(&stakes, Some(key), usize::MAX, Removal::CancelAll) as u32 })
+        Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::CancelAll) as u32 })
     }
 
     pub(crate) fn fire_dead_men(&mut self) {
@@ -64,49 +131,7 @@ impl Engine {
         {
             let scope = Scope { sender: Some(sender), account: None, market: None };
             self.fences.raise(scope, Key::new(at, 0));
-            steps += 1 + self.sweep_all(scope, Removal::DeadMan);
+            steps += 1 + self.sweep_all(scope, Removal::DeadMan).min(SMALL_SWEEP as usize);
         }
-    }
-
-    /// Removes every resting order in `scope`, and returns how many.
-    pub(crate) fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
-        let stakes = self.stakes.in_scope(scope, None);
-        self.sweep(&stakes, None, usize::MAX, cause)
-    }
-
-    /// Removes up to `most` of the stakes' orders with keys below `below`, and returns how many.
-    pub(crate) fn sweep(
-        &mut self,
-        stakes: &[Slot],
-        below: Option<Key>,
-        most: usize,
-        cause: Removal,
-    ) -> usize {
-        let (mut found, mut removed, mut slots) = (0, 0, Vec::new());
-        for window in stakes.chunks(WINDOW) {
-            self.prefetch_stakes(window);
-            let listed = window.iter().flat_map(|&stake| {
-                StakeList::forwards(&self.orders, self.stakes.slab[stake].orders.first())
-                    .take_while(|&slot| below.is_none_or(|below| self.orders[slot].key < below))
-            });
-            for slot in listed {
-                if found == most {
-                    break;
-                }
-                found += usize::from(!self.orders[slot].is_spent());
-                slots.push(slot);
-            }
-        }
-        self.pipeline(&slots, |engine, _, &slot| {
-            if !engine.orders[slot].is_spent() {
-                removed += usize::from(engine.remove(engine.orders[slot].id(), cause));
-            }
-            // So that no later sweep meets it. A full pile has reclaimed it already.
-            if engine.orders.get(slot).is_some() {
-                engine.detach(slot);
-            }
-        });
-        stakes.iter().for_each(|&stake| self.stakes.raise_floor(&self.orders, stake));
-        removed
     }
 }

@@ -69,7 +69,11 @@ impl Engine {
         if std::mem::replace(&mut controls.was_closed, is_closed) && !is_closed {
             controls.liquidates_from = now.saturating_add(LIQUIDATION_PAUSE_MS);
         }
-        controls.decided.retain(|_, key| now.abs_diff(key.created()) <= KEY_LIFETIME_MS);
+        // What is queued for this seal runs even if its deadline has passed since the last.
+        let sealed = self.header.time;
+        controls.decided.retain(|_, key| {
+            key.deadline() >= sealed && key.created() <= now.saturating_add(KEY_LIFETIME_MS)
+        });
     }
 
     /// What time and this block's prices change in each market.

@@ -3,18 +3,17 @@
 use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::action::Fingerprint;
-use tidewater_types::batch::Routed;
-use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
+use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{
-    AccountId, Action, Digest, Effect, Entry, Epoch, Fate, GatewayId, Height, HolderId, Key, Outcome,
-    Rejection, SenderId, Size, UnixMillis,
+    AccountId, Digest, Effect, Epoch, Fate, GatewayId, Height, HolderId, Key, Rejection, SenderId, UnixMillis,
 };
 
+use crate::bars::Bars;
 use crate::book::Books;
+use crate::closers::Closers;
 use crate::controls::Controls;
 use crate::distress::Turns;
 use crate::fences::Fences;
@@ -27,18 +26,19 @@ use crate::keys::{Keys, RetiredKeys};
 use crate::ledger::Ledger;
 use crate::market::Markets;
 use crate::matching::Plan;
-use crate::open_block::{Claim, OpenBlock, Phase, may_be_mended, order_of};
-use crate::order::{Resting, order_id};
+use crate::notes::Note;
+use crate::open_block::{OpenBlock, Phase};
+use crate::order::Resting;
+use crate::protection::Guards;
 use crate::registry::Registry;
 use crate::senders::Senders;
 use crate::set_back::Times;
 use crate::spent::Piles;
 use crate::stakes::Stakes;
 use crate::store::{Sum, Table};
+use crate::sweeps::Sweeps;
 use crate::ticks::Ticks;
 
-/// The most entries that go through the pipeline together.
-const CHUNK: usize = 1024;
 /// About a twentieth of a millisecond's work.
 const CHANGES_PER_COMMIT: usize = 256;
 
@@ -86,9 +86,16 @@ pub struct Engine {
     pub(crate) registry: Registry,
     pub(crate) grants: Grants,
     pub(crate) fences: Fences,
+    /// The newest mass quote on each ladder.
+    pub(crate) ladders: Fences,
+    pub(crate) bars: Bars,
+    pub(crate) guards: Guards,
     pub(crate) markets: Markets,
     pub(crate) ledger: Ledger,
     pub(crate) orders: Table<Resting>,
+    pub(crate) notes: Table<Note>,
+    pub(crate) sweeps: Sweeps,
+    pub(crate) closers: Closers,
     pub(crate) books: Books,
     pub(crate) stakes: Stakes,
     pub(crate) piles: Piles,
@@ -128,9 +135,15 @@ impl Engine {
             registry: Registry::default(),
             grants: Grants::default(),
             fences: Fences::default(),
+            ladders: Fences::default(),
+            bars: Bars::default(),
+            guards: Guards::default(),
             markets: Markets::default(),
             ledger: Ledger::default(),
             orders: Table::default(),
+            notes: Table::default(),
+            sweeps: Sweeps::default(),
+            closers: Closers::default(),
             books: Books::default(),
             stakes: Stakes::default(),
             piles: Piles::default(),
@@ -152,165 +165,6 @@ impl Engine {
         self.ledger.watch.catch_up(CHANGES_PER_COMMIT);
     }
 
-    /// Takes in committed entries, and gives each a notice. Cancels, exits, operator actions that move no
-    /// money and most post-only orders run at once. The rest get a second notice at a seal. How entries are
-    /// split over calls changes nothing.
-    pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
-        for entries in entries.chunks(CHUNK) {
-            // Hashing reads back what it has just written. Among the messages' own writes, which miss
-            // the cache, that would wait for all of them.
-            let mut contents = [Fingerprint::default(); CHUNK];
-            for (content, Routed { entry, .. }) in contents.iter_mut().zip(entries) {
-                *content = entry.action.fingerprint();
-            }
-            self.pipeline(entries, |engine, at, routed @ Routed { gateway, entry, .. }| {
-                engine.commit(routed, contents[at], |fate| {
-                    notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
-                });
-            });
-        }
-        self.block.body.catch_up();
-    }
-
-    /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
-    #[inline(always)]
-    fn commit(&mut self, routed: &Routed, content: Fingerprint, mut tell: impl FnMut(Fate)) {
-        let Routed { gateway, stamp, ref entry } = *routed;
-        if self.totals.times.is_spent(entry.key) {
-            return tell(self.skip(gateway, entry.sender, entry.key));
-        }
-        let Some((ticket, is_cancelled)) =
-            self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
-        else {
-            return tell(self.skip(gateway, entry.sender, entry.key));
-        };
-        if entry.sender == SenderId::OPERATOR {
-            self.note_activity();
-        }
-        let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
-        if let Action::Cancel { order } = entry.action
-            && let Some(order) = self.unrest(order_id(entry.sender, order))
-        {
-            return tell(self.conclude(
-                entry,
-                claim,
-                Some(order.account),
-                Effect::Cancelled { market: Some(order.market), size: order.remaining },
-            ));
-        }
-        let Some(phase) = Phase::of(&entry.action) else { return tell(self.run(entry, claim)) };
-        if let Action::Replace { old, .. } = entry.action {
-            claim.veto = self.cancel_replaced(entry.sender, entry.key, old).err();
-            claim.is_doomed |= claim.veto.is_some();
-        }
-        if let Some(order) = order_of(&entry.action) {
-            claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
-            if phase == Phase::Makes && self.senders.check(entry.sender).is_ok() {
-                // Nothing trades before the seal, so the order can go on the book now.
-                let veto = self.veto(entry, claim, is_cancelled);
-                match self.place(entry.sender, entry.key, order, claim.priority, veto) {
-                    Ok(effect) => return tell(self.conclude(entry, claim, Some(order.account), effect)),
-                    Err(rejection) if may_be_mended(rejection) => {}
-                    Err(rejection) => {
-                        return tell(self.judge(entry, claim, (Some(order.account), Err(rejection))));
-                    }
-                }
-            }
-        }
-        self.block.queue(phase, entry, claim);
-        tell(Fate::Committed { content });
-    }
-
-    /// Passes over a copy that repeats a key or comes too late.
-    fn skip(&mut self, gateway: GatewayId, sender: SenderId, key: Key) -> Fate {
-        let fate = self.fate(sender, key);
-        if let Fate::Committed { .. } = fate {
-            self.block.echoes.push((gateway, OrderRef { sender, key }));
-        }
-        if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
-            self.block.duplicates += 1;
-            self.block.record(&Record::Duplicate { sender, key });
-        } else {
-            self.block.record(&Record::Expired { sender, key });
-        }
-        fate
-    }
-
-    #[inline(always)]
-    fn run(&mut self, entry: &Entry, claim: Claim) -> Fate {
-        let verdict = match self.senders.check(entry.sender) {
-            Ok(()) => self.execute(entry, claim),
-            Err(rejection) => (None, Err(rejection)),
-        };
-        self.judge(entry, claim, verdict)
-    }
-
-    #[inline(always)]
-    fn judge(&mut self, entry: &Entry, claim: Claim, (account, result): Verdict) -> Fate {
-        // A stranger must not be able to write to an account's feed.
-        let is_stranger = matches!(result, Err(Rejection::NotAuthorised | Rejection::UnknownAccount));
-        self.conclude(entry, claim, account.filter(|_| !is_stranger), result.unwrap_or_else(Effect::Rejected))
-    }
-
-    #[inline(always)]
-    pub(crate) fn conclude(
-        &mut self,
-        entry: &Entry,
-        claim: Claim,
-        account: Option<AccountId>,
-        effect: Effect,
-    ) -> Fate {
-        let outcome = Outcome { height: self.open_height(), effect };
-        self.keys.settle(claim.ticket, outcome);
-        self.block.ran(entry, account, effect);
-        Fate::Ran { content: claim.content, outcome }
-    }
-
-    #[inline]
-    fn execute(&mut self, entry: &Entry, claim: Claim) -> Verdict {
-        let Entry { sender, key, ref action } = *entry;
-        let done = |result: Result<(), Rejection>| result.map(|()| Effect::Done);
-        match *action {
-            Action::Place(ref order) | Action::Replace { ref order, .. } => {
-                let veto = self.veto(entry, claim, self.keys.is_cancelled(claim.ticket));
-                (Some(order.account), self.place(sender, key, order, claim.priority, veto))
-            }
-            _ if self.totals.controls.disks_full
-                && matches!(Phase::of(action), Some(Phase::Deposits | Phase::Last)) =>
-            {
-                (None, Err(Rejection::DisksFull))
-            }
-            // `commit` has found that the order is not resting.
-            Action::Cancel { order } => (
-                None,
-                self.cancel_early(sender, key, order)
-                    .map(|()| Effect::Cancelled { market: None, size: Size(0) }),
-            ),
-            Action::CancelAll { account, market, agent } => (
-                account.filter(|&account| self.may_read(sender, account)),
-                self.cancel_all(sender, key, account, market, agent),
-            ),
-            Action::DeadMan { at } => (None, done(self.senders.set_dead_man(sender, key, at))),
-            Action::Grant { account, agent, ref markets, expires } => {
-                (Some(account), done(self.grant(sender, key, account, agent, markets, expires)))
-            }
-            Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
-            Action::RetireKey { agent } => (None, self.retire_key(sender, agent)),
-            Action::MintAgent { public_key, .. } => (None, self.mint(sender, public_key)),
-            Action::Withdraw { account, amount } => {
-                (Some(account), done(self.withdraw(sender, account, amount)))
-            }
-            Action::Prices(ref prices) if sender == SenderId::ORACLE => (None, self.take_prices(prices, key)),
-            Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
-            Action::PlaceWith(_)
-            | Action::CancelMany { .. }
-            | Action::Quote(_)
-            | Action::Protect(_)
-            | Action::GrantWithin(_) => (None, Err(Rejection::OutOfRange)),
-            Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
-        }
-    }
-
     /// Runs all that waited, and ends the block.
     pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
         let set_back = self.set_back_due();
@@ -326,6 +180,7 @@ impl Engine {
         self.block.queues[Phase::Makes as usize].sort_by_key(|(_, claim)| claim.priority);
         self.run_phase(Phase::Makes, notify);
         self.liquidate();
+        self.follow_trades();
         self.run_takes(&terms, notify);
         self.run_phase(Phase::Last, notify);
         self.block.echoes.retain(|&(gateway, OrderRef { sender, key })| {
@@ -336,11 +191,14 @@ impl Engine {
             }
             is_waiting
         });
+        self.clear_slice();
         self.books.take_changes().for_each(|level| self.block.record(&level));
 
         self.totals.ticks.seal(&terms, self.now);
         self.keys.retire(self.now);
         self.fences.forget(self.now);
+        self.ladders.forget(self.now);
+        self.bars.forget(self.now);
         self.grants.forget(self.now);
         self.tidy();
         set_back.into_iter().for_each(|back| self.set_back(back));

@@ -1,4 +1,5 @@
-//! What a cancel-all leaves behind, to stop the orders that it overtook.
+//! What a cancel-all leaves behind, to stop the orders that it overtook. Mass quotes leave the same for
+//! the mass quotes that they overtook.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,28 @@ pub struct Scope {
     pub sender: Option<SenderId>,
     pub account: Option<AccountId>,
     pub market: Option<MarketId>,
+}
+
+impl Scope {
+    /// Every scope that holds the orders of this sender on this account in this market.
+    pub fn around(sender: SenderId, account: AccountId, market: MarketId) -> impl Iterator<Item = Self> {
+        let (sender, account) = (Some(sender), Some(account));
+        [(sender, None), (sender, account), (None, account)].into_iter().flat_map(move |(sender, account)| {
+            [None, Some(market)].map(|market| Self { sender, account, market })
+        })
+    }
+
+    /// The orders that are in both. `None` if there can be none.
+    pub fn meet(self, other: Self) -> Option<Self> {
+        fn both<T: Copy + Eq>(one: Option<T>, other: Option<T>) -> Option<Option<T>> {
+            one.zip(other).is_none_or(|(one, other)| one == other).then_some(one.or(other))
+        }
+        Some(Self {
+            sender: both(self.sender, other.sender)?,
+            account: both(self.account, other.account)?,
+            market: both(self.market, other.market)?,
+        })
+    }
 }
 
 /// Orders in `scope` with keys below `key` are cancelled. After `key`'s deadline none can arrive.
@@ -73,12 +96,7 @@ impl Fences {
         if self.table.len() == 0 || key.created() > cell(sender.0).max(cell(account.0)) {
             return false;
         }
-        let (sender, account) = (Some(sender), Some(account));
-        [(sender, None), (sender, account), (None, account)]
-            .into_iter()
-            .flat_map(|(sender, account)| {
-                [None, Some(market)].map(|market| Scope { sender, account, market })
-            })
+        Scope::around(sender, account, market)
             .any(|scope| self.table.by_id(scope).is_some_and(|fence| key < fence.key))
     }
 

@@ -37,6 +37,7 @@ impl Engine {
             [(maker, taker_side.opposite(), fill.maker, maker_kind), (taker, taker_side, fill.taker, kind)];
         for (slot, side, Party { account, fee, .. }, kind) in sides {
             let profit = self.ledger.trade(&self.markets, slot, side, size.0, price, fee.0);
+            self.closers.note_trade(account, market, side);
             self.record_balance(account, profit - fee.0, Cause::Fill { market, kind, profit: Money(profit) });
         }
         let fees = fill.maker.fee.0 + fill.taker.fee.0;

@@ -1,9 +1,11 @@
 //! Which agent may trade which account.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
@@ -19,6 +21,7 @@ pub struct Terms {
     pub expires: Option<UnixMillis>,
     /// The holder of the account's owner, in whose turn it is ended.
     pub grantor: HolderId,
+    pub limits: Option<Box<Limits>>,
 }
 
 impl Terms {
@@ -36,6 +39,8 @@ pub struct Grant {
     /// `None` once revoked or expired. The row then stays until `latest`'s deadline, after which no
     /// grant that it overtook can run.
     pub terms: Option<Terms>,
+    #[borsh(skip)]
+    pub owner: SenderId,
 }
 
 impl Keyed for Grant {
@@ -56,13 +61,17 @@ pub struct Grants {
     ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
     in_force: BTreeSet<(AccountId, SenderId)>,
     counts: BTreeMap<AccountId, u32>,
+    /// How many rows there are for each owner and agent.
+    agents: BTreeMap<(SenderId, SenderId), u32>,
     version: u64,
 }
 
 impl Grants {
-    pub fn restore(table: &Table<Grant>) -> Self {
+    pub fn restore(table: &Table<Grant>, owner_of: impl Fn(AccountId) -> SenderId) -> Self {
         let mut grants = Self::default();
-        table.iter().for_each(|(_, grant)| grants.put(grant.clone()));
+        table
+            .iter()
+            .for_each(|(_, grant)| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
         grants
     }
 
@@ -109,6 +118,14 @@ impl Grants {
         terms.expires.is_some_and(|at| self.expiries.has_passed(at))
     }
 
+    /// Those that have a grant on any of the owner's accounts, or have just lost one. In order.
+    #[inline]
+    pub fn agents(&self, owner: SenderId) -> impl Iterator<Item = SenderId> {
+        self.agents
+            .range((owner, SenderId(0))..)
+            .map_while(move |(&(of, agent), _)| (of == owner).then_some(agent))
+    }
+
     /// In order of agent.
     pub fn views(&self, account: AccountId) -> impl Iterator<Item = GrantView> {
         let agents = self.in_force.range((account, SenderId(0))..=(account, SenderId(u32::MAX)));
@@ -122,6 +139,7 @@ impl Grants {
 
     pub fn grant(
         &mut self,
+        owner: SenderId,
         account: AccountId,
         agent: SenderId,
         key: Key,
@@ -135,14 +153,14 @@ impl Grants {
             return Err(Rejection::OutOfRange);
         }
         self.take(account, agent);
-        self.put(Grant { account, agent, latest: key, terms: Some(terms) });
+        self.put(Grant { account, agent, latest: key, terms: Some(terms), owner });
         Ok(())
     }
 
     /// Ends the grant in force, whatever its key, and bars grants with smaller keys.
-    pub fn revoke(&mut self, account: AccountId, agent: SenderId, key: Key) {
+    pub fn revoke(&mut self, owner: SenderId, account: AccountId, agent: SenderId, key: Key) {
         let latest = self.take(account, agent).map_or(key, |grant| grant.latest.max(key));
-        self.put(Grant { account, agent, latest, terms: None });
+        self.put(Grant { account, agent, latest, terms: None, owner });
     }
 
     /// Takes the force out of every grant whose expiry is before `now`.
@@ -154,7 +172,7 @@ impl Grants {
     /// Ends and returns the lapsed grant whose turn it is.
     pub fn pop_expired(&mut self, turn: &mut HolderId) -> Option<(AccountId, SenderId)> {
         let (_, (account, agent)) = self.expiries.next(turn)?;
-        self.revoke(account, agent, Key::default());
+        self.revoke(self.table.by_id((account, agent))?.owner, account, agent, Key::default());
         Some((account, agent))
     }
 
@@ -175,6 +193,7 @@ impl Grants {
         } else {
             self.ended.insert((grant.latest.deadline(), account, agent));
         }
+        *self.agents.entry((grant.owner, agent)).or_default() += 1;
         self.table.insert(grant);
     }
 
@@ -189,6 +208,10 @@ impl Grants {
             self.version += 1;
         } else {
             self.ended.remove(&(grant.latest.deadline(), account, agent));
+        }
+        match self.agents.entry((grant.owner, agent)) {
+            Entry::Occupied(rows) if *rows.get() == 1 => _ = rows.remove(),
+            rows => _ = rows.and_modify(|rows| *rows -= 1),
         }
         Some(grant)
     }

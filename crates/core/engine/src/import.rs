@@ -54,6 +54,7 @@ impl Engine {
             }),
             positions: table(&old.positions, position),
             orders: old.orders.values().map(order).collect(),
+            addenda: Default::default(),
             waiting: Vec::new(),
             keys: Keys::default(),
         };
@@ -95,9 +96,13 @@ fn sender(old: &released::Sender) -> Sender {
 }
 
 fn grant(old: &released::Grant) -> Grant {
-    let terms =
-        old.terms.clone().map(|it| Terms { markets: it.markets, expires: it.expires, grantor: it.grantor });
-    Grant { account: old.account, agent: old.agent, latest: old.latest, terms }
+    let terms = old.terms.clone().map(|it| Terms {
+        markets: it.markets,
+        expires: it.expires,
+        grantor: it.grantor,
+        limits: None,
+    });
+    Grant { account: old.account, agent: old.agent, latest: old.latest, terms, owner: Default::default() }
 }
 
 fn fence(old: &released::Fence) -> Fence {

@@ -5,14 +5,17 @@
 //! with snapshots. All else (price levels, lists, cached margins) is *derived*: a restore rebuilds it,
 //! possibly in another layout, so no result may depend on slot numbers or on the order of a hash table.
 //!
-//! To follow a message, start at `engine`. The trading rules are in `docs/trading.md` and `docs/risk.md`.
+//! To follow a message, start at `messages`. The trading rules are in `docs/trading.md` and `docs/risk.md`.
 
 mod account;
+mod addenda;
 mod admin;
 mod authority;
+mod bars;
 mod body;
 mod book;
 mod cancel;
+mod closers;
 mod controls;
 mod distress;
 mod engine;
@@ -35,15 +38,20 @@ mod logins;
 mod margin;
 mod market;
 mod matching;
+mod messages;
+mod notes;
 mod open_block;
 mod operate;
 mod oracle;
 mod order;
 mod orders;
 mod place;
+mod placement;
 mod prefetch;
+mod protection;
 mod query;
 mod queue;
+mod quotes;
 mod registry;
 mod rosters;
 mod senders;
@@ -53,6 +61,7 @@ mod spent;
 mod stakes;
 mod status;
 mod store;
+mod sweeps;
 mod takes;
 mod ticks;
 mod timers;

@@ -25,9 +25,11 @@ pub const MAX_MINTED_PER_HOLDER: u32 = 100_000;
 /// closed the old key's connections, whoever holds that key could otherwise take the role back.
 pub const OPERATOR_HANDOVER_MS: u64 = 5_000;
 pub const MAX_GRANTS_PER_ACCOUNT: u32 = 100_000;
-/// Of one account, and of one sender. A sweep covers no more, so this bounds the work of one message.
+/// Of one account, and of one sender.
 pub const MAX_OPEN_ORDERS: u32 = 100_000;
 pub const MAX_ORDERS: usize = 64_000_000;
+/// The agents among whose orders an owner's cancel looks for its key.
+pub const MAX_AGENTS_SEARCHED: usize = 256;
 pub const MAX_WEIGHT: u32 = 1_000_000;
 pub const MAX_SYMBOL_BYTES: usize = 32;
 pub const MAX_BAND_BPS: u16 = 10_000;
@@ -54,6 +56,11 @@ pub const BLOCKS_PER_TURN: usize = 8;
 pub const FUNDING_STEPS_PER_BLOCK: usize = 1024;
 /// Orders removed and positions closed in delisted markets, in one block.
 pub const SETTLEMENT_STEPS_PER_BLOCK: usize = 1024;
+/// A sweep of more orders than this kills them at once, and removes them afterwards.
+pub const SMALL_SWEEP: u32 = 256;
+/// A seal clears this many dead orders, or more if it must to clear each sweep within [`CLEARING_MS`].
+pub const CLEARED_PER_BLOCK: usize = 4096;
+pub const CLEARING_MS: u64 = 1_500;
 /// Dead-man switches fired and the orders that they remove, after which the rest wait for their
 /// turn in a later block. Expiring grants have as many.
 pub const TIMER_STEPS_PER_BLOCK: usize = 4096;
@@ -83,5 +90,14 @@ pub const MARGIN_NOTICE_MS: u64 = 3_600_000;
 /// How long a key stays in memory after its deadline.
 pub const KEY_GRACE_MS: u64 = 2_000;
 
+/// The most levels on one side of a book that is shown whole.
+pub const MAX_LEVELS_SHOWN: usize = 1 << 19;
 /// The most orders or grants in one answer.
 pub const PAGE: usize = 1000;
+
+/// Whether an account that has `own` of the venue's `all` resting orders may add one. Once half of the room is used,
+/// it needs to have less than an equal part of what is left, so that no group of accounts can take all of it.
+#[inline(always)]
+pub fn has_room_for_order(own: u32, all: usize, accounts: usize) -> bool {
+    all < MAX_ORDERS / 2 || own as usize * accounts < MAX_ORDERS.saturating_sub(all)
+}

@@ -10,7 +10,7 @@ use tidewater_types::block::Removal;
 use crate::Engine;
 use crate::account::Standing;
 use crate::fences::Scope;
-use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS};
+use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
 use crate::market::{MILLION, div_up};
 use crate::matching::Taker;
 use crate::store::Slot;
@@ -105,7 +105,9 @@ impl Engine {
             }
         }
         let positions = self.ledger.review(&self.markets, account);
-        positions + swept / MESSAGES_PER_STEP + 2 * most - turn.orders_left - turn.closings_left
+        positions + swept.min(SMALL_SWEEP as usize) / MESSAGES_PER_STEP + 2 * most
+            - turn.orders_left
+            - turn.closings_left
     }
 
     /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never

@@ -11,6 +11,7 @@ use tidewater_types::{AccountId, MarketId, Money, Price, Side, Size};
 
 use crate::Engine;
 use crate::margin::Maker;
+use crate::order::Resting;
 use crate::store::{Keyed, Slot};
 
 /// Whether an order on `side` with this limit may trade at `price`.
@@ -53,20 +54,24 @@ pub struct Plan {
 }
 
 impl Engine {
-    /// Works out what `taker` would do to at most `most` resting orders.
+    /// Works out what `taker` would do to at most `most` resting orders, and clears the dead among them.
     pub(crate) fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
         let mut plan = mem::take(&mut self.plan);
         let Plan { steps, makers } = &mut plan;
         steps.clear();
         makers.clear();
         self.ledger.prefetch_account(taker.account);
-        let mut reach = Reach::default();
+        let (mut reach, mut dead) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
         'levels: while let Some((next, queue)) =
             self.books.next_level(&mut self.orders, book, price, taker.limit)
         {
             price = Some(next);
             for slot in self.books.queues.orders(queue) {
+                if self.sweeps.is_dead(&self.orders[slot]) {
+                    dead.push(slot);
+                    continue;
+                }
                 if reach.orders_met == most {
                     reach.stopped = true;
                     break 'levels;
@@ -105,6 +110,9 @@ impl Engine {
             }
         }
         self.plan = plan;
+        if !dead.is_empty() {
+            self.remove_dead(&dead);
+        }
         reach
     }
 
@@ -122,8 +130,12 @@ impl Engine {
 
     fn fill(&mut self, taker: &Taker, slot: Slot, size: Size) {
         let order = self.orders[slot];
+        let ends_early = order.reduce_only
+            && size == order.remaining
+            && self.notes.by_id(order.name()).is_some_and(|note| note.is_cut);
         self.reduce(slot, size);
         let market = &self.markets[taker.market];
+        self.guards.note_fill(order.sender, market.lot_value(order.price) * i128::from(size.0), self.now);
         let (lots, is_liquidation) = (size.0.into(), taker.order.is_none());
         let (kind, taker_fee) = match is_liquidation {
             true => (FillKind::Liquidation, Money(0)),
@@ -142,5 +154,9 @@ impl Engine {
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
         self.settle(fill, self.stakes.slab[order.stake].position, taker.position, kind);
+        // A client of the base protocol never heard of the cut, and would take the order to rest on.
+        if ends_early {
+            self.block.removed(&Resting { remaining: Size(0), ..order }, Removal::ReduceOnly);
+        }
     }
 }

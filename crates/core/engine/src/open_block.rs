@@ -4,7 +4,7 @@ use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::quick::RAN_TAG;
 use tidewater_types::risk::Control;
-use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, TimeInForce};
+use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, Size, TimeInForce};
 
 use crate::body::Body;
 use crate::keys::Ticket;
@@ -25,24 +25,25 @@ pub enum Phase {
 }
 
 impl Phase {
+    #[inline(always)]
+    pub fn of_order(order: &Order) -> Self {
+        if order.time_in_force == TimeInForce::PostOnly { Self::Makes } else { Self::Takes }
+    }
+
     /// `None` for an action that runs as soon as it is committed.
     #[inline]
     pub fn of(action: &Action) -> Option<Self> {
         match action {
-            Action::Place(order) | Action::Replace { order, .. } => {
-                Some(if order.time_in_force == TimeInForce::PostOnly { Self::Makes } else { Self::Takes })
-            }
+            Action::Place(order) | Action::Replace { order, .. } => Some(Self::of_order(order)),
+            Action::PlaceWith(placement) => Some(Self::of_order(&placement.order)),
             Action::Cancel { .. }
             | Action::CancelAll { .. }
             | Action::DeadMan { .. }
             | Action::RetireKey { .. }
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
-            Action::PlaceWith(_)
-            | Action::CancelMany { .. }
-            | Action::Quote(_)
-            | Action::Protect(_)
-            | Action::GrantWithin(_) => None,
+            Action::GrantWithin(_) => Some(Self::Last),
+            Action::CancelMany { .. } | Action::Quote(_) | Action::Protect(_) => None,
             Action::Prices(_) => Some(Self::Prices),
             Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {
                 crate::admin::phase(admin)
@@ -62,19 +63,20 @@ impl Phase {
     }
 }
 
-#[inline(always)]
-pub fn order_of(action: &Action) -> Option<&Order> {
-    let (Action::Place(order) | Action::Replace { order, .. }) = action else { return None };
-    Some(order)
-}
-
 /// Whether the block's later cancels, prices or deposits could let a post-only order pass that failed for this reason.
 #[inline]
 pub fn may_be_mended(rejection: Rejection) -> bool {
     use Rejection::*;
     matches!(
         rejection,
-        WouldTake | Margin | TooManyOrders | WouldNotReduce | PriceBand | StaleOracle | UnknownAccount
+        WouldTake
+            | Margin
+            | TooManyOrders
+            | WouldNotReduce
+            | GrantLimit
+            | PriceBand
+            | StaleOracle
+            | UnknownAccount
     )
 }
 
@@ -86,9 +88,11 @@ pub struct Claim {
     pub ticket: Ticket,
     /// Of an order.
     pub priority: Priority,
+    /// What the orders that it amends have filled.
+    pub filled: Size,
     /// It was committed in an earlier block.
     pub has_waited: bool,
-    /// How the cancel half of a replace failed.
+    /// How the cancel half of a replace failed, or that it has waited too long.
     pub veto: Option<Rejection>,
     /// It will most likely be rejected before its price is looked at. This only spares prefetching.
     pub is_doomed: bool,
@@ -102,6 +106,7 @@ impl Claim {
             content,
             ticket,
             priority: Priority::default(),
+            filled: Size(0),
             has_waited: false,
             veto: None,
             is_doomed,
@@ -116,6 +121,8 @@ pub struct OpenBlock {
     pub duplicates: u32,
     /// By phase.
     pub queues: [Vec<(Entry, Claim)>; 5],
+    /// The priorities that later copies of queued takes would have had.
+    pub retries: Vec<(OrderRef, Priority)>,
     /// Later copies of queued keys, whose gateways also want the outcome.
     pub echoes: Vec<(GatewayId, OrderRef)>,
 }

@@ -155,6 +155,7 @@ impl Engine {
             return Err(Rejection::StaleOracle);
         }
         self.pay_all_funding(account);
+        while self.clear_some_on(account) {}
         self.reclaim_all(account);
         let free = self.ledger.standing(&self.markets, account).free();
         if amount.0 > free.min(self.ledger.balance(account)).min(self.totals.deposits) {

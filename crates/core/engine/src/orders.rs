@@ -17,23 +17,39 @@ impl Engine {
     }
 
     #[inline]
-    pub(crate) fn rest(&mut self, order: Resting) {
+    pub(crate) fn rest(&mut self, order: Resting) -> Slot {
         let slot = self.orders.insert(order);
         self.books.add(self.orders.derived_mut(slot), slot);
         self.stakes.add(&mut self.orders, slot);
         self.piles.count_new_order(&order);
         self.note_hoards(&order);
         self.expose(&order, order.remaining.0.into());
+        if order.reduce_only {
+            self.closers.add(&order, slot);
+        }
+        slot
     }
 
     /// Takes the order with this id off the books. `None` if it was not there.
     #[inline(always)]
-    pub(crate) fn unrest(&mut self, id: OrderId) -> Option<Resting> {
+    fn unrest(&mut self, id: OrderId) -> Option<Resting> {
         let slot = self.orders.unlist(id)?;
         let order = self.orders[slot];
-        self.books.remove(&order);
+        if self.books.remove(&order) {
+            self.notes.take(order.name());
+        }
+        if order.reduce_only {
+            self.closers.reduce(&order, order.remaining);
+        }
         self.spend(slot);
         Some(order)
+    }
+
+    /// Likewise, but `None` also if it was dead.
+    #[inline(always)]
+    pub(crate) fn take_alive(&mut self, id: OrderId) -> Option<Resting> {
+        let order = self.unrest(id)?;
+        if self.sweeps.any() && self.bury(&{ order }) { None } else { Some(order) }
     }
 
     /// Takes a filled part off an order.
@@ -42,16 +58,26 @@ impl Engine {
         if by == order.remaining {
             self.unrest(order.id());
         } else {
-            self.orders.update(slot, |order| order.remaining.0 -= by.0);
-            self.books.reduce(&order, by);
-            self.expose(&order, -i64::from(by.0));
+            self.shrink(slot, by);
+            self.annotate(&order, |note| note.add_fill(by));
         }
     }
 
-    /// Takes the order with this id off the books and records why. False if it was not there.
+    /// Takes less than all off an order.
+    pub(crate) fn shrink(&mut self, slot: Slot, by: Size) {
+        let order = self.orders[slot];
+        self.orders.update(slot, |order| order.remaining.0 -= by.0);
+        self.books.reduce(&order, by);
+        self.expose(&order, -i64::from(by.0));
+        if order.reduce_only {
+            self.closers.reduce(&order, by);
+        }
+    }
+
+    /// Takes the order with this id off the books and records why. False if it was not there, or dead.
     #[inline]
     pub(crate) fn remove(&mut self, id: OrderId, cause: Removal) -> bool {
-        let Some(order) = self.unrest(id) else { return false };
+        let Some(order) = self.take_alive(id) else { return false };
         self.block.removed(&order, cause);
         true
     }

@@ -1,14 +1,14 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
 use tidewater_types::block::OrderRef;
-use tidewater_types::{Effect, Entry, Key, Order, Price, Rejection, SenderId, Size, TimeInForce};
+use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use crate::Engine;
 use crate::account::closable;
-use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_ORDERS, MAX_POSITION_LOTS};
+use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, has_room_for_order};
 use crate::matching::{Taker, reaches};
-use crate::open_block::Claim;
 use crate::order::Resting;
+use crate::stakes::Stake;
 use crate::store::Slot;
 use crate::ticks::Priority;
 
@@ -17,61 +17,43 @@ fn may_rest(order: &Order) -> bool {
 }
 
 impl Engine {
-    /// How the cancel half of a replace failed, or that a cancel or a dead-man switch came first.
-    #[inline(always)]
-    pub(crate) fn veto(&self, entry: &Entry, claim: Claim, is_cancelled: bool) -> Option<Rejection> {
-        let is_stopped = self.senders.overdue_switch(entry.sender).is_some_and(|at| entry.key.created() < at);
-        claim.veto.or((is_cancelled || is_stopped).then_some(Rejection::CancelledFirst))
-    }
-
-    /// The order's stake, if its sender may trade there and nothing has cancelled it.
-    #[inline(always)]
-    pub(crate) fn check_standing(
-        &mut self,
-        sender: SenderId,
-        key: Key,
-        &Order { account, market, .. }: &Order,
-        veto: Option<Rejection>,
-    ) -> Result<Slot, Rejection> {
-        let stake = self.authorise(sender, account, market)?;
-        match veto {
-            Some(rejection) => Err(rejection),
-            None if self.fences.stops(sender, account, market, key) => Err(Rejection::CancelledFirst),
-            None => Ok(stake),
-        }
-    }
-
+    /// `inherited` is how much of its size the orders that it amends have filled.
     #[inline]
     pub(crate) fn place(
         &mut self,
-        sender: SenderId,
-        key: Key,
+        name @ OrderRef { sender, key }: OrderRef,
         order: &Order,
+        stake: Slot,
         priority: Priority,
-        veto: Option<Rejection>,
+        inherited: Size,
     ) -> Result<Effect, Rejection> {
         let Order { account, market, side, time_in_force, reduce_only, self_trade, .. } = *order;
-        let stake = self.check_standing(sender, key, order, veto)?;
+        if inherited.0 > 0 && inherited >= order.size {
+            return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
+        }
         let position = self.stakes.slab[stake].position;
         let price = self.check_price(order)?;
         self.reclaim(account);
         let size = loop {
-            match self.check_limits(sender, order, position, price) {
-                Err(_) if self.reclaim_all(account) => {}
+            match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
+                Err(rejection) if self.make_room(sender, account, rejection) => {}
                 result => break result?,
             }
         };
+        if self.sweeps.any() && self.crosses(order, price) {
+            self.clear_front((market, side.opposite()), price);
+        }
 
         let mut filled = 0;
         let mut rests = may_rest(order);
-        if self.books.best(market, side.opposite()).is_some_and(|best| reaches(side, price, best)) {
+        if self.crosses(order, price) {
             if time_in_force == TimeInForce::PostOnly {
                 return Err(Rejection::WouldTake);
             }
             if self.is_reopening() {
                 return Err(Rejection::Reopening);
             }
-            let order = Some(OrderRef { sender, key });
+            let order = Some(name);
             let taker = Taker {
                 account,
                 position,
@@ -88,30 +70,63 @@ impl Engine {
             }
             self.check_open_interest(&taker, reach.lots)?;
             self.carry_out(&taker);
+            self.follow_trades();
             filled = reach.lots as u32;
             rests &= !reach.stopped;
         } else if time_in_force == TimeInForce::FillOrKill {
             return Err(Rejection::CannotFill);
         }
 
-        let remaining = Size(if rests { size.0 - filled } else { 0 });
-        if remaining.0 > 0 {
-            self.rest(Resting {
-                key,
-                priority,
-                sender,
-                account,
-                price,
-                remaining,
-                market,
-                side,
-                reduce_only,
-                stake,
-                link: Default::default(),
-                whereabouts: Default::default(),
-            });
+        let mut rest = Resting {
+            key,
+            priority,
+            sender,
+            account,
+            price,
+            remaining: Size(if rests { size.0 - filled } else { 0 }),
+            market,
+            side,
+            reduce_only,
+            stake,
+            link: Default::default(),
+            whereabouts: Default::default(),
+        };
+        // A large sweep since it got its priority has killed only what rested then.
+        if self.sweeps.any() && self.sweeps.is_dead(&{ rest }) {
+            rest.priority = self.totals.ticks.rejoin(priority);
         }
-        Ok(Effect::Placed { market: order.market, filled: Size(filled), resting: remaining })
+        if reduce_only && rest.remaining.0 > 0 {
+            rest.remaining = self.backed_part(&{ rest });
+            if rest.remaining.0 == 0 && filled == 0 {
+                return Err(Rejection::WouldNotReduce);
+            }
+        }
+        if rest.remaining.0 > 0 {
+            let slot = self.rest(rest);
+            if let filled @ 1.. = inherited.0 + filled {
+                self.annotate(&{ self.orders[slot] }, |note| note.add_fill(Size(filled)));
+            }
+            if reduce_only {
+                self.trim_closers();
+            }
+        }
+        Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
+    }
+
+    #[inline(always)]
+    fn crosses(&self, order: &Order, price: Price) -> bool {
+        self.books
+            .best(order.market, order.side.opposite())
+            .is_some_and(|best| reaches(order.side, price, best))
+    }
+
+    /// Lets go of some spent or dead orders that may have made a check fail. False if there are none. Replicas
+    /// differ in their spent orders, so the dead are touched only once those are gone.
+    #[cold]
+    fn make_room(&mut self, sender: SenderId, account: AccountId, rejection: Rejection) -> bool {
+        self.reclaim_all(account)
+            || self.clear_some_on(account)
+            || rejection == Rejection::TooManyOrders && self.clear_some_of(sender)
     }
 
     /// The order's limit price.
@@ -128,32 +143,45 @@ impl Engine {
         }
     }
 
-    /// The checks that spent orders can make fail, and never pass.
+    /// The checks that spent or dead orders can make fail, and never pass.
     #[inline]
     fn check_limits(
         &mut self,
         sender: SenderId,
         order: &Order,
-        position: Slot,
+        stake: Slot,
         price: Price,
+        unfilled: Size,
     ) -> Result<Size, Rejection> {
-        let size = self.check_size(sender, order, position)?;
+        let Stake { position, is_limited, .. } = self.stakes.slab[stake];
+        let size = self.check_size(sender, order, position, unfilled)?;
+        if is_limited {
+            self.check_grant_limits(sender, order, position, price, size)?;
+        }
         self.check_margin(order, position, price, size).map(|()| size)
     }
 
-    /// The order's size, cut to the position if it is reduce-only.
+    /// What the order may trade, cut to the position if it is reduce-only.
     #[inline]
-    fn check_size(&self, sender: SenderId, order: &Order, position: Slot) -> Result<Size, Rejection> {
+    fn check_size(
+        &self,
+        sender: SenderId,
+        order: &Order,
+        position: Slot,
+        unfilled: Size,
+    ) -> Result<Size, Rejection> {
         let position = &self.ledger.positions[position];
         // A position below the minimum size must still be closable.
         if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
             return Err(Rejection::TooSmall);
         }
-        let open = self.piles.open_orders(order.account).max(self.piles.sent_orders(sender));
-        if (open >= MAX_OPEN_ORDERS || self.orders.len() >= MAX_ORDERS) && may_rest(order) {
+        let open = self.piles.open_orders(order.account);
+        let has_room = open.max(self.piles.sent_orders(sender)) < MAX_OPEN_ORDERS
+            && has_room_for_order(open, self.orders.len(), self.ledger.accounts.len());
+        if !has_room && may_rest(order) {
             return Err(Rejection::TooManyOrders);
         }
-        let lots = u64::from(order.size.0);
+        let lots = u64::from(unfilled.0);
         if order.reduce_only {
             return match closable(position.lots, order.side).min(lots) {
                 0 => Err(Rejection::WouldNotReduce),
@@ -161,6 +189,6 @@ impl Engine {
             };
         }
         let total = position.lots.unsigned_abs() + position.open_lots[order.side as usize] as u64 + lots;
-        if total > MAX_POSITION_LOTS { Err(Rejection::OutOfRange) } else { Ok(order.size) }
+        if total > MAX_POSITION_LOTS { Err(Rejection::OutOfRange) } else { Ok(unfilled) }
     }
 }

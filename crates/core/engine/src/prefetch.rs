@@ -58,7 +58,7 @@ impl Engine {
     /// Walks the start of these stakes' lists side by side, so that their misses overlap.
     pub(crate) fn prefetch_stakes(&self, stakes: &[Slot]) {
         let mut rows: Vec<Slot> =
-            stakes.iter().filter_map(|&stake| self.stakes.slab[stake].orders.first()).collect();
+            stakes.iter().filter_map(|&stake| self.stakes.slab.get(stake)?.orders.first()).collect();
         for _ in 0..LISTED_AHEAD {
             rows.iter().for_each(|&row| self.orders.prefetch_row(row));
             rows.retain_mut(|row| some(self.orders[*row].link.next).map(|next| *row = next).is_some());
@@ -137,7 +137,7 @@ impl Engine {
             1 => {
                 (*stake, *level) = (guess(&self.stakes.slab, *stake), guess(&self.books.slab, *level));
                 // A replace reclaims the order that it has just cancelled.
-                let replaced = some(*replaced).filter(|_| matches!(entry.action, Action::Replace { .. }));
+                let replaced = some(*replaced).filter(|_| entry.action.predecessor().is_some());
                 *spent = replaced.or_else(|| self.piles.top(order.account)).unwrap_or(NONE);
                 self.orders.prefetch_row(*spent);
             }
@@ -229,10 +229,10 @@ impl Prefetch for Routed {
         if let Action::Cancel { order } = *action {
             return engine.prefetch_cancel(sender, order, stage, notes);
         }
-        if let Action::Replace { old, .. } = *action {
-            engine.prefetch_cancel(sender, old, stage, notes);
+        if let Some(old) = action.predecessor() {
+            engine.prefetch_cancel(sender, old.key(), stage, notes);
         }
-        let (Action::Place(order) | Action::Replace { order, .. }) = action else { return };
+        let Some(order) = action.order() else { return };
         let [.., is_known] = notes;
         if stage < 2 {
             // Its cancel has most likely overtaken it, so it will not rest.
@@ -249,7 +249,7 @@ impl Prefetch for (Entry, Claim) {
     #[inline(always)]
     fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes) {
         let (entry, claim) = self;
-        let (Action::Place(order) | Action::Replace { order, .. }) = &entry.action else { return };
+        let Some(order) = entry.action.order() else { return };
         if stage == 0 {
             engine.keys.prefetch_ticket(claim.ticket);
         }

@@ -12,7 +12,7 @@ use tidewater_types::{AccountId, MarketId, Money, SenderId, Side};
 
 use crate::Engine;
 use crate::account::Position;
-use crate::limits::PAGE;
+use crate::limits::{MAX_LEVELS_SHOWN, PAGE};
 use crate::order::{Resting, StakeList};
 use crate::store::Slot;
 
@@ -74,13 +74,14 @@ impl Engine {
 
     fn book_view(&self, market: MarketId, depth: u16) -> Result<BookView, QueryError> {
         self.markets.get(market).map_err(|_| QueryError::NotFound)?;
-        let [bids, asks] = [Side::Buy, Side::Sell].map(|side| {
-            self.books
-                .levels(market, side)
-                .take(depth.into())
-                .map(|(price, level)| (price, level.lots))
-                .collect()
+        // A feed builds on the deepest view, so that one is whole or else refused.
+        let most = if depth == u16::MAX { MAX_LEVELS_SHOWN + 1 } else { depth.into() };
+        let [bids, asks]: [Vec<_>; 2] = [Side::Buy, Side::Sell].map(|side| {
+            self.books.levels(market, side).take(most).map(|(price, level)| (price, level.lots)).collect()
         });
+        if bids.len().max(asks.len()) > MAX_LEVELS_SHOWN {
+            return Err(QueryError::Busy);
+        }
         Ok(BookView { market, height: self.header.height, bids, asks })
     }
 
@@ -108,16 +109,16 @@ impl Engine {
             equity: Money(standing.equity),
             initial_margin: Money(standing.initial - self.overstated_margin(account)),
             maintenance_margin: Money(standing.maintenance),
-            open_orders: self.piles.open_orders(account),
+            open_orders: self.piles.open_orders(account) - self.dead_on(account).count() as u32,
             positions: self.position_views(account),
             grants,
         }
     }
 
-    /// The initial margin that the account's spent orders still hold.
+    /// The initial margin that the account's spent and dead orders still hold.
     fn overstated_margin(&self, account: AccountId) -> i128 {
         let mut exact = BTreeMap::new();
-        for order in self.overstating(account) {
+        for order in self.overstating(account).chain(self.dead_on(account)) {
             let slot = self.stakes.slab[order.stake].position;
             let position = exact.entry(slot).or_insert(self.ledger.positions[slot]);
             position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
@@ -129,7 +130,8 @@ impl Engine {
     /// Merges the account's stakes, each of which is in order of key.
     fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
         let head = |from: Option<Slot>| {
-            let slot = StakeList::forwards(&self.orders, from).find(|&slot| !self.orders[slot].is_spent())?;
+            let slot = StakeList::forwards(&self.orders, from)
+                .find(|&slot| !self.orders[slot].is_spent() && !self.sweeps.is_dead(&self.orders[slot]))?;
             Some(Reverse((self.orders[slot].name(), slot)))
         };
         let first = |stake: Slot| {

@@ -13,7 +13,6 @@ use tidewater_types::peer::ClockOrder;
 use tidewater_types::{Key, UnixMillis};
 
 use crate::Engine;
-use crate::fences::Fences;
 
 /// Beyond this many, the oldest two runs count as one, with the outage between them.
 const MOST_RUNS: usize = 16;
@@ -116,7 +115,8 @@ impl Engine {
         self.totals.ticks.follow(back.to);
         self.totals.controls.set_back(back);
         self.keys.set_back(back.to, self.totals.times.set_backs);
-        self.fences = Fences::default();
+        (self.fences, self.ladders, self.bars) = Default::default();
+        self.guards.set_back(back);
         self.senders.set_back(back);
         self.grants.set_back(back);
         self.registry.set_back(back);

@@ -2,7 +2,7 @@
 //!
 //! A snapshot is, in Borsh: the magic `TWSN`, a `u32` version, the newest header, the totals, the policy,
 //! the tables of senders, the registry, grants, fences, markets, accounts, positions and orders (each a `u32` count and
-//! its rows), the takes that wait, the key buckets, and last the digest of the header. The order of rows may differ between
+//! its rows), the takes that wait, the [`Addenda`], the key buckets, and last the digest of the header. The order of rows may differ between
 //! replicas, so compare snapshots by their headers and not by their bytes.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -15,6 +15,7 @@ use tidewater_types::{Digest, codec};
 
 use crate::Engine;
 use crate::account::{Account, Position};
+use crate::addenda::{Addenda, FrozenAddenda};
 use crate::engine::Totals;
 use crate::fences::{Fence, Fences};
 use crate::grants::{Grant, Grants};
@@ -49,6 +50,7 @@ pub struct Snapshot {
     positions: FrozenTable<Position>,
     orders: FrozenTable<Resting>,
     waiting: Vec<Waiting>,
+    addenda: FrozenAddenda,
     keys: Vec<FrozenBucket>,
 }
 
@@ -68,6 +70,7 @@ pub(crate) struct Saved {
     /// They get their index as they go back on the books. A row that is repeated changes the hash.
     pub orders: Vec<Resting>,
     pub waiting: Vec<Waiting>,
+    pub addenda: Addenda,
     pub keys: Keys,
 }
 
@@ -83,14 +86,14 @@ impl Snapshot {
         (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.registry, self.grants)
             .serialize(writer)?;
         (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
-        (self.orders, self.waiting).serialize(writer)?;
+        (self.orders, self.waiting, self.addenda).serialize(writer)?;
         (self.keys, self.header.digest()).serialize(writer)?;
         writer.flush()
     }
 }
 
 /// `sums` are those of the policy, the tables and the keys, in the order of a snapshot.
-fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 11]) -> Digest {
+fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 12]) -> Digest {
     Digest::of(&codec::encode(&(header.height, header.time, totals, sums)))
 }
 
@@ -115,6 +118,7 @@ impl Engine {
             self.ledger.positions.sum(),
             self.orders.sum(),
             Sum::of(&self.waiting()),
+            self.addenda_sum(),
             self.keys.sum(),
         ];
         state_hash(&self.header, &self.totals, sums)
@@ -139,6 +143,7 @@ impl Engine {
             positions: self.ledger.positions.freeze(),
             orders: self.orders.freeze(),
             waiting: self.waiting(),
+            addenda: self.freeze_addenda(),
             keys: self.keys.freeze(),
         }
     }
@@ -182,6 +187,7 @@ impl Saved {
             self.positions.sum(),
             orders,
             Sum::of(&self.waiting),
+            self.addenda.sum(),
             self.keys.sum(),
         ];
         state_hash(&self.header, &self.totals, sums)
@@ -200,7 +206,7 @@ impl Saved {
                 &self.registry,
                 self.accounts.iter().map(|(_, it)| (it.owner, it.id)),
             ),
-            grants: Grants::restore(&self.grants),
+            grants: Grants::restore(&self.grants, |account| self.accounts[account.0].owner),
             fences: Fences::restore(&self.fences),
             ledger: Ledger::restore(&markets, self.accounts, &self.positions),
             markets,
@@ -225,6 +231,7 @@ impl Saved {
             });
         }
         engine.books.take_changes().for_each(drop);
+        engine.restore_addenda(self.addenda);
         engine.restore_waiting(self.waiting).then_some(engine)
     }
 }

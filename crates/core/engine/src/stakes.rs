@@ -1,6 +1,6 @@
 //! Resting orders by who placed them. A *stake* is one sender's orders on one account in one market.
 //!
-//! Each stake lists its orders by key, so a cancel-all reads only what it cancels. Keys nearly always
+//! Each stake lists its orders by key, for pages of open orders. Keys nearly always
 //! arrive in order, and join at the end. For the rest, and for paging, a random few orders of each
 //! long list are *signposts* in a tree, which makes it a skip list of two levels.
 
@@ -28,9 +28,10 @@ pub struct Stake {
     /// The version of the grants at which the sender was last seen to have authority here.
     pub authorised_at: Option<NonZeroU64>,
     pub orders: StakeList,
-    /// No listed order has a smaller key. With it, a cancel-all passes by without reading any.
-    floor: Key,
-    len: u32,
+    /// Whether its grant had limits at that version.
+    pub is_limited: bool,
+    /// Its rows, spent or not.
+    pub len: u32,
     signposts: u32,
     pub is_enrolled: bool,
     /// Where it is in its account's roster and in its sender's, if it is enrolled.
@@ -39,8 +40,10 @@ pub struct Stake {
 
 const _: () = assert!(size_of::<Option<Stake>>() == 64);
 
+pub type StakeId = (AccountId, SenderId, MarketId);
+
 impl Keyed for Stake {
-    type Id = (AccountId, SenderId, MarketId);
+    type Id = StakeId;
 
     #[inline(always)]
     fn id(&self) -> Self::Id {
@@ -64,7 +67,7 @@ impl Stakes {
             position: NONE,
             authorised_at: None,
             orders: StakeList::default(),
-            floor: Key::default(),
+            is_limited: false,
             len: 0,
             signposts: 0,
             is_enrolled: false,
@@ -86,9 +89,6 @@ impl Stakes {
         let previous = self.last_up_to(orders, order.stake, order.key);
         let stake = &mut self.slab[order.stake];
         stake.orders.insert(orders, previous, slot);
-        if previous.is_none() {
-            stake.floor = order.key;
-        }
         stake.len += 1;
         if stake.len > SIGNPOST_GAP && may_be_signpost(orders, &order) {
             stake.signposts += 1;
@@ -132,16 +132,8 @@ impl Stakes {
         Some(at)
     }
 
-    /// Makes the stake's floor exact.
-    pub fn raise_floor(&mut self, orders: &Table<Resting>, stake: Slot) {
-        let stake = &mut self.slab[stake];
-        if let Some(first) = stake.orders.first() {
-            stake.floor = orders[first].key;
-        }
-    }
-
-    /// The stakes in `scope` that may hold orders with keys below `below`, by account, sender and market.
-    pub fn in_scope(&mut self, scope: Scope, below: Option<Key>) -> Vec<Slot> {
+    /// The stakes in `scope` that may hold orders, by account, sender and market.
+    pub fn in_scope(&mut self, scope: Scope) -> Vec<Slot> {
         let listed = self.rosters.in_scope(scope);
         listed.iter().for_each(|&slot| self.slab.prefetch_row(slot));
         let mut found = Vec::new();
@@ -149,7 +141,7 @@ impl Stakes {
             let stake = &self.slab[slot];
             if stake.len == 0 {
                 self.rosters.strike(&mut self.slab, slot);
-            } else if below.is_none_or(|below| stake.floor.as_u128() < below.as_u128()) {
+            } else {
                 // One number sorts faster than three.
                 let name =
                     u128::from(pair(stake.account.0, stake.sender.0)) << 16 | u128::from(stake.market.0);

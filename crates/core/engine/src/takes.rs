@@ -3,15 +3,17 @@
 //! A take runs only once all that arrived before it has been committed, so that it can't pass a cancel. One that a
 //! seal does not cover *waits* for a later seal. What waits is state.
 
-use std::mem;
+use std::collections::BTreeMap;
+use std::{cmp, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
-use tidewater_types::{Entry, GatewayId};
+use tidewater_types::{Entry, GatewayId, Rejection};
 
 use crate::Engine;
-use crate::open_block::{Claim, Phase, order_of};
+use crate::open_block::{Claim, Phase};
+use crate::placement::name_of;
 use crate::ticks::Priority;
 
 /// A take between two blocks.
@@ -25,16 +27,27 @@ pub struct Waiting {
 impl Engine {
     pub(crate) fn run_takes(&mut self, seal: &Seal, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut takes = mem::take(&mut self.block.queues[Phase::Takes as usize]);
+        // A retry may be committed before the copy that arrived first.
+        let mut earliest = BTreeMap::new();
+        for (name, priority) in self.block.retries.drain(..) {
+            let least = earliest.entry(name).or_insert(priority);
+            *least = cmp::min_by_key(*least, priority, |priority| priority.tick());
+        }
         let first_incomplete = self.totals.ticks.first_incomplete(seal);
         let waiting: Vec<_> = takes
             .extract_if(.., |(entry, claim)| {
-                // After its key's deadline, the cancel-all that should stop it may be forgotten.
-                let is_early = claim.priority.tick() >= first_incomplete && entry.key.deadline() >= self.now;
+                if let Some(&other) = earliest.get(&name_of(entry)) {
+                    claim.priority = cmp::min_by_key(claim.priority, other, |priority| priority.tick());
+                }
+                let is_early = claim.priority.tick() >= first_incomplete;
+                // After its key's deadline, the cancel-all that should stop it is forgotten.
+                if (is_early || claim.has_waited) && entry.key.deadline() < self.now {
+                    claim.veto = claim.veto.or(Some(Rejection::Late));
+                }
                 is_early && !self.is_stopped(entry, *claim)
             })
             .map(|(entry, claim)| (entry, Claim { has_waited: true, ..claim }))
             .collect();
-        // The sort is stable, so each gateway keeps its own order.
         takes.sort_by_cached_key(|(_, claim)| claim.priority.turn_to_take(claim.gateway, seal));
         self.block.queues[Phase::Takes as usize] = takes;
         self.run_phase(Phase::Takes, notify);
@@ -43,10 +56,9 @@ impl Engine {
 
     /// Whether the order will be rejected whatever the book holds, and so has nothing to wait for.
     fn is_stopped(&mut self, entry: &Entry, claim: Claim) -> bool {
-        let order = order_of(&entry.action).expect("a take is an order");
-        let veto = self.veto(entry, claim, self.keys.is_cancelled(claim.ticket));
+        let order = entry.action.order().expect("a take is an order");
         self.senders.check(entry.sender).is_err()
-            || self.check_standing(entry.sender, entry.key, order, veto).is_err()
+            || self.check_standing(entry, order, claim, self.keys.is_cancelled(claim.ticket)).is_err()
     }
 
     /// Between blocks: the takes that wait, in the order of their commits.

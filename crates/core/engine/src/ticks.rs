@@ -31,8 +31,12 @@ impl Priority {
     }
 
     /// Takes run in order of this. Unlike the lots of the queue, it is drawn anew by the seal that runs them.
-    pub fn turn_to_take(self, gateway: GatewayId, seal: &Seal) -> (u64, u64) {
-        (self.tick(), lot(seal.draw, (self.0 >> COUNT_BITS) % (1 << LOT_BITS), gateway))
+    pub fn turn_to_take(self, gateway: GatewayId, seal: &Seal) -> (u64, u64, Self) {
+        (self.tick(), lot(seal.draw, self.lot(), gateway), self)
+    }
+
+    fn lot(self) -> u64 {
+        (self.0 >> COUNT_BITS) % (1 << LOT_BITS)
     }
 }
 
@@ -47,6 +51,24 @@ struct OpenTick {
     number: u64,
     draw: u64,
     orders: u32,
+}
+
+/// One moment in the order of commits.
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Cut {
+    floor_number: u64,
+    /// How many orders each open tick had.
+    open: Vec<(u64, u32)>,
+}
+
+impl Cut {
+    /// Whether this priority was given before it.
+    #[inline]
+    pub fn is_after(&self, priority: Priority) -> bool {
+        let place = || self.open.binary_search_by_key(&priority.tick(), |&(number, _)| number);
+        priority.tick() < self.floor_number
+            || place().is_ok_and(|at| priority.0 % (1 << COUNT_BITS) < self.open[at].1.into())
+    }
 }
 
 /// Ticks have numbers of their own, which never go back with the clock, and pass over idle time. They last for 34
@@ -80,7 +102,20 @@ impl Ticks {
     /// The priority of an order that is committed at `now`.
     #[inline(always)]
     pub fn admit(&mut self, stamp: Stamp, gateway: GatewayId, now: UnixMillis) -> Priority {
-        self.join(self.number(stamp.time(now).min(now) / TICK_MS), gateway)
+        let tick = (stamp.time(now).min(now) / TICK_MS).max(self.floor);
+        self.join(self.number(tick), |draw| lot(draw, tick, gateway) >> (u64::BITS - LOT_BITS))
+    }
+
+    /// A priority as near behind `earlier` as can be given now.
+    pub fn rejoin(&mut self, earlier: Priority) -> Priority {
+        self.join(earlier.tick().max(self.floor_number), |_| earlier.lot())
+    }
+
+    pub fn cut(&self) -> Cut {
+        Cut {
+            floor_number: self.floor_number,
+            open: self.open.iter().map(|tick| (tick.number, tick.orders)).collect(),
+        }
     }
 
     /// The number of the first tick that `seal` does not cover to its end.
@@ -101,13 +136,12 @@ impl Ticks {
 
     /// Puts an order last among its gateway's in this tick, or in the next that has room.
     #[inline(always)]
-    fn join(&mut self, mut number: u64, gateway: GatewayId) -> Priority {
+    fn join(&mut self, mut number: u64, lot: impl Fn(u64) -> u64) -> Priority {
         loop {
             let at = self.place(number);
             let tick = &mut self.open[at];
             if tick.orders < 1 << COUNT_BITS {
-                let lot = lot(tick.draw, self.floor + (number - self.floor_number), gateway)
-                    >> (u64::BITS - LOT_BITS);
+                let lot = lot(tick.draw);
                 tick.orders += 1;
                 return Priority(number << TICK_SHIFT | lot << COUNT_BITS | u64::from(tick.orders - 1));
             }

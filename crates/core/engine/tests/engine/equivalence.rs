@@ -162,7 +162,8 @@ fn the_engine_agrees_with_the_reference_model() {
         OrderGone CancelledFirst WouldTake CannotFill WouldNotReduce Margin PriceBand TooSmall Halted \
         StaleOracle AlreadyExists OutOfRange Superseded RemovedReplaced RemovedCancelAll RemovedDeadMan \
         RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation \
-        RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture";
+        RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture \
+        Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

@@ -4,6 +4,8 @@ use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
+use tidewater_types::block::OrderRef;
+use tidewater_types::orders::{Ladder, LimitedGrant, Limits, Placement, Predecessor, Protection};
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
@@ -287,13 +289,50 @@ impl Traffic {
         }
     }
 
+    /// About that of an order.
+    fn value(&mut self) -> Money {
+        let usual = self.rng.random_range(1..=1i128 << if self.huge { 80 } else { 16 });
+        Money(self.mostly(usual, &[0, -1, i128::MAX]))
+    }
+
+    /// Often of the same order but for its size, and sometimes by its account's owner.
+    fn amendment(&mut self, account: AccountId) -> (SenderId, Action) {
+        let (old, fresh) = (self.recent(), self.order(account));
+        let same = old.action.order().map(|&order| Order { size: fresh.size, ..order });
+        let order = same.filter(|_| !self.one_in(3)).unwrap_or(fresh);
+        let (amend, replace) = (Some(Predecessor::Amend(old.key)), Some(Predecessor::Replace(old.key)));
+        let after = self.pick(&[amend, amend, replace, None]);
+        let (soon, far) = (self.now + self.rng.random_range(0..200), self.time());
+        let placement = Placement { order, after, deadline: self.pick(&[None, None, Some(soon), Some(far)]) };
+        (
+            self.pick(&[old.sender, old.sender, old.sender, SenderId(2 + order.account.0 % OWNERS)]),
+            placement.into(),
+        )
+    }
+
+    /// Its quotes are of few kinds, so that many stay as they were.
+    fn ladder(&mut self, account: AccountId) -> Ladder {
+        let market = self.market();
+        let mark = self.marks[usize::from(market.0 % MARKETS)];
+        let [bids, asks] = [-1, 1].map(|away| {
+            let slots = self.rng.random_range(0..4);
+            let slots = 0..self.mostly(slots, &[1, 32, 33]);
+            let quote =
+                |slot: i32| (Price(mark.saturating_add_signed(away * slot)), Size(self.pick(&[0, 2, 3, 3])));
+            slots.map(quote).collect()
+        });
+        Ladder { account, market, bids, asks, cancels_only: self.one_in(8) }
+    }
+
     fn entry(&mut self) -> Entry {
         let account = AccountId(self.number(ACCOUNTS));
         let owner = SenderId(2 + account.0 % OWNERS);
         let usual = SenderId(2 + OWNERS + account.0 % 2);
         let agent = self.mostly(usual, &[0, 3, 8, 9, 10, u32::MAX].map(SenderId));
         let trader = self.pick(&[owner, owner, agent]);
-        let (sender, action) = match self.rng.random_range(0..100) {
+        let (sender, action) = match self.rng.random_range(0..125) {
+            100..110 if !self.made.is_empty() => self.amendment(account),
+            110..116 => (trader, Action::Quote(self.ladder(account).into())),
             0..12 if !self.made.is_empty() => {
                 let target = self.recent();
                 (target.sender, Action::Cancel { order: target.key })
@@ -302,6 +341,29 @@ impl Traffic {
                 let target = self.recent();
                 let account = if let Action::Place(order) = target.action { order.account } else { account };
                 (target.sender, Action::Replace { old: target.key, order: self.order(account) })
+            }
+            116..118 if !self.made.is_empty() => {
+                let target = self.recent();
+                let account = target.action.order().map_or(account, |order| order.account);
+                (SenderId(2 + account.0 % OWNERS), Action::Cancel { order: target.key })
+            }
+            118..120 if !self.made.is_empty() => {
+                let name = |Entry { sender, key, .. }| OrderRef { sender, key };
+                let orders = (0..self.rng.random_range(0..6)).map(|_| name(self.recent())).collect();
+                (trader, Action::CancelMany { orders })
+            }
+            120 => {
+                let window_ms = self.pick(&[0, 1, 100, 5_000, 60_000, 60_001]);
+                (trader, Action::Protect(self.maybe(|it| Protection { limit: it.value(), window_ms }.into())))
+            }
+            121..123 => {
+                let limits = Limits {
+                    max_order_value: self.maybe(Self::value),
+                    max_position_value: self.maybe(Self::value),
+                    max_distance_bps: self.maybe(|it| it.number(200) as u16),
+                };
+                let grant = LimitedGrant { account, agent, markets: Vec::new(), expires: None, limits };
+                (owner, Action::GrantWithin(grant.into()))
             }
             22 => (trader, Action::Cancel { order: self.key() }),
             23..25 => {

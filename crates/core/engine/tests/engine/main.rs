@@ -1,5 +1,6 @@
 mod admin;
 mod arrival;
+mod cancels;
 mod collusion;
 mod crashes;
 mod desk;
@@ -12,5 +13,6 @@ mod scale;
 mod script;
 mod set_back;
 mod snapshots;
+mod sweeps;
 mod timers;
 mod venue;

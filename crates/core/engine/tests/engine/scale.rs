@@ -5,34 +5,23 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_engine::Engine;
 use tidewater_engine::limits::*;
 use tidewater_types::action::Operation;
-use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::block::{Record, Removal};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
-use crate::venue::{DOLLAR, Venue, assert_conserved, audit, order, restored};
+use crate::venue::{DOLLAR, Venue, assert_conserved, audit, open_orders, order, restored};
 
 const RICH: i128 = 1_000_000_000 * DOLLAR;
 
 fn all_open_orders(venue: &Venue, account: AccountId) -> Vec<Key> {
-    let mut names: Vec<OrderRef> = Vec::new();
-    loop {
-        let query = Query::OpenOrders { account, after: names.last().copied() };
-        let Some(Answer::OpenOrders { orders, more }) = venue.engine.query(SenderId::OPERATOR, &query) else {
-            panic!()
-        };
-        assert!(orders.len() <= PAGE);
-        names.extend(orders.iter().map(|open| open.order));
-        if !more {
-            return names.into_iter().map(|name| name.key).collect();
-        }
-    }
+    open_orders(venue, account).iter().map(|open| open.order.key).collect()
 }
 
 #[test]
-fn orders_that_arrive_in_any_order_are_paged_and_swept_by_key() {
+fn orders_that_arrive_in_any_order_are_paged_by_key_and_all_swept() {
     let mut venue = Venue::new();
     venue.list("OTHER");
     let (sender, account) = venue.open(RICH);
@@ -56,10 +45,9 @@ fn orders_that_arrive_in_any_order_are_paged_and_swept_by_key() {
         venue.send(sender, Action::Cancel { order });
     }
     assert_eq!(all_open_orders(&venue, account), keys);
-    let swept = keys.extract_if(.., |key| *key < sweep.key).count() as u32;
     let key = venue.commit(sweep);
-    assert_eq!(venue.effect(sender, key), Effect::Swept { orders: swept });
-    assert_eq!(all_open_orders(&venue, account), keys);
+    assert_eq!(venue.effect(sender, key), Effect::Swept { orders: keys.len() as u32 });
+    assert_eq!(all_open_orders(&venue, account), []);
 }
 
 #[test]
@@ -161,27 +149,6 @@ fn rows_that_outlast_their_orders_are_bounded_and_dropping_them_changes_nothing(
     assert_eq!(audit(&venue.engine).accounts[1].1.len(), MAX_MARKETS);
     venue.seal();
     assert_eq!(restored(&venue.engine.snapshot()).header(), venue.engine.header());
-}
-
-#[test]
-fn a_chain_of_replaces_leaves_its_last_order_however_it_arrives() {
-    for arrival in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
-        for seals in 0..4 {
-            let mut venue = Venue::new();
-            let (sender, account) = venue.open(RICH);
-            let order = order(account, Side::Buy, 1, 9_900);
-            let a = venue.entry(sender, Action::Place(order));
-            let b = venue.entry(sender, Action::Replace { old: a.key, order });
-            let c = venue.entry(sender, Action::Replace { old: b.key, order });
-            for (step, which) in arrival.into_iter().enumerate() {
-                venue.commit([&a, &b, &c][which].clone());
-                if step == 2 || seals >> step & 1 == 1 {
-                    venue.seal();
-                }
-            }
-            assert_eq!(all_open_orders(&venue, account), [c.key], "{arrival:?}, seals {seals:02b}");
-        }
-    }
 }
 
 /// Tests are built with overflow checks, so reaching the end is part of the proof.

@@ -8,7 +8,9 @@ use rust_decimal::Decimal;
 use tidewater_types::action::Operation;
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{OrderRef, Party, Record};
-use tidewater_types::orders::Quoted;
+use tidewater_types::orders::{
+    Ladder, LimitedGrant, Limits, Placement, Predecessor, Protection, QuoteSlot, Quoted,
+};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::seal::Seal;
 use tidewater_types::*;
@@ -113,6 +115,29 @@ impl Script {
                 markets: Vec::new(),
                 expires: time.first().map(|time| now + millis(time)),
             },
+            ["limit", agent, "to", value] => {
+                let limits =
+                    Limits { max_position_value: Some(Money(scaled(value, 6))), ..Limits::default() };
+                let (account, agent) = (self.account(name), self.senders[agent]);
+                Action::GrantWithin(
+                    LimitedGrant { account, agent, markets: Vec::new(), expires: None, limits }.into(),
+                )
+            }
+            ["protect", limit, time] => {
+                let window_ms = millis(time) as u32;
+                Action::Protect(Some(Protection { limit: Money(scaled(limit, 6)), window_ms }.into()))
+            }
+            ["quote", ref quotes @ ..] => {
+                let quote = |text: &&str| {
+                    let (size, price) = text.split_once('@').unwrap();
+                    (Price(scaled(price, 2) as u32), Size(size.parse().unwrap()))
+                };
+                let mut sides =
+                    quotes.split(|word| *word == "/").map(|side| side.iter().map(quote).collect());
+                let [bids, asks] = [(); 2].map(|()| sides.next().unwrap_or_default());
+                let (account, market) = (self.account(name), MarketId(0));
+                Action::Quote(Ladder { account, market, bids, asks, cancels_only: false }.into())
+            }
             ["revoke", agent] => Action::Revoke { account: self.account(name), agent: self.senders[agent] },
             ["withdraw", amount, ref owner @ ..] => Action::Withdraw {
                 account: self.account(owner.last().unwrap_or(&name)),
@@ -138,8 +163,10 @@ impl Script {
                     () if has("fok") => TimeInForce::FillOrKill,
                     () => TimeInForce::GoodTillCancelled,
                 };
-                after("replacing")
-                    .map_or(Action::Place(order), |old| Action::Replace { old: self.key(old), order })
+                let replaced = after("replacing").map(|old| Predecessor::Replace(self.key(old)));
+                let amended = after("amending").map(|old| Predecessor::Amend(self.key(old)));
+                let deadline = after("for-up-to").map(|time| now + millis(time));
+                Placement { order, after: replaced.or(amended), deadline }.into()
             }
             _ => panic!("unknown command {words:?}"),
         };
@@ -162,7 +189,10 @@ impl Script {
     /// Messages without a label print only if they are rejected.
     fn describe(&self, record: &Record) -> Option<String> {
         let owner = |account: AccountId| &self.owners[account.0 as usize];
-        let label = |key| self.labels.get(&key).map_or("?", String::as_str);
+        let label = |key| match (self.labels.get(&key), QuoteSlot::of(key)) {
+            (None, Some(QuoteSlot { side, number })) => format!("{side:?} slot {number}"),
+            (label, _) => label.map_or("?".into(), String::clone),
+        };
         Some(match *record {
             Record::Ran { ref entry, effect: Effect::Rejected(why), .. } => {
                 format!("{}: rejected, {why:?}", label(entry.key))
@@ -175,6 +205,7 @@ impl Script {
                     }
                     Effect::Cancelled { size, .. } => format!("{label}: cancelled {size}"),
                     Effect::Swept { orders } => format!("{label}: swept {orders}"),
+                    Effect::Quoted { bids, asks } => format!("{label}: bids {bids:b}, asks {asks:b}"),
                     _ => format!("{label}: done"),
                 }
             }
@@ -190,9 +221,13 @@ impl Script {
             }
             Record::Reduced { order, size, .. } => format!("{}: cut by {size}", label(order.key)),
             Record::Sweep(sweep) => format!("{} removals pending", sweep.pending),
-            Record::Quoted(Quoted { order: Order { side, size, price, .. }, rejection, .. }) => {
+            Record::Quoted(Quoted { name, order: Order { size, price, .. }, rejection }) => {
                 let fate = rejection.map_or("rests".into(), |why| format!("rejected, {why:?}"));
-                format!("{side:?} {size} at {}: {fate}", Decimal::new(price.0.into(), 2).normalize())
+                format!(
+                    "{}: {size} at {} {fate}",
+                    label(name.key),
+                    Decimal::new(price.0.into(), 2).normalize()
+                )
             }
             Record::Removed { order: OrderRef { key, .. }, size, cause, .. } => {
                 let cause = format!("{cause:?}");

@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "c93441dd5a87a8dc8f07b8f008811443809b175f0949ad4f72e8a176a682a89a"
+        "a1fa5fd655cf11d7f1b3cac4681634ea7473078104cedebdd62ea0083e982986"
     );
 }
 

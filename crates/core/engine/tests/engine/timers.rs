@@ -1,6 +1,6 @@
 //! More timers than one block can fire: whose go first, and what holds for those that wait.
 
-use tidewater_engine::limits::TIMER_STEPS_PER_BLOCK;
+use tidewater_engine::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::*;
 
@@ -49,17 +49,21 @@ fn a_holder_with_many_timers_puts_off_no_other() {
 }
 
 #[test]
-fn a_holder_whose_every_timer_fills_a_block_takes_one_turn() {
+fn holders_whose_timers_fill_a_block_take_one_turn_each() {
     for cause in CAUSES {
         let mut venue = Venue::new();
-        let (hog, quiet, at) = (venue.open(RICH), venue.open(RICH), venue.now + 100);
-        for key in arm(&mut venue, hog, cause, 4, at) {
-            bid(&mut venue, key, hog.1, TIMER_STEPS_PER_BLOCK);
+        let hogs: Vec<_> =
+            (0..TIMER_STEPS_PER_BLOCK / SMALL_SWEEP as usize).map(|_| venue.open(RICH)).collect();
+        let (quiet, at) = (venue.open(RICH), venue.now + 100);
+        for hog in hogs {
+            for key in arm(&mut venue, hog, cause, 4, at) {
+                bid(&mut venue, key, hog.1, SMALL_SWEEP as usize);
+            }
         }
         let agent = arm(&mut venue, quiet, cause, 1, at + 1)[0];
         bid(&mut venue, agent, quiet.1, 1);
         venue.wait(200);
-        venue.seal();
+        assert!(!removes(&venue.seal(), agent, cause), "the timer should be waiting");
         let mut twin = restored(&venue.engine.snapshot());
         assert!(removes(&venue.seal(), agent, cause));
         assert_eq!(twin.seal(Venue::SEAL, &mut |_, _| {}).header, venue.engine.header());

@@ -4,7 +4,7 @@ use tidewater_engine::{Engine, Snapshot};
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Fill, Record};
-use tidewater_types::query::{Answer, Audit, Query};
+use tidewater_types::query::{Answer, Audit, OpenOrder, Query};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::{Genesis, MarketSpec};
@@ -68,6 +68,22 @@ pub fn order(account: AccountId, side: Side, size: u32, cents: u32) -> Order {
 
 pub fn post_only(account: AccountId, side: Side, size: u32, cents: u32) -> Order {
     Order { time_in_force: TimeInForce::PostOnly, ..order(account, side, size, cents) }
+}
+
+/// From all its pages.
+pub fn open_orders(venue: &Venue, account: AccountId) -> Vec<OpenOrder> {
+    let mut all: Vec<OpenOrder> = Vec::new();
+    loop {
+        let query = Query::OpenOrders { account, after: all.last().map(|open| open.order) };
+        let Some(Answer::OpenOrders { orders, more }) = venue.engine.query(SenderId::OPERATOR, &query) else {
+            panic!("no open orders")
+        };
+        assert!(orders.len() <= tidewater_engine::limits::PAGE);
+        all.extend(orders);
+        if !more {
+            return all;
+        }
+    }
 }
 
 pub fn fills(records: &[Record]) -> Vec<Fill> {

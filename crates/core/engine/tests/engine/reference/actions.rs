@@ -4,6 +4,7 @@ use tidewater_types::Rejection::*;
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Record, Removal};
+use tidewater_types::orders::LimitedGrant;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
@@ -77,6 +78,21 @@ impl Exchange {
 
     pub fn act(&mut self, entry: &Entry, concerned: &mut Option<AccountId>) -> Result<Effect, Rejection> {
         let (sender, key) = (entry.sender, entry.key);
+        if let Action::GrantWithin(grant) = &entry.action {
+            let LimitedGrant { account, agent, markets, expires, limits } = (**grant).clone();
+            let is_negative = |value: Option<Money>| value.is_some_and(|value| value.0 < 0);
+            // It is refused where an expiry in the past is.
+            let is_refused = is_negative(limits.max_order_value) || is_negative(limits.max_position_value);
+            let action = Action::Grant {
+                account,
+                agent,
+                markets,
+                expires: if is_refused { Some(0) } else { expires },
+            };
+            self.act(&Entry { sender, key, action }, concerned)?;
+            self.limits.insert((account, agent), limits);
+            return Ok(Effect::Done);
+        }
         if let Action::Grant { account, .. }
         | Action::Revoke { account, .. }
         | Action::Withdraw { account, .. } = entry.action
@@ -92,17 +108,18 @@ impl Exchange {
             Action::CancelAll { account, market, agent } => {
                 *concerned = account.filter(|&account| self.may_read(sender, account));
                 let whose = match account {
-                    Some(account) if self.owner(account)? == sender => agent,
+                    Some(account) if self.owner(account)? == sender || sender.0 == 0 => agent,
                     _ if agent.unwrap_or(sender) == sender => Some(sender),
                     _ => return Err(NotAuthorised),
                 };
                 agent.map_or(Ok(()), |agent| self.check_sender(agent))?;
                 market.map_or(Ok(()), |market| self.check_market(market))?;
                 self.cancel_alls.push((whose, account, market, key));
-                return Ok(
-                    self.sweep(Removal::CancelAll, |open| open.is_under(&(whose, account, market, key)))
-                );
+                return Ok(self.sweep(Removal::CancelAll, |open| {
+                    open.is_under(&(whose, account, market, Key([255; 16])))
+                }));
             }
+            Action::Protect(terms) => self.protect(entry, terms.map(|terms| *terms))?,
             Action::DeadMan { at } => {
                 ensure(self.dead_men.get(&sender).is_none_or(|&(latest, _)| latest <= key), Superseded)?;
                 self.dead_men.insert(sender, (key, at));
@@ -120,6 +137,7 @@ impl Exchange {
                         && !markets.is_empty()
                         && !markets.contains(&order.market)
                 });
+                self.limits.remove(&(account, agent));
                 self.grants.insert((account, agent), (markets, expires));
             }
             Action::Revoke { account, agent } => {

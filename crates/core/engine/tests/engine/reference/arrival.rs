@@ -27,8 +27,8 @@ impl Arrival {
         (self.tick, self.lot, self.commit)
     }
 
-    pub fn turn_to_take(self, seal: Seal) -> (u64, u64, usize) {
-        (self.tick, lot(seal.draw, self.lot, self.gateway), self.commit)
+    pub fn turn_to_take(self, seal: Seal) -> (u64, u64, u64, usize) {
+        (self.tick, lot(seal.draw, self.lot, self.gateway), self.lot, self.commit)
     }
 }
 
@@ -38,6 +38,7 @@ pub struct Arrivals {
     /// By tick.
     draws: BTreeMap<u64, u64>,
     last_draw: u64,
+    commits: usize,
     complete: u64,
 }
 
@@ -46,10 +47,35 @@ impl Arrivals {
         self.complete.max(now.saturating_sub(11_002))
     }
 
-    pub fn note(&mut self, Routed { gateway, stamp, entry }: &Routed, now: u64) {
+    fn arrive(&mut self, Routed { gateway, stamp, .. }: &Routed, now: u64) -> Arrival {
         let tick = stamp.time(now).clamp(self.earliest(now), now) / 2;
         let lot = lot(*self.draws.entry(tick).or_insert(self.last_draw), tick, *gateway) >> 56;
-        self.all.insert(name(entry), Arrival { tick, lot, commit: self.all.len(), gateway: *gateway });
+        self.commits += 1;
+        Arrival { tick, lot, commit: self.commits, gateway: *gateway }
+    }
+
+    pub fn note(&mut self, routed: &Routed, now: u64) {
+        let arrival = self.arrive(routed, now);
+        self.all.insert(name(&routed.entry), arrival);
+    }
+
+    /// A later copy counts if it arrived in an earlier tick.
+    pub fn retry(&mut self, routed: &Routed, now: u64) {
+        let (arrival, first) = (self.arrive(routed, now), self.of(name(&routed.entry)));
+        if arrival.tick < first.tick {
+            self.all.insert(name(&routed.entry), Arrival { gateway: first.gateway, ..arrival });
+        }
+    }
+
+    pub fn inherit(&mut self, heir: OrderRef, old: OrderRef) {
+        let gateway = self.all.get(&heir).map_or(GatewayId(0), |arrival| arrival.gateway);
+        self.all.insert(heir, Arrival { gateway, ..self.of(old) });
+    }
+
+    /// For an order of a mass quote.
+    pub fn follow(&mut self, quote: OrderRef, message: OrderRef) {
+        self.commits += 1;
+        self.all.insert(quote, Arrival { commit: self.commits, ..self.of(message) });
     }
 
     pub fn of(&self, name: OrderRef) -> Arrival {

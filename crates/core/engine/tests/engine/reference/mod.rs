@@ -5,8 +5,10 @@
 //! engine on venues too small to reach them.
 
 mod actions;
+mod aftermath;
 mod arrival;
 mod markets;
+mod orders;
 mod risk;
 mod trading;
 mod views;
@@ -15,11 +17,13 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::orders::Limits;
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::*;
 
+use self::aftermath::Guard;
 use self::arrival::{Arrival, Arrivals};
 use self::markets::{Controls, Market};
 
@@ -54,6 +58,12 @@ struct Exchange {
     latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
     dead_men: BTreeMap<SenderId, (Key, Option<u64>)>,
     cancel_alls: Vec<CancelAll>,
+    limits: BTreeMap<(AccountId, SenderId), Limits>,
+    guards: BTreeMap<SenderId, Guard>,
+    /// By each order, and by those that it amends.
+    filled: BTreeMap<OrderRef, u32>,
+    /// The reduce-only orders that were made smaller.
+    cut: BTreeSet<OrderRef>,
     /// What will run at the seal.
     queue: Vec<Routed>,
     deposits: i128,
@@ -73,7 +83,11 @@ pub struct Reference {
     sealed_at: u64,
     fates: BTreeMap<OrderRef, Fate>,
     cancelled_early: BTreeSet<OrderRef>,
-    failed_replaces: BTreeMap<OrderRef, Rejection>,
+    /// By their owners, whoever sends them.
+    barred: BTreeSet<OrderRef>,
+    vetoes: BTreeMap<OrderRef, Rejection>,
+    waited: BTreeSet<OrderRef>,
+    ladders: BTreeMap<(SenderId, AccountId, MarketId), Key>,
     echoes: Vec<(GatewayId, OrderRef)>,
 }
 
@@ -88,8 +102,7 @@ fn name(entry: &Entry) -> OrderRef {
 }
 
 fn order_of(entry: &Entry) -> Order {
-    let (Action::Place(order) | Action::Replace { order, .. }) = entry.action else { unreachable!() };
-    order
+    *entry.action.order().unwrap()
 }
 
 /// The step of the seal in which an action runs, or 0 if it runs at once.
@@ -102,9 +115,12 @@ fn step(action: &Action) -> u8 {
         Action::Operate(op) if matches!(**op, OpenAccount { .. } | Deposit { .. } | FundInsurance { .. }) => {
             2
         }
-        Action::Place(_) | Action::Replace { .. } if action.class() == Some(Class::Make) => 3,
-        Action::Place(_) | Action::Replace { .. } => 4,
-        Action::Withdraw { .. } | Action::Grant { .. } | Action::MintAgent { .. } => 5,
+        _ if action.order().is_some() && action.class() == Some(Class::Make) => 3,
+        _ if action.order().is_some() => 4,
+        Action::Withdraw { .. }
+        | Action::Grant { .. }
+        | Action::GrantWithin(_)
+        | Action::MintAgent { .. } => 5,
         _ => 0,
     }
 }
@@ -138,27 +154,24 @@ impl Reference {
             match self.fate(name) {
                 Fate::NeverRan | Fate::TooOld => self.exchange.records.push(Record::Expired { sender, key }),
                 Fate::Ran { .. } => self.exchange.records.push(Record::Duplicate { sender, key }),
-                Fate::Committed { .. } => {
+                Fate::Committed { content } => {
+                    if content == entry.action.fingerprint() && step(&entry.action) == 4 {
+                        self.exchange.arrivals.retry(routed, self.exchange.now);
+                    }
                     self.exchange.records.push(Record::Duplicate { sender, key });
                     self.echoes.push((*gateway, name));
                 }
-                Fate::Unseen if step(&entry.action) == 0 => self.run(entry),
+                Fate::Unseen if step(&entry.action) == 0 => self.run(routed),
                 Fate::Unseen => {
                     self.fates.insert(name, Fate::Committed { content: entry.action.fingerprint() });
-                    if let Action::Replace { old, .. } = entry.action {
-                        match self.cancel(name, old) {
-                            Ok(Some(open)) => {
-                                self.exchange.note_removal(&open, Removal::Replaced { by: key })
-                            }
-                            Ok(None) => {}
-                            Err(rejection) => drop(self.failed_replaces.insert(name, rejection)),
-                        }
-                    }
                     if matches!(step(&entry.action), 3 | 4) {
                         self.exchange.arrivals.note(routed, self.exchange.now);
                     }
+                    if let Some(after) = entry.action.predecessor() {
+                        self.succeed(entry, after);
+                    }
                     if step(&entry.action) == 3 && self.is_final_at_commit(entry) {
-                        self.run(entry);
+                        self.run(routed);
                     } else {
                         self.exchange.queue.push(routed.clone());
                     }
@@ -180,19 +193,24 @@ impl Reference {
                     self.exchange.tend_markets(self.sealed_at);
                     self.exchange.fund(self.sealed_at);
                 }
-                4 => self.exchange.liquidate(),
+                4 => {
+                    self.exchange.liquidate();
+                    self.exchange.follow_trades();
+                }
                 _ => {}
             }
-            let (mut due, rest): (Vec<_>, _) = (self.exchange.queue.iter().cloned())
-                .partition(|Routed { entry, .. }| step(&entry.action) == now && !self.waits(entry, seal));
+            let (mut due, rest): (Vec<_>, _) =
+                (self.exchange.queue.clone().into_iter()).partition(|Routed { entry, .. }| {
+                    step(&entry.action) == now && !(now == 4 && self.waits(entry, seal))
+                });
             self.exchange.queue = rest;
             match now {
                 3 => due.sort_by_key(|routed| self.arrival(&routed.entry).place_in_queue()),
                 4 => due.sort_by_key(|routed| self.arrival(&routed.entry).turn_to_take(seal)),
                 _ => {}
             }
-            for Routed { gateway, entry, .. } in &due {
-                self.run(entry);
+            for routed @ Routed { gateway, entry, .. } in &due {
+                self.run(routed);
                 notices.push(self.notice(*gateway, name(entry)));
             }
         }
@@ -205,29 +223,22 @@ impl Reference {
         (notices, std::mem::take(&mut self.exchange.records))
     }
 
-    /// The order, if it was resting.
-    fn cancel(&mut self, by: OrderRef, key: Key) -> Result<Option<Open>, Rejection> {
-        let target = OrderRef { sender: by.sender, key };
-        if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
-            return Ok(Some(self.exchange.open.remove(at)));
-        }
-        let is_far_ahead = key.created() > self.exchange.now.max(by.key.created()).saturating_add(1000);
-        ensure(target != by && !is_far_ahead, Rejection::OutOfRange)?;
-        let may_run = matches!(self.fate(target), Fate::Unseen | Fate::Committed { .. });
-        ensure(may_run && self.cancelled_early.insert(target), Rejection::OrderGone)?;
-        Ok(None)
-    }
-
-    fn run(&mut self, entry: &Entry) {
+    fn run(&mut self, routed @ Routed { entry, .. }: &Routed) {
         let name = name(entry);
         let mut account = None;
         let result = self.exchange.check_sender(entry.sender).and_then(|()| match entry.action {
-            Action::Cancel { order } => self.cancel(name, order).map(|open| {
+            Action::Cancel { order } => self.cancel(name, order, Removal::Cancelled).map(|open| {
                 account = open.as_ref().map(|open| open.order.account);
                 let market = open.as_ref().map(|open| open.order.market);
                 Effect::Cancelled { market, size: open.map_or(Size(0), |open| open.order.size) }
             }),
-            Action::Place(order) | Action::Replace { order, .. } => {
+            Action::CancelMany { ref orders } => self.cancel_many(name, orders),
+            Action::Quote(ref ladder) => {
+                account =
+                    Some(ladder.account).filter(|&account| self.exchange.may_read(entry.sender, account));
+                self.quote(routed, ladder)
+            }
+            _ if let Some(order) = entry.action.order() => {
                 account = Some(order.account);
                 self.place(entry)
             }
@@ -242,53 +253,8 @@ impl Reference {
         self.conclude(entry, account, result.unwrap_or_else(Effect::Rejected));
     }
 
-    /// The checks that depend on neither the market nor the account's money.
-    fn check_standing(&self, entry: &Entry) -> Result<(), Rejection> {
-        let (name, order) = (name(entry), order_of(entry));
-        self.exchange.check_sender(entry.sender)?;
-        self.exchange.check_trader(entry.sender, &order)?;
-        self.failed_replaces.get(&name).map_or(Ok(()), |&rejection| Err(rejection))?;
-        let is_swept = self.exchange.cancel_alls.iter().any(|all| Open { name, order }.is_under(all));
-        let switch = self.exchange.dead_men.get(&entry.sender).and_then(|&(_, at)| at);
-        let is_switched_off = switch.is_some_and(|at| at < self.exchange.now && entry.key.created() < at);
-        ensure(
-            !is_swept && !is_switched_off && !self.cancelled_early.contains(&name),
-            Rejection::CancelledFirst,
-        )
-    }
-
-    fn place(&mut self, entry: &Entry) -> Result<Effect, Rejection> {
-        self.check_standing(entry)?;
-        self.exchange.place(name(entry), order_of(entry))
-    }
-
-    fn is_final_at_commit(&self, entry: &Entry) -> bool {
-        use Rejection::*;
-        let trial = self
-            .check_standing(entry)
-            .and_then(|()| self.exchange.clone().place(name(entry), order_of(entry)));
-        !matches!(
-            trial,
-            Err(WouldTake
-                | Margin
-                | TooManyOrders
-                | WouldNotReduce
-                | PriceBand
-                | StaleOracle
-                | UnknownAccount
-                | UnknownSender)
-        )
-    }
-
     fn arrival(&self, entry: &Entry) -> Arrival {
         self.exchange.arrivals.of(name(entry))
-    }
-
-    fn waits(&self, entry: &Entry, seal: Seal) -> bool {
-        step(&entry.action) == 4
-            && !self.exchange.arrivals.is_complete(name(entry), seal, self.exchange.now)
-            && self.exchange.now <= entry.key.created() + 10_000
-            && self.check_standing(entry).is_ok()
     }
 
     fn conclude(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {

@@ -85,18 +85,34 @@ impl Exchange {
 
     pub fn place(&mut self, name: OrderRef, mut order: Order) -> Result<Effect, Rejection> {
         let Order { account, market, side, time_in_force, self_trade, .. } = order;
+        let inherited = self.filled(name);
+        if inherited > 0 && inherited >= order.size.0 {
+            return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
+        }
         let limit = self.limit_price(&order)?;
         let (spec, mark, sign) =
             (self.market(market).spec.clone(), self.market(market).mark, direction(side));
 
         ensure(order.size.0 != 0 && (order.reduce_only || order.size >= spec.min_size), TooSmall)?;
         let against = -sign * self.size(account, market);
-        let mut size = i128::from(order.size.0);
+        let mut size = i128::from(order.size.0 - inherited);
         if order.reduce_only {
             ensure(against > 0, WouldNotReduce)?;
             size = size.min(against);
         }
         order.size = Size(size as u32);
+
+        let limits = self.limits.get(&(account, name.sender)).copied().unwrap_or_default();
+        let fits = |lots: i128, most: Option<Money>| {
+            lots * self.market(market).lot() <= most.map_or(i128::MAX, |most| most.0)
+        };
+        let reached = self.open_size(account, market, side) + size - against;
+        ensure(fits(size, limits.max_order_value), GrantLimit)?;
+        ensure(order.reduce_only || fits(reached, limits.max_position_value), GrantLimit)?;
+        ensure(
+            sign * (limit - mark) * 10_000 <= mark * i128::from(limits.max_distance_bps.unwrap_or(u16::MAX)),
+            GrantLimit,
+        )?;
 
         let fee =
             if time_in_force == PostOnly { 0 } else { self.fee(market, limit, size, spec.taker_fee_ppm) };
@@ -123,10 +139,21 @@ impl Exchange {
             )?;
         }
         let (filled, met_itself) = self.take(&take);
+        self.follow_trades();
         let rests = matches!(time_in_force, GoodTillCancelled | PostOnly) && !met_itself;
         order.size = Size(if rests { (size - filled) as u32 } else { 0 });
+        if order.size.0 > 0 && order.reduce_only {
+            let mut trial = self.clone();
+            trial.open.push(Open { name, order });
+            trial.trim_closers();
+            order.size =
+                trial.open.iter().find(|open| open.name == name).map_or(Size(0), |open| open.order.size);
+            ensure(order.size.0 > 0 || filled > 0, WouldNotReduce)?;
+        }
         if order.size.0 > 0 {
             self.open.push(Open { name, order });
+            self.add_filled(name, filled as u32);
+            self.trim_closers();
         }
         Ok(Effect::Placed { market: order.market, filled: Size(filled as u32), resting: order.size })
     }
@@ -188,7 +215,11 @@ impl Exchange {
             }
             filled += size;
             self.open[at].order.size.0 -= fill.size.0;
-            if self.open[at].order.size.0 == 0 {
+            self.add_filled(name, fill.size.0);
+            self.count_fill(name.sender, size * i128::from(order.price.0) * self.market(take.market).tick());
+            if self.open[at].order.size.0 == 0 && self.cut.contains(&name) {
+                self.drop_order(at, Removal::ReduceOnly);
+            } else if self.open[at].order.size.0 == 0 {
                 self.open.remove(at);
             } else if order.reduce_only && self.size(order.account, take.market) == 0 {
                 self.drop_order(at, Removal::ReduceOnly);

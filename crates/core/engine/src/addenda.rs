@@ -1,0 +1,65 @@
+//! The small tables about orders, as a snapshot holds them. A venue that has used none of their features has them empty.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+
+use crate::Engine;
+use crate::bars::{Bar, Bars};
+use crate::fences::{Fence, Fences};
+use crate::notes::Note;
+use crate::order::order_id;
+use crate::protection::{Guard, Guards};
+use crate::store::{FrozenTable, Sum, Table};
+use crate::sweeps::{Sweep, Sweeps};
+
+#[derive(Clone, BorshSerialize)]
+pub struct FrozenAddenda {
+    ladders: FrozenTable<Fence>,
+    bars: FrozenTable<Bar>,
+    guards: FrozenTable<Guard>,
+    notes: FrozenTable<Note>,
+    sweeps: Vec<Sweep>,
+}
+
+/// [`FrozenAddenda`] as they are read back.
+#[derive(Default, BorshDeserialize)]
+pub struct Addenda {
+    ladders: Table<Fence>,
+    bars: Table<Bar>,
+    guards: Table<Guard>,
+    notes: Table<Note>,
+    sweeps: Vec<Sweep>,
+}
+
+impl Addenda {
+    pub fn sum(&self) -> Sum {
+        Sum::of(&(self.ladders.sum(), self.bars.sum(), self.guards.sum(), self.notes.sum(), &self.sweeps))
+    }
+}
+
+impl Engine {
+    pub(crate) fn addenda_sum(&self) -> Sum {
+        let Self { ladders, bars, guards, notes, sweeps, .. } = self;
+        Sum::of(&(ladders.table.sum(), bars.table.sum(), guards.table.sum(), notes.sum(), sweeps.list()))
+    }
+
+    pub(crate) fn freeze_addenda(&mut self) -> FrozenAddenda {
+        FrozenAddenda {
+            ladders: self.ladders.table.freeze(),
+            bars: self.bars.table.freeze(),
+            guards: self.guards.table.freeze(),
+            notes: self.notes.freeze(),
+            sweeps: self.sweeps.list(),
+        }
+    }
+
+    /// The orders must be back on the books.
+    pub(crate) fn restore_addenda(&mut self, Addenda { ladders, bars, guards, notes, sweeps }: Addenda) {
+        let noted = notes
+            .iter()
+            .filter_map(|(_, note)| self.orders.by_id(order_id(note.order.sender, note.order.key)));
+        noted.for_each(|order| self.books.expect_notes(order));
+        (self.ladders, self.bars, self.guards) =
+            (Fences::restore(&ladders), Bars::restore(bars), Guards::restore(guards));
+        (self.notes, self.sweeps) = (notes, Sweeps::restore(sweeps));
+    }
+}

@@ -1,0 +1,193 @@
+//! The life of a message: its key is claimed at its commit, and it runs then or at a seal.
+
+use tidewater_types::action::Fingerprint;
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::orders::LimitedGrant;
+use tidewater_types::peer::Notice;
+use tidewater_types::{
+    AccountId, Action, Class, Effect, Entry, Fate, GatewayId, Outcome, Rejection, SenderId, Size,
+};
+
+use crate::Engine;
+use crate::engine::Verdict;
+use crate::open_block::{Claim, Phase, may_be_mended};
+use crate::order::{Resting, order_id};
+use crate::placement::name_of;
+
+/// The most entries that go through the pipeline together.
+const CHUNK: usize = 1024;
+
+#[inline(always)]
+fn cancelled(order: &Resting) -> Effect {
+    Effect::Cancelled { market: Some(order.market), size: order.remaining }
+}
+
+impl Engine {
+    /// Takes in committed entries, and gives each a notice. Cancels, exits, operator actions that move no
+    /// money and most post-only orders run at once. The rest get a second notice at a seal. How entries are
+    /// split over calls changes nothing.
+    pub fn apply(&mut self, entries: &[Routed], notify: &mut impl FnMut(GatewayId, Notice)) {
+        for entries in entries.chunks(CHUNK) {
+            // Hashing reads back what it has just written. Among the messages' own writes, which miss
+            // the cache, that would wait for all of them.
+            let mut contents = [Fingerprint::default(); CHUNK];
+            for (content, Routed { entry, .. }) in contents.iter_mut().zip(entries) {
+                *content = entry.action.fingerprint();
+            }
+            self.pipeline(entries, |engine, at, routed @ Routed { gateway, entry, .. }| {
+                engine.commit(routed, contents[at], |fate| {
+                    notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
+                });
+            });
+        }
+        self.block.body.catch_up();
+    }
+
+    /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
+    #[inline(always)]
+    fn commit(&mut self, routed: &Routed, content: Fingerprint, mut tell: impl FnMut(Fate)) {
+        let Routed { gateway, stamp, ref entry } = *routed;
+        if self.totals.times.is_spent(entry.key) {
+            return tell(self.skip(routed, content));
+        }
+        let Some((ticket, is_cancelled)) =
+            self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
+        else {
+            return tell(self.skip(routed, content));
+        };
+        if entry.sender == SenderId::OPERATOR {
+            self.note_activity();
+        }
+        let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
+        if let Action::Cancel { order } = entry.action
+            && let Some(order) = self.take_alive(order_id(entry.sender, order))
+        {
+            return tell(self.conclude(entry, claim, Some(order.account), cancelled(&order)));
+        }
+        if let Some(order) = entry.action.order() {
+            claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
+            if let Some(old) = entry.action.predecessor() {
+                self.succeed(entry, order, old, &mut claim);
+            }
+            let phase = Phase::of_order(order);
+            if phase == Phase::Makes && self.senders.check(entry.sender).is_ok() {
+                // Nothing trades before the seal, so the order can go on the book now.
+                match self.run_order(entry, order, claim, is_cancelled) {
+                    Ok(effect) => return tell(self.conclude(entry, claim, Some(order.account), effect)),
+                    Err(rejection) if may_be_mended(rejection) => {}
+                    Err(rejection) => {
+                        return tell(self.judge(entry, claim, (Some(order.account), Err(rejection))));
+                    }
+                }
+            }
+            self.note_queued(entry, claim);
+            self.block.queue(phase, entry, claim);
+        } else if let Some(phase) = Phase::of(&entry.action) {
+            self.block.queue(phase, entry, claim);
+        } else {
+            if let Action::Quote(_) = entry.action {
+                claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
+            }
+            return tell(self.run(entry, claim));
+        }
+        tell(Fate::Committed { content });
+    }
+
+    /// Passes over a copy that repeats a key or comes too late.
+    fn skip(&mut self, &Routed { gateway, stamp, ref entry }: &Routed, content: Fingerprint) -> Fate {
+        let name @ OrderRef { sender, key } = name_of(entry);
+        let fate = self.fate(sender, key);
+        if let Fate::Committed { content: first } = fate {
+            self.block.echoes.push((gateway, name));
+            if first == content && entry.action.order().is_some_and(|order| order.class() == Class::Take) {
+                self.block.retries.push((name, self.totals.ticks.admit(stamp, gateway, self.now)));
+            }
+        }
+        if let Fate::Committed { .. } | Fate::Ran { .. } = fate {
+            self.block.duplicates += 1;
+            self.block.record(&Record::Duplicate { sender, key });
+        } else {
+            self.block.record(&Record::Expired { sender, key });
+        }
+        fate
+    }
+
+    #[inline(always)]
+    pub(crate) fn run(&mut self, entry: &Entry, claim: Claim) -> Fate {
+        let verdict = match self.senders.check(entry.sender) {
+            Ok(()) => self.execute(entry, claim),
+            Err(rejection) => (None, Err(rejection)),
+        };
+        self.judge(entry, claim, verdict)
+    }
+
+    #[inline(always)]
+    fn judge(&mut self, entry: &Entry, claim: Claim, (account, result): Verdict) -> Fate {
+        // A stranger must not be able to write to an account's feed.
+        let is_stranger = matches!(result, Err(Rejection::NotAuthorised | Rejection::UnknownAccount));
+        self.conclude(entry, claim, account.filter(|_| !is_stranger), result.unwrap_or_else(Effect::Rejected))
+    }
+
+    #[inline(always)]
+    fn conclude(&mut self, entry: &Entry, claim: Claim, account: Option<AccountId>, effect: Effect) -> Fate {
+        let outcome = Outcome { height: self.open_height(), effect };
+        self.keys.settle(claim.ticket, outcome);
+        self.block.ran(entry, account, effect);
+        Fate::Ran { content: claim.content, outcome }
+    }
+
+    #[inline]
+    fn execute(&mut self, entry: &Entry, claim: Claim) -> Verdict {
+        let Entry { sender, key, ref action } = *entry;
+        let done = |result: Result<(), Rejection>| result.map(|()| Effect::Done);
+        match *action {
+            Action::Place(ref order) | Action::Replace { ref order, .. } => {
+                (Some(order.account), self.run_queued(entry, order, claim))
+            }
+            Action::PlaceWith(ref it) => (Some(it.order.account), self.run_queued(entry, &it.order, claim)),
+            _ if self.totals.controls.disks_full
+                && matches!(Phase::of(action), Some(Phase::Deposits | Phase::Last)) =>
+            {
+                (None, Err(Rejection::DisksFull))
+            }
+            // `commit` has found that the order is not resting.
+            Action::Cancel { order } => match self.cancel_absent(name_of(entry), order, Removal::Cancelled) {
+                Ok(Some(order)) => (Some(order.account), Ok(cancelled(&order))),
+                early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),
+            },
+            Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
+            Action::Quote(ref ladder) => {
+                let account = Some(ladder.account).filter(|&account| self.may_read(sender, account));
+                (account, self.quote(entry, claim, ladder))
+            }
+            Action::Protect(ref terms) => {
+                (None, done(self.guards.set(sender, key, terms.as_deref().copied())))
+            }
+            Action::CancelAll { account, market, agent } => (
+                account.filter(|&account| self.may_read(sender, account)),
+                self.cancel_all(sender, key, account, market, agent),
+            ),
+            Action::DeadMan { at } => (None, done(self.senders.set_dead_man(sender, key, at))),
+            Action::Grant { account, agent, ref markets, expires } => {
+                (Some(account), done(self.grant(sender, key, (account, agent), markets, expires, None)))
+            }
+            Action::GrantWithin(ref grant) => {
+                let LimitedGrant { account, agent, ref markets, expires, limits } = **grant;
+                (
+                    Some(account),
+                    done(self.grant(sender, key, (account, agent), markets, expires, Some(limits))),
+                )
+            }
+            Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
+            Action::RetireKey { agent } => (None, self.retire_key(sender, agent)),
+            Action::MintAgent { public_key, .. } => (None, self.mint(sender, public_key)),
+            Action::Withdraw { account, amount } => {
+                (Some(account), done(self.withdraw(sender, account, amount)))
+            }
+            Action::Prices(ref prices) if sender == SenderId::ORACLE => (None, self.take_prices(prices, key)),
+            Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
+            Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! What is known of a few orders, and has no room in every order's row.
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::Size;
+use tidewater_types::block::OrderRef;
+
+use crate::Engine;
+use crate::order::Resting;
+use crate::store::{Keyed, Row};
+
+/// Of an order that rests, or of an amendment that is queued.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub struct Note {
+    pub order: OrderRef,
+    /// By it, and by the orders that it amends.
+    pub filled: Size,
+    /// It has had a `Reduced` record.
+    pub is_cut: bool,
+}
+
+impl Note {
+    pub fn blank(order: OrderRef) -> Self {
+        Self { order, filled: Size(0), is_cut: false }
+    }
+
+    pub fn add_fill(&mut self, size: Size) {
+        self.filled.0 = self.filled.0.saturating_add(size.0);
+    }
+}
+
+impl Keyed for Note {
+    type Id = OrderRef;
+
+    fn id(&self) -> OrderRef {
+        self.order
+    }
+}
+
+impl Row for Note {}
+
+impl Engine {
+    /// Changes the note of an order that rests. It is dropped when the order leaves the book.
+    pub(crate) fn annotate(&mut self, order: &Resting, change: impl FnOnce(&mut Note)) {
+        let slot =
+            self.notes.find(order.name()).unwrap_or_else(|| self.notes.insert(Note::blank(order.name())));
+        self.notes.update(slot, change);
+        self.books.expect_notes(order);
+    }
+}

@@ -1,0 +1,154 @@
+//! An order from its commit until it is placed: the order that it takes over from, and all that may stop it.
+
+use tidewater_types::block::{OrderRef, Removal};
+use tidewater_types::orders::Predecessor;
+use tidewater_types::{
+    AccountId, Action, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
+};
+
+use crate::Engine;
+use crate::limits::MAX_AGENTS_SEARCHED;
+use crate::notes::Note;
+use crate::open_block::Claim;
+use crate::order::{Resting, order_id};
+use crate::store::Slot;
+
+pub fn name_of(entry: &Entry) -> OrderRef {
+    OrderRef { sender: entry.sender, key: entry.key }
+}
+
+/// Whether `order` asks for nothing that `old` did not have, and so may have its place in the queue.
+#[inline(always)]
+fn is_smaller(order: &Order, size: u32, old: &Resting) -> bool {
+    size < old.remaining.0
+        && (order.price, order.side, order.market, order.account)
+            == (old.price, old.side, old.market, old.account)
+        && matches!(order.time_in_force, TimeInForce::GoodTillCancelled | TimeInForce::PostOnly)
+}
+
+impl Engine {
+    /// The cancel half of a replace or an amendment. It runs even if the new order is itself cancelled.
+    ///
+    /// The new order may run only if the old one was seen to end, after all before it. So at most one order of a
+    /// chain is ever live, whichever links are lost or late.
+    #[inline(always)]
+    pub(crate) fn succeed(&mut self, entry: &Entry, order: &Order, old: Predecessor, claim: &mut Claim) {
+        let (name, cause) = (name_of(entry), Removal::Replaced { by: entry.key });
+        if let Predecessor::Amend(key) = old {
+            claim.filled = self.filled_by(name.sender, key);
+        }
+        let ended = match self.take_alive(order_id(name.sender, old.key())) {
+            Some(old) => {
+                self.block.removed(&old, cause);
+                Ok(Some(old))
+            }
+            None => {
+                let is_queued = self.is_queued(name.sender, old.key());
+                self.cancel_absent(name, old.key(), cause).and_then(|old| {
+                    if old.is_some() || is_queued { Ok(old) } else { Err(Rejection::UnknownOrder) }
+                })
+            }
+        };
+        match ended {
+            Ok(Some(old)) if is_smaller(order, order.size.0.saturating_sub(claim.filled.0), &old) => {
+                claim.priority = old.priority;
+            }
+            Ok(_) => {}
+            Err(rejection) => {
+                (claim.veto, claim.is_doomed) = (Some(rejection), true);
+                // While it is queued, the next link must find it gone.
+                _ = self.cancel_early(name.sender, name.key);
+            }
+        }
+    }
+
+    /// What has filled of the order that the sender names by this key.
+    fn filled_by(&self, sender: SenderId, key: Key) -> Size {
+        let is_senders = |name: &OrderRef| {
+            let order = self.orders.by_id(order_id(name.sender, key));
+            order.is_some_and(|order| name.sender == sender || self.ledger.owner(order.account) == Ok(sender))
+        };
+        let agents = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED);
+        let mut names = std::iter::once(sender).chain(agents).map(|sender| OrderRef { sender, key });
+        let name =
+            names.find(|name| is_senders(name) || name.sender == sender && self.is_queued(sender, key));
+        name.and_then(|name| self.notes.by_id(name)).map_or(Size(0), |note| note.filled)
+    }
+
+    /// Keeps what an amendment has inherited while it is queued, where the next one can find it.
+    #[inline(always)]
+    pub(crate) fn note_queued(&mut self, entry: &Entry, claim: Claim) {
+        if claim.filled.0 > 0 {
+            self.notes.insert(Note { filled: claim.filled, ..Note::blank(name_of(entry)) });
+        }
+    }
+
+    /// Runs an order that was queued.
+    #[inline]
+    pub(crate) fn run_queued(
+        &mut self,
+        entry: &Entry,
+        order: &Order,
+        mut claim: Claim,
+    ) -> Result<Effect, Rejection> {
+        if let Some(Predecessor::Amend(_)) = entry.action.predecessor() {
+            claim.filled = self.notes.take(name_of(entry)).map_or(Size(0), |note| note.filled);
+        }
+        self.run_order(entry, order, claim, self.keys.is_cancelled(claim.ticket))
+    }
+
+    #[inline(always)]
+    pub(crate) fn run_order(
+        &mut self,
+        entry: &Entry,
+        order: &Order,
+        claim: Claim,
+        is_cancelled: bool,
+    ) -> Result<Effect, Rejection> {
+        let stake = self.check_standing(entry, order, claim, is_cancelled)?;
+        self.place(name_of(entry), order, stake, claim.priority, claim.filled)
+    }
+
+    /// The order's stake, if its sender may trade there and nothing has stopped it.
+    #[inline(always)]
+    pub(crate) fn check_standing(
+        &mut self,
+        entry: &Entry,
+        order: &Order,
+        claim: Claim,
+        is_cancelled: bool,
+    ) -> Result<Slot, Rejection> {
+        let stake = self.authorise(entry.sender, order.account, order.market)?;
+        claim.veto.map_or(Ok(()), Err)?;
+        self.check_uncancelled(entry, (order.account, order.market), is_cancelled)?;
+        if order.time_in_force == TimeInForce::PostOnly {
+            self.check_unprotected(entry.sender)?;
+        }
+        match &entry.action {
+            Action::PlaceWith(it) if it.deadline.is_some_and(|deadline| deadline < self.now) => {
+                Err(Rejection::Late)
+            }
+            _ => Ok(stake),
+        }
+    }
+
+    /// Fails if a cancel, a cancel-all or a dead-man switch came first. The account must exist.
+    #[inline(always)]
+    pub(crate) fn check_uncancelled(
+        &self,
+        &Entry { sender, key, .. }: &Entry,
+        (account, market): (AccountId, MarketId),
+        is_cancelled: bool,
+    ) -> Result<(), Rejection> {
+        let is_stopped = is_cancelled
+            || self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at)
+            || self.fences.stops(sender, account, market, key)
+            || self.bars.stops(key, || self.ledger.accounts[account.0].owner);
+        if is_stopped { Err(Rejection::CancelledFirst) } else { Ok(()) }
+    }
+
+    #[inline(always)]
+    pub(crate) fn check_unprotected(&self, sender: SenderId) -> Result<(), Rejection> {
+        if self.guards.has_tripped(sender) { Err(Rejection::Protected) } else { Ok(()) }
+    }
+}

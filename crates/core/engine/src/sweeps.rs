@@ -1,0 +1,267 @@
+//! Sweeps: cancel-alls, revocations, expiries, dead-man switches and all else that ends a whole scope of orders.
+//!
+//! A small sweep removes its orders at once. A large one only notes its scope and a [`Cut`] through the priorities,
+//! which makes all that rested there *dead*. Each seal then clears a slice of the dead, and whatever meets one sooner
+//! clears it first, so that none fills, turns an order away or holds margin. An order is dead by one sweep at most.
+
+use std::collections::BTreeMap;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
+use tidewater_types::block::{Record, Removal};
+use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, orders};
+
+use crate::Engine;
+use crate::fences::Scope;
+use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, SMALL_SWEEP};
+use crate::order::{Resting, StakeList};
+use crate::stakes::StakeId;
+use crate::store::{Keyed, Slot};
+use crate::ticks::Cut;
+
+/// Stakes whose orders are loaded together.
+const WINDOW: usize = 32;
+/// The most that one gap between blocks counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
+const LONGEST_STEP_MS: u64 = 250;
+
+#[derive(Clone, BorshSerialize, BorshDeserialize)]
+pub struct Sweep {
+    scope: Scope,
+    cause: Removal,
+    cut: Cut,
+    /// Its dead orders that are still on the books. Never 0.
+    pending: u32,
+    /// The time that is left to clear them. Never 0.
+    left_ms: u64,
+}
+
+impl Sweep {
+    fn record(&self) -> Record {
+        let Self { scope: Scope { sender, account, market }, cause, pending, .. } = *self;
+        Record::Sweep(orders::Sweep { sender, account, market, cause, pending })
+    }
+}
+
+#[derive(Default)]
+pub struct Sweeps {
+    by_scope: HashMap<Scope, Sweep>,
+    /// The stakes that may still hold a sweep's dead, once it has been asked to clear some. Derived.
+    unvisited: HashMap<Scope, BTreeMap<StakeId, Slot>>,
+}
+
+impl Sweeps {
+    pub fn restore(sweeps: Vec<Sweep>) -> Self {
+        Self { by_scope: sweeps.into_iter().map(|sweep| (sweep.scope, sweep)).collect(), ..Self::default() }
+    }
+
+    /// The most urgent first.
+    pub fn list(&self) -> Vec<Sweep> {
+        let mut sweeps: Vec<_> = self.by_scope.values().cloned().collect();
+        sweeps.sort_unstable_by_key(|sweep| (sweep.left_ms, sweep.scope));
+        sweeps
+    }
+
+    #[inline(always)]
+    pub fn any(&self) -> bool {
+        !self.by_scope.is_empty()
+    }
+
+    #[inline(always)]
+    pub fn is_dead(&self, order: &Resting) -> bool {
+        self.any() && self.killer(order).is_some()
+    }
+
+    #[inline(never)]
+    fn killer(&self, order: &Resting) -> Option<Scope> {
+        let mut sweeps = self.covering((order.account, order.sender, order.market));
+        sweeps.find(|sweep| sweep.cut.is_after(order.priority)).map(|sweep| sweep.scope)
+    }
+
+    fn covering(&self, (account, sender, market): StakeId) -> impl Iterator<Item = &Sweep> {
+        Scope::around(sender, account, market).filter_map(|scope| self.by_scope.get(&scope))
+    }
+}
+
+impl Engine {
+    /// Ends every order that rests in `scope`, and returns how many were alive.
+    pub(crate) fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
+        let orders = if self.most_in(scope) > SMALL_SWEEP { self.count(scope) } else { 0 };
+        if orders > SMALL_SWEEP && self.overlapping(scope).iter().all(|&other| other == scope) {
+            let earlier = self.sweeps.by_scope.get(&scope);
+            let alive = orders - earlier.map_or(0, |sweep| sweep.pending);
+            if alive == 0 {
+                return 0;
+            }
+            if earlier.is_none_or(|sweep| sweep.cause == cause) {
+                let left_ms = earlier.map_or(CLEARING_MS, |sweep| sweep.left_ms);
+                let sweep = Sweep { scope, cause, cut: self.totals.ticks.cut(), pending: orders, left_ms };
+                self.block.record(&sweep.record());
+                self.sweeps.unvisited.remove(&scope);
+                self.sweeps.by_scope.insert(scope, sweep);
+                return alive as usize;
+            }
+        }
+        let mut slots = Vec::new();
+        for window in self.stakes.in_scope(scope).chunks(WINDOW) {
+            self.prefetch_stakes(window);
+            slots.extend(window.iter().flat_map(|&stake| self.rows_of(stake)));
+        }
+        self.remove_rows(&slots, cause)
+    }
+
+    /// If an order that has just left the book was dead, records that and says so.
+    #[inline(never)]
+    pub(crate) fn bury(&mut self, order: &Resting) -> bool {
+        let Some(scope) = self.sweeps.killer(order) else { return false };
+        let sweep = self.sweeps.by_scope.get_mut(&scope).expect("it was just found");
+        self.block.removed(order, sweep.cause);
+        sweep.pending -= 1;
+        if sweep.pending == 0 {
+            self.block.record(&sweep.record());
+            self.sweeps.by_scope.remove(&scope);
+            self.sweeps.unvisited.remove(&scope);
+        }
+        true
+    }
+
+    /// Clears a block's slice: as many as keeps every sweep in time, the most urgent first.
+    pub(crate) fn clear_slice(&mut self) {
+        let step_ms = self.now.saturating_sub(self.header.time).clamp(1, LONGEST_STEP_MS);
+        let sweeps = self.sweeps.list();
+        let (mut pending, mut budget) = (0, CLEARED_PER_BLOCK);
+        for sweep in &sweeps {
+            pending += u64::from(sweep.pending);
+            budget = budget.max((pending * step_ms.min(sweep.left_ms)).div_ceil(sweep.left_ms) as usize);
+        }
+        for sweep in sweeps {
+            if budget > 0 {
+                budget -= self.clear(sweep.scope, None, budget);
+            }
+        }
+        for sweep in self.sweeps.by_scope.values_mut() {
+            sweep.left_ms = sweep.left_ms.saturating_sub(step_ms).max(1);
+        }
+    }
+
+    /// Clears a few of the account's dead orders. False if it has none.
+    pub(crate) fn clear_some_on(&mut self, account: AccountId) -> bool {
+        let sweeps = self.overlapping(Scope { sender: None, account: Some(account), market: None });
+        sweeps.into_iter().any(|scope| self.clear(scope, Some(account), SMALL_SWEEP as usize) > 0)
+    }
+
+    /// Clears a few dead orders, of a sweep that may have killed some of the sender's. False if there is none.
+    pub(crate) fn clear_some_of(&mut self, sender: SenderId) -> bool {
+        let sweeps = self.overlapping(Scope { sender: Some(sender), account: None, market: None });
+        sweeps.into_iter().any(|scope| self.clear(scope, None, SMALL_SWEEP as usize) > 0)
+    }
+
+    /// Clears the dead from the front of one side of a book, as far as `limit`.
+    pub(crate) fn clear_front(&mut self, book: (MarketId, Side), limit: Price) {
+        while let Some((_, queue)) = self.books.next_level(&mut self.orders, book, None, limit) {
+            let is_dead = |&slot: &Slot| self.sweeps.is_dead(&self.orders[slot]);
+            let dead: Vec<Slot> = self.books.queues.orders(queue).take_while(is_dead).collect();
+            if dead.is_empty() {
+                return;
+            }
+            self.remove_dead(&dead);
+        }
+    }
+
+    /// The account's dead orders, in no order.
+    pub(crate) fn dead_on(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
+        let stakes = if self.sweeps.any() { self.stakes.of_account(account) } else { Vec::new() };
+        let is_covered = |&stake: &Slot| self.sweeps.covering(self.stakes.slab[stake].id()).next().is_some();
+        let rows = stakes.into_iter().filter(is_covered).flat_map(|stake| self.rows_of(stake));
+        rows.map(|slot| &self.orders[slot]).filter(|order| !order.is_spent() && self.sweeps.is_dead(order))
+    }
+
+    pub(crate) fn remove_dead(&mut self, slots: &[Slot]) {
+        // Each gets the cause of its own sweep.
+        self.remove_rows(slots, Removal::CancelAll);
+    }
+
+    /// Clears up to `most` of a sweep's dead, by account, sender, market and key, and returns how many.
+    fn clear(&mut self, scope: Scope, account: Option<AccountId>, most: usize) -> usize {
+        let mut unvisited = self.sweeps.unvisited.remove(&scope).unwrap_or_else(|| {
+            let stakes = self.stakes.in_scope(scope).into_iter();
+            stakes.map(|stake| (self.stakes.slab[stake].id(), stake)).collect()
+        });
+        let [first, last] = account.map_or([AccountId(0), AccountId(u32::MAX)], |account| [account; 2]);
+        let range = (first, SenderId(0), MarketId(0))..=(last, SenderId(u32::MAX), MarketId(u16::MAX));
+        let (cut, mut dead) = (&self.sweeps.by_scope[&scope].cut, Vec::new());
+        while dead.len() < most {
+            let (ids, stakes): (Vec<StakeId>, Vec<Slot>) =
+                unvisited.range(range.clone()).take(WINDOW).unzip();
+            if ids.is_empty() {
+                break;
+            }
+            self.prefetch_stakes(&stakes);
+            for (id, stake) in ids.into_iter().zip(stakes) {
+                // A stake that has lost its slot had no orders left.
+                if self.stakes.slab.get(stake).is_some_and(|stake| stake.id() == id) {
+                    let is_dead = |order: &Resting| !order.is_spent() && cut.is_after(order.priority);
+                    dead.extend(
+                        self.rows_of(stake)
+                            .filter(|&slot| is_dead(&self.orders[slot]))
+                            .take(most - dead.len()),
+                    );
+                }
+                if dead.len() == most {
+                    break;
+                }
+                unvisited.remove(&id);
+            }
+        }
+        self.sweeps.unvisited.insert(scope, unvisited);
+        self.remove_dead(&dead);
+        dead.len()
+    }
+
+    /// By key, with those that are spent.
+    pub(crate) fn rows_of(&self, stake: Slot) -> impl Iterator<Item = Slot> {
+        StakeList::forwards(&self.orders, self.stakes.slab[stake].orders.first())
+    }
+
+    /// Returns how many were alive.
+    fn remove_rows(&mut self, slots: &[Slot], cause: Removal) -> usize {
+        let mut removed = 0;
+        self.pipeline(slots, |engine, _, &slot| {
+            if engine.orders.get(slot).is_some_and(|order| !order.is_spent()) {
+                removed += usize::from(engine.remove(engine.orders[slot].id(), cause));
+            }
+            // So that no later sweep meets it. A full pile has reclaimed it already.
+            if engine.orders.get(slot).is_some() {
+                engine.detach(slot);
+            }
+        });
+        removed
+    }
+
+    /// The scopes of the large sweeps that share an order with `scope`, in order.
+    fn overlapping(&mut self, scope: Scope) -> Vec<Scope> {
+        let mut others: Vec<Scope> = self.sweeps.by_scope.keys().copied().collect();
+        others.retain(|&other| scope.meet(other).is_some_and(|both| self.count(both) > 0));
+        others.sort_unstable();
+        others
+    }
+
+    /// No more orders than this are in `scope`, and exactly this many if it names only a sender or an account.
+    fn most_in(&self, Scope { sender, account, .. }: Scope) -> u32 {
+        let sent = sender.map_or(u32::MAX, |sender| self.piles.sent_orders(sender));
+        sent.min(account.map_or(u32::MAX, |account| self.piles.open_orders(account)))
+    }
+
+    /// The orders in `scope`, dead or alive. It reads none of them.
+    fn count(&mut self, scope: Scope) -> u32 {
+        let most = self.most_in(scope);
+        if most == 0 || scope.market.is_none() && scope.sender.is_some() != scope.account.is_some() {
+            return most;
+        }
+        let stakes = self.stakes.rosters.in_scope(scope).into_iter();
+        let exact = |stake: Slot| {
+            self.reclaim_all(self.stakes.slab[stake].account);
+            self.stakes.slab[stake].len
+        };
+        stakes.map(exact).sum()
+    }
+}

@@ -1,0 +1,229 @@
+//! Cancels, chains of replaces, mass quotes, and all that stops an order before it meets the market.
+
+use tidewater_types::Rejection::*;
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::orders::{Ladder, Predecessor, QuoteSlot, Quoted};
+use tidewater_types::seal::Seal;
+use tidewater_types::*;
+
+use super::{Open, Reference, ensure, name, order_of};
+
+impl Reference {
+    fn check_cancellable(&self, by: Key, key: Key) -> Result<(), Rejection> {
+        ensure(
+            key != by && key.created() <= self.exchange.now.max(by.created()).saturating_add(1000),
+            OutOfRange,
+        )
+    }
+
+    fn cancel_early(&mut self, target: OrderRef) -> Result<(), Rejection> {
+        let may_run = matches!(self.fate(target), Fate::Unseen | Fate::Committed { .. });
+        ensure(may_run && self.cancelled_early.insert(target), OrderGone)
+    }
+
+    fn is_queued(&self, name: OrderRef) -> bool {
+        matches!(self.fate(name), Fate::Committed { .. })
+    }
+
+    fn rules(&self, sender: SenderId, account: AccountId) -> bool {
+        sender.0 == 0 || self.exchange.owner(account) == Ok(sender)
+    }
+
+    /// Those with a grant on one of its accounts, or one that ended within the life of a key.
+    fn agents(&self, owner: SenderId) -> Vec<SenderId> {
+        let pairs = self.exchange.latest_delegation.iter().filter(|(pair, latest)| {
+            self.exchange.owner(pair.0) == Ok(owner)
+                && (self.exchange.grants.contains_key(pair) || latest.created() + 10_000 >= self.sealed_at)
+        });
+        pairs.map(|(pair, _)| pair.1).collect()
+    }
+
+    /// The order, if it was resting. One of an agent's gets a record with `cause`.
+    pub(super) fn cancel(
+        &mut self,
+        by: OrderRef,
+        key: Key,
+        cause: Removal,
+    ) -> Result<Option<Open>, Rejection> {
+        let (owner, target) = (by.sender, OrderRef { sender: by.sender, key });
+        if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
+            return Ok(Some(self.exchange.open.remove(at)));
+        }
+        let agents = if target == by || self.is_queued(target) { Vec::new() } else { self.agents(owner) };
+        let mut named = self.exchange.open.clone();
+        named.retain(|open| open.name.key == key && self.exchange.owner(open.order.account) == Ok(owner));
+        named.retain(|_| !agents.is_empty());
+        named.sort_by_key(|open| open.name);
+        for open in &named {
+            self.exchange.remove(open.name, cause);
+        }
+        if let Some(first) = named.first() {
+            return Ok(Some(first.clone()));
+        }
+        self.check_cancellable(by.key, key)?;
+        self.barred.extend(agents.first().map(|_| target));
+        self.cancel_early(target)?;
+        let has_run = |&sender| matches!(self.fate(OrderRef { sender, key }), Fate::Ran { .. });
+        ensure(!agents.iter().any(has_run), OrderGone).map(|()| None)
+    }
+
+    pub fn cancel_many(&mut self, by: OrderRef, names: &[OrderRef]) -> Result<Effect, Rejection> {
+        ensure(names.len() <= 200, OutOfRange)?;
+        for name in names {
+            self.exchange.check_sender(name.sender)?;
+            self.check_cancellable(by.key, name.key)?;
+        }
+        let mut orders = 0;
+        for &name in names {
+            let open = self.exchange.open.iter().find(|open| open.name == name);
+            if open.is_some_and(|open| name.sender == by.sender || self.rules(by.sender, open.order.account))
+            {
+                self.exchange.remove(name, Removal::Cancelled);
+                orders += 1;
+            } else if name.sender == by.sender || by.sender.0 == 0 {
+                _ = self.cancel_early(name);
+            } else {
+                self.barred.insert(OrderRef { sender: by.sender, key: name.key });
+            }
+        }
+        Ok(Effect::Swept { orders })
+    }
+
+    /// The cancel half of a replace or an amendment.
+    pub fn succeed(&mut self, entry: &Entry, after: Predecessor) {
+        let (name, order, cause) = (name(entry), order_of(entry), Removal::Replaced { by: entry.key });
+        let own = OrderRef { sender: name.sender, key: after.key() };
+        let was_queued = self.is_queued(own);
+        let old = match self.cancel(name, own.key, cause) {
+            Ok(old) if old.is_some() || was_queued => old,
+            failed => {
+                self.vetoes.insert(name, failed.err().unwrap_or(UnknownOrder));
+                self.cancelled_early.insert(name);
+                return;
+            }
+        };
+        if let Predecessor::Amend(_) = after {
+            let filled = self.exchange.filled(old.as_ref().map_or(own, |old| old.name));
+            self.exchange.filled.insert(name, filled);
+        }
+        let Some(old) = old else { return };
+        if old.name == own {
+            self.exchange.note_removal(&old, cause);
+        }
+        let terms = |order: Order| (order.account, order.market, order.side, order.price);
+        if terms(order) == terms(old.order)
+            && order.size.0.saturating_sub(self.exchange.filled(name)) < old.order.size.0
+            && [TimeInForce::GoodTillCancelled, TimeInForce::PostOnly].contains(&order.time_in_force)
+        {
+            self.exchange.arrivals.inherit(name, old.name);
+        }
+    }
+
+    pub fn quote(&mut self, routed: &Routed, ladder: &Ladder) -> Result<Effect, Rejection> {
+        let (message @ OrderRef { sender, key }, &Ladder { account, market, .. }) =
+            (name(&routed.entry), ladder);
+        self.exchange.arrivals.note(routed, self.exchange.now);
+        ensure(ladder.bids.len() <= 32 && ladder.asks.len() <= 32, OutOfRange)?;
+        let blank = Order { market, ..crate::venue::post_only(account, Side::Buy, 0, 0) };
+        self.exchange.check_trader(sender, &blank)?;
+        let newest = self.ladders.entry((sender, account, market)).or_default();
+        ensure(*newest < key, Superseded)?;
+        *newest = key;
+        let mut wanted = Vec::new();
+        for (side, quotes) in [(Side::Buy, &ladder.bids), (Side::Sell, &ladder.asks)] {
+            for (number, &(price, size)) in (0..).zip(quotes).filter(|(_, quote)| quote.1.0 > 0) {
+                wanted.push((QuoteSlot { side, number }, Order { side, price, size, ..blank }));
+            }
+        }
+        let verdict = ensure(!ladder.cancels_only, CancelsOnly)
+            .and(self.check_uncancelled(message, blank))
+            .and(ensure(wanted.is_empty() || !self.exchange.has_tripped(sender), Protected));
+        wanted.retain(|_| verdict.is_ok());
+
+        let is_ours = |open: &Open| {
+            (open.name.sender, open.order.account, open.order.market) == (sender, account, market)
+        };
+        let ours = |open: &[Open]| {
+            let quotes = open.iter().filter(|open| is_ours(open));
+            let mut quotes: Vec<_> =
+                quotes.filter_map(|open| Some((QuoteSlot::of(open.name.key)?, open.clone()))).collect();
+            quotes.sort_by_key(|(slot, _)| *slot);
+            quotes
+        };
+        let before = ours(&self.exchange.open);
+        for (slot, old) in &before {
+            match wanted.iter().position(|(other, _)| other == slot) {
+                Some(at) if wanted[at].1 == old.order => _ = wanted.remove(at),
+                Some(_) => self.exchange.remove(old.name, Removal::Replaced { by: slot.key(key) }),
+                None => self.exchange.remove(old.name, Removal::Cancelled),
+            }
+        }
+        for (slot, order) in wanted {
+            let name = OrderRef { sender, key: slot.key(key) };
+            let is_larger = |old: &Open| old.order.price == order.price && old.order.size > order.size;
+            match before.iter().find(|(other, old)| *other == slot && is_larger(old)) {
+                Some((_, old)) => self.exchange.arrivals.inherit(name, old.name),
+                None => self.exchange.arrivals.follow(name, message),
+            }
+            let rejection = self.exchange.place(name, order).err();
+            self.exchange.records.push(Record::Quoted(Quoted { name, order, rejection }));
+        }
+        let after = ours(&self.exchange.open);
+        let bits =
+            |side| after.iter().filter(|(slot, _)| slot.side == side).map(|(slot, _)| 1 << slot.number).sum();
+        verdict.map(|()| Effect::Quoted { bids: bits(Side::Buy), asks: bits(Side::Sell) })
+    }
+
+    fn check_uncancelled(&self, name: OrderRef, order: Order) -> Result<(), Rejection> {
+        let is_swept = self.exchange.cancel_alls.iter().any(|all| Open { name, order }.is_under(all));
+        let switch = self.exchange.dead_men.get(&name.sender).and_then(|&(_, at)| at);
+        let is_switched_off = switch.is_some_and(|at| at < self.exchange.now && name.key.created() < at);
+        let is_barred =
+            self.barred.contains(&OrderRef { sender: self.exchange.owner(order.account)?, ..name });
+        ensure(
+            !is_swept && !is_switched_off && !is_barred && !self.cancelled_early.contains(&name),
+            CancelledFirst,
+        )
+    }
+
+    /// The checks that depend on neither the market nor the account's money.
+    fn check_standing(&self, entry: &Entry) -> Result<(), Rejection> {
+        let (name, order) = (name(entry), order_of(entry));
+        self.exchange.check_sender(entry.sender)?;
+        self.exchange.check_trader(entry.sender, &order)?;
+        self.vetoes.get(&name).map_or(Ok(()), |&rejection| Err(rejection))?;
+        self.check_uncancelled(name, order)?;
+        ensure(
+            order.time_in_force != TimeInForce::PostOnly || !self.exchange.has_tripped(name.sender),
+            Protected,
+        )?;
+        let deadline =
+            if let Action::PlaceWith(placement) = &entry.action { placement.deadline } else { None };
+        ensure(self.exchange.now <= deadline.unwrap_or(u64::MAX), Late)
+    }
+
+    pub fn place(&mut self, entry: &Entry) -> Result<Effect, Rejection> {
+        self.check_standing(entry)?;
+        self.exchange.place(name(entry), order_of(entry))
+    }
+
+    pub fn is_final_at_commit(&self, entry: &Entry) -> bool {
+        let trial = self
+            .check_standing(entry)
+            .and_then(|()| self.exchange.clone().place(name(entry), order_of(entry)));
+        let mendable = [WouldTake, Margin, TooManyOrders, WouldNotReduce, GrantLimit, PriceBand, StaleOracle];
+        !trial.is_err_and(|why| mendable.contains(&why) || why == UnknownAccount || why == UnknownSender)
+    }
+
+    /// Whether this take is left for a later seal. Call it once a seal.
+    pub fn waits(&mut self, entry: &Entry, seal: Seal) -> bool {
+        let name = name(entry);
+        let is_early = !self.exchange.arrivals.is_complete(name, seal, self.exchange.now);
+        if (is_early || self.waited.contains(&name)) && self.exchange.now > entry.key.created() + 10_000 {
+            self.vetoes.entry(name).or_insert(Late);
+        }
+        self.waited.insert(name);
+        is_early && self.check_standing(entry).is_ok()
+    }
+}

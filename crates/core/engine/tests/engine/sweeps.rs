@@ -1,0 +1,242 @@
+//! Sweeps that are too large to finish at once.
+
+use rand::prelude::*;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_engine::limits::{CLEARED_PER_BLOCK, MAX_OPEN_ORDERS, SMALL_SWEEP};
+use tidewater_types::block::{Record, Removal};
+use tidewater_types::orders::MAX_CANCELS;
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::*;
+
+use crate::venue::{DOLLAR, Venue, fills, open_orders, order, post_only, restored};
+
+const ALL: Action = Action::CancelAll { account: None, market: None, agent: None };
+
+fn grant(account: AccountId, agent: SenderId, expires: Option<u64>) -> Action {
+    Action::Grant { account, agent, markets: Vec::new(), expires }
+}
+
+fn removals(records: &[Record], why: Removal) -> usize {
+    records.iter().filter(|record| matches!(record, Record::Removed { cause, .. } if *cause == why)).count()
+}
+
+fn pending(records: &[Record]) -> Vec<u32> {
+    records
+        .iter()
+        .filter_map(|record| if let Record::Sweep(sweep) = record { Some(sweep.pending) } else { None })
+        .collect()
+}
+
+/// An owner, its account, and an agent that has bid for a lot this many times.
+fn bidding(orders: u32) -> (Venue, SenderId, AccountId, SenderId) {
+    let mut venue = Venue::new();
+    let ((owner, account), agent) = (venue.open(1 << 60), venue.onboard());
+    venue.send(owner, grant(account, agent, None));
+    venue.seal();
+    (0..orders)
+        .for_each(|n| _ = venue.send(agent, Action::Place(post_only(account, Side::Buy, 1, 9900 + n % 50))));
+    venue.seal();
+    (venue, owner, account, agent)
+}
+
+#[test]
+fn every_kind_of_sweep_kills_at_once_and_clears_in_slices_within_two_seconds() {
+    let causes = [Removal::CancelAll, Removal::Revoked, Removal::GrantExpired, Removal::DeadMan];
+    for (cause, block_ms) in causes.into_iter().zip([15, 100, 250, 40]) {
+        let (mut venue, owner, account, agent) = bidding(MAX_OPEN_ORDERS);
+        if cause == Removal::GrantExpired {
+            venue.send(owner, grant(account, agent, Some(venue.now)));
+            venue.seal();
+        }
+        venue.wait(1);
+        match cause {
+            Removal::CancelAll => _ = venue.send(agent, ALL),
+            Removal::Revoked => _ = venue.send(owner, Action::Revoke { account, agent }),
+            Removal::DeadMan => _ = venue.send(agent, Action::DeadMan { at: Some(0) }),
+            _ => {}
+        }
+        let (began, mut records) = (venue.now, venue.seal());
+        assert_eq!(
+            (pending(&records), removals(&records, cause)),
+            (vec![MAX_OPEN_ORDERS], CLEARED_PER_BLOCK)
+        );
+        assert_eq!(open_orders(&venue, account), []);
+        let mut removed = CLEARED_PER_BLOCK;
+        while pending(&records) != [0] {
+            venue.wait(block_ms);
+            records = venue.seal();
+            removed += removals(&records, cause);
+            assert!(removals(&records, cause) <= 20_000 && venue.now <= began + 2_000);
+        }
+        assert_eq!((removed, venue.engine.resting_orders()), (MAX_OPEN_ORDERS as usize, 0));
+    }
+}
+
+#[test]
+fn a_sweep_of_a_few_thousand_finishes_in_its_own_block() {
+    for (orders, records) in [(SMALL_SWEEP, vec![]), (4000, vec![4000, 0])] {
+        let (mut venue, _, _, agent) = bidding(orders);
+        let key = venue.send(agent, ALL);
+        assert_eq!(venue.effect(agent, key), Effect::Swept { orders });
+        let block = venue.seal();
+        assert_eq!((removals(&block, Removal::CancelAll), pending(&block)), (orders as usize, records));
+    }
+}
+
+#[test]
+fn the_dead_count_towards_no_limit_and_a_second_sweep_finds_only_the_living() {
+    let (mut venue, _, account, agent) = bidding(MAX_OPEN_ORDERS);
+    let first = venue.send(agent, ALL);
+    let bid = venue.send(agent, Action::Place(post_only(account, Side::Buy, 1, 9000)));
+    let second = venue.send(agent, ALL);
+    assert_eq!(venue.effect(agent, first), Effect::Swept { orders: MAX_OPEN_ORDERS });
+    assert!(matches!(venue.effect(agent, bid), Effect::Placed { resting: Size(1), .. }));
+    assert_eq!(venue.effect(agent, second), Effect::Swept { orders: 1 });
+    assert!(venue.engine.resting_orders() > 99_000, "neither should have removed much");
+}
+
+#[test]
+fn a_plain_order_that_overtook_a_large_cancel_all_rests_after_it() {
+    let (mut venue, _, account, agent) = bidding(10_000);
+    let sweep = venue.entry(agent, ALL);
+    let later = venue.send(agent, Action::Place(order(account, Side::Buy, 1, 9900)));
+    venue.commit(sweep);
+    (0..4).for_each(|_| _ = venue.seal());
+    assert_eq!((open_orders(&venue, account)[0].order.key, venue.engine.resting_orders()), (later, 1));
+}
+
+/// One venue sweeps as it likes. The other cancels each order by name first, so that it never has a dead one.
+struct Pair {
+    lazy: Venue,
+    eager: Venue,
+    /// The lazy one, restored from snapshots.
+    twin: Venue,
+    sent: Vec<(SenderId, Key)>,
+}
+
+impl Pair {
+    fn send(&mut self, sender: SenderId, action: Action) -> Key {
+        let entry = self.lazy.entry(sender, action);
+        for venue in [&mut self.lazy, &mut self.twin, &mut self.eager] {
+            venue.commit(entry.clone());
+        }
+        self.sent.push((sender, entry.key));
+        entry.key
+    }
+
+    fn sweep(
+        &mut self,
+        sender: SenderId,
+        account: Option<AccountId>,
+        market: Option<MarketId>,
+        is_owner: bool,
+    ) {
+        let accounts = (0..ACCOUNTS).map(AccountId).filter(|&it| account.is_none_or(|account| account == it));
+        let mut open: Vec<_> = accounts.flat_map(|account| open_orders(&self.eager, account)).collect();
+        open.retain(|open| {
+            (is_owner || open.order.sender == sender) && market.is_none_or(|it| it == open.market)
+        });
+        for some in open.chunks(MAX_CANCELS) {
+            self.eager.send(
+                SenderId::OPERATOR,
+                Action::CancelMany { orders: some.iter().map(|open| open.order).collect() },
+            );
+        }
+        let key = self.send(sender, Action::CancelAll { account, market, agent: None });
+        self.sent.pop();
+        assert_eq!(self.lazy.effect(sender, key), Effect::Swept { orders: open.len() as u32 });
+    }
+
+    /// Says whether any dead order is left.
+    fn seal(&mut self, restores: bool) -> bool {
+        let (lazy, twin, eager) = (self.lazy.seal(), self.twin.seal(), self.eager.seal());
+        assert!(lazy == twin && self.lazy.engine.header() == self.twin.engine.header());
+        assert_eq!(fills(&lazy), fills(&eager));
+        for (sender, key) in self.sent.drain(..) {
+            assert_eq!(self.lazy.effect(sender, key), self.eager.effect(sender, key));
+        }
+        for account in (0..ACCOUNTS).map(AccountId) {
+            let view = |venue: &Venue| -> Answer {
+                venue.engine.query(SenderId::OPERATOR, &Query::Account { account }).unwrap()
+            };
+            assert_eq!(view(&self.lazy), view(&self.eager));
+            assert!(open_orders(&self.lazy, account) == open_orders(&self.eager, account));
+        }
+        if restores {
+            self.twin.engine = restored(&self.twin.engine.snapshot());
+        }
+        self.lazy.engine.resting_orders() > self.eager.engine.resting_orders()
+    }
+}
+
+const ACCOUNTS: u32 = 3;
+
+#[test]
+fn nobody_can_tell_a_dead_order_from_one_that_has_gone() {
+    let owner = |account: AccountId| SenderId(2 + account.0);
+    let agents = [SenderId(2 + ACCOUNTS), SenderId(3 + ACCOUNTS)];
+    let [lazy, eager, twin] = [(); 3].map(|()| {
+        let mut venue = Venue::new();
+        venue.list("OTHER");
+        let accounts: Vec<_> = (0..ACCOUNTS).map(|_| venue.open(25_000 * DOLLAR).1).collect();
+        for agent in agents.map(|_| venue.onboard()) {
+            accounts.iter().for_each(|&account| _ = venue.send(owner(account), grant(account, agent, None)));
+        }
+        venue.seal();
+        venue
+    });
+    let (mut pair, mut rng) =
+        (Pair { lazy, eager, twin, sent: Vec::new() }, Xoshiro256PlusPlus::seed_from_u64(1));
+    let (mut quotes, mut blocks_with_dead) = (Vec::new(), 0);
+    for block in 0..60 {
+        // Each step has a tick of its own, in which a sweep changes no priority.
+        for step in 0..20 {
+            [&mut pair.lazy, &mut pair.eager, &mut pair.twin].into_iter().for_each(|venue| venue.wait(2));
+            let (account, market) =
+                (AccountId(rng.random_range(0..ACCOUNTS)), MarketId(rng.random_range(0..2)));
+            let sender = *[agents[0], agents[0], agents[1], owner(account)].choose(&mut rng).unwrap();
+            let side = if rng.random() { Side::Buy } else { Side::Sell };
+            let price = |ticks: i64| (10_000 + side.sign() * ticks) as u32;
+            match rng.random_range(0..12) {
+                _ if block % 3 == 0 && step < 18 => {
+                    for ticks in (0..900).map(|n| -1 - n % 7) {
+                        let quote = Order { market, ..post_only(account, side, 1, price(ticks)) };
+                        quotes.push((agents[step / 16], pair.send(agents[step / 16], Action::Place(quote))));
+                    }
+                }
+                _ if block % 3 == 1 && step == 12 => pair.sweep(agents[0], None, None, false),
+                0 if block % 3 == 2 || step > 12 => {
+                    let (account, market) =
+                        (rng.random_bool(0.7).then_some(account), rng.random_bool(0.4).then_some(market));
+                    pair.sweep(
+                        sender,
+                        account,
+                        market,
+                        account.is_some_and(|account| owner(account) == sender),
+                    );
+                }
+                1 => _ = pair.send(owner(account), Action::Withdraw { account, amount: Money(DOLLAR) }),
+                2 | 3 => {
+                    let (sender, order) = quotes[quotes.len() - 1 - rng.random_range(0..10_000)];
+                    pair.send(sender, Action::Cancel { order });
+                }
+                _ => {
+                    use TimeInForce::*;
+                    let time_in_force = *[GoodTillCancelled, PostOnly, FillOrKill].choose(&mut rng).unwrap();
+                    let plain = order(account, side, rng.random_range(1..40), price(rng.random_range(-3..3)));
+                    pair.send(
+                        sender,
+                        Action::Place(Order {
+                            market,
+                            time_in_force,
+                            reduce_only: rng.random_bool(0.2),
+                            ..plain
+                        }),
+                    );
+                }
+            }
+        }
+        blocks_with_dead += usize::from(pair.seal(block % 2 == 0));
+    }
+    assert!(blocks_with_dead >= 5, "only {blocks_with_dead} blocks ended with dead orders");
+}
