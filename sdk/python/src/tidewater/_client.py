@@ -4,6 +4,7 @@ from typing import Self
 from uuid import UUID
 
 from ._fate import Shared
+from ._keeper import Keeper
 from ._keys import SigningKey
 from ._link import Link
 from ._options import Options
@@ -26,7 +27,7 @@ class Client:
     async def connect(self) -> Self:
         """Connects to the first gateway that answers."""
         if not self._shared.tasks:
-            self._shared.tasks.add(asyncio.create_task(self._link.keep_connected()))
+            self._shared.tasks.add(asyncio.create_task(Keeper(self._link).run()))
         try:
             async with self._link.patiently():
                 await self._link.connection()
@@ -41,6 +42,7 @@ class Client:
         for task in self._shared.tasks:
             task.cancel()
         await asyncio.gather(*self._shared.tasks, return_exceptions=True)
+        self._link.announce()
 
     async def __aenter__(self) -> Self:
         return await self.connect()

@@ -27,8 +27,12 @@ class LeaveGateway(Exception):
 class Connection:
     def __init__(self, socket: ClientConnection, challenge: str) -> None:
         self.closed = False
-        self.heard = False
-        """Set by every reply."""
+        self.heard_s = self._read_s = asyncio.get_running_loop().time()
+        """When a request was last answered. A feed does not show that the gateway reads."""
+        self.newest_outcome = (0, 0.0)
+        """The block of the newest outcome that came this way, and when it came."""
+        self.senders: set[int] = set()
+        self.lacks_logins = asyncio.Event()
         self.unavailable = asyncio.Event()
         """Set when the gateway says that it cannot serve."""
         self._socket = socket
@@ -78,7 +82,7 @@ class Connection:
     async def read(self) -> NoReturn:
         while True:
             replies = wire.decoder.decode(await self._socket.recv(decode=False))
-            self.heard = True
+            self._read_s = asyncio.get_running_loop().time()
             for reply in replies:
                 self._deliver(reply)
 
@@ -128,6 +132,7 @@ class Connection:
         self._has_unsent.set()
 
     def _finish(self, name: int | str, reply: wire.Reply | None) -> None:
+        self.heard_s = self._read_s if reply else self.heard_s
         call = self._calls.pop(name, None)
         if call and not call[0].done():
             call[0].set_result(reply)
@@ -135,6 +140,8 @@ class Connection:
     def _deliver(self, reply: wire.Reply) -> None:
         match reply:
             case wire.Copy():
+                if outcome := reply.verdict.outcome:
+                    self.newest_outcome = max(self.newest_outcome, (outcome.height, self._read_s))
                 if reply.verdict.type != "ack":
                     self._finish(reply.id, reply)
             case wire.Feed() | wire.FeedEnded():
@@ -145,7 +152,10 @@ class Connection:
                     self.unsubscribe(reply.id)
             case wire.Answer() | wire.Pong():
                 self._finish(reply.id, reply)
-            case wire.LoggedIn() | wire.LoginFailed():
+            case wire.LoggedIn():
+                self.senders.add(reply.sender)
+                self._finish(reply.public_key, reply)
+            case wire.LoginFailed():
                 self._finish(reply.public_key, reply)
             case _:
                 raise LeaveGateway(f"it said {reply}")

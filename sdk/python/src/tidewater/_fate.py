@@ -1,7 +1,8 @@
 """Folds the copies of one key into one fate.
 
-One copy is in flight at a time. A copy that is not explicitly refused may have entered a batch, and from
-then on only the venue's replicated word settles the key: an outcome, or "never ran"."""
+One copy is in flight at a time, or two of a late cancel. A copy that is not explicitly refused may have
+entered a batch, and from then on only the venue's replicated word settles the key: an outcome, or
+"never ran"."""
 
 import asyncio
 from collections.abc import Mapping
@@ -14,8 +15,9 @@ from . import _wire as wire
 from ._connection import Connection
 from ._link import Link
 from ._reader import Reader
+from ._second_copy import SecondCopy
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, TrafficClass, traffic_class
+from .actions import Action, Amend, Replace, TrafficClass, traffic_class
 from .errors import Expired, Failure, FateUnknown, KeyReused, Refused, TidewaterError, Unreachable
 from .outcomes import NeverRan, Outcome, Problem, Ran, TooOld
 
@@ -69,6 +71,7 @@ class Tracker:
         # Encoded once, so that no later change to `action` can make a retry differ.
         encoded = msgspec.Raw(wire.encode(action))
         self._request = {"type": "submit", "sender": reader.id, "key": self.key, "action": encoded}
+        self._replaces = isinstance(action, Replace | Amend)
         self._key_was_used = used_key is not None
         self._in_doubt = self._key_was_used
         self._last_refusal = _NEVER_SENT
@@ -78,14 +81,25 @@ class Tracker:
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
         self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
         self._in_flight: _Copy | None = None
+        self._sent_s = now_s
         if len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
-        elif link.current is not None and self._pause() is None:
-            self._in_flight = (link.current, link.current.call(self._request, self._deadline_s))
+        elif (connection := link.current(reader.id)) and self._pause() is None:
+            self._in_flight = self._send(connection)
+        link.pair.sent()
         if self._in_flight:
             self._in_flight[1].add_done_callback(self._proceed)
         else:
             self._proceed(None)
+
+    def _send(self, connection: Connection) -> _Copy:
+        self._sent_s, reply = self._loop.time(), connection.call(self._request, self._deadline_s)
+        if self._class in ("cancel", "exit") and len(self._link.options.gateways) > 1:
+            SecondCopy(self._link, connection, self._request, reply, self._retry_until_s, self._doubt)
+        return connection, reply
+
+    def _doubt(self) -> None:
+        self._in_doubt = True
 
     def _proceed(self, first_reply: asyncio.Future[wire.Reply | None] | None) -> None:
         """Nearly every first copy gets an outcome, so only the rest cost a task."""
@@ -103,6 +117,10 @@ class Tracker:
         self._report(FateUnknown(self.key) if task.cancelled() else task.result())
 
     def _report(self, fate: Outcome | Failure) -> None:
+        if isinstance(fate, Outcome):
+            self._link.count_resting(fate.effect, self._replaces)
+            if self._class in ("cancel", "make"):
+                self._link.pair.waited(self._loop.time() - self._sent_s)
         self._shared.windows[self._class].release()
         self.fate.set_result(fate)
 
@@ -153,10 +171,10 @@ class Tracker:
         await asyncio.sleep(due_s - self._loop.time())
         try:
             async with asyncio.timeout_at(self._retry_until_s):
-                connection = await self._link.connection()
+                connection = await self._link.connection(self._reader.id)
         except (TimeoutError, Unreachable):
             return None
-        return connection, connection.call(self._request, self._deadline_s)
+        return self._send(connection)
 
     def _fate_of(self, verdict: wire.Verdict) -> Outcome | Failure | None:
         match verdict.type:
@@ -193,7 +211,7 @@ class Tracker:
         """The key has run, so one more copy can do nothing but show whether it ran with this action."""
         verdict = _IN_DOUBT
         if self._last_refusal.code != "invalid":
-            verdict = _verdict_of(await (await self._link.connection()).call(self._request))
+            verdict = _verdict_of(await (await self._link.connection(self._reader.id)).call(self._request))
         if (verdict.error or self._last_refusal).code == "invalid":
             return KeyReused(self.key)
         return self._fate_of(verdict)

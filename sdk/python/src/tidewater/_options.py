@@ -1,8 +1,8 @@
 import os
 import ssl
 import tomllib
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Self
 
@@ -20,12 +20,14 @@ class Options:
     retry_for_s: float = 10
     """How long a message is sent again. Shorten it for orders that are worthless when late."""
     silence_s: float = 2
-    """A gateway that is silent, or shows no new block, for this long is left for the next."""
+    """A gateway that answers nothing, or shows no new block, for this long is left for the next."""
     window: int = 1024
     """Messages of one class that may be without a fate. Submitting more waits."""
     preferred: int = 0
     """This many gateways are tried first, in the order given. The others follow in an order that each
     client draws for itself, so that a lost gateway's clients do not all land on the next."""
+    regions: Mapping[str, int | str] = field(default_factory=dict, hash=False)
+    """The region of each gateway, by its address. A second gateway is sought in another region."""
 
     def __post_init__(self) -> None:
         if isinstance(self.gateways, str) or not self.gateways:
@@ -39,7 +41,10 @@ class Options:
     def from_folder(cls, folder: str | os.PathLike[str] = "tidewater-data") -> Self:
         """Every gateway of the folder's `cluster.toml`, trusting its `ca.pem`."""
         cluster = tomllib.loads(Path(folder, "cluster.toml").read_text(encoding="utf-8-sig"))
-        return cls([gateway["http"] for gateway in cluster.get("gateway", [])], Path(folder, "ca.pem"))
+        homes = {gateway["http"]: gateway.get("home") for gateway in cluster.get("gateway", [])}
+        replicas = dict(enumerate(cluster.get("replica", [])))
+        regions = {address: replicas.get(home, {}).get("region", 0) for address, home in homes.items()}
+        return cls(list(homes), Path(folder, "ca.pem"), regions=regions)
 
     def tls_context(self) -> ssl.SSLContext:
         if self.ca_file is None:

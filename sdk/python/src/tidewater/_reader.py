@@ -122,7 +122,7 @@ class Reader:
         backoff = Backoff()
         async with self._queries, self._link.patiently():
             while True:
-                connection = await self._link.connection()
+                connection = await self._link.reader(self.id)
                 if isinstance(reply := await connection.call(request), wire.Answer):
                     problem = reply.answer.error
                     if problem is None:

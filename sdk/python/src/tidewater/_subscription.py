@@ -22,7 +22,7 @@ class Subscription(Generic[U]):
     def __init__(self, link: Link, sender: int, topic: dict[str, Any], cursor: int | None) -> None:
         self.cursor = cursor
         """The first block not delivered yet. `None` while a book waits for its snapshot."""
-        self._link = link
+        self._link, self._sender = link, sender
         self._request = {"type": "subscribe", "sender": sender, "topic": topic}
         self._is_book = topic["type"] == "book"
         self._stream: tuple[Connection, int, Feed] | None = None
@@ -37,7 +37,7 @@ class Subscription(Generic[U]):
             # "Now" is pinned here: a connection may end before the first update tells us where we are.
             self.cursor = await link.height() + 1
         async with link.patiently():
-            self._subscribe(await link.connection())
+            self._subscribe(await link.connection(sender))
         return self
 
     def close(self) -> None:
@@ -58,7 +58,7 @@ class Subscription(Generic[U]):
             if self._stream is None:
                 if (wait_s := self._resume_at_s - time.monotonic()) > 0:
                     await asyncio.sleep(wait_s)
-                self._subscribe(await self._link.connection())
+                self._subscribe(await self._link.connection(self._sender))
                 continue
             connection, _, feed = self._stream
             reply = await feed.get()

@@ -10,6 +10,8 @@ KEY_FUTURE_MS = 1_000
 # The local clock is used while it is this near the venue's, so that the keys of two processes on one
 # host stay in order. A cancel-all relies on that order.
 _TOLERANCE_MS = KEY_FUTURE_MS // 2
+# Keys that are ahead of the venue by up to this much are kept, and retried until it takes them.
+_MOST_AHEAD_MS = KEY_LIFETIME_MS // 2
 _VERSION_AND_VARIANT = 0x7 << 76 | 0b10 << 62
 
 
@@ -20,26 +22,31 @@ def created_ms(key: UUID) -> int:
 class Clock:
     def __init__(self) -> None:
         self._height = 0
-        self._venue_less_monotonic_ms: int | None = None
+        self._bounds_ms: tuple[int, int] | None = None
+        """The venue's time less the monotonic clock lies between these."""
         self._last_key = 0
 
-    def observe(self, height: int, time_ms: int) -> None:
-        """Takes a gateway's reading. One without a newer block comes from a stopped clock."""
+    def observe(self, height: int, time_ms: int, round_trip_s: float) -> None:
+        """Takes a gateway's reading, which may be as old as the round trip that fetched it. One without a
+        newer block comes from a stopped clock."""
         if height > self._height:
             self._height = height
-            self._venue_less_monotonic_ms = time_ms - time.monotonic_ns() // 1_000_000
+            least = time_ms - time.monotonic_ns() // 1_000_000
+            most = least + int(round_trip_s * 1000)
+            low, high = self._bounds_ms or (least, most)
+            self._bounds_ms = (min(max(low, least), most), min(max(high, least), most))
 
     def now_ms(self) -> int:
         local = time.time_ns() // 1_000_000
-        if self._venue_less_monotonic_ms is None:
+        if self._bounds_ms is None:
             return local
-        venue = self._venue_less_monotonic_ms + time.monotonic_ns() // 1_000_000
-        return local if abs(local - venue) <= _TOLERANCE_MS else venue
+        (low, high), monotonic = self._bounds_ms, time.monotonic_ns() // 1_000_000
+        return local if low - _TOLERANCE_MS <= local - monotonic <= high + _TOLERANCE_MS else low + monotonic
 
     def fresh_key(self) -> UUID:
-        """A UUIDv7 above every earlier key, except those so far ahead that the venue refuses them."""
+        """A UUIDv7 above every earlier key, except any so far ahead that the venue would never take it."""
         now = self.now_ms()
-        if now <= self._last_key >> 80 <= now + KEY_FUTURE_MS:
+        if now <= self._last_key >> 80 <= now + _MOST_AHEAD_MS:
             self._last_key += 1
         else:
             self._last_key = (

@@ -336,7 +336,7 @@ class Admin(Tagged):
     reference: str | UnsetType = UNSET
     frozen: bool | UnsetType = UNSET
     to_insurance: bool | UnsetType = UNSET
-    per_second: int | None | UnsetType = UNSET
+    per_second: int | UnsetType | None = UNSET
 
     def __post_init__(self) -> None:
         self.deposit = UNSET if self.deposit is UNSET else _plain(self.deposit)

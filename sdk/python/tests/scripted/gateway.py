@@ -43,7 +43,7 @@ class Peer:
     """The gateway's end of one connection."""
 
     def __init__(self, gateway: int, socket: ServerConnection) -> None:
-        self.gateway, self.socket, self.frozen = gateway, socket, False
+        self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
         self.requests: asyncio.Queue[Json] = asyncio.Queue()
 
     async def serve(self, ahead_ms: int) -> None:
@@ -59,7 +59,8 @@ class Peer:
                 logged_in = True
                 await self.reply("logged_in", public_key=request["public_key"], sender=5, holder=5)
             elif request["type"] == "ping":
-                await self.reply("pong", id=request["id"], **clock())
+                if self.answers_pings:
+                    await self.reply("pong", id=request["id"], **clock())
             elif logged_in:
                 self.requests.put_nowait(request)
 

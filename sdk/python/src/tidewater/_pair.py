@@ -1,0 +1,198 @@
+"""A client's judgement of its first gateway, against a second that it keeps warm.
+
+A late cancel may mean a failed gateway or a busy venue, and copies would make the latter worse. Pings tell
+them apart. A late cancel has the first gateway pinged. If that stays silent, the second is pinged. If the
+second answers first, or shows blocks that the first lacks, traffic is diverted to it until the first is heard
+again. A gateway that is still being beaten after a second is left.
+
+It follows the Rust SDK's `failover/pair.rs`, which explains each constant. Times are in seconds."""
+
+import random
+from dataclasses import dataclass
+from typing import Literal, TypeAlias
+
+_FIRST_GUESS_S = 0.05
+_LEAST_PATIENCE_S = 0.03
+_LONGEST_PATIENCE_S = 5
+_MESSAGES_PER_COPY = 32
+_MOST_SAVED_COPIES = 4
+_PINGS_PER_SILENCE = 4
+_SPARE_PING_S = 10
+_COMPARING_S = 0.06
+_CONVINCING_PINGS = 8
+_GRACE_S = 0.005
+_NOISE_S = 0.008
+_ALARMING_S = 0.025
+_LIMP_S = 1
+_BEHIND_BLOCKS = 3
+
+Step: TypeAlias = Literal[
+    "ping first", "ping second", "first is silent", "first limps", "second is silent", "swap"
+]
+
+
+@dataclass
+class _Pings:
+    due_s: float
+    sent_s: float = 0
+    unanswered: bool = False
+    least_s: float | None = None
+    height: int = 0
+
+    def send(self, now_s: float, every_s: float) -> None:
+        self.sent_s, self.unanswered, self.due_s = now_s, True, now_s + every_s
+
+    def late_after_s(self) -> float:
+        return (_FIRST_GUESS_S if self.least_s is None else self.least_s) * 1.25 + _GRACE_S
+
+    def answered(self, now_s: float, height: int) -> float:
+        took_s = max(now_s - self.sent_s, 0)
+        self.least_s = took_s if self.least_s is None else min(took_s, self.least_s * 1.125 + 0.0001)
+        self.unanswered, self.height = False, height
+        return took_s
+
+
+class Pair:
+    def __init__(self, silence_s: float) -> None:
+        self.diverted = False
+        """New messages go to the second gateway."""
+        self.patience_s = 2 * _FIRST_GUESS_S
+        self._silence_s = silence_s
+        self._usual_s: float | None = None
+        self._saved_messages = 0
+        self._first = _Pings(0)
+        self._second: _Pings | None = None
+        self._heard_s = 0.0
+        self._was_late = False
+        self._beaten_since_s: float | None = None
+        self._passed = self._alarm = self._nearer = 0
+
+    def second_opened(self, now_s: float) -> None:
+        self._second, self._nearer = _Pings(now_s), 0
+
+    def closed(self, now_s: float, first: bool) -> None:
+        """If the first has ended, the second takes its place, or else the next to open."""
+        if first:
+            self._first = self._second or _Pings(now_s)
+            self._first.due_s = self._heard_s = now_s
+            self._alarm = 0
+        self._second, self.diverted, self._beaten_since_s = None, False, None
+
+    def wants_second(self, now_s: float) -> bool:
+        overdue = self._first.unanswered and now_s >= self._late_at_s() + 10 * _ALARMING_S
+        return self._beaten_since_s is not None or self._alarm > 4 or overdue
+
+    def sent(self) -> None:
+        self._saved_messages = min(self._saved_messages + 1, _MOST_SAVED_COPIES * _MESSAGES_PER_COPY)
+
+    def heard(self, at_s: float) -> None:
+        self._heard_s = max(self._heard_s, at_s)
+
+    def waited(self, wait_s: float) -> None:
+        wait_s = min(wait_s, 2 * self.patience_s)
+        self._usual_s = (7 * (self._usual_s or min(wait_s, _FIRST_GUESS_S)) + wait_s) / 8
+        self.patience_s = max(min(2 * self._usual_s, _LONGEST_PATIENCE_S), _LEAST_PATIENCE_S)
+
+    def review_at_s(self, sent_s: float) -> float:
+        return sent_s + self.patience_s * 0.75
+
+    def review_cancel(self, now_s: float, sent_s: float) -> float | None:
+        """When to ask again about an unanswered cancel, or `None` to send it to the second gateway too."""
+        waited_s, patience_s = now_s - sent_s, self.patience_s
+        if self.diverted:
+            return None
+        if now_s < self.review_at_s(sent_s):
+            return self.review_at_s(sent_s)
+        if now_s >= self._heard_s + patience_s / 8 and now_s >= self._first.sent_s + waited_s / 4:
+            self._first.due_s = now_s
+            if self._second and waited_s >= patience_s * 1.5:
+                self._second.due_s = now_s
+        if waited_s < patience_s:
+            return sent_s + patience_s
+        if self._second and self._saved_messages >= _MESSAGES_PER_COPY:
+            self._saved_messages -= _MESSAGES_PER_COPY
+            return None
+        return now_s + waited_s / 2
+
+    def first_answered(self, now_s: float, height: int) -> None:
+        late_s = now_s - self._late_at_s()
+        self._first.answered(now_s, height)
+        self._heard_s, self._was_late, self.diverted = now_s, late_s >= 0, False
+        self._alarm = min(self._alarm + 4, 16) if late_s >= _ALARMING_S else max(self._alarm - 1, 0)
+        self._passed += not self._was_late
+        if self._is_behind():
+            self._beaten(now_s)
+        elif self._passed > _CONVINCING_PINGS:
+            self._beaten_since_s = None
+
+    def second_answered(self, now_s: float, height: int) -> None:
+        first, second = self._first, self._second
+        if second is None:
+            return
+        prompt_s = second.late_after_s()
+        took_s = second.answered(now_s, height)
+        is_current = height + _BEHIND_BLOCKS > first.height
+        is_nearer = first.least_s is not None and took_s * 1.25 + _NOISE_S < first.least_s
+        self._nearer = self._nearer + 1 if is_nearer and is_current else 0
+        if self._nearer or first.least_s is None:
+            second.due_s = now_s + 2 * _COMPARING_S
+        if first.unanswered and second.sent_s >= self._late_at_s() and is_current:
+            self._beaten(now_s)
+        elif self._is_behind() and not self.diverted:
+            first.due_s = now_s
+        elif self._was_late and took_s < prompt_s:
+            first.due_s = min(first.due_s, now_s + _COMPARING_S / 4)
+
+    def next(self) -> tuple[float, Step]:
+        """The next step and when it is due, unless an answer comes first."""
+        first, second = self._first, self._second
+        steps: list[tuple[float, Step]] = [(first.due_s, "ping first")]
+        if first.unanswered:
+            steps = [(self._quiet_since_s() + self._silence_s, "first is silent")]
+        if self.diverted and self._beaten_since_s is not None:
+            steps.append((self._beaten_since_s + _LIMP_S, "first limps"))
+        if second and second.unanswered:
+            steps.append((second.sent_s + self._silence_s, "second is silent"))
+        elif second and self._nearer >= _CONVINCING_PINGS:
+            steps.append((0, "swap"))
+        elif second and first.unanswered and second.sent_s < self._late_at_s():
+            steps.append((min(second.due_s, self._late_at_s()), "ping second"))
+        elif second:
+            steps.append((second.due_s, "ping second"))
+        return min(steps)
+
+    def take(self, now_s: float, step: Step) -> None:
+        """The caller is taking `step`. After one that names a failure, it calls `closed`."""
+        if step == "ping first":
+            calm = self._beaten_since_s is None
+            mean_s = self._silence_s / _PINGS_PER_SILENCE if calm else _COMPARING_S
+            # Drawn, so that the pings keep time with no limp.
+            self._first.send(now_s, mean_s * random.uniform(0.5, 1.5))
+        elif step == "ping second" and self._second:
+            self._second.send(now_s, _SPARE_PING_S)
+        elif step == "swap" and self._second:
+            former = self._first
+            self.closed(now_s, first=True)
+            self._second, self._nearer = former, 0
+
+    def excuse(self, gap_s: float) -> None:
+        """The event loop was blocked for `gap_s`, so that much of any silence was its own."""
+        for pings in (self._first, self._second):
+            if pings and pings.unanswered:
+                pings.sent_s += gap_s
+        if self._beaten_since_s is not None:
+            self._beaten_since_s += gap_s
+
+    def _is_behind(self) -> bool:
+        return self._second is not None and self._first.height + _BEHIND_BLOCKS <= self._second.height
+
+    def _beaten(self, now_s: float) -> None:
+        self.diverted, self._passed = True, 0
+        self._beaten_since_s = self._beaten_since_s or now_s
+        self._first.due_s = min(self._first.due_s, now_s + _COMPARING_S)
+
+    def _quiet_since_s(self) -> float:
+        return max(self._first.sent_s, self._heard_s)
+
+    def _late_at_s(self) -> float:
+        return self._quiet_since_s() + self._first.late_after_s()

@@ -1,0 +1,89 @@
+"""The second gateway, which a client keeps while its orders rest, and the clock when replies are late."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+from decimal import Decimal
+from pathlib import Path
+from uuid import UUID
+
+import pytest
+from gateway import HEIGHT, Json, Peer, Venue, two_gateways
+from websockets import ConnectionClosed
+
+import tidewater as tw
+from tidewater._pair import Pair
+from tidewater._time import Clock
+
+CANCEL = tw.Cancel(UUID(int=9))
+
+
+def outcome(**effect: object) -> Json:
+    return {"type": "outcome", "outcome": {"height": HEIGHT + 1, "effect": effect}}
+
+
+async def resting(venue: Venue) -> tuple[tw.Sender, Peer, Peer]:
+    sender, first = await venue.login()
+    pending = await sender.submit(tw.DeadMan(None))
+    await first.judge(outcome(type="placed", market="BTC-PERP", filled="0", resting="1"))
+    await pending
+    return sender, first, await venue.peers.get()
+
+
+async def test_a_cancel_goes_to_the_second_gateway_when_the_first_stops_reading(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first, second = await resting(venue)
+        first.frozen = True
+        pending = await sender.submit(CANCEL)
+        assert (await second.judge(outcome(type="done")))["key"] == str(pending.key)
+        assert (await pending).height == HEIGHT + 1
+        # The frozen one is left long before its `silence_s` is up.
+        await first.socket.wait_closed()
+
+
+async def test_a_cancel_is_not_called_refused_while_a_copy_is_unanswered(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first, second = await resting(venue)
+        first.answers_pings = False
+        pending = await sender.submit(CANCEL)
+        await second.request("submit")
+        await first.judge({"type": "refused", "error": {"code": "invalid", "message": "no"}})
+        await second.answer_look_up({"type": "never_ran"})
+        assert isinstance(await pending.fate(), tw.Expired)
+
+
+async def test_a_gateway_that_sends_its_feed_but_reads_nothing_is_left(tmp_path: Path) -> None:
+    async def feed(peer: Peer, feed_id: int) -> None:
+        with contextlib.suppress(ConnectionClosed):
+            for height in itertools.count(HEIGHT):
+                update = {"type": "trades", "market": "BTC-PERP", "trades": []}
+                await peer.reply("feed", id=feed_id, height=height, update=update)
+                await asyncio.sleep(0.02)
+
+    async with two_gateways(tmp_path) as venue:
+        sender, first = await venue.login(silence_s=0.5)
+        await sender.watch_trades("BTC-PERP", HEIGHT)
+        feed_id = (await first.request("subscribe"))["id"]
+        first.frozen = True
+        pending = await sender.submit(tw.actions.Withdraw(account=0, amount=Decimal(1)))
+        await feed(first, feed_id)
+        assert (await (await venue.peers.get()).request("submit"))["key"] == str(pending.key)
+
+
+def test_a_slow_venue_gets_few_extra_copies() -> None:
+    pair = Pair(2)
+    pair.second_opened(0)
+    for _ in range(100):
+        pair.sent()
+    assert [pair.review_cancel(1, 0) for _ in range(100)].count(None) == 3
+
+
+@pytest.mark.parametrize("ahead_ms", [0, 3_600_000])
+@pytest.mark.parametrize(("late_ms", "round_trip_s"), [(1_300, 1.3), (8_000, 8), (1_300, 0)])
+def test_late_replies_never_turn_keys_back(ahead_ms: int, late_ms: int, round_trip_s: float) -> None:
+    clock, venue_ms = Clock(), time.time_ns() // 10**6 + ahead_ms
+    clock.observe(1, venue_ms, 0)
+    before = clock.fresh_key()
+    clock.observe(2, venue_ms - late_ms, round_trip_s)
+    assert clock.fresh_key() > before
