@@ -45,5 +45,19 @@ and the time series.
 
 My first planted test of `unfair` had a perfectly fair venue, and failed. Its overload stopped before the run
 did. A window that starts just before such an end must admit 90% of 2 s of capacity in a fraction of a second,
-and the window before it forbids that. No venue can meet both. The check stays as worded, a test pins the case,
-and `docs/promises.md` gives the counterexample.
+and the window before it forbids that. No venue can meet both. The contract now has two exceptions for it.
+
+## Readings of the contract
+
+Where its words allow more than one check:
+
+- **"Over 200 ms" in `unfair`.** Counting whole slices alone fails a fair venue when an overload ends 15 ms into a slice:
+  that slice is over capacity, two more are idle, and only 86% can have been admitted. So one stretch, measured in steps of
+  10 ms, counts too. A sliding span of 100 ms was considered, and would have excused a lull of 130 ms after a mild overload.
+- **`stalled` after a lost quorum.** A quorum is four replicas that are caught up, and the facts say only when processes
+  were started. Those that end an outage keep the 750 ms that they had. Every other failure lost it.
+- **A cancel-all and an order with a larger key.** The engine removes all that rests. The contract asks only for orders that
+  had been answered, so the checker compares the clients' times, and a released venue's history is judged fairly.
+- **Reopening** goes by block times. A message ran somewhere between two of them, and each rule takes the end that cannot
+  wrong the venue. On its first sweep of the simulator it found two faults: takes held from before a power cut matched in the
+  cold start's first block, and an outage raised the measured round trip enough not to count as one.

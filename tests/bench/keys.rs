@@ -37,7 +37,7 @@ name = "minters"
 senders = 4
 role = "owner"
 rate = 200
-mix = { quote = 4, limit = 4, take = 4, cancel = 4, junk_cancel = 1, probe = 1, cancel_all = 1 }
+mix = { quote = 4, limit = 4, take = 4, cancel = 4, junk_cancel = 1, probe = 1, mass_quote = 0.2, cancel_many = 0.2, grant = 0.2, cancel_all = 1 }
 accounts_each = 2
 minted_agents = 3
 connections_each = 2
@@ -170,7 +170,7 @@ fn every_key_and_event_does_what_it_says() {
     assert_eq!(report["copies_sent"], dues_us.values().flatten().filter(is_measured).count());
 
     let (mut revocations, mut revoked_orders, mut unauthorised, mut liquidated) = (0, 0, 0, BTreeSet::new());
-    let mut probes = 0;
+    let (mut probes, mut large) = (0, [0; 3]);
     let note = |block: Block| {
         for record in block.records() {
             match record? {
@@ -178,6 +178,16 @@ fn every_key_and_event_does_what_it_says() {
                 Record::Ran { effect: Effect::Rejected(Rejection::CannotFill), .. } => probes += 1,
                 Record::Ran { entry, .. } if matches!(entry.action, Action::Revoke { .. }) => {
                     revocations += 1
+                }
+                Record::Ran { effect: Effect::Quoted { bids: u32::MAX, asks: u32::MAX }, .. } => {
+                    large[0] += 1
+                }
+                Record::Ran { entry, effect: Effect::Swept { .. } | Effect::Done, .. } => {
+                    match entry.action {
+                        Action::CancelMany { orders } if orders.len() == 200 => large[1] += 1,
+                        Action::Grant { markets, .. } if markets.len() == 1000 => large[2] += 1,
+                        _ => {}
+                    }
                 }
                 Record::Removed { cause: Removal::Revoked, .. } => revoked_orders += 1,
                 Record::Fill(fill) if fill.taker.order.is_none() => {
@@ -191,5 +201,6 @@ fn every_key_and_event_does_what_it_says() {
     history.blocks.last().unwrap().read(note).unwrap();
     assert_eq!(revocations, 3 + 4 * 2);
     assert!(revoked_orders > 0 && unauthorised > 0 && probes > 0);
+    assert!(!large.contains(&0), "{large:?} mass quotes, cancels of many and grants ran");
     assert_eq!(liquidated.len(), 10, "a fall of 10% ruins the longs at 20 times leverage, and only them");
 }

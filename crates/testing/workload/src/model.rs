@@ -131,10 +131,13 @@ pub enum Kind {
     CancelAll,
     JunkCancel,
     Probe,
+    MassQuote,
+    CancelMany,
+    Grant,
 }
 
 impl Kind {
-    pub const NAMED: [(&str, Self); 9] = [
+    pub const NAMED: [(&str, Self); 12] = [
         ("quote", Self::Quote),
         ("limit", Self::Limit),
         ("take", Self::Take),
@@ -144,6 +147,9 @@ impl Kind {
         ("cancel_all", Self::CancelAll),
         ("junk_cancel", Self::JunkCancel),
         ("probe", Self::Probe),
+        ("mass_quote", Self::MassQuote),
+        ("cancel_many", Self::CancelMany),
+        ("grant", Self::Grant),
     ];
 
     pub fn messages(self) -> u32 {
@@ -174,11 +180,15 @@ impl Mix {
 
     /// Whether a sender may have orders resting, or acts as if it had.
     pub(crate) fn rests_orders(&self) -> bool {
-        self.0.iter().any(|(kind, _)| !matches!(kind, Kind::Take | Kind::Probe | Kind::JunkCancel))
+        self.0
+            .iter()
+            .any(|(kind, _)| !matches!(kind, Kind::Take | Kind::Probe | Kind::JunkCancel | Kind::Grant))
     }
 
     pub fn has_cancels(&self) -> bool {
-        self.0.iter().any(|(kind, _)| matches!(kind, Kind::Cancel | Kind::Flash | Kind::JunkCancel))
+        self.0
+            .iter()
+            .any(|(kind, _)| matches!(kind, Kind::Cancel | Kind::Flash | Kind::JunkCancel | Kind::CancelMany))
     }
 }
 

@@ -3,6 +3,8 @@
 use std::sync::Arc;
 
 use tidewater_types::action::SelfTrade;
+use tidewater_types::block::OrderRef;
+use tidewater_types::orders::{Ladder, MAX_CANCELS, MAX_SLOTS};
 use tidewater_types::{
     AccountId, Action, Effect, Entry, Key, MarketId, Micros, Order, Rejection, SenderId, Side, Size,
     TimeInForce,
@@ -14,6 +16,8 @@ use crate::Roster;
 
 /// Beyond this a sender forgets orders, which then stay on the book.
 const MOST_REMEMBERED: usize = 1 << 21;
+/// A grant lists this many markets, with repeats, which makes it 2 KB long.
+const GRANT_MARKETS: usize = 1_000;
 
 /// One of a sender's keys, and the connections that it is logged in on.
 pub(super) struct Voice {
@@ -163,6 +167,22 @@ impl Traders {
                     if kind == Kind::Limit { TimeInForce::GoodTillCancelled } else { TimeInForce::PostOnly };
                 (drawn.voice, Action::Place(self.order(drawn, lasts, &intent, prices)), None)
             }
+            Kind::MassQuote => (drawn.voice, self.mass_quote(drawn, &intent, prices), None),
+            // Only an owner's own key reaches the orders of all its agents, or can grant.
+            Kind::CancelMany => (0, self.cancel_many(sender, drawn, pick), None),
+            Kind::Grant => {
+                let markets = self.roster.markets.iter().copied().cycle().take(GRANT_MARKETS).collect();
+                (
+                    0,
+                    Action::Grant {
+                        account,
+                        agent: self.roster.house.identity.sender,
+                        markets,
+                        expires: None,
+                    },
+                    None,
+                )
+            }
             Kind::CancelAll => {
                 // One message reaches an owner's agents only by naming an account.
                 let trader = &mut self.traders[sender];
@@ -212,6 +232,28 @@ impl Traders {
             price: intent.price(of.side, base),
             size: intent.size,
         }
+    }
+
+    /// Fills every slot, a tick apart.
+    fn mass_quote(&mut self, of: Live, intent: &Intent, prices: &Prices) -> Action {
+        let [bids, asks] = [Side::Buy, Side::Sell].map(|side| {
+            let best = self.order(Live { side, ..of }, TimeInForce::PostOnly, intent, prices).price;
+            let slot = |ticks_behind| (Intent { ticks_behind, ..*intent }.price(side, best), intent.size);
+            (0..MAX_SLOTS as i32).map(slot).collect()
+        });
+        let market = self.roster.markets[usize::from(of.market.0)];
+        Action::Quote(Box::new(Ladder { account: of.account, market, bids, asks, cancels_only: false }))
+    }
+
+    /// Names as many orders as a message may. Those beyond the sender's live ones never existed.
+    fn cancel_many(&mut self, sender: usize, drawn: Live, pick: u32) -> Action {
+        let order = |number: usize| {
+            let unused = Key((never_used(drawn.key).as_u128() | (number as u128) << 52).to_be_bytes());
+            let Live { key, voice, .. } =
+                self.take_live(sender, pick).unwrap_or(Live { key: unused, ..drawn });
+            OrderRef { sender: self.traders[sender].voices[voice as usize].sender, key }
+        };
+        Action::CancelMany { orders: (0..MAX_CANCELS).map(order).collect() }
     }
 
     #[inline]

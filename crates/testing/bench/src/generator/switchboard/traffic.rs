@@ -28,7 +28,9 @@ impl Switchboard {
         {
             let entry = self.ledger.message(slot).entry.clone();
             let is_cancel = matches!(entry.action, Action::Cancel { .. } | Action::CancelAll { .. });
-            session.link.send(&Request::Submit { id: self.copies_sent, entry: entry.clone() });
+            let request = Request::Submit { id: self.copies_sent, entry };
+            session.link.send(&request);
+            let Request::Submit { entry, .. } = request else { unreachable!("it was just made") };
             let copy = self.recorder.sent(Sent { due_us, sent_us, gateway, connection, seen, entry });
             if let Some(from) = self.ledger.take_meant_for(slot) {
                 if from != gateway {
