@@ -53,8 +53,9 @@ impl Engine {
     /// The first step of a seal.
     pub(crate) fn follow_seal(&mut self, seal: &Seal) {
         let (controls, now) = (&mut self.totals.controls, self.now);
-        if seal.trading
-            && let Some(before) = controls.traded_at.replace(now)
+        // A cold start's block does not end the gap, but takes from before it may be waiting to run there.
+        let traded_at = if seal.trading { controls.traded_at.replace(now) } else { controls.traded_at };
+        if let Some(before) = traded_at
             && let gap = now.saturating_sub(before)
             && gap > MIN_OUTAGE_MS.max(seal.outage_ms.into())
         {

@@ -50,12 +50,21 @@ fn a_reopening_lasts_as_long_as_the_gap_within_its_bounds() {
         let (mut venue, ..) = exposed();
         // The blocks of a cold start do not end the gap, since nobody can cancel in them.
         venue.wait(gap_ms - 1);
-        venue.seal_on(Seal { trading: false, ..Seal::default() });
+        venue.seal_on(Seal { trading: false, outage_ms, ..Seal::default() });
         venue.engine = restored(&venue.engine.snapshot());
         venue.wait(1);
         venue.seal_on(Seal { outage_ms, ..Seal::default() });
         assert_eq!(venue.engine.status().reopening_until, (lasts_ms > 0).then_some(venue.now + lasts_ms));
     }
+}
+
+#[test]
+fn a_take_from_before_an_outage_does_not_match_in_a_cold_starts_block() {
+    let (mut venue, ann, _) = exposed();
+    let take = venue.send(ann.0, Action::Place(order(ann.1, Sell, 1, 9_300)));
+    venue.wait(5_000);
+    venue.seal_on(Seal { trading: false, ..Seal::default() });
+    assert_eq!(venue.effect(ann.0, take), Effect::Rejected(Reopening));
 }
 
 #[test]

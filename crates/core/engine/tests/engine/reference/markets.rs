@@ -270,14 +270,14 @@ impl Exchange {
 
     pub fn begin_seal(&mut self, seal: Seal) {
         let (controls, now) = (&mut self.controls, self.now);
+        let before = controls.traded_at.unwrap_or(now);
+        if now - before > 1_000 && now - before > seal.outage_ms.into() {
+            controls.reopens = controls.reopens.max(now.saturating_add((now - before).clamp(2_000, 60_000)));
+            let newest = controls.newest.entry("reopen".into()).or_default();
+            *newest = Key::new(before, 0).max(*newest);
+        }
         if seal.trading {
-            let before = controls.traded_at.replace(now).unwrap_or(now);
-            if now - before > 1_000 && now - before > seal.outage_ms.into() {
-                controls.reopens =
-                    controls.reopens.max(now.saturating_add((now - before).clamp(2_000, 60_000)));
-                let newest = controls.newest.entry("reopen".into()).or_default();
-                *newest = Key::new(before, 0).max(*newest);
-            }
+            controls.traded_at = Some(now);
         }
         controls.disks_full = seal.disks_full;
         controls.pause.follow(!controls.stopped && !controls.disks_full, now);
