@@ -4,7 +4,7 @@ use std::io;
 
 use jiff::Timestamp;
 use tidewater_json::{
-    BalanceCause, Cursor, FillRow, LedgerRow, Lines, OrderRow, OrderState, Page, Query, Span,
+    BalanceCause, Cursor, FillRow, KeyCertificate, LedgerRow, Lines, OrderRow, OrderState, Page, Query, Span,
 };
 use tidewater_types::query::past;
 
@@ -12,7 +12,7 @@ use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, Venue};
 use super::show::word;
 use super::views::present;
-use crate::commands::table::{remark, table};
+use crate::commands::table::{facts, remark, table};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -164,4 +164,14 @@ pub fn show_ledger(Page { rows, more, incomplete }: Page<LedgerRow>) -> io::Resu
     };
     let head = ["cursor", "time", "account", "cause", "amount", "balance"];
     show(head, rows.into_iter().map(row).collect(), more, incomplete)
+}
+
+pub fn show_certificate(KeyCertificate { certificate: it, batch, gateway, stamp_ms }: KeyCertificate) -> io::Result<()> {
+    facts(&[
+        ("arrived", &format!("{} at gateway {gateway}", utc(stamp_ms))),
+        ("batch", &format!("{batch} of {}'s lane {}", it.worker, it.lane)),
+        ("digest", &format!("{} at batch {}", it.digest, it.last_batch)),
+        ("on the disks of", &format!("replicas {:?}", it.replicas)),
+        ("ordered by", &format!("anchor {}, in block {}", it.anchor, it.height)),
+    ])
 }

@@ -66,6 +66,8 @@ pub fn show(answer: Answer) -> io::Result<()> {
         Answer::FillHistory { fill_history } => super::history::show_fills(fill_history),
         Answer::OrderHistory { order_history } => super::history::show_orders(order_history),
         Answer::Ledger { ledger } => super::history::show_ledger(ledger),
+        Answer::Certificate { certificate } => super::history::show_certificate(certificate),
+        Answer::Certificates { certificates } => certificates.iter().try_for_each(|it| print(json!(it))),
         Answer::Share { share } => table(
             ["class", "messages a second"],
             [("exit", share.exit), ("cancel", share.cancel), ("make", share.make), ("take", share.take)]

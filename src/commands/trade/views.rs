@@ -56,6 +56,15 @@ pub enum Command {
         #[command(flatten)]
         venue: Venue,
     },
+    /// Show the batch that held one of your keys, and the four replicas that had it on disk
+    Certificate {
+        key: Key,
+        /// Another sender's key, with `--as operator`
+        #[arg(long)]
+        sender: Option<u32>,
+        #[command(flatten)]
+        venue: Venue,
+    },
     /// Show your current share of each class
     Share(Venue),
     /// Show the venue's capacity and budgets, and your weight, or to the operator everyone's
@@ -101,6 +110,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Account(OfAccount { on, venue }) => (venue, Query::Account { account: on.account }),
         Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
         Command::Fate { key, venue } => return fate(venue.login(DEFAULT_TRADER).await?, key).await,
+        Command::Certificate { key, sender, venue } => (venue, Query::Certificate { key: json::Key(key), sender }),
         Command::Trading(venue) => (venue, Query::Status),
         Command::Risk(venue) => (venue, Query::Risk),
         Command::Share(venue) => (venue, Query::Share),

@@ -1,6 +1,7 @@
 //! Pages of the past. While a page has `more`, ask again with `after` set to its last row's cursor.
 
-use tidewater_types::AccountId;
+use tidewater_types::{AccountId, Height, Key};
+use tidewater_types::query::certificate::{Certificate, KeyCertificate};
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::query::past::{Lines, Page, PastAnswer, PastFill, PastOrder, PastQuery, Span};
 use tidewater_types::query::{Answer, Query};
@@ -32,5 +33,16 @@ impl Sender {
     pub async fn withdrawals(&self, from_number: u64, span: Span) -> Result<Page<BalanceChange>, Error> {
         let query = PastQuery::Withdrawals { from_number, span };
         ask!(self, Query::Past(query), Answer::Past(PastAnswer::Ledger(page)) => page)
+    }
+
+    /// For one of this sender's keys that ran: its batch, and the four replicas that had it on disk.
+    pub async fn certificate(&self, key: Key) -> Result<KeyCertificate, Error> {
+        let query = PastQuery::Certificate { sender: None, key };
+        ask!(self, Query::Past(query), Answer::Past(PastAnswer::Certificate(it)) => it)
+    }
+
+    /// For all of a block's batches, in the order that they ran. Operator only.
+    pub async fn certificates(&self, height: Height) -> Result<Vec<Certificate>, Error> {
+        ask!(self, Query::Past(PastQuery::Certificates { height }), Answer::Past(PastAnswer::Certificates(all)) => all)
     }
 }

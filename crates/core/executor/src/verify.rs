@@ -1,5 +1,7 @@
 //! Checks an archive: runs its blocks again from a snapshot, and confirms every hash and every balance.
 
+mod ordered;
+
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -9,6 +11,8 @@ use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Files;
 use tidewater_types::{Digest, Height};
 
+use self::ordered::OrderCheck;
+use crate::history::Sealed;
 use crate::ledgers::Ledgers;
 use crate::replayer::{ReplayError, Replayer};
 use crate::snapshot::Name;
@@ -60,6 +64,8 @@ pub struct Verified {
     pub input: InputBytes,
     /// Blocks that were checked by their hashes alone: they ran under earlier rules, or no snapshot leads to them.
     pub hashed_blocks: u64,
+    /// Anchors whose cut and seal were worked out again from the DAG.
+    pub anchors: u64,
     /// Accounts whose balance was found to be the sum of their ledger.
     pub accounts: usize,
 }
@@ -103,7 +109,7 @@ pub fn verify(
             && let Some(name) = snapshots.iter().find(|name| name.height.number() + 1 == number)
         {
             let replayer = Replayer::load(&*archive.files, &name.file())?;
-            checker.replaying = Some((Ledgers::open(replayer.engine()), replayer));
+            checker.replaying = Some((Ledgers::open(replayer.engine()), OrderCheck::new(&replayer.runner.anchor), replayer));
         }
         checker.check(Height(number))?;
         progress(&checker.verified);
@@ -115,7 +121,7 @@ pub fn verify(
 
 struct Checker<'a> {
     archive: &'a Archive,
-    replaying: Option<(Ledgers, Replayer)>,
+    replaying: Option<(Ledgers, OrderCheck, Replayer)>,
     verified: Verified,
 }
 
@@ -153,13 +159,14 @@ impl Checker<'_> {
 
     /// The block as its input makes it, if it can be run.
     fn replay(&mut self, at: Height) -> Result<Option<Block>, VerifyError> {
-        let Some((ledgers, replayer)) = &mut self.replaying else { return Ok(None) };
-        let block = match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
+        let Some((ledgers, order, replayer)) = &mut self.replaying else { return Ok(None) };
+        let Sealed { replay, block, .. } = match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
             Err(ReplayError::Read(ReadError::Missing(..)) | ReplayError::OtherRules(..)) => {
                 return self.stop_replaying().map(|()| None);
             }
-            sealed => sealed?.block,
+            sealed => sealed?,
         };
+        order.check(&replay).map_err(|cause| VerifyError::Mismatch(format!("block {at}: {cause}")))?;
         ledgers.add(&block).map_err(VerifyError::Mismatch)?;
         self.verified.messages += u64::from(block.header.executed) + u64::from(block.header.duplicates);
         self.verified.input += self.archive.input_bytes(at)?;
@@ -167,7 +174,8 @@ impl Checker<'_> {
     }
 
     fn stop_replaying(&mut self) -> Result<(), VerifyError> {
-        if let Some((ledgers, replayer)) = self.replaying.take() {
+        if let Some((ledgers, order, replayer)) = self.replaying.take() {
+            self.verified.anchors += order.derived();
             self.verified.accounts = ledgers.close(replayer.engine()).map_err(VerifyError::Mismatch)?;
         }
         Ok(())

@@ -7,7 +7,7 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{Height, Price};
 use utoipa::ToSchema;
 
-use crate::{
+use crate::{Certificate, KeyCertificate, 
     AdminAnswer, Block, Budgets, Decimal, Fate, Fill, FillRow, Header, LedgerRow, MarketRisk, MarketSpec,
     OrderName, OrderRow, Page, Problem, Result, Side, Status, each,
 };
@@ -70,6 +70,12 @@ pub enum Answer {
     },
     Ledger {
         ledger: Page<LedgerRow>,
+    },
+    Certificate {
+        certificate: KeyCertificate,
+    },
+    Certificates {
+        certificates: Vec<Certificate>,
     },
 }
 
@@ -219,6 +225,8 @@ impl Answer {
             A::Past(PastAnswer::Ledger(page)) => {
                 Self::Ledger { ledger: Page::describe(page, catalog, LedgerRow::describe)? }
             }
+            A::Past(PastAnswer::Certificate(it)) => Self::Certificate { certificate: it.into() },
+            A::Past(PastAnswer::Certificates(all)) => Self::Certificates { certificates: all.iter().map(Into::into).collect() },
             A::Header(header) => Self::Header { header: header.into() },
             A::Block(block) => Self::Block { block: Block::describe(block, catalog)? },
             A::Audit(audit) => Self::Audit { audit: Audit::describe(audit, catalog)? },

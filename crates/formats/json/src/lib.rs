@@ -7,6 +7,7 @@
 mod action;
 mod admin;
 mod answer;
+mod certificate;
 mod names;
 mod orders;
 mod outcome;
@@ -21,6 +22,7 @@ mod text;
 pub use action::{Action, Budgets, MarketSpec};
 pub use admin::{Activity, Admin, AdminAnswer, AdminQuery};
 pub use answer::{Account, Answer, Book, Level, Market, OpenOrder};
+pub use certificate::{Certificate, KeyCertificate};
 pub use names::{Class, Rejection, SelfTrade, Side, TimeInForce};
 pub use orders::{Ladder, Limits, Order, Protection, Quote};
 pub use outcome::{Effect, Fate, Outcome, Verdict};

@@ -119,6 +119,15 @@ pub enum Query {
         #[serde(default)]
         span: Span,
     },
+    /// For a key that ran. Only the operator may name another `sender`.
+    Certificate {
+        key: Key,
+        sender: Option<u32>,
+    },
+    /// Operator only.
+    Certificates {
+        height: u64,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -217,6 +226,8 @@ impl Query {
             Self::Policy => Q::Policy,
             Self::Status => Q::Status,
             Self::Risk => Q::Risk,
+            Self::Certificate { key, sender } => Q::Past(PastQuery::Certificate { sender: sender.map(SenderId), key: key.0 }),
+            Self::Certificates { height } => Q::Past(PastQuery::Certificates { height: Height(height) }),
             Self::FillHistory { account, span } => {
                 Q::Past(PastQuery::Fills { account: AccountId(account), span: span.into() })
             }
@@ -253,6 +264,8 @@ impl Query {
             Q::Policy => Self::Policy,
             Q::Status => Self::Status,
             Q::Risk => Self::Risk,
+            Q::Past(PastQuery::Certificate { sender, key }) => Self::Certificate { key: Key(key), sender: sender.map(|sender| sender.0) },
+            Q::Past(PastQuery::Certificates { height }) => Self::Certificates { height: height.0 },
             Q::Past(PastQuery::Fills { account, span }) => {
                 Self::FillHistory { account: account.0, span: span.into() }
             }

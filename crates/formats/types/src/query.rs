@@ -1,5 +1,6 @@
 //! Questions about the venue's state, and their answers.
 
+pub mod certificate;
 pub mod past;
 
 use borsh::{BorshDeserialize, BorshSerialize};

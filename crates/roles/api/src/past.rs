@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_json::{Lines, Query, Span};
+use tidewater_json::{Key, Lines, Query, Span};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -20,6 +20,8 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
         .routes(routes!(transfers))
         .routes(routes!(withdrawals))
         .routes(routes!(withdrawals_from))
+        .routes(routes!(certificate))
+        .routes(routes!(certificates))
 }
 
 /// An account's fills, with their fees and realised profit
@@ -62,4 +64,24 @@ async fn withdrawals(caller: Caller, Params((), span): Params<(), Span>) -> Answ
 #[utoipa::path(get, path = "/v1/withdrawals/from/{number}", params(("number" = u64, Path), Span), responses(Answers))]
 async fn withdrawals_from(caller: Caller, Params(from_number, span): Params<u64, Span>) -> Answered {
     ask(caller, Query::Withdrawals { from_number, span }).await
+}
+
+#[derive(serde::Deserialize, utoipa::IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+struct Whose {
+    /// The caller, unless the operator names another.
+    sender: Option<u32>,
+}
+
+/// The batch that held a key, and the four replicas that had it on disk
+#[utoipa::path(get, path = "/v1/keys/{key}/certificate", params(("key" = Key, Path), Whose), responses(Answers))]
+async fn certificate(caller: Caller, Params(key, Whose { sender }): Params<Key, Whose>) -> Answered {
+    ask(caller, Query::Certificate { key, sender }).await
+}
+
+/// The certificates of all of a block's batches. Operator only
+#[utoipa::path(get, path = "/v1/blocks/{height}/certificates", params(("height" = u64, Path)), responses(Answers))]
+async fn certificates(caller: Caller, Params(height, _): Params<u64>) -> Answered {
+    ask(caller, Query::Certificates { height }).await
 }

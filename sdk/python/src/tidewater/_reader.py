@@ -74,6 +74,14 @@ class Reader:
         """One page of every account's withdrawals, in order of number. Operator only."""
         return _present((await self._ask("withdrawals", from_number=from_number, span=span)).ledger)
 
+    async def certificate(self, key: UUID, sender: int | None = None) -> past.KeyCertificate:
+        """The batch that held a key that ran. Only the operator may name another `sender`."""
+        return _present((await self._ask("certificate", key=key, sender=sender)).certificate)
+
+    async def certificates(self, height: int) -> list[past.Certificate]:
+        """For all of a block's batches, in the order that they ran. Operator only."""
+        return _present((await self._ask("certificates", height=height)).certificates)
+
     async def share(self) -> PerClass:
         """This sender's share of each class, in messages a second."""
         return _present((await self._ask("share")).share)

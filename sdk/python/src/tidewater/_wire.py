@@ -33,6 +33,8 @@ class AnswerBody(Plain):
     fill_history: past.Page[past.FillRow] | None = None
     order_history: past.Page[past.OrderRow] | None = None
     ledger: past.Page[past.LedgerRow] | None = None
+    certificate: past.KeyCertificate | None = None
+    certificates: list[past.Certificate] | None = None
     share: PerClass | None = None
     header: views.Header | None = None
     block: streams.WholeBlock | None = None

@@ -73,3 +73,26 @@ class LedgerRow(Plain):
     amount: Decimal
     balance: Decimal
     cause: BalanceCause
+
+
+class Certificate(Plain):
+    """For consecutive batches of one lane, which one anchor ordered."""
+
+    worker: str
+    incarnation: str
+    lane: str
+    first_batch: int
+    last_batch: int
+    digest: str
+    anchor: int
+    height: int
+    replicas: list[int]
+    """The four that had them on disk."""
+
+
+class KeyCertificate(Plain):
+    certificate: Certificate
+    batch: int
+    gateway: int
+    stamp_ms: int
+    """When the message reached that gateway, by the venue's clock."""

@@ -2,6 +2,7 @@
 
 use tidewater_engine::Engine;
 use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::query::past::PastQuery;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Fate, Height, Micros, SenderId};
 
@@ -33,6 +34,12 @@ impl Reader<'_> {
         answer
     }
 
+    /// What the engine knows of the key whose certificate is asked for.
+    pub(super) fn known_fate(&self, asker: SenderId, query: &Query) -> Option<Fate> {
+        let &Query::Past(PastQuery::Certificate { sender, key }) = query else { return None };
+        Some(self.engine.fate(sender.unwrap_or(asker), key)).filter(|fate| *fate != Fate::TooOld)
+    }
+
     fn look(&self, asker: SenderId, query: &Query) -> Result<Option<Answer>, QueryError> {
         let may_read = |account: Option<AccountId>| {
             account.map_or(asker.reads_all(), |account| self.engine.may_read(asker, account))
@@ -49,6 +56,8 @@ impl Reader<'_> {
             }
             Query::Block { height } if may_read(None) => self.recent(height)?.cloned().map(Answer::Block),
             Query::Fills { account, .. } if may_read(Some(account)) => None,
+            Query::Past(PastQuery::Certificate { sender, .. }) if sender.is_none_or(|sender| sender == asker) => None,
+            Query::Past(PastQuery::Certificates { height }) if may_read(None) => self.recent(height).map(|_| None)?,
             Query::Past(query) if may_read(query.account()) => None,
             Query::Block { .. } | Query::Fills { .. } | Query::Past(_) => return Err(QueryError::Forbidden),
             _ => Some(self.engine.query(asker, query).ok_or(QueryError::NotFound)?),

@@ -10,10 +10,11 @@ use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Outbox, Status};
 use tidewater_types::peer::{Message, Notice, Repair, Replay, ToExecutor, ToGateway};
+use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Fate, Height, HolderId, Key, Micros, NodeId, SenderId};
 
-use super::Question;
+use super::{Question, certificates};
 use super::allowance::Allowance;
 use super::turns::Turns;
 use crate::history::{History, View};
@@ -38,7 +39,8 @@ enum Client {
 }
 
 enum Errand {
-    Query(Question),
+    /// With what the engine knows of the key that it names.
+    Query(Question, Option<Fate>),
     LookUp(NodeId, Vec<(SenderId, Key)>),
     Chunk(NodeId, Piece, u64),
     Block(Height),
@@ -93,12 +95,12 @@ impl Desk {
     }
 
     /// The question must be one that its asker may ask.
-    pub fn ask(&mut self, question: Question, out: &mut Outbox) {
+    pub fn ask(&mut self, fate: Option<Fate>, question: Question, out: &mut Outbox) {
         let client = Client::Holder(question.asker.holder);
         if self.waiting.len() >= MOST_IN_ALL || self.waiting.is_full(client) {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
-        self.waiting.extend(client, [Errand::Query(question)]);
+        self.waiting.extend(client, [Errand::Query(question, fate)]);
     }
 
     /// Keys past the limit are dropped, and the gateway asks again.
@@ -177,8 +179,8 @@ impl Errand {
             Done::Send(to, message, bytes)
         };
         match self {
-            Self::Query(Question { gateway, id, asker, query }) => {
-                let answer = answer(view, index, asker.sender, query).unwrap_or_else(Answer::Error);
+            Self::Query(Question { gateway, id, asker, query }, fate) => {
+                let answer = answer(view, index, asker.sender, query, fate).unwrap_or_else(Answer::Error);
                 send(gateway, ToGateway::Answer { id, answer }.into())
             }
             Self::LookUp(gateway, keys) => {
@@ -203,7 +205,7 @@ impl Errand {
     }
 }
 
-fn answer(view: &View, index: &mut Index, asker: SenderId, query: Query) -> Result<Answer, QueryError> {
+fn answer(view: &View, index: &mut Index, asker: SenderId, query: Query, fate: Option<Fate>) -> Result<Answer, QueryError> {
     match query {
         Query::Fate { key } => Ok(Answer::Fate(view.fate(asker, key).unwrap_or(Fate::TooOld))),
         Query::Header { height: Some(height) } => {
@@ -214,6 +216,15 @@ fn answer(view: &View, index: &mut Index, asker: SenderId, query: Query) -> Resu
             super::answer::at(height, block.header).map(|_| Answer::Block(block))
         }
         Query::Fills { account, from } => index.fills_from(view, account, from),
+        Query::Past(PastQuery::Certificate { sender, key }) => {
+            let sender = sender.unwrap_or(asker);
+            let fate = fate.map_or_else(|| view.fate(sender, key), Ok)?;
+            Ok(Answer::Past(PastAnswer::Certificate(certificates::of_key(view, sender, key, fate)?)))
+        }
+        Query::Past(PastQuery::Certificates { height }) => {
+            super::answer::at(height, view.replay(height)?.header)?;
+            Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
+        }
         Query::Past(query) => index.answer(view, query).map(Answer::Past),
         _ => Err(QueryError::NotFound),
     }

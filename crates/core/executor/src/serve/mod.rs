@@ -2,6 +2,7 @@
 
 mod allowance;
 mod answer;
+mod certificates;
 mod desk;
 mod notices;
 mod queries;
@@ -10,6 +11,7 @@ mod streams;
 mod turns;
 
 pub use self::answer::Reader;
+pub use self::certificates::histories;
 pub use self::desk::{Desk, Loaded};
 pub use self::notices::Notices;
 pub use self::queries::Question;

@@ -95,7 +95,7 @@ impl Queries {
         let Identity { sender, holder } = question.asker;
         match reader.answer(sender, &question.query, common) {
             Some(answer) => question.answer(answer, out),
-            None => desk.ask(question, out),
+            None => desk.ask(reader.known_fate(sender, &question.query), question, out),
         }
         self.answered += 1;
 

@@ -7,7 +7,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::balance::{BalanceChange, FillKind};
 use crate::block::{OrderRef, Removal};
-use crate::{AccountId, Height, MarketId, Money, Order, Price, Rejection, Side, Size, UnixMillis};
+use super::certificate::{Certificate, KeyCertificate};
+use crate::{Key, SenderId, AccountId, Height, MarketId, Money, Order, Price, Rejection, Side, Size, UnixMillis};
 
 pub const MOST_ROWS: u16 = 1_000;
 
@@ -81,6 +82,10 @@ pub enum PastQuery {
         from_number: u64,
         span: Span,
     },
+    /// For a key that ran: the asker's own, or with `sender` anyone's, which only the operator may ask.
+    Certificate { sender: Option<SenderId>, key: Key },
+    /// Operator only: for all of a block's batches, in the order that they ran.
+    Certificates { height: Height },
 }
 
 impl PastQuery {
@@ -89,7 +94,7 @@ impl PastQuery {
             Self::Fills { account, .. } | Self::Orders { account, .. } | Self::Ledger { account, .. } => {
                 Some(account)
             }
-            Self::Withdrawals { .. } => None,
+            Self::Withdrawals { .. } | Self::Certificate { .. } | Self::Certificates { .. } => None,
         }
     }
 }
@@ -110,6 +115,8 @@ pub enum PastAnswer {
     Orders(Page<PastOrder>),
     /// Also answers `Withdrawals`.
     Ledger(Page<BalanceChange>),
+    Certificate(KeyCertificate),
+    Certificates(Vec<Certificate>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,0 +1,85 @@
+//! Reads certificates out of the part of the DAG that is archived with each block.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tidewater_dag::{Certificates, HistoryReader};
+use tidewater_past::Blocks;
+use tidewater_types::batch::Routed;
+use tidewater_types::dag::Anchor;
+use tidewater_types::key::KEY_FUTURE_MS;
+use tidewater_types::peer::{Replay, Step};
+use tidewater_types::query::QueryError;
+use tidewater_types::query::certificate::{Certificate, KeyCertificate};
+use tidewater_types::{Fate, Height, Key, REPLICAS, SenderId, codec};
+
+use crate::history::View;
+
+/// A cancel's fourth receipt comes a round trip after its anchor, and so within far fewer blocks.
+const MOST_BLOCKS_TO_A_RECEIPT: u64 = 64;
+
+/// One for each anchor of the block. `None` if it was ordered without a DAG, as before an upgrade.
+pub fn histories(replay: &Replay) -> Option<Vec<Bytes>> {
+    let histories: Vec<Bytes> = borsh::from_slice(&replay.dag).ok()?;
+    (!histories.is_empty() && histories.iter().all(|history| !history.is_empty())).then_some(histories)
+}
+
+/// In the order that the block's batches ran. `Busy` until a sealed block holds the last receipt.
+pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
+    let (first, newest) = (view.replay(height)?, view.newest().height.number());
+    let (height, number) = (first.header.height, height.number());
+    let mut parent = match number {
+        1 => Arc::new(Anchor::genesis((first.anchor.cut.0.len() / REPLICAS) as u8)),
+        _ => view.replay(Height(number - 1))?.anchor.clone(),
+    };
+    let (mut reader, mut waiting, mut found) = (HistoryReader::default(), Certificates::default(), Vec::new());
+    let is_of_block = |anchor: u64| anchor <= first.anchor.id.index;
+    for next in number..number + MOST_BLOCKS_TO_A_RECEIPT {
+        let replay = match next {
+            _ if next == number => first.clone(),
+            _ if next <= newest => view.replay(Height(next))?,
+            _ => return Err(QueryError::Busy),
+        };
+        for history in histories(&replay).ok_or(QueryError::NotFound)? {
+            let history = reader.read(&history).map_err(|_| QueryError::NotFound)?;
+            waiting.push(&parent, &history);
+            parent = Arc::new(history.anchor);
+        }
+        let complete = std::iter::from_fn(|| waiting.pop()).filter(|it| is_of_block(it.anchor.index));
+        found.extend(complete.map(|tidewater_dag::Certificate { lane, first, tip, anchor, replicas, .. }| {
+            Certificate { lane, first, tip, anchor: anchor.index, height, replicas }
+        }));
+        if waiting.waiting().is_none_or(|it| !is_of_block(it.anchor.index)) {
+            return Ok(found);
+        }
+    }
+    Err(QueryError::NotFound)
+}
+
+/// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait.
+pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<KeyCertificate, QueryError> {
+    let last = match fate {
+        Fate::Ran { outcome, .. } if outcome.height.number() <= view.newest().height.number() => outcome.height,
+        Fate::Ran { .. } | Fate::Committed { .. } => return Err(QueryError::Busy),
+        Fate::Unseen | Fate::NeverRan => return Err(QueryError::NotFound),
+        Fate::TooOld => return Err(QueryError::TooOld),
+    };
+    for height in (1..=last.number()).rev().map(Height) {
+        let replay = view.replay(height)?;
+        let bodies = replay.steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None });
+        let find = |body: &Bytes| {
+            codec::sequence::<Routed>(body).map_while(Result::ok).find(|it| (it.entry.sender, it.entry.key) == (sender, key))
+        };
+        if let Some((place, Routed { gateway, stamp, .. })) = bodies.enumerate().find_map(|(place, body)| Some((place, find(body)?))) {
+            let certificates = of_block(view, height)?;
+            let mut batches = certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
+            let (certificate, batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
+            let stamp = stamp.time(replay.header.time);
+            return Ok(KeyCertificate { certificate: certificate.clone(), batch, gateway, stamp });
+        }
+        if replay.header.time + KEY_FUTURE_MS < key.created() {
+            break;
+        }
+    }
+    Err(QueryError::NotFound)
+}
