@@ -111,10 +111,13 @@ fn records_that_came_without_input_need_none() {
 #[test]
 fn a_message_with_random_keys_takes_25_bytes_or_less() {
     const MESSAGES: usize = 2_400;
-    let archive = archive(both(&[block(1, MESSAGES)]));
+    let random = &mut Random::seed_from_u64(3);
+    let keys: Vec<Notice> = (0..MESSAGES).map(|_| notice(random)).collect();
+    let fates = NewPiece::fates(NOW_MS..NOW_MS + 30, keys.into_iter());
+    let archive = archive(both(&[block(1, MESSAGES)]).into_iter().chain([fates]));
     let each = |kind| archive.catalog.bytes(kind) as f64 / MESSAGES as f64;
-    println!("input {:.1}, records {:.1}", each(Kind::Input), each(Kind::Records));
-    assert!(each(Kind::Input) <= 25.0 && each(Kind::Records) <= 12.0);
+    Kind::ALL.into_iter().for_each(|kind| println!("{}: {:.1} bytes a message", kind.name(), each(kind)));
+    assert!(each(Kind::Input) <= 25.0 && each(Kind::Records) <= 12.0 && each(Kind::Fates) <= 20.0);
 }
 
 #[test]
