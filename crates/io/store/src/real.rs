@@ -19,6 +19,8 @@ use crate::folder::{Folder, PARTIAL_SUFFIX};
 const SEGMENT_BYTES: u64 = 8 << 20;
 /// Large files are synced piece by piece, so that no log's sync queues behind much of them.
 const PIECE_BYTES: usize = 128 << 10;
+/// A queue with this many more requests waiting has fallen behind, and writes without resting.
+const BEHIND_REQUESTS: usize = 4;
 const LONGEST_REST: Duration = Duration::from_millis(2);
 /// They are freed piece by piece too: discarding one at once holds up every sync on the device.
 const FREE_BYTES: u64 = 4 << 20;
@@ -188,7 +190,7 @@ impl Writer {
             }
             // After a failed sync the kernel may drop the data and report the next sync as a success,
             // so the first failure is final.
-            if let Err(error) = self.perform(&path, request) {
+            if let Err(error) = self.perform(&path, request, requests.len() < BEHIND_REQUESTS) {
                 let _ = progress.failure.set((error.kind(), format!("{}: {error}", path.display())));
                 return wake();
             }
@@ -197,7 +199,7 @@ impl Writer {
         }
     }
 
-    fn perform(&mut self, path: &Path, request: Request) -> io::Result<()> {
+    fn perform(&mut self, path: &Path, request: Request, rests: bool) -> io::Result<()> {
         let open = self.open.take().filter(|(open, _)| open == path);
         match request {
             Request::Write { offset, bytes } => {
@@ -216,7 +218,7 @@ impl Writer {
                 let partial = partial(path);
                 let mut file = BufWriter::with_capacity(
                     WRITE_BYTES,
-                    SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0 },
+                    SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0, rests },
                 );
                 producer(&mut file)?;
                 file.into_inner()?.file.sync_all()?;
@@ -262,6 +264,7 @@ fn partial(path: &Path) -> PathBuf {
 struct SyncedPieces {
     file: File,
     unsynced_bytes: usize,
+    rests: bool,
 }
 
 impl Write for SyncedPieces {
@@ -274,7 +277,7 @@ impl Write for SyncedPieces {
             self.file.sync_data()?;
             // Many processes may be doing this on one disk. The busier it is, the longer each rests.
             // Only a snapshot is larger than this, and the engine runs slower until that is written.
-            if self.file.stream_position()? <= 2 * SEGMENT_BYTES {
+            if self.rests && self.file.stream_position()? <= 2 * SEGMENT_BYTES {
                 thread::sleep((2 * started.elapsed()).min(LONGEST_REST));
             }
         }

@@ -57,7 +57,7 @@ impl History {
         Self {
             blocks,
             replays: Recent::new(),
-            writer: Writer::default(),
+            writer: Writer::new(disk),
             shelf: Shelf { sound: Catalog::of(listing), damaged: Catalog::default() },
             background: disk.background_queue(),
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),

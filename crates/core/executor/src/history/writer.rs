@@ -8,9 +8,10 @@
 //! is less than the workers' logs ask of it.
 
 use std::collections::VecDeque;
-use std::mem;
+use std::sync::{Arc, LazyLock};
+use std::{io, mem};
 
-use tidewater_archive::{Catalog, Kind};
+use tidewater_archive::{Catalog, Kind, NewPiece};
 use tidewater_types::disk::{Disk, Ticket};
 
 use super::run::{Run, Sealed};
@@ -33,9 +34,10 @@ impl Default for Backlog {
     }
 }
 
-#[derive(Default)]
 pub struct Writer {
     pub backlog: Backlog,
+    /// Compresses input ahead of the queue that writes it, since at the highest rates one thread cannot do both.
+    compressor: Box<dyn Disk>,
     open: Run,
     /// Each waits for that ticket of the snapshots' queue.
     writing_input: VecDeque<(Ticket, Run)>,
@@ -50,6 +52,20 @@ pub struct Writer {
 }
 
 impl Writer {
+    pub fn new(disk: &dyn Disk) -> Self {
+        Self {
+            backlog: Backlog::default(),
+            compressor: disk.second_queue(),
+            open: Run::default(),
+            writing_input: VecDeque::new(),
+            writing_derived: VecDeque::new(),
+            input: Writes::default(),
+            derived: Writes::default(),
+            given_up: 0,
+            has_given_up: false,
+        }
+    }
+
     pub fn push(&mut self, disk: &mut dyn Disk, catalog: &Catalog, sealed: Sealed) {
         if !self.open.leads_to(&sealed) || self.open.bytes() >= 4 * self.backlog.run_bytes {
             self.cut(disk, catalog);
@@ -68,9 +84,23 @@ impl Writer {
             self.has_given_up = true;
             run.give_up_derived();
         }
-        let write =
-            |new: tidewater_archive::NewPiece| self.input.start(disk, new.piece, |file| new.write(file));
-        self.writing_input.push_back((run.new_piece(Kind::Input, catalog).map_or(0, write), run));
+        let ticket = run.new_piece(Kind::Input, catalog).map_or(0, |new| self.write_input(disk, new));
+        self.writing_input.push_back((ticket, run));
+    }
+
+    /// Whichever thread comes to the piece first compresses it.
+    fn write_input(&mut self, disk: &mut dyn Disk, new: NewPiece) -> Ticket {
+        let piece = new.piece;
+        let file = Arc::new(LazyLock::new(|| {
+            let mut file = Vec::new();
+            new.write(&mut file).map(|_| file).map_err(|error| error.to_string())
+        }));
+        let ahead = file.clone();
+        self.compressor.run(Box::new(move || _ = LazyLock::force(&ahead)));
+        self.input.start(disk, piece, move |output| {
+            let file = (**file).as_ref().map_err(|cause| io::Error::other(cause.clone()))?;
+            output.write_all(file).map(|()| file.len() as u64)
+        })
     }
 
     pub fn is_due(&self) -> bool {
