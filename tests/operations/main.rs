@@ -4,5 +4,6 @@ mod deploy;
 mod deployment;
 mod faults;
 mod history;
+mod store;
 mod support;
 mod up;

@@ -166,7 +166,9 @@ pub fn show_ledger(Page { rows, more, incomplete }: Page<LedgerRow>) -> io::Resu
     show(head, rows.into_iter().map(row).collect(), more, incomplete)
 }
 
-pub fn show_certificate(KeyCertificate { certificate: it, batch, gateway, stamp_ms }: KeyCertificate) -> io::Result<()> {
+pub fn show_certificate(
+    KeyCertificate { certificate: it, batch, gateway, stamp_ms }: KeyCertificate,
+) -> io::Result<()> {
     facts(&[
         ("arrived", &format!("{} at gateway {gateway}", utc(stamp_ms))),
         ("batch", &format!("{batch} of {}'s lane {}", it.worker, it.lane)),

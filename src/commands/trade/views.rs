@@ -110,7 +110,9 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Account(OfAccount { on, venue }) => (venue, Query::Account { account: on.account }),
         Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
         Command::Fate { key, venue } => return fate(venue.login(DEFAULT_TRADER).await?, key).await,
-        Command::Certificate { key, sender, venue } => (venue, Query::Certificate { key: json::Key(key), sender }),
+        Command::Certificate { key, sender, venue } => {
+            (venue, Query::Certificate { key: json::Key(key), sender })
+        }
         Command::Trading(venue) => (venue, Query::Status),
         Command::Risk(venue) => (venue, Query::Risk),
         Command::Share(venue) => (venue, Query::Share),

@@ -1,10 +1,10 @@
 //! Pages of the past. While a page has `more`, ask again with `after` set to its last row's cursor.
 
-use tidewater_types::{AccountId, Height, Key};
-use tidewater_types::query::certificate::{Certificate, KeyCertificate};
 use tidewater_types::balance::BalanceChange;
+use tidewater_types::query::certificate::{Certificate, KeyCertificate};
 use tidewater_types::query::past::{Lines, Page, PastAnswer, PastFill, PastOrder, PastQuery, Span};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::{AccountId, Height, Key};
 
 use crate::queries::ask;
 use crate::{Error, Sender};

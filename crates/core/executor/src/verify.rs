@@ -109,7 +109,8 @@ pub fn verify(
             && let Some(name) = snapshots.iter().find(|name| name.height.number() + 1 == number)
         {
             let replayer = Replayer::load(&*archive.files, &name.file())?;
-            checker.replaying = Some((Ledgers::open(replayer.engine()), OrderCheck::new(&replayer.runner.anchor), replayer));
+            checker.replaying =
+                Some((Ledgers::open(replayer.engine()), OrderCheck::new(&replayer.runner.anchor), replayer));
         }
         checker.check(Height(number))?;
         progress(&checker.verified);
@@ -160,12 +161,13 @@ impl Checker<'_> {
     /// The block as its input makes it, if it can be run.
     fn replay(&mut self, at: Height) -> Result<Option<Block>, VerifyError> {
         let Some((ledgers, order, replayer)) = &mut self.replaying else { return Ok(None) };
-        let Sealed { replay, block, .. } = match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
-            Err(ReplayError::Read(ReadError::Missing(..)) | ReplayError::OtherRules(..)) => {
-                return self.stop_replaying().map(|()| None);
-            }
-            sealed => sealed?,
-        };
+        let Sealed { replay, block, .. } =
+            match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
+                Err(ReplayError::Read(ReadError::Missing(..)) | ReplayError::OtherRules(..)) => {
+                    return self.stop_replaying().map(|()| None);
+                }
+                sealed => sealed?,
+            };
         order.check(&replay).map_err(|cause| VerifyError::Mismatch(format!("block {at}: {cause}")))?;
         ledgers.add(&block).map_err(VerifyError::Mismatch)?;
         self.verified.messages += u64::from(block.header.executed) + u64::from(block.header.duplicates);

@@ -59,7 +59,9 @@ impl Index {
             PastQuery::Ledger { account, lines, span } => {
                 index.ledger(account, lines, &index.reach(blocks, span)?).map(PastAnswer::Ledger)
             }
-            PastQuery::Certificate { .. } | PastQuery::Certificates { .. } => Err(QueryError::NotFound.into()),
+            PastQuery::Certificate { .. } | PastQuery::Certificates { .. } => {
+                Err(QueryError::NotFound.into())
+            }
             PastQuery::Withdrawals { from_number, span } => {
                 index.withdrawals(from_number, index.reach(blocks, span)?).map(PastAnswer::Ledger)
             }

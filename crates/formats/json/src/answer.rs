@@ -7,9 +7,9 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{Height, Price};
 use utoipa::ToSchema;
 
-use crate::{Certificate, KeyCertificate, 
-    AdminAnswer, Block, Budgets, Decimal, Fate, Fill, FillRow, Header, LedgerRow, MarketRisk, MarketSpec,
-    OrderName, OrderRow, Page, Problem, Result, Side, Status, each,
+use crate::{
+    AdminAnswer, Block, Budgets, Certificate, Decimal, Fate, Fill, FillRow, Header, KeyCertificate,
+    LedgerRow, MarketRisk, MarketSpec, OrderName, OrderRow, Page, Problem, Result, Side, Status, each,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -226,7 +226,9 @@ impl Answer {
                 Self::Ledger { ledger: Page::describe(page, catalog, LedgerRow::describe)? }
             }
             A::Past(PastAnswer::Certificate(it)) => Self::Certificate { certificate: it.into() },
-            A::Past(PastAnswer::Certificates(all)) => Self::Certificates { certificates: all.iter().map(Into::into).collect() },
+            A::Past(PastAnswer::Certificates(all)) => {
+                Self::Certificates { certificates: all.iter().map(Into::into).collect() }
+            }
             A::Header(header) => Self::Header { header: header.into() },
             A::Block(block) => Self::Block { block: Block::describe(block, catalog)? },
             A::Audit(audit) => Self::Audit { audit: Audit::describe(audit, catalog)? },

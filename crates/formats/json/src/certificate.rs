@@ -58,6 +58,11 @@ impl From<&wire::Certificate> for Certificate {
 
 impl From<&wire::KeyCertificate> for KeyCertificate {
     fn from(it: &wire::KeyCertificate) -> Self {
-        Self { certificate: (&it.certificate).into(), batch: it.batch, gateway: it.gateway.0, stamp_ms: it.stamp }
+        Self {
+            certificate: (&it.certificate).into(),
+            batch: it.batch,
+            gateway: it.gateway.0,
+            stamp_ms: it.stamp,
+        }
     }
 }

@@ -226,7 +226,9 @@ impl Query {
             Self::Policy => Q::Policy,
             Self::Status => Q::Status,
             Self::Risk => Q::Risk,
-            Self::Certificate { key, sender } => Q::Past(PastQuery::Certificate { sender: sender.map(SenderId), key: key.0 }),
+            Self::Certificate { key, sender } => {
+                Q::Past(PastQuery::Certificate { sender: sender.map(SenderId), key: key.0 })
+            }
             Self::Certificates { height } => Q::Past(PastQuery::Certificates { height: Height(height) }),
             Self::FillHistory { account, span } => {
                 Q::Past(PastQuery::Fills { account: AccountId(account), span: span.into() })
@@ -264,7 +266,9 @@ impl Query {
             Q::Policy => Self::Policy,
             Q::Status => Self::Status,
             Q::Risk => Self::Risk,
-            Q::Past(PastQuery::Certificate { sender, key }) => Self::Certificate { key: Key(key), sender: sender.map(|sender| sender.0) },
+            Q::Past(PastQuery::Certificate { sender, key }) => {
+                Self::Certificate { key: Key(key), sender: sender.map(|sender| sender.0) }
+            }
             Q::Past(PastQuery::Certificates { height }) => Self::Certificates { height: height.0 },
             Q::Past(PastQuery::Fills { account, span }) => {
                 Self::FillHistory { account: account.0, span: span.into() }

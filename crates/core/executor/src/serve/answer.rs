@@ -56,8 +56,14 @@ impl Reader<'_> {
             }
             Query::Block { height } if may_read(None) => self.recent(height)?.cloned().map(Answer::Block),
             Query::Fills { account, .. } if may_read(Some(account)) => None,
-            Query::Past(PastQuery::Certificate { sender, .. }) if sender.is_none_or(|sender| sender == asker) => None,
-            Query::Past(PastQuery::Certificates { height }) if may_read(None) => self.recent(height).map(|_| None)?,
+            Query::Past(PastQuery::Certificate { sender, .. })
+                if sender.is_none_or(|sender| sender == asker) =>
+            {
+                None
+            }
+            Query::Past(PastQuery::Certificates { height }) if may_read(None) => {
+                self.recent(height).map(|_| None)?
+            }
             Query::Past(query) if may_read(query.account()) => None,
             Query::Block { .. } | Query::Fills { .. } | Query::Past(_) => return Err(QueryError::Forbidden),
             _ => Some(self.engine.query(asker, query).ok_or(QueryError::NotFound)?),

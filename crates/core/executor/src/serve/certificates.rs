@@ -32,7 +32,8 @@ pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryEr
         1 => Arc::new(Anchor::genesis((first.anchor.cut.0.len() / REPLICAS) as u8)),
         _ => view.replay(Height(number - 1))?.anchor.clone(),
     };
-    let (mut reader, mut waiting, mut found) = (HistoryReader::default(), Certificates::default(), Vec::new());
+    let (mut reader, mut waiting, mut found) =
+        (HistoryReader::default(), Certificates::default(), Vec::new());
     let is_of_block = |anchor: u64| anchor <= first.anchor.id.index;
     for next in number..number + MOST_BLOCKS_TO_A_RECEIPT {
         let replay = match next {
@@ -46,9 +47,16 @@ pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryEr
             parent = Arc::new(history.anchor);
         }
         let complete = std::iter::from_fn(|| waiting.pop()).filter(|it| is_of_block(it.anchor.index));
-        found.extend(complete.map(|tidewater_dag::Certificate { lane, first, tip, anchor, replicas, .. }| {
-            Certificate { lane, first, tip, anchor: anchor.index, height, replicas }
-        }));
+        found.extend(complete.map(
+            |tidewater_dag::Certificate { lane, first, tip, anchor, replicas, .. }| Certificate {
+                lane,
+                first,
+                tip,
+                anchor: anchor.index,
+                height,
+                replicas,
+            },
+        ));
         if waiting.waiting().is_none_or(|it| !is_of_block(it.anchor.index)) {
             return Ok(found);
         }
@@ -59,20 +67,30 @@ pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryEr
 /// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait.
 pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<KeyCertificate, QueryError> {
     let last = match fate {
-        Fate::Ran { outcome, .. } if outcome.height.number() <= view.newest().height.number() => outcome.height,
+        Fate::Ran { outcome, .. } if outcome.height.number() <= view.newest().height.number() => {
+            outcome.height
+        }
         Fate::Ran { .. } | Fate::Committed { .. } => return Err(QueryError::Busy),
         Fate::Unseen | Fate::NeverRan => return Err(QueryError::NotFound),
         Fate::TooOld => return Err(QueryError::TooOld),
     };
     for height in (1..=last.number()).rev().map(Height) {
         let replay = view.replay(height)?;
-        let bodies = replay.steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None });
+        let bodies = replay
+            .steps
+            .iter()
+            .filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None });
         let find = |body: &Bytes| {
-            codec::sequence::<Routed>(body).map_while(Result::ok).find(|it| (it.entry.sender, it.entry.key) == (sender, key))
+            codec::sequence::<Routed>(body)
+                .map_while(Result::ok)
+                .find(|it| (it.entry.sender, it.entry.key) == (sender, key))
         };
-        if let Some((place, Routed { gateway, stamp, .. })) = bodies.enumerate().find_map(|(place, body)| Some((place, find(body)?))) {
+        if let Some((place, Routed { gateway, stamp, .. })) =
+            bodies.enumerate().find_map(|(place, body)| Some((place, find(body)?)))
+        {
             let certificates = of_block(view, height)?;
-            let mut batches = certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
+            let mut batches =
+                certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
             let (certificate, batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
             let stamp = stamp.time(replay.header.time);
             return Ok(KeyCertificate { certificate: certificate.clone(), batch, gateway, stamp });

@@ -14,9 +14,9 @@ use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Fate, Height, HolderId, Key, Micros, NodeId, SenderId};
 
-use super::{Question, certificates};
 use super::allowance::Allowance;
 use super::turns::Turns;
+use super::{Question, certificates};
 use crate::history::{History, View};
 use crate::repair::CHUNK_BYTES;
 use crate::task::Pending;
@@ -205,7 +205,13 @@ impl Errand {
     }
 }
 
-fn answer(view: &View, index: &mut Index, asker: SenderId, query: Query, fate: Option<Fate>) -> Result<Answer, QueryError> {
+fn answer(
+    view: &View,
+    index: &mut Index,
+    asker: SenderId,
+    query: Query,
+    fate: Option<Fate>,
+) -> Result<Answer, QueryError> {
     match query {
         Query::Fate { key } => Ok(Answer::Fate(view.fate(asker, key).unwrap_or(Fate::TooOld))),
         Query::Header { height: Some(height) } => {

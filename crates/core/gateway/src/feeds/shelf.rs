@@ -79,6 +79,8 @@ pub struct Shelf {
     rest_until_us: Micros,
     /// Blocks that the reader has said it lacks. Its history may have gaps, so it may have earlier ones.
     missing: BTreeSet<Height>,
+    /// The reader has yet to get this block back. A stream starts after it, and it is fetched until it comes.
+    awaited: Height,
 }
 
 impl Shelf {
@@ -137,9 +139,13 @@ impl Shelf {
         self.put(source, block.header, Some(block.body));
     }
 
-    pub fn stream_ended(&mut self, now_us: Micros, source: NodeId, lacking: Height) {
+    pub fn stream_ended(&mut self, now_us: Micros, source: NodeId, lacking: Height, reason: QueryError) {
         if self.reader == Some(source) {
-            self.note_missing(lacking);
+            if reason == QueryError::Unavailable {
+                self.awaited = self.awaited.max(lacking);
+            } else {
+                self.note_missing(lacking);
+            }
             (self.stream, self.rest_until_us) = (None, now_us + RETRY_US);
         }
     }
@@ -195,7 +201,10 @@ impl Shelf {
             (from.0..=published.0).map(Height).find(|&height| self.get(height, Need::Body).is_none())
         };
         let cursors = [self.pinned, self.broken_off].into_iter().flatten().filter(recent);
-        let start = cursors.filter_map(first_lacking).filter(|&height| !self.is_too_old(height)).min();
+        let start = cursors
+            .filter_map(first_lacking)
+            .filter(|&height| height > self.awaited && !self.is_too_old(height))
+            .min();
         start.unwrap_or(Height(published.0 + 1))
     }
 

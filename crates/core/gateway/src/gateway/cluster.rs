@@ -173,7 +173,9 @@ impl Machine for Gateway {
             }
             ToGateway::Answer { id, answer } => self.answer(now, id, answer),
             ToGateway::Block(block) => self.feeds.shelf.streamed(from, block, out),
-            ToGateway::BlocksEnded { next, .. } => self.feeds.shelf.stream_ended(now.mono_us, from, next),
+            ToGateway::BlocksEnded { next, reason } => {
+                self.feeds.shelf.stream_ended(now.mono_us, from, next, reason)
+            }
         }
     }
 

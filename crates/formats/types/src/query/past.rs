@@ -5,10 +5,12 @@ use std::str::FromStr;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
+use super::certificate::{Certificate, KeyCertificate};
 use crate::balance::{BalanceChange, FillKind};
 use crate::block::{OrderRef, Removal};
-use super::certificate::{Certificate, KeyCertificate};
-use crate::{Key, SenderId, AccountId, Height, MarketId, Money, Order, Price, Rejection, Side, Size, UnixMillis};
+use crate::{
+    AccountId, Height, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size, UnixMillis,
+};
 
 pub const MOST_ROWS: u16 = 1_000;
 
@@ -83,9 +85,14 @@ pub enum PastQuery {
         span: Span,
     },
     /// For a key that ran: the asker's own, or with `sender` anyone's, which only the operator may ask.
-    Certificate { sender: Option<SenderId>, key: Key },
+    Certificate {
+        sender: Option<SenderId>,
+        key: Key,
+    },
     /// Operator only: for all of a block's batches, in the order that they ran.
-    Certificates { height: Height },
+    Certificates {
+        height: Height,
+    },
 }
 
 impl PastQuery {

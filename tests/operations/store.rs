@@ -1,0 +1,141 @@
+//! A venue that copies its archive to a real S3-compatible server: SeaweedFS, on loopback.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::{fs, io};
+
+use tidewater_archive::Store;
+use tidewater_bucket::{Bucket, Credentials};
+use tidewater_config::{ClusterFile, Folder};
+use tidewater_types::{Epoch, NodeId, ReplicaId};
+
+use crate::support::{Running, all_agree, await_status, command, eventually, get, one_venue_at_a_time};
+
+const URL: &str = "s3://record/exchange";
+const KEY_ID: &str = "tidewater";
+const SECRET: &str = "only-for-this-test";
+
+struct Server<'a> {
+    folder: &'a Path,
+    /// For HTTP and gRPC, of the master, the volume, the filer and S3.
+    ports: [u16; 8],
+}
+
+impl Server<'_> {
+    fn endpoint(&self) -> String {
+        format!("http://127.0.0.1:{}", self.ports[6])
+    }
+
+    fn bucket(&self, url: &str, secret: &str) -> Bucket {
+        let credentials = Credentials { key_id: KEY_ID.into(), secret: secret.into(), token: None };
+        Bucket::open(url, &self.endpoint(), "us-east-1", credentials).unwrap()
+    }
+
+    fn start(&self) -> Running {
+        let (folder, config) = (self.folder.display(), self.folder.join("s3.json"));
+        let credentials = serde_json::json!([{ "accessKey": KEY_ID, "secretKey": SECRET }]);
+        let admin = serde_json::json!({ "name": KEY_ID, "credentials": credentials, "actions": ["Admin"] });
+        write!(fs::File::create(&config).unwrap(), r#"{{"identities": [{admin}]}}"#).unwrap();
+        let ports = ["master", "volume", "filer", "s3"].into_iter().zip(self.ports.chunks(2));
+        let mut weed = Command::new("weed");
+        weed.args(["server", "-s3", "-ip=127.0.0.1", "-master.telemetry=false", "-s3.port.iceberg=0"])
+            .args(["-master.volumeSizeLimitMB=256", "-volume.max=32", "-master.electionTimeout=1s"])
+            .args([format!("-dir={folder}"), format!("-s3.config={}", config.display())])
+            .args(["filer", "s3"].map(|part| format!("-{part}.localSocket={folder}/{part}.sock")))
+            .args(ports.flat_map(|(part, port)| {
+                [format!("-{part}.port={}", port[0]), format!("-{part}.port.grpc={}", port[1])]
+            }));
+        weed.current_dir(self.folder).stdout(Stdio::null()).stderr(Stdio::null());
+        let running = Running(weed.spawn().expect("`weed` is on the PATH"));
+        // The first write makes the bucket.
+        let probe = self.bucket("s3://record/probe", SECRET);
+        eventually("the server take a file", || probe.put(Epoch(0), "probe", &mut &b"1"[..]).is_ok());
+        running
+    }
+
+    fn command(&self, dir: &Path, words: &str) -> Command {
+        let mut command = command(dir, words);
+        command.env("TIDEWATER_STORE", URL).env("AWS_ENDPOINT_URL", self.endpoint()).env("NO_PROXY", "*");
+        command.env("AWS_ACCESS_KEY_ID", KEY_ID).env("AWS_SECRET_ACCESS_KEY", SECRET);
+        command
+    }
+
+    /// What the command printed, if it succeeded.
+    fn run(&self, dir: &Path, words: &str) -> Option<String> {
+        let output = self.command(dir, words).output().unwrap();
+        output.status.success().then(|| String::from_utf8(output.stdout).unwrap())
+    }
+}
+
+fn server(folder: &Path) -> Server<'_> {
+    let listeners = [(); 8].map(|()| TcpListener::bind("127.0.0.1:0").unwrap());
+    Server { folder, ports: listeners.map(|listener| listener.local_addr().unwrap().port()) }
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on the PATH"]
+fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
+    let folder = tempfile::tempdir().unwrap();
+    let server = server(folder.path());
+    let _running = server.start();
+    let (bucket, large) =
+        (server.bucket(URL, SECRET), (0..35_000_000u32).map(|at| (at % 251) as u8).collect::<Vec<_>>());
+    for (epoch, name) in [(0, "records-2"), (0, "input-2"), (0, "input-1"), (0, "fates-1"), (10, "input-3")] {
+        bucket.put(Epoch(epoch), name, &mut name.as_bytes()).unwrap();
+    }
+    let names = |prefix, after| -> Vec<String> {
+        bucket.list(Epoch(0), prefix, after).unwrap().into_iter().map(|(name, _)| name).collect()
+    };
+    assert_eq!(names("", None), ["fates-1", "input-1", "input-2", "records-2"]);
+    assert_eq!(names("input", None), ["input-1", "input-2"]);
+    assert_eq!(names("input", Some("input-1")), ["input-2"]);
+    bucket.put(Epoch(0), "snapshot", &mut &large[..]).unwrap();
+    assert!(bucket.get(Epoch(0), "snapshot").unwrap() == large);
+    bucket.delete(Epoch(0), "input-1").unwrap();
+    assert_eq!(bucket.get(Epoch(0), "input-1").unwrap_err().kind(), io::ErrorKind::NotFound);
+    let refused = server.bucket(URL, "a-mistyped-secret").get(Epoch(0), "input-2").unwrap_err();
+    assert_ne!(refused.kind(), io::ErrorKind::NotFound);
+}
+
+#[test]
+#[ignore = "needs SeaweedFS's `weed` on the PATH"]
+fn trading_outlasts_the_store_and_the_store_then_verifies_from_the_first_block() {
+    let (_turn, dir, data) =
+        (one_venue_at_a_time(), tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (dir, server) = (dir.path(), server(data.path()));
+    let mut up = Running(server.command(dir, "up --topology local").stdout(Stdio::piped()).spawn().unwrap());
+    assert!(
+        BufReader::new(up.0.stdout.as_mut().unwrap()).lines().any(|line| line.unwrap().contains("Ctrl-C"))
+    );
+    await_status(dir, all_agree);
+    let cluster = ClusterFile::load(&Folder::new(dir).cluster_file()).unwrap();
+    let admin = cluster.admin_address(NodeId::Executor(ReplicaId(0)));
+    let store_up = |value| {
+        get(&format!("http://{admin}/metrics"), None)
+            .1
+            .lines()
+            .any(|line| line.starts_with("tidewater_archive_store_up") && line.ends_with(value))
+    };
+    eventually("the store reported down", || store_up(" 0.0"));
+    server.run(dir, "withdraw 1.5").unwrap();
+    let withdrawn = server.run(dir, "block --json").unwrap();
+    let height = &serde_json::from_str::<serde_json::Value>(&withdrawn).unwrap()["header"]["height"];
+
+    let _running = server.start();
+    eventually("the store reported up", || store_up(" 1.0"));
+    let mut said = None;
+    eventually("the blocks in the store", || {
+        said = server.run(dir, &format!("export {URL} --to {height} --out tables"));
+        said.is_some()
+    });
+    assert!(said.unwrap().starts_with("blocks 1 to "));
+    assert!(fs::read(dir.join("tables/ledger.parquet")).unwrap().starts_with(b"PAR1"));
+    let verified = server.run(dir, &format!("verify {URL} --from 1 --to {height}")).unwrap();
+    let header = &serde_json::from_str::<serde_json::Value>(&withdrawn).unwrap()["header"];
+    assert!(
+        verified.contains(header["hash"].as_str().unwrap()) && !verified.contains("by their hashes"),
+        "{verified}"
+    );
+}
