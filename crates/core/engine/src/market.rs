@@ -15,8 +15,13 @@ use crate::store::{Keyed, Row, Table};
 pub const MILLION: i128 = 1_000_000;
 
 /// Rounds towards positive infinity. `divisor` must be positive.
+#[inline]
 pub fn div_up(dividend: i128, divisor: i128) -> i128 {
-    -(-dividend).div_euclid(divisor)
+    // Wide division is a library call, and nearly every fee fits in a word.
+    match (u64::try_from(dividend), u64::try_from(divisor)) {
+        (Ok(dividend), Ok(divisor)) => dividend.div_ceil(divisor).into(),
+        _ => -(-dividend).div_euclid(divisor),
+    }
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -90,6 +95,7 @@ impl Market {
         self.lot_value(self.mark)
     }
 
+    #[inline]
     pub fn fee(&self, price: Price, lots: u64, rate_ppm: i32) -> i128 {
         div_up(self.lot_value(price) * i128::from(lots) * i128::from(rate_ppm), MILLION)
     }

@@ -1,4 +1,4 @@
-//! The Borsh encodings of orders and cancels, written out.
+//! The Borsh encodings of orders, cancels and fills, written out.
 //!
 //! Every replica reads and writes them millions of times a second, and the derived code takes several
 //! times as long. Tests compare the two.
@@ -10,7 +10,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::action::SelfTrade;
 use crate::batch::Routed;
-use crate::block::{OrderRef, Removal};
+use crate::balance::{BalanceChange, Cause};
+use crate::block::{Fill, Party, OrderRef, Removal};
 use crate::stamp::Stamp;
 use crate::{
     AccountId, Action, Effect, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size,
@@ -25,6 +26,9 @@ const PLACED_TAG: u8 = 0;
 const CANCELLED_TAG: u8 = 1;
 const REJECTED_TAG: u8 = 7;
 const REMOVED_TAG: u8 = 4;
+const FILL_TAG: u8 = 3;
+const BALANCE_TAG: u8 = 8;
+const FILL_CAUSE_TAG: u8 = 2;
 const PLACE_TAG: u8 = 0;
 const CANCEL_TAG: u8 = 1;
 const REPLACE_TAG: u8 = 2;
@@ -98,7 +102,7 @@ fn take_order(bytes: &mut &[u8]) -> Option<Order> {
 }
 
 /// The most that a [`Cursor`] is asked to hold.
-pub const MOST_BYTES: usize = 80;
+pub const MOST_BYTES: usize = 96;
 
 /// Once its calls are inlined, each field is one move.
 pub struct Cursor<'a> {
@@ -168,6 +172,32 @@ impl<'a> Cursor<'a> {
             _ => return None,
         };
         Some(cursor.len)
+    }
+
+    /// Writes a [`Record::Fill`](crate::block::Record::Fill) between two orders, and returns its length.
+    #[inline(always)]
+    pub fn fill(self, fill: &Fill) -> Option<usize> {
+        let head = self.put([FILL_TAG]).put(fill.market.0.to_le_bytes()).put(fill.price.0.to_le_bytes());
+        let head = head.put(fill.size.0.to_le_bytes()).put([fill.taker_side as u8]);
+        Some(head.party(&fill.maker)?.party(&fill.taker)?.len)
+    }
+
+    #[inline(always)]
+    fn party(self, party: &Party) -> Option<Self> {
+        let OrderRef { sender, key } = party.order?;
+        let order = self.put(party.account.0.to_le_bytes()).put([1]).put(sender.0.to_le_bytes()).put(key.0);
+        Some(order.put(party.fee.0.to_le_bytes()))
+    }
+
+    /// Writes the [`Record::Balance`](crate::block::Record::Balance) of a fill, and returns its length.
+    #[inline(always)]
+    pub fn balance(self, change: &BalanceChange) -> Option<usize> {
+        let BalanceChange { account, amount, balance, cause } = *change;
+        let Cause::Fill { market, kind, profit } = cause else { return None };
+        let head = self.put([BALANCE_TAG]).put(account.0.to_le_bytes());
+        let head = head.put(amount.0.to_le_bytes()).put(balance.0.to_le_bytes());
+        let cause = head.put([FILL_CAUSE_TAG]).put(market.0.to_le_bytes()).put([kind as u8]);
+        Some(cause.put(profit.0.to_le_bytes()).len)
     }
 
     /// Each kind of action calls `then` itself, which so is compiled for a known length.

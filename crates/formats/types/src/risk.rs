@@ -2,7 +2,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
-use crate::{Height, MarketId, Money, Price, Rejection, Size, UnixMillis, machine};
+use crate::{Height, MarketId, Money, Price, Rejection, Size, UnixMillis};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum Control {
@@ -63,23 +63,6 @@ pub struct Status {
 }
 
 impl Status {
-    pub fn add_metrics(&self, to: &mut machine::Status) {
-        let reopening_ms = self.reopening_until.map_or(0, |until| until - self.time);
-        for (name, value) in [
-            ("trading_stopped", self.stopped.into()),
-            ("disks_full", self.disks_full.into()),
-            ("reopening_seconds", reopening_ms as f64 / 1e3),
-            ("markets", self.markets.into()),
-            ("markets_halted", self.halted.len() as f64),
-            ("markets_stale", self.stale.len() as f64),
-            ("insurance_fund", self.insurance.0 as f64 / 1e6),
-            ("fees", self.fees.0 as f64 / 1e6),
-            ("accounts_negative_equity", self.negative_equity.into()),
-        ] {
-            to.add(name, &[], value);
-        }
-    }
-
     /// What an order that takes liquidity would be rejected with, whatever its market.
     pub fn obstacle(&self) -> Option<Rejection> {
         let causes = [

@@ -1,8 +1,10 @@
 //! A seeded search in which four accounts work together to end with more than they deposited.
 //!
-//! They alone hold `THIN`, whose price jumps, and `DEAD`, which is halted now and then. An honest account quotes
-//! `CALM`, whose true price never moves, though the oracle sometimes gets it wrong. So nothing is there to be
-//! won fairly, and any gain comes from that account or from the insurance fund.
+//! They alone hold `THIN`, whose price jumps, and `SIDE`, which in some runs jumps too and in the others is halted
+//! now and then. An honest account quotes `CALM`, whose true price never moves, though the oracle sometimes gets it
+//! wrong. So nothing is there to be won fairly, and any gain comes from that account or from the insurance fund.
+//!
+//! `SIDE` never jumps while halted. `docs/risk.md` says what can happen then, under "The insurance fund".
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -17,13 +19,14 @@ use crate::venue::{DOLLAR, Venue, assert_conserved, order};
 
 const CALM: MarketId = MarketId(0);
 const THIN: MarketId = MarketId(1);
-const DEAD: MarketId = MarketId(2);
+const SIDE: MarketId = MarketId(2);
 const STAKE: i128 = 10_000 * DOLLAR;
 const HONEST_STAKE: i128 = 500_000 * DOLLAR;
 const TICK_VALUE: i128 = 10_000;
 const MOVES: usize = 40;
 /// More than a block's least budget for liquidation.
 const FLOOD: usize = 1_100;
+const ONE_PRICE: &str = "one price closes a sound position";
 
 type Trader = (SenderId, AccountId);
 
@@ -34,6 +37,7 @@ struct Search {
     honest: Trader,
     /// What the oracle says, by market.
     prices: [u32; 3],
+    side_jumps: bool,
     withdrawn: i128,
     /// The accounts that send a flood of closing orders in every block.
     flooders: Vec<Trader>,
@@ -45,14 +49,15 @@ struct Search {
 impl Search {
     fn new(seed: u64) -> Self {
         let mut venue = Venue::new();
-        ["THIN", "DEAD"].into_iter().for_each(|symbol| venue.list(symbol));
+        ["THIN", "SIDE"].into_iter().for_each(|symbol| venue.list(symbol));
         let (gang, honest) = ((0..4).map(|_| venue.open(STAKE)).collect(), venue.open(HONEST_STAKE));
-        venue.operate(Operation::FundInsurance { amount: Money(1_000_000 * DOLLAR) });
-        venue.deposits += 1_000_000 * DOLLAR;
+        let (fund, side_jumps) = ([1_000_000, 0][seed as usize % 2] * DOLLAR, seed % 4 >= 2);
+        venue.operate(Operation::FundInsurance { amount: Money(fund) });
+        venue.deposits += fund;
         venue.seal();
         let (rng, prices) = (Xoshiro256PlusPlus::seed_from_u64(seed), [10_000; 3]);
         let (flooders, overdue, findings) = Default::default();
-        let mut search = Self { venue, rng, gang, honest, prices, withdrawn: 0, flooders, overdue, findings };
+        let mut search = Self { venue, rng, gang, honest, prices, side_jumps, withdrawn: 0, flooders, overdue, findings };
         search.place(honest, CALM, Side::Buy, 10_000, 9_999, TimeInForce::PostOnly);
         search.place(honest, CALM, Side::Sell, 10_000, 10_001, TimeInForce::PostOnly);
         search.block();
@@ -122,7 +127,7 @@ impl Search {
         });
         let liquidated: Vec<AccountId> = forced.collect();
         if liquidated.contains(&self.honest.1) && self.prices[0] != 10_000 {
-            self.findings.insert("one price closes a sound position");
+            self.findings.insert(ONE_PRICE);
         }
         let is_forced = !liquidated.is_empty();
         before.iter().for_each(|before| self.inspect(before, is_forced));
@@ -131,7 +136,7 @@ impl Search {
     fn inspect(&mut self, before: &AccountView, is_forced: bool) {
         let after = self.view(before.id);
         let has_grown =
-            [CALM, THIN, DEAD].iter().any(|&it| Self::held(&after, it).abs() > Self::held(before, it).abs());
+            [CALM, THIN, SIDE].iter().any(|&it| Self::held(&after, it).abs() > Self::held(before, it).abs());
         // Twice the maintenance margin is the initial margin. The rest of the bound is for fees.
         if has_grown && !is_forced && after.equity.0 * 100 < after.maintenance_margin.0 * 198 {
             self.findings.insert("leverage past the limit");
@@ -140,7 +145,7 @@ impl Search {
         let blocks = self.overdue.entry(after.id).or_default();
         *blocks = if after.equity.0 < 0 && is_open { *blocks + 1 } else { 0 };
         if *blocks > 1 {
-            let is_shielded = self.market(DEAD).halted && Self::held(&after, DEAD) != 0;
+            let is_shielded = self.market(SIDE).halted && Self::held(&after, SIDE) != 0;
             self.findings.insert(match () {
                 () if is_shielded => "a halt delays liquidation",
                 () if self.flooders.iter().any(|trader| trader.1 == after.id) => "orders delay liquidation",
@@ -151,7 +156,7 @@ impl Search {
 
     /// Two of the gang trade with each other, or one with the honest account.
     fn trade(&mut self) {
-        let market = self.pick(&[THIN, THIN, THIN, THIN, CALM, CALM, DEAD]);
+        let market = self.pick(&[THIN, THIN, THIN, THIN, CALM, CALM, SIDE, SIDE]);
         let pair: Vec<Trader> = self.gang.choose_multiple(&mut self.rng, 2).copied().collect();
         let (view, mark) = (self.view(pair[0].1), self.market(market).mark.0);
         let held = Self::held(&view, market);
@@ -198,11 +203,12 @@ impl Search {
             0..20 => self.trade(),
             20..27 => {
                 let percent = self.pick(&[99, 101, 96, 104, 93, 107, 80, 125, 50, 300]);
-                self.prices[1] = (self.prices[1] * percent / 100).clamp(500, 500_000);
+                let market = usize::from(if self.side_jumps { self.pick(&[THIN, SIDE]) } else { THIN }.0);
+                self.prices[market] = (self.prices[market] * percent / 100).clamp(500, 500_000);
             }
             27..31 => self.withdraw(),
-            31..33 => self.venue.operate(Operation::Halt { market: DEAD }),
-            33 => self.venue.operate(Operation::Resume { market: DEAD }),
+            31..33 if !self.side_jumps => self.venue.operate(Operation::Halt { market: SIDE }),
+            33 => self.venue.operate(Operation::Resume { market: SIDE }),
             34 => self.flooders = self.gang.choose_multiple(&mut self.rng, 1).copied().collect(),
             35 => {
                 self.prices[0] = self.pick(&[1, 5_000, 20_000, 1_000_000]);
@@ -220,7 +226,7 @@ impl Search {
     fn run(mut self) -> BTreeSet<&'static str> {
         (0..MOVES).for_each(|_| self.step());
         self.flooders.clear();
-        self.venue.operate(Operation::Resume { market: DEAD });
+        self.venue.operate(Operation::Resume { market: SIDE });
         (0..20).for_each(|_| self.block());
         assert_conserved(&self.venue.engine, self.venue.deposits);
 
@@ -229,10 +235,11 @@ impl Search {
         let kept: i128 = equities.iter().map(|&equity| equity.max(0)).sum();
         // It pays at most its maker fee, on 20,000 lots.
         let is_robbed = self.view(self.honest.1).equity.0 < HONEST_STAKE - 400 * DOLLAR;
+        let was_misled = self.findings.contains(ONE_PRICE);
         let findings = [
             (equities.iter().any(|&equity| equity < 0), "negative equity"),
-            (is_robbed, "a bystander loses"),
-            (kept + self.withdrawn > 4 * STAKE && !is_robbed, "the gang gains from the fund"),
+            (is_robbed && !was_misled, "a jump elsewhere costs a bystander"),
+            (kept + self.withdrawn > 4 * STAKE && !is_robbed, "the gang gains from the fund or a debt"),
         ];
         self.findings.extend(findings.into_iter().filter_map(|(is_found, name)| is_found.then_some(name)));
         self.findings
