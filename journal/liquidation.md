@@ -4,17 +4,26 @@ With cross margin no single price says when an account fails, and a crash can si
 block. Scanning on each price grows with the number of accounts, and so does the delay of a sweep that takes a
 few in each block. I built neither.
 
-Each position has a trigger, and an account's triggers share out half of its slack, so that it is sound while
-no market has passed one. Triggers are kept in order by market and side. One running number per account says
-whether its triggers still hold after a fill, so most fills move none. They are measured in a lot's worth net of
-funding and margin, so funding needs no case of its own.
+Each position has a trigger, and an account's triggers share out its slack, so that it is sound while no market has
+passed one. Triggers are kept in order by market and side. One running number per account says whether its triggers
+still hold after a fill, so most fills move none. The work in a block is bounded, so the triggers decide who goes
+first, and they had to become part of the hashed state.
 
-The work in a block is bounded, so the triggers decide who goes first, and they had to become part of the hashed
-state. Accounts found below maintenance take turns by number; otherwise those stuck in a halted market would use
-the whole budget for ever.
+## Who goes first
 
-On a loaded machine, 40,000 bankrupt accounts with an empty book and no insurance were closed in 157 blocks,
-and the longest seal took 0.85 ms.
+At first each block's reviews began at market 0, and half of the slack was kept back. A harmless dip then passed the
+triggers of many sound accounts, and a bankrupt one in a later market waited behind them all.
+
+| change | why |
+|---|---|
+| Markets take turns | A crash in one starves no other |
+| At most half the maintenance margin is kept back, and the rest is shared by margin | A sound account with one position is then past its trigger by under half a lot's maintenance margin, and a bankrupt one by over a whole. So one heap puts the bankrupt first, where a second for bankruptcy would have cost every fill |
+| An account below maintenance gets triggers at zero equity | One that the book could not take is found when it fails, not when its number comes round |
+| Known bankrupt accounts wait in a heap of their market | With one queue for all, worst first, a lone one stood behind another market's crash after a pause |
+| The budget is what the block's messages leave | `cargo bench -p tidewater-engine -- crash` closes 40,000 accounts in 27 blocks at cdbe08f, and in 157 just before. A seal in such a crash does six times the work |
+
+An account that is sound only through a hedge in another market looks like a bankrupt one until it is reviewed, so many
+of those can still delay it.
 
 Deleveraging ranks by entry price rather than by profit times leverage, as other venues do. That order does not
 change with the mark, so it can be kept in a tree.

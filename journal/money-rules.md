@@ -1,0 +1,48 @@
+# Rules that leave colluding accounts nothing to win
+
+## The problem
+
+The first rules paid any deficit from the whole fund, checked a resting order only against maintenance margin, spread
+a deficit over all of an account's markets, and believed every price. Each had a case in which a few accounts left
+with more than they brought.
+
+So `tests/engine/collusion.rs` searches for more. Four accounts make 40 random moves in markets that only they hold,
+beside an honest account in a market that never moves. On the first rules (0c6eb0f), of 1,000 seeds:
+
+| finding | seeds | first |
+|---|---|---|
+| The gang gains from the fund, or by leaving a debt | 248 | 2 |
+| Leverage past the limit | 149 | 0 |
+| A bankrupt account stays open: behind its own orders; behind a halt; otherwise | 22; 17; 59 | 10; 233; 10 |
+| One wrong price closes a sound position | 57 | 5 |
+| A jump elsewhere costs the honest account | 40 | 57 |
+| Negative equity at the end | 25 | 10 |
+
+On today's rules 20,000 seeds find nothing. My first version always had a fund of a million, which paid every deficit,
+so it never reached deleveraging's fault. Half of the seeds now have no fund.
+
+## What other venues do, and what was chosen
+
+| question | elsewhere | here, and why |
+|---|---|---|
+| Split orders | Hyperliquid checks the maker again at each match | The same, against initial margin. Counting resting orders' losses as they are placed would depend on the mark order by order, and margin would no longer be a sum per position |
+| Who may draw on the fund | dYdX gives each isolated market a fund of its own | One fund, with a cover for each market that its own fees and penalties earn. All of a market's holders are flat together, so whatever more the fund pays there, some group can win |
+| Slippage in a liquidation | dYdX lets the order go 1.5 maintenance rates from the oracle | A lot loses only its share of equity, since the bid may be a friend's. The price is more deleveraging |
+| Open interest | dYdX raises initial margin between two caps; Hyperliquid's deployers set a cap | A cap, checked on takers only. A rising margin would make every cached margin stale at each fill |
+| A wrong price | Hyperliquid's mark is a median of several inputs | There is one oracle, so the second opinion is its next price. Until then initial margin covers the distance, or else the pause would be the time to open a doomed position |
+| Funding | Hyperliquid samples impact prices | The price at the impact size's far end, not its mean, on which one lot still has a say |
+
+A deficit is shared by each market's recent move. Sharing it by open loss was simpler, but an account can buy far above
+the mark from a friend, and so put an old loss in a market that never moved.
+
+Funding used to change one number in each market, which made it free but whole per lot and invisible. Each position now
+pays with a record of its own, 1,024 in a block, and one bit says whether it has.
+
+## What is still open
+
+With a market that jumps while it is halted, and a second that jumps too, 6 of 5,000 seeds found a gain. The largest that I
+saw was 24,408 on deposits of 40,000, from the fund's reserve; in one the honest account lost 1,859. The winner's profit in
+the halted market is not yet cut by deleveraging, and it loses that profit elsewhere. Holding the profit back as initial margin
+stops new orders and withdrawals, but not losses on positions that are already open. Freezing a halted market's mark would
+close the gap, but would hide the price from those who must decide when to resume. I built neither that nor a higher
+maintenance margin for the winners, which would liquidate accounts that entered during the move.
