@@ -226,10 +226,7 @@ impl Action {
             Self::Withdraw { account, amount } => {
                 A::Withdraw { account: AccountId(*account), amount: amount.money()? }
             }
-            Self::Prices { prices } => A::Prices(each(prices, |(symbol, price)| {
-                let market = catalog.id(symbol)?;
-                catalog.spec(market)?.parse_price(&price.0).map(|price| (market, price))
-            })?),
+            Self::Prices { prices } => A::Prices(crate::risk::resolve_prices(prices, catalog)?),
             &Self::Onboard { public_key, weight } => {
                 operate(Operation::Onboard { public_key: PublicKey(public_key.0), weight })
             }

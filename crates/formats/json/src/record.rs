@@ -237,11 +237,12 @@ impl Block {
 impl Record {
     pub fn describe(record: &block::Record, catalog: &Catalog) -> Result<Self> {
         use block::Record as R;
+        use tidewater_types::Effect as E;
         Ok(match *record {
             R::Ran { ref entry, account, effect } => {
                 let action = match Action::describe(&entry.action, catalog) {
                     // A binary client can name any market id, and no newer catalog need ever have it.
-                    Err(_) if matches!(effect, tidewater_types::Effect::Rejected(_)) => None,
+                    Err(_) if matches!(effect, E::Rejected(_) | E::PartlyPriced { .. }) => None,
                     described => Some(described?),
                 };
                 let (sender, account) = (entry.sender.0, account.map(|account| account.0));

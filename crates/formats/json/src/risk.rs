@@ -1,9 +1,11 @@
 //! Changes of a balance, a market's terms, and the state of trading.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use tidewater_types::balance::{self, FillKind};
 use tidewater_types::units::Catalog;
-use tidewater_types::{MarketId, Money, risk, venue};
+use tidewater_types::{MarketId, Money, Price, risk, venue};
 use utoipa::ToSchema;
 
 use crate::{Decimal, Result, each};
@@ -98,6 +100,25 @@ pub struct MarketRisk {
     /// What the insurance fund would pay now towards the market's deficits, at most.
     pub cover: Decimal,
     pub delisted: bool,
+}
+
+/// A price that can't be read becomes one that the engine refuses and names, so that the others are still
+/// taken. If none can be read, the first error is the answer.
+pub(crate) fn resolve_prices(prices: &BTreeMap<String, Decimal>, catalog: &Catalog) -> Result<Vec<(MarketId, Price)>> {
+    let (mut resolved, mut errors) = (Vec::new(), Vec::new());
+    for (symbol, price) in prices {
+        let market = match catalog.id(symbol) {
+            Err(unknown) if !catalog.is_current => return Err(unknown.into()),
+            market => market,
+        };
+        let price = market.clone().and_then(|market| catalog.spec(market)?.parse_price(&price.0));
+        errors.extend(price.clone().err());
+        resolved.push((market.unwrap_or(MarketId(u16::MAX)), price.unwrap_or(Price(0))));
+    }
+    match errors.first() {
+        Some(error) if errors.len() == prices.len() => Err(error.clone().into()),
+        _ => Ok(resolved),
+    }
 }
 
 impl BalanceCause {

@@ -125,6 +125,8 @@ impl MarketSpec {
 pub struct Catalog {
     specs: Vec<MarketSpec>,
     ids: HashMap<String, MarketId>,
+    /// It was fetched for the message in hand, so a symbol that it lacks is not listed.
+    pub is_current: bool,
 }
 
 /// From the specs of markets 0, 1, 2 and so on.
@@ -132,7 +134,7 @@ impl FromIterator<MarketSpec> for Catalog {
     fn from_iter<I: IntoIterator<Item = MarketSpec>>(specs: I) -> Self {
         let specs: Vec<MarketSpec> = specs.into_iter().collect();
         let ids = specs.iter().zip(0..=u16::MAX).map(|(spec, id)| (spec.symbol.clone(), MarketId(id)));
-        Self { ids: ids.collect(), specs }
+        Self { ids: ids.collect(), specs, is_current: false }
     }
 }
 

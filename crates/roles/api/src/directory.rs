@@ -42,7 +42,9 @@ impl Directory {
                 let asker = asker.ok_or_else(|| Problem::new(ProblemCode::NotLoggedIn, "log in first"))?;
                 // A failed fetch says nothing of the message, which is worth sending again.
                 Box::pin(self.refresh(asker)).await.ok_or_else(unavailable)?;
-                Ok(translate(&self.catalog())?)
+                let mut catalog = Catalog::clone(&self.catalog());
+                catalog.is_current = true;
+                Ok(translate(&catalog)?)
             }
             translated => Ok(translated?),
         }
