@@ -79,11 +79,8 @@ impl Engine {
 
     /// What time and this block's prices change in each market.
     pub(crate) fn tend_markets(&mut self) {
-        let (now, is_new_period) = (self.now, self.has_entered(RECENT_MARKS_MS));
+        let now = self.now;
         for id in self.markets.ids() {
-            if is_new_period && !self.markets[id].is_unsettled {
-                self.markets.change(id, |market| market.forget_old_marks());
-            }
             if self.markets[id].prices.is_borne_out(now) {
                 self.markets.change(id, |market| market.follow_pending(now));
             }

@@ -19,7 +19,10 @@ impl Engine {
     #[inline]
     fn record_balance(&mut self, account: AccountId, amount: i128, cause: Cause) {
         let (amount, balance) = (Money(amount), Money(self.ledger.balance(account)));
-        self.block.record(&Record::Balance(BalanceChange { account, amount, balance, cause }));
+        let change = BalanceChange { account, amount, balance, cause };
+        if !self.block.body.try_append(|cursor| cursor.balance(&change)) {
+            self.block.record(&Record::Balance(change));
+        }
     }
 
     /// Moves the lots and money of a fill between two positions. `kind` is the taker's.
@@ -27,7 +30,9 @@ impl Engine {
         let Fill { market, price, size, taker_side, .. } = fill;
         self.pay_funding(maker);
         self.pay_funding(taker);
-        self.block.record(&Record::Fill(fill));
+        if !self.block.body.try_append(|cursor| cursor.fill(&fill)) {
+            self.block.record(&Record::Fill(fill));
+        }
         let maker_kind = match kind {
             FillKind::Liquidation if fill.maker.order.is_some() => FillKind::Trade,
             FillKind::Liquidation => FillKind::Deleveraging,

@@ -77,8 +77,6 @@ pub const IMPACT_PER_OPEN_INTEREST: u64 = 1000;
 pub const IMPACT_LEVELS: usize = 256;
 /// The least time for which a price far from the mark is pending.
 pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
-/// A deficit is blamed on the moves of this period and the one before.
-pub const RECENT_MARKS_MS: u64 = 60_000;
 /// A gap between blocks is an outage if it is longer than this, and than the seal says.
 pub const MIN_OUTAGE_MS: u64 = 1_000;
 pub const MIN_REOPENING_MS: u64 = 2_000;

@@ -65,9 +65,10 @@ impl Engine {
             accounts = bankrupted.into_iter().collect();
         }
         for id in self.markets.ids() {
-            let is_unsettled = self.ledger.watch.may_hold_bankrupt(&self.markets[id]);
-            if is_unsettled != self.markets[id].is_unsettled {
-                self.markets.change(id, |market| market.is_unsettled = is_unsettled);
+            let market = &self.markets[id];
+            let is_unsettled = self.ledger.watch.may_hold_bankrupt(market);
+            if is_unsettled != market.is_unsettled || !is_unsettled && market.prices.recent().width() > 0 {
+                self.markets.change(id, |market| market.set_unsettled(is_unsettled));
             }
         }
         self.settle_delisted();

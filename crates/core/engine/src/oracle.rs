@@ -21,8 +21,8 @@ impl Range {
         Self { low: price, high: price }
     }
 
-    fn join(self, other: Self) -> Self {
-        Self { low: self.low.min(other.low), high: self.high.max(other.high) }
+    fn with(self, price: Price) -> Self {
+        Self { low: self.low.min(price), high: self.high.max(price) }
     }
 
     /// In ticks.
@@ -46,8 +46,8 @@ pub struct Prices {
     /// The oracle's newest message. One that it overtook must not undo it.
     pub key: Key,
     pending: Option<Pending>,
-    /// The marks of this period, and of the one before.
-    ranges: [Range; 2],
+    /// The marks since the last block that left no holder bankrupt. Only these can have caused a deficit.
+    recent: Range,
 }
 
 impl Prices {
@@ -57,7 +57,7 @@ impl Prices {
     }
 
     pub fn new(mark: Price, marked_at: UnixMillis) -> Self {
-        Self { marked_at, key: Key::default(), pending: None, ranges: [Range::at(mark); 2] }
+        Self { marked_at, key: Key::default(), pending: None, recent: Range::at(mark) }
     }
 
     pub fn pending(&self) -> Option<Price> {
@@ -65,7 +65,7 @@ impl Prices {
     }
 
     pub fn recent(&self) -> Range {
-        self.ranges[0].join(self.ranges[1])
+        self.recent
     }
 
     /// Whether a far price has been followed by another, and has waited long enough.
@@ -79,7 +79,7 @@ impl Market {
         self.was_closed |= self.is_stale(now);
         self.mark = price;
         (self.prices.marked_at, self.prices.pending) = (now, None);
-        self.prices.ranges[0] = self.prices.ranges[0].join(Range::at(price));
+        self.prices.recent = self.prices.recent.with(price);
     }
 
     /// A near price is within half the maintenance rate, which an account with its initial margin survives.
@@ -101,9 +101,11 @@ impl Market {
         }
     }
 
-    /// Starts a new period of recent marks.
-    pub fn forget_old_marks(&mut self) {
-        self.prices.ranges = [Range::at(self.mark), self.prices.ranges[0]];
+    pub fn set_unsettled(&mut self, is_unsettled: bool) {
+        self.is_unsettled = is_unsettled;
+        if !is_unsettled {
+            self.prices.recent = Range::at(self.mark);
+        }
     }
 
     /// What a lot held on `side` has lost since its best recent mark.

@@ -128,6 +128,18 @@ fn a_deficit_stays_in_the_market_that_moved() {
 }
 
 #[test]
+fn a_move_that_the_account_had_survived_draws_no_blame() {
+    let (mut venue, ann, bob) = pair(20_000);
+    let bystander = venue.open(10_000 * DOLLAR);
+    venue.trade(B, ann, bystander, 100);
+    venue.trade(A, bob, ann, 700);
+    venue.move_marks(&[(B, 8_000)]);
+    let before = venue.account(bystander).equity;
+    venue.move_marks(&[(A, 40_000)]);
+    assert_eq!((venue.lots(ann, B), venue.account(bystander).equity), (0, before));
+}
+
+#[test]
 fn open_interest_stops_at_its_limit_and_positions_can_still_change_hands() {
     let (mut venue, ann, bob) = pair(100_000);
     let cat = venue.open(RICH);

@@ -110,6 +110,16 @@ fn an_end_that_was_sent_before_an_outage_does_not_end_its_reopening() {
 }
 
 #[test]
+fn an_end_that_was_committed_before_a_long_outage_does_not_end_its_reopening() {
+    let (mut venue, ..) = exposed();
+    let held_up = venue.entry(SenderId::OPERATOR, Action::Operate(control(Control::Reopen { in_ms: 0 }).into()));
+    outage(&mut venue, 100);
+    venue.commit(held_up);
+    outage(&mut venue, 11_000);
+    assert_eq!(venue.engine.status().reopening_until, Some(venue.now + 11_000));
+}
+
+#[test]
 fn liquidation_waits_two_seconds_after_a_halt_a_stop_a_stale_price_or_full_disks() {
     let pairs = [
         (Operation::Halt { market: A }, Operation::Resume { market: A }),

@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "a1fa5fd655cf11d7f1b3cac4681634ea7473078104cedebdd62ea0083e982986"
+        "051ad360327b41625263fb163a9f8330b2c61b606f7a9eb8c3f845ae298712fa"
     );
 }
 

@@ -23,8 +23,8 @@ pub struct Market {
     /// Prices far from the mark, and when the first came.
     pub far: Vec<i128>,
     far_since: u64,
-    /// The marks of the last minute, and of this one.
-    marks: [Vec<i128>; 2],
+    /// Since the last block that left no holder bankrupt.
+    pub marks: Vec<i128>,
     pub halted: bool,
     pub delisted: bool,
     pub has_bankrupt: bool,
@@ -74,7 +74,7 @@ impl Market {
             price_key: Key::default(),
             far: vec![],
             far_since: 0,
-            marks: [vec![mark], vec![mark]],
+            marks: vec![mark],
             halted: false,
             delisted: false,
             has_bankrupt: false,
@@ -95,14 +95,13 @@ impl Market {
 
     /// The lowest and the highest.
     pub fn recent_marks(&self) -> (i128, i128) {
-        let marks = self.marks.concat();
-        (*marks.iter().min().unwrap(), *marks.iter().max().unwrap())
+        (*self.marks.iter().min().unwrap(), *self.marks.iter().max().unwrap())
     }
 
     fn set_mark(&mut self, price: i128, now: u64) {
         self.pause.is_owed |= self.is_stale(now);
         (self.mark, self.priced_at) = (price, now);
-        self.marks[1].push(price);
+        self.marks.push(price);
         self.far.clear();
     }
 
@@ -262,7 +261,7 @@ impl Exchange {
                 market.hear(price.0.into(), now);
             } else {
                 market.set_mark(price.0.into(), now);
-                market.marks = [vec![market.mark], vec![market.mark]];
+                market.marks = vec![market.mark];
             }
         }
         Ok(())
@@ -283,12 +282,9 @@ impl Exchange {
         controls.pause.follow(!controls.stopped && !controls.disks_full, now);
     }
 
-    pub fn tend_markets(&mut self, last_seal: u64) {
+    pub fn tend_markets(&mut self) {
         let now = self.now;
         for market in &mut self.markets {
-            if now / 60_000 != last_seal / 60_000 && !market.has_bankrupt {
-                market.marks = [market.marks[1].clone(), vec![market.mark]];
-            }
             if let [.., previous, latest] = market.far[..]
                 && now - market.far_since >= 1_000
             {

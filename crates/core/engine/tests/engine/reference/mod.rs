@@ -190,7 +190,7 @@ impl Reference {
         for now in 1..=5 {
             match now {
                 2 => {
-                    self.exchange.tend_markets(self.sealed_at);
+                    self.exchange.tend_markets();
                     self.exchange.fund(self.sealed_at);
                 }
                 4 => {

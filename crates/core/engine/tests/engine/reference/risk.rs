@@ -147,6 +147,9 @@ impl Exchange {
         for id in self.market_ids() {
             let is_bankrupt = |account| self.size(account, id) != 0 && self.equity(account) < 0;
             self.market_mut(id).has_bankrupt = self.account_ids().into_iter().any(is_bankrupt);
+            if !self.market(id).has_bankrupt {
+                self.market_mut(id).marks = vec![self.market(id).mark];
+            }
         }
         for id in self.market_ids() {
             if self.market(id).delisted && !self.controls.disks_full {
