@@ -104,7 +104,10 @@ pub struct MarketRisk {
 
 /// A price that can't be read becomes one that the engine refuses and names, so that the others are still
 /// taken. If none can be read, the first error is the answer.
-pub(crate) fn resolve_prices(prices: &BTreeMap<String, Decimal>, catalog: &Catalog) -> Result<Vec<(MarketId, Price)>> {
+pub(crate) fn resolve_prices(
+    prices: &BTreeMap<String, Decimal>,
+    catalog: &Catalog,
+) -> Result<Vec<(MarketId, Price)>> {
     let (mut resolved, mut errors) = (Vec::new(), Vec::new());
     for (symbol, price) in prices {
         let market = match catalog.id(symbol) {

@@ -9,9 +9,9 @@ use borsh::BorshDeserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::action::SelfTrade;
-use crate::batch::Routed;
 use crate::balance::{BalanceChange, Cause};
-use crate::block::{Fill, Party, OrderRef, Removal};
+use crate::batch::Routed;
+use crate::block::{Fill, OrderRef, Party, Removal};
 use crate::stamp::Stamp;
 use crate::{
     AccountId, Action, Effect, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size,

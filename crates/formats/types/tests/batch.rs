@@ -80,7 +80,8 @@ fn quick_removals_agree_with_derived_ones() {
 #[test]
 fn quick_fills_and_their_changes_of_balance_agree_with_derived_ones() {
     let order = Some(block::OrderRef { sender: SenderId(7), key: Key::new(8, 9) });
-    let [maker, taker] = [1, 2].map(|n| block::Party { account: AccountId(n), order, fee: Money(-3 * i128::from(n)) });
+    let [maker, taker] =
+        [1, 2].map(|n| block::Party { account: AccountId(n), order, fee: Money(-3 * i128::from(n)) });
     let (market, price, size) = (MarketId(11), Price(13), Size(12));
     let fill = block::Fill { market, price, size, taker_side: Side::Sell, maker, taker };
     let mut bytes = [0; MOST_BYTES];
@@ -88,7 +89,8 @@ fn quick_fills_and_their_changes_of_balance_agree_with_derived_ones() {
     assert_eq!(bytes[..end], codec::encode(&Record::Fill(fill)));
 
     let cause = balance::Cause::Fill { market, kind: balance::FillKind::Deleveraging, profit: Money(-4) };
-    let change = balance::BalanceChange { account: AccountId(14), amount: Money(-5), balance: Money(6), cause };
+    let change =
+        balance::BalanceChange { account: AccountId(14), amount: Money(-5), balance: Money(6), cause };
     let end = Cursor::new(&mut bytes).balance(&change).unwrap();
     assert_eq!(bytes[..end], codec::encode(&Record::Balance(change)));
 }

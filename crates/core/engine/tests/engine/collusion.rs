@@ -57,7 +57,8 @@ impl Search {
         venue.seal();
         let (rng, prices) = (Xoshiro256PlusPlus::seed_from_u64(seed), [10_000; 3]);
         let (flooders, overdue, findings) = Default::default();
-        let mut search = Self { venue, rng, gang, honest, prices, side_jumps, withdrawn: 0, flooders, overdue, findings };
+        let mut search =
+            Self { venue, rng, gang, honest, prices, side_jumps, withdrawn: 0, flooders, overdue, findings };
         search.place(honest, CALM, Side::Buy, 10_000, 9_999, TimeInForce::PostOnly);
         search.place(honest, CALM, Side::Sell, 10_000, 10_001, TimeInForce::PostOnly);
         search.block();

@@ -112,7 +112,8 @@ fn an_end_that_was_sent_before_an_outage_does_not_end_its_reopening() {
 #[test]
 fn an_end_that_was_committed_before_a_long_outage_does_not_end_its_reopening() {
     let (mut venue, ..) = exposed();
-    let held_up = venue.entry(SenderId::OPERATOR, Action::Operate(control(Control::Reopen { in_ms: 0 }).into()));
+    let held_up =
+        venue.entry(SenderId::OPERATOR, Action::Operate(control(Control::Reopen { in_ms: 0 }).into()));
     outage(&mut venue, 100);
     venue.commit(held_up);
     outage(&mut venue, 11_000);
