@@ -200,7 +200,10 @@ fn check_deadline(
     };
     let (promise, problem) = match outcome.effect {
         Effect::Placed { .. } if *ran.start() > deadline => (Promise::RefusedButExecuted, "runs"),
-        Effect::Rejected(Rejection::Late) if *ran.end() < deadline => (Promise::WronglyThrottled, "rejects"),
+        // An order that was committed in time may still be waiting when its key's deadline comes.
+        Effect::Rejected(Rejection::Late) if *ran.end() < deadline.min(entry.key.deadline()) => {
+            (Promise::WronglyThrottled, "rejects")
+        }
         _ => return,
     };
     findings.add(promise, || {

@@ -117,5 +117,10 @@ fn an_order_is_rejected_after_its_own_deadline_and_not_before() {
     let late = Effect::Rejected(Rejection::Late);
     with(Some(1010), late).holds();
     with(Some(1011), late).breaks(WronglyThrottled);
-    with(None, late).breaks(WronglyThrottled);
+    let mut script = with(None, late);
+    script.breaks(WronglyThrottled);
+    script.outage = (next(T), 9_989);
+    script.breaks(WronglyThrottled);
+    script.outage.1 += 1;
+    script.holds();
 }
