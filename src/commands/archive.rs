@@ -22,12 +22,7 @@ pub struct Blocks {
 
 impl Blocks {
     pub fn files(&self) -> anyhow::Result<Arc<dyn Files>> {
-        if !self.source.starts_with("s3://") {
-            return Ok(Arc::new(Folder(self.source.clone().into())));
-        }
-        let Store { url, endpoint, region } =
-            Store::from_env(self.source.clone()).map_err(anyhow::Error::msg)?;
-        Ok(Arc::new(StoredFolder::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?))
+        open(&self.source)
     }
 
     pub fn from(&self) -> Option<Height> {
@@ -37,4 +32,13 @@ impl Blocks {
     pub fn to(&self) -> Option<Height> {
         self.to.map(Height)
     }
+}
+
+/// The archive in a folder or a store.
+pub fn open(source: &str) -> anyhow::Result<Arc<dyn Files>> {
+    if !source.starts_with("s3://") {
+        return Ok(Arc::new(Folder(source.into())));
+    }
+    let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;
+    Ok(Arc::new(StoredFolder::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?))
 }

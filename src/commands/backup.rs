@@ -26,6 +26,9 @@ pub struct BackupArgs {
     /// Such as primary-4 or follower-0 [default: the first that has data there]
     #[arg(long)]
     node: Option<NodeName>,
+    /// Copy this archive instead of a node's: s3://BUCKET/PREFIX, or a folder
+    #[arg(long, conflicts_with = "node", value_name = "ARCHIVE")]
+    from: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -40,8 +43,13 @@ pub struct RestoreArgs {
     archive_only: bool,
 }
 
-pub fn back_up(BackupArgs { to, dir, node }: BackupArgs) -> Result<ExitCode> {
+pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
+    if let Some(from) = from {
+        let manifest = backup::back_up_archive(&cluster, &*super::archive::open(&from)?, &to)?;
+        print(format_args!("{} holds the history in {from} up to block {}.", to.display(), manifest.height))?;
+        return Ok(ExitCode::SUCCESS);
+    }
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
     let is_running = backup::is_running(&cluster, node);
     if is_running {

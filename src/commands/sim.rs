@@ -5,7 +5,7 @@ use std::process::ExitCode;
 use std::time::Instant;
 
 use indicatif::ProgressBar;
-use tidewater_sim::Coverage;
+use tidewater_sim::{Coverage, Outcome};
 use tracing_subscriber::EnvFilter;
 
 use super::table::announce;
@@ -21,6 +21,9 @@ pub struct Args {
     /// Stop once this many have failed
     #[arg(long, default_value_t = 20)]
     max_failures: usize,
+    /// Tell stories of restores, forced starts and duplicate replicas instead
+    #[arg(long)]
+    histories: bool,
     /// Replay one seed, and tell its whole story
     #[arg(long, conflicts_with_all = ["seeds", "from", "max_failures"])]
     seed: Option<u64>,
@@ -30,28 +33,27 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let story = if args.histories { tidewater_sim::run_history } else { tidewater_sim::run };
     let passed = match args.seed {
-        Some(seed) => replay(seed, args.trace.as_deref())?,
-        None => sweep(&args),
+        Some(seed) => replay(story, seed, args.trace.as_deref())?,
+        None => sweep(story, &args),
     };
     Ok(if passed { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-fn replay(seed: u64, trace: Option<&str>) -> anyhow::Result<bool> {
+fn replay(story: fn(u64) -> Outcome, seed: u64, trace: Option<&str>) -> anyhow::Result<bool> {
     let filter = EnvFilter::try_new(trace.unwrap_or("off"))?;
     let logs =
         tracing_subscriber::fmt().with_env_filter(filter).without_time().with_target(false).with_ansi(false);
-    let outcome = tracing::subscriber::with_default(logs.log_internal_errors(false).finish(), || {
-        tidewater_sim::run(seed)
-    });
+    let outcome = tracing::subscriber::with_default(logs.log_internal_errors(false).finish(), || story(seed));
     announce(&outcome);
     Ok(outcome.failure.is_none())
 }
 
-fn sweep(args: &Args) -> bool {
+fn sweep(story: fn(u64) -> Outcome, args: &Args) -> bool {
     let (started, progress) = (Instant::now(), ProgressBar::new(args.seeds));
     let (mut coverage, mut failures) = (Coverage::default(), BTreeSet::new());
-    tidewater_sim::run_many(args.from..args.from + args.seeds, |outcome| {
+    tidewater_sim::run_many_of(story, args.from..args.from + args.seeds, |outcome| {
         progress.inc(1);
         coverage.merge(&outcome.coverage);
         if let Some(failure) = &outcome.failure {
@@ -66,8 +68,9 @@ fn sweep(args: &Args) -> bool {
     match failures.first() {
         None => announce(format_args!("all {ran} seeds passed in {seconds:.1} s")),
         Some(seed) => announce(format_args!(
-            "{} of {ran} seeds failed; replay one with `tidewater sim --seed {seed}`",
-            failures.len()
+            "{} of {ran} seeds failed; replay one with `tidewater sim --seed {seed}{}`",
+            failures.len(),
+            if args.histories { " --histories" } else { "" }
         )),
     }
     failures.is_empty()

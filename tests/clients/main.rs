@@ -7,6 +7,7 @@ mod cli;
 mod customers;
 mod failover;
 mod http;
+mod public_certificate;
 mod python;
 mod released;
 mod risk;

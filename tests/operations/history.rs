@@ -128,6 +128,8 @@ fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
     assert!(discarded.contains("blocks 1 to "), "{discarded}");
     assert!(venue.folder_of(primary(6)).data(primary(6)).join("discarded-epoch-0").exists());
     succeed(venue.folder_of(primary(6)).path(), "backup afterwards");
+    succeed(host.path(), "backup undone --from data/executor-0/discarded-epoch-0");
+    assert!(succeed(host.path(), "verify undone").contains("blocks 1 to "));
     eventually("the whole history on the replica that came back", || {
         succeed(venue.folder_of(primary(6)).path(), "verify data/executor-6").contains("blocks 1 to 10000")
     });

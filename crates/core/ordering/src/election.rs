@@ -39,7 +39,7 @@ pub struct Election {
     outclassed_since_us: Option<Micros>,
     /// A committed anchor whose batches this replica's workers may still lack, and since when.
     awaited: (u64, Micros),
-    /// The operator's word holds until the next leader commits.
+    /// The operator's word holds until this replica has caught up. Commits that it learns of before may be old.
     forced: bool,
     settle_for_six: bool,
     /// Who has promised this replica's term, in what standing, and since when that has been so.
@@ -65,7 +65,11 @@ impl Election {
 
     pub fn note_commit(&mut self) {
         self.suspicion.note_commit();
-        (self.suspecting_since_us, self.forced, self.settle_for_six) = (None, false, false);
+        (self.suspecting_since_us, self.settle_for_six) = (None, false);
+    }
+
+    pub fn note_caught_up(&mut self) {
+        self.forced = false;
     }
 
     pub fn note_holdings(&mut self, now_us: Micros, view: &View) {

@@ -264,6 +264,7 @@ impl Primary {
         {
             view.standing = Standing::Active;
             self.clock.note_caught_up();
+            self.election.note_caught_up();
             tracing::info!(height = committed.height.0, "caught up");
         }
         Ok(())

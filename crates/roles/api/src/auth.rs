@@ -6,9 +6,10 @@ use std::time::{Duration, Instant};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use ed25519_dalek::{Signature, VerifyingKey};
-use tidewater_types::client::{CertificateHash, login_message};
+use tidewater_types::client::login_message;
 use tidewater_types::{PublicKey, codec};
 
+use crate::Certificates;
 use crate::limits::{CHALLENGE_LIFETIME, TOKEN_LIFETIME};
 
 const SEAL_BYTES: usize = 16;
@@ -16,7 +17,7 @@ const SEAL_BYTES: usize = 16;
 pub struct Notary {
     secret: [u8; 32],
     started: Instant,
-    certificate: CertificateHash,
+    certificates: Certificates,
 }
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -27,8 +28,8 @@ enum Claim {
 }
 
 impl Notary {
-    pub fn new(certificate: CertificateHash) -> Self {
-        Self { secret: rand::random(), started: Instant::now(), certificate }
+    pub fn new(certificates: Certificates) -> Self {
+        Self { secret: rand::random(), started: Instant::now(), certificates }
     }
 
     pub fn challenge(&self) -> [u8; 32] {
@@ -46,14 +47,14 @@ impl Notary {
         let Some(Claim::Challenge(_)) = self.open(challenge) else {
             return Err("the challenge has expired, or is from another gateway");
         };
-        VerifyingKey::from_bytes(&public_key.0)
-            .and_then(|key| {
-                key.verify_strict(
-                    &login_message(challenge, self.certificate),
-                    &Signature::from_bytes(signature),
-                )
-            })
-            .map_err(|_| "the signature does not match the challenge and this gateway's certificate")?;
+        let (key, signature) = (VerifyingKey::from_bytes(&public_key.0), Signature::from_bytes(signature));
+        let is_signed = |shown| {
+            key.as_ref()
+                .is_ok_and(|key| key.verify_strict(&login_message(challenge, shown), &signature).is_ok())
+        };
+        if !(self.certificates)().into_iter().any(is_signed) {
+            return Err("the signature does not match the challenge and this gateway's certificate");
+        }
         Ok(hex::encode(self.seal(&Claim::Token(public_key), TOKEN_LIFETIME)))
     }
 
@@ -94,9 +95,10 @@ mod tests {
 
     #[test]
     fn tokens_and_challenges_expire() {
-        let (mut notary, key) = (Notary::new(Default::default()), SigningKey::from_bytes(&[7; 32]));
+        let (mut notary, key) =
+            (Notary::new(Box::new(|| vec![Default::default()])), SigningKey::from_bytes(&[7; 32]));
         let (public_key, challenge) = (PublicKey(key.verifying_key().to_bytes()), notary.challenge());
-        let signature = key.sign(&login_message(&challenge, notary.certificate)).to_bytes();
+        let signature = key.sign(&login_message(&challenge, Default::default())).to_bytes();
         let token = notary.token(public_key, &challenge, &signature).unwrap();
 
         notary.started -= CHALLENGE_LIFETIME;

@@ -50,11 +50,14 @@ impl Drop for Server {
     }
 }
 
-/// Serves the API to `callers`, whose sessions are made from `tls`. `certificate` is the one that it shows.
+/// The certificates that a client may have been shown, and so may sign when it logs in.
+pub type Certificates = Box<dyn Fn() -> Vec<CertificateHash> + Send + Sync>;
+
+/// Serves the API to `callers`, whose sessions are made from `tls`.
 pub fn serve(
     callers: Receiver<Caller>,
     tls: Arc<rustls::ServerConfig>,
-    certificate: CertificateHash,
+    certificates: Certificates,
     bridge: Bridge,
 ) -> io::Result<Server> {
     let threads = std::thread::available_parallelism()?.get().min(limits::THREADS);
@@ -67,7 +70,7 @@ pub fn serve(
         directory: directory::Directory::new(bridge.clone()),
         bulletins: bulletins::Bulletins::default(),
         bridge,
-        notary: auth::Notary::new(certificate),
+        notary: auth::Notary::new(certificates),
     };
     runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api))));
     Ok(Server(Some(runtime)))

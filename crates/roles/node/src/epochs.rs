@@ -3,6 +3,8 @@
 //! A primary enters the epoch of its own commits. Any other node enters one on its peers' word, as
 //! [`Lineage::after_hearing`] says, and then starts afresh: nothing that it remembers may outlive its epoch.
 
+pub(crate) mod store;
+
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::thread;

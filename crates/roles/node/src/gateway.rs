@@ -7,6 +7,7 @@ mod doorman;
 mod houses;
 mod pool;
 mod pressure;
+mod public_certificate;
 mod sockets;
 #[cfg(test)]
 mod tests;
@@ -18,6 +19,7 @@ use tidewater_types::{GatewayId, Micros};
 
 use self::bridged::Bridged;
 use self::pool::Pool;
+use self::public_certificate::PublicCertificate;
 use self::sockets::Sockets;
 use crate::Driver;
 
@@ -42,8 +44,10 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
     let mut bridged = Bridged::new(port);
     let (arrivals, callers) = tokio::sync::mpsc::channel(houses::MAX_ARRIVALS);
     let house = houses::Json { arrivals, behind: sockets.behind() };
+    let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id);
+    let shown = Box::new(move || [vec![certificate], public.hashes()].concat());
     doorman::spawn(listen(&config.http)?, tls.clone(), house)?;
-    let _api = tidewater_api::serve(callers, tls, certificate, bridge)?;
+    let _api = tidewater_api::serve(callers, tls, shown, bridge)?;
 
     let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);
     loop {

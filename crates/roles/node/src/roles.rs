@@ -13,6 +13,7 @@ use tidewater_types::retention::Retention;
 use tidewater_worker::Worker;
 
 use crate::driver::Driver;
+use crate::epochs::store::StoreFrom;
 use crate::{Options, epochs, gateway, incarnation};
 
 pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: Options) -> Result<()> {
@@ -32,8 +33,11 @@ pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: 
                 let bucket =
                     Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
                 let bucket = bucket.with_context(|| format!("cannot use the store {url}"))?;
-                executor =
-                    executor.with_store(Arc::new(bucket.of_venue(&cluster.genesis())), replica.0.into());
+                let store = StoreFrom {
+                    store: bucket.of_venue(&cluster.genesis()),
+                    epoch: driver.epochs.lineage.epoch,
+                };
+                executor = executor.with_store(Arc::new(store), replica.0.into());
             }
             driver.run(executor)
         }

@@ -22,6 +22,8 @@ impl Site {
     pub fn open(folder: &Path) -> Result<Self> {
         let file = ClusterFile::load(&Folder::new(folder).cluster_file())?;
         ensure!(!file.gateways.is_empty(), "the cluster in {} has no gateway", folder.display());
+        let is_gapless = file.gateway_ids().zip(0..).all(|(id, number)| id.0 == number);
+        ensure!(is_gapless, "a benchmark needs gateways that are numbered from 0 without a gap");
         Ok(Self { tls: tls::client_config(&file.folder.ca_certificate())?, file, observer: None })
     }
 

@@ -29,6 +29,7 @@ use std::sync::{Mutex, mpsc};
 use std::thread;
 
 pub use outcome::{Coverage, Outcome};
+pub use story::histories::run as run_history;
 pub use story::run;
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
@@ -36,7 +37,16 @@ type Random = rand_xoshiro::Xoshiro256PlusPlus;
 const MS: tidewater_types::Micros = 1000;
 
 /// Runs seeds on all cores, and gives each outcome to `report` until it returns `false`.
-pub fn run_many(seeds: impl Iterator<Item = u64> + Send, mut report: impl FnMut(Outcome) -> bool) {
+pub fn run_many(seeds: impl Iterator<Item = u64> + Send, report: impl FnMut(Outcome) -> bool) {
+    run_many_of(run, seeds, report);
+}
+
+/// As [`run_many`], for the stories that `run` tells.
+pub fn run_many_of(
+    run: fn(u64) -> Outcome,
+    seeds: impl Iterator<Item = u64> + Send,
+    mut report: impl FnMut(Outcome) -> bool,
+) {
     let seeds = Mutex::new(seeds);
     let cores = thread::available_parallelism().map_or(1, usize::from);
     thread::scope(|scope| {
@@ -44,7 +54,7 @@ pub fn run_many(seeds: impl Iterator<Item = u64> + Send, mut report: impl FnMut(
         for sender in std::iter::repeat_n(sender, cores) {
             let claim = || seeds.lock().expect("no holder of this lock panics").next();
             scope.spawn(move || {
-                std::iter::from_fn(claim).try_for_each(|seed| sender.send(run_named(seed)).ok())
+                std::iter::from_fn(claim).try_for_each(|seed| sender.send(run_named(run, seed)).ok())
             });
         }
         outcomes.into_iter().all(&mut report);
@@ -52,7 +62,7 @@ pub fn run_many(seeds: impl Iterator<Item = u64> + Send, mut report: impl FnMut(
 }
 
 /// A panic prints the name of its thread, so each seed gets a thread that is named after it.
-fn run_named(seed: u64) -> Outcome {
+fn run_named(run: fn(u64) -> Outcome, seed: u64) -> Outcome {
     let thread = thread::Builder::new().name(format!("seed {seed}")).spawn(move || run(seed));
     thread.expect("a thread can be started").join().unwrap_or_else(|_| Outcome::panicked(seed))
 }

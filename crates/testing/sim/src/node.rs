@@ -8,6 +8,7 @@ use tidewater_executor::{Executor, Role};
 use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
+use tidewater_types::epoch::Lineage;
 use tidewater_types::machine::{Machine, Now, Status};
 use tidewater_types::venue::Genesis;
 use tidewater_types::{
@@ -58,7 +59,10 @@ pub struct Node {
     pub poll_due_us: Micros,
     pub clock_error_ms: i64,
     /// Its monotonic clock less the world's.
-    mono_offset_us: i64,
+    pub mono_offset_us: i64,
+    pub lineage: Lineage,
+    /// Its next start is a forced one.
+    pub is_forced: bool,
 }
 
 /// The nodes of a scenario, in the order that [`index`] gives.
@@ -99,6 +103,8 @@ impl Node {
             poll_due_us: Micros::MAX,
             clock_error_ms: 0,
             mono_offset_us: 0,
+            lineage: Lineage::default(),
+            is_forced: false,
         }
     }
 
@@ -137,6 +143,12 @@ impl Node {
                 let mut primary = Primary::open(replica, layout, incarnation, disk)?;
                 if scenario.is_strict {
                     primary.certify_first();
+                }
+                if self.lineage.is_born() {
+                    primary.note_history(self.lineage.epoch);
+                }
+                if std::mem::take(&mut self.is_forced) {
+                    primary.force_start();
                 }
                 Program::Primary(primary.into())
             }

@@ -1,5 +1,7 @@
 //! The course of one run: found a venue, trade through the faults, heal, demand progress, and check.
 
+pub mod histories;
+
 use std::ops::Range;
 
 use rand::{Rng, SeedableRng};
@@ -243,8 +245,13 @@ impl Story<'_> {
             })
         };
         let report = check().map_err(|error| format!("the history is unreadable: {error}"));
-        let failure = failure.or_else(|| report.as_ref().map_or_else(|error| Some(error.clone()), broken));
-        coverage.add("blocks", last_block.height.0);
+        // The checker knows one epoch, so only the witness judges a story with more.
+        let verdict = report
+            .as_ref()
+            .map_or_else(|error| Some(error.clone()), broken)
+            .filter(|_| last_block.height.epoch().0 == 0);
+        let failure = failure.or(verdict);
+        coverage.add("blocks", last_block.height.number());
         coverage.add("keys", clients.intents.len() as u64);
         coverage.add("simulated milliseconds", now_us / MS);
         Outcome {

@@ -44,6 +44,7 @@ pub struct Witness {
     pub newest: BlockHeader,
     /// Most replicas' clocks have been ahead, so the venue's may be.
     pub clock_may_lead: bool,
+    pub has_gone_back: bool,
     events: Recorder,
     blocks: BlockRecorder,
     failure: Option<Failure>,
@@ -63,10 +64,21 @@ impl Witness {
             proposal: None,
             newest: BlockHeader::default(),
             clock_may_lead: false,
+            has_gone_back: false,
             events: Recorder::in_memory(),
             blocks: BlockRecorder::in_memory(),
             failure: None,
         }
+    }
+
+    pub fn header_at(&self, height: Height) -> BlockHeader {
+        self.headers[&height]
+    }
+
+    /// A restore has discarded what came after `kept`. No height may get another header even so.
+    pub fn go_back_to(&mut self, kept: BlockHeader, shards: u8) {
+        let headers = std::mem::take(&mut self.headers);
+        *self = Self { headers, newest: kept, has_gone_back: true, ..Self::new(shards) };
     }
 
     /// The replica whose anchor committed last.
@@ -83,7 +95,7 @@ impl Witness {
         match message {
             Message::Gateway(ToGateway::Block(block)) => {
                 let height = block.header.height;
-                if height.0 == self.newest.height.0 + 1 {
+                if height.follows(self.newest.height) {
                     self.newest = block.header;
                     self.blocks.record(&block);
                 }

@@ -19,7 +19,7 @@ use tidewater_types::dag::Anchor;
 
 pub use self::manifest::Manifest;
 pub use self::restore::{Restored, restore};
-pub use self::take::{back_up, is_running, source_node};
+pub use self::take::{back_up, back_up_archive, is_running, source_node};
 
 /// The nodes whose certificates are in the cluster file's folder.
 fn nodes_here(cluster: &ClusterFile) -> impl Iterator<Item = NodeId> {

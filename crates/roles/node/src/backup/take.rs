@@ -1,7 +1,7 @@
 //! `tidewater backup`.
 
 use std::fs::{self, DirBuilder, File};
-use std::io::ErrorKind;
+use std::io::{self, ErrorKind};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
@@ -9,7 +9,8 @@ use anyhow::{Context, Result, ensure};
 use tidewater_archive::Piece;
 use tidewater_config::ClusterFile;
 use tidewater_executor::newest_snapshot;
-use tidewater_types::NodeId;
+use tidewater_types::disk::Files;
+use tidewater_types::{Epoch, NodeId};
 
 use super::manifest::{Manifest, hash};
 use super::source::{self, Listing};
@@ -38,12 +39,7 @@ pub fn is_running(cluster: &ClusterFile, node: NodeId) -> bool {
 
 /// Copies `node`'s archive to the new folder `to`, and its replica's logs if all of that is here and stopped.
 pub fn back_up(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest> {
-    DirBuilder::new()
-        .recursive(true)
-        .mode(0o700)
-        .create(to)
-        .with_context(|| format!("cannot make {}", to.display()))?;
-    ensure!(data::names(to)?.is_empty(), "{} is not empty", to.display());
+    make_empty(to)?;
     let folder = cluster.folder.data(node);
     let epoch = data::lineage(&folder)?.epoch;
     let keepers = node.replica().map(|replica| source::log_keepers(cluster, replica)).unwrap_or_default();
@@ -67,8 +63,34 @@ pub fn back_up(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifes
         }
     }
     ensure!(data::lineage(&folder)?.epoch == epoch, "a new epoch began during the backup. Take another");
-    let height =
-        newest_snapshot(&names).with_context(|| format!("{} holds no snapshot", folder.display()))?;
+    finish(cluster, epoch, names, to)
+}
+
+/// Makes a backup in the new folder `to` of an archive that no node holds, such as a store's.
+pub fn back_up_archive(cluster: &ClusterFile, archive: &dyn Files, to: &Path) -> Result<Manifest> {
+    make_empty(to)?;
+    for (name, _) in archive.list()?.into_iter().filter(|(name, _)| source::is_archived(name)) {
+        let mut file = File::create(to.join(&name))?;
+        let copied = archive.open(&name).and_then(|mut from| io::copy(&mut from, &mut file));
+        copied.and_then(|_| file.sync_all()).with_context(|| format!("cannot copy {name}"))?;
+        check_piece(&name, to).with_context(|| format!("{name} is damaged"))?;
+    }
+    let anchor = roll_forward(cluster, to).context("the archive is of no use as a backup")?;
+    finish(cluster, anchor.height.epoch(), data::names(to)?, to)
+}
+
+fn make_empty(to: &Path) -> Result<()> {
+    DirBuilder::new()
+        .recursive(true)
+        .mode(0o700)
+        .create(to)
+        .with_context(|| format!("cannot make {}", to.display()))?;
+    ensure!(data::names(to)?.is_empty(), "{} is not empty", to.display());
+    Ok(())
+}
+
+fn finish(cluster: &ClusterFile, epoch: Epoch, names: Vec<String>, to: &Path) -> Result<Manifest> {
+    let height = newest_snapshot(&names).context("there is no snapshot to back up")?;
     let files =
         names.into_iter().map(|name| Ok((name.clone(), hash(&to.join(name))?))).collect::<Result<_>>()?;
     let manifest = Manifest::new(cluster.venue_id().to_string(), epoch, height, files);
@@ -103,7 +125,9 @@ fn copy_archive(node: NodeId, folder: &Path, to: &Path) -> Result<()> {
 fn copy_whole(name: &str, path: &Path, to: &Path) -> Result<()> {
     copy(path, &to.join(name))
         .with_context(|| format!("cannot copy {} to {}", path.display(), to.display()))?;
-    let Some(piece) = Piece::parse(name) else { return Ok(()) };
-    tidewater_archive::check(piece, &fs::read(to.join(name))?)
-        .with_context(|| format!("{} is damaged. Back up another replica", path.display()))
+    check_piece(name, to).with_context(|| format!("{} is damaged. Back up another replica", path.display()))
+}
+
+fn check_piece(name: &str, folder: &Path) -> io::Result<()> {
+    Piece::parse(name).map_or(Ok(()), |piece| tidewater_archive::check(piece, &fs::read(folder.join(name))?))
 }

@@ -59,7 +59,11 @@ impl World<'_> {
         }
         let cut = now_us < path.cut_until_us.max(self.network.path(to, from).cut_until_us);
         let mut wait_us = self.random.random_range(REDIAL_US);
-        if !cut && self.nodes[to].program.is_some() && now_us >= self.nodes[to].paused_until_us {
+        if !cut
+            && self.nodes[to].program.is_some()
+            && now_us >= self.nodes[to].paused_until_us
+            && self.greet(from, to)
+        {
             let (session, shaken_us) =
                 (self.network.open(from, to), now_us + self.network.round_trip_us(from, to));
             self.transmit(shaken_us, from, to, session, Packet::Up { boot: self.nodes[to].boot });
@@ -72,7 +76,8 @@ impl World<'_> {
 
     pub(super) fn send(&mut self, from: Index, to: NodeId, message: Message) {
         if to == witness::ID {
-            if let Some(reply) = self.witness.receive(message) {
+            let is_discarded = self.witness.has_gone_back && self.nodes[from].lineage.epoch.0 == 0;
+            if !is_discarded && let Some(reply) = self.witness.receive(message) {
                 self.give(from, |machine, now, out| machine.handle_message(now, witness::ID, reply, out));
             }
             return;
@@ -80,7 +85,9 @@ impl World<'_> {
         let peer = self.index(to);
         let Some(session) = self.network.path(from, peer).session else { return };
         tracing::trace!(%to, "sends {message:?}");
-        self.witness.overhear(self.nodes[from].id, &message, &mut self.coverage);
+        if !self.witness.has_gone_back || self.nodes[from].lineage.epoch.0 > 0 {
+            self.witness.overhear(self.nodes[from].id, &message, &mut self.coverage);
+        }
         self.transmit(self.now_us(), from, peer, session, Packet::Message(message));
     }
 

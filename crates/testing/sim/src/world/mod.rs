@@ -1,5 +1,7 @@
 //! The event loop: it feeds each machine its inputs, and carries out what the machine asks for.
 
+mod duplicates;
+mod epochs;
 mod links;
 
 use rand::Rng;
@@ -9,6 +11,7 @@ use tidewater_types::peer::Message;
 use tidewater_types::peer::{ClockOrder, ToPrimary};
 use tidewater_types::{GatewayId, Micros, NodeId, ReplicaId};
 
+pub use self::duplicates::Unheard;
 use crate::agenda::Agenda;
 use crate::clients::{Call, Clients};
 use crate::network::{Network, Packet, Session};
@@ -243,6 +246,9 @@ impl<'a> World<'a> {
         };
         match (program, id) {
             (Program::Executor(executor), _) => self.witness.header(now_us, id, executor.header())?,
+            (Program::Primary(primary), _) => {
+                primary.epoch().into_iter().for_each(|it| self.follow_commits(index, it))
+            }
             (Program::Gateway(_), NodeId::Gateway(gateway)) => self.serve_clients(index, gateway),
             _ => {}
         }

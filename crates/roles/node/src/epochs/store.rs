@@ -1,0 +1,31 @@
+//! Keeps an executor away from the store's copies of epochs that have ended.
+
+use std::io::{self, Read};
+
+use tidewater_archive::Store;
+use tidewater_types::Epoch;
+
+/// Until its first new block, a restored executor's newest is of the old epoch, whose folder in the store
+/// also holds what the restore discarded.
+pub(crate) struct StoreFrom<S> {
+    pub store: S,
+    pub epoch: Epoch,
+}
+
+impl<S: Store> Store for StoreFrom<S> {
+    fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
+        self.store.list(epoch.max(self.epoch), prefix, after)
+    }
+
+    fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {
+        self.store.get(epoch.max(self.epoch), name)
+    }
+
+    fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()> {
+        self.store.put(epoch.max(self.epoch), name, content)
+    }
+
+    fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()> {
+        self.store.delete(epoch.max(self.epoch), name)
+    }
+}

@@ -1,0 +1,157 @@
+//! Stories in which a second history could arise: a restore, a forced start, and a replica that runs twice.
+
+use rand::seq::SliceRandom;
+use rand::{Rng, SeedableRng};
+use tidewater_store::FakeDisk;
+use tidewater_types::epoch::Lineage;
+use tidewater_types::{Epoch, Height, NodeId, QUORUM, ReplicaId};
+
+use super::Story;
+use crate::Random;
+use crate::clients::Traders;
+use crate::nemesis::Nemesis;
+use crate::node::Index;
+use crate::outcome::Outcome;
+use crate::scenario::{Profile, Scenario};
+use crate::world::{Failure, Unheard, World};
+
+/// Runs one seed of these stories on this thread.
+pub fn run(seed: u64) -> Outcome {
+    let mut random = Random::seed_from_u64(seed);
+    let scenario = Scenario { profile: Profile::Ambush, ..Scenario::draw(seed, &mut random) };
+    let world = World::new(&scenario, random);
+    let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+    let mut order: Vec<ReplicaId> = ReplicaId::all().collect();
+    order.shuffle(&mut story.world.random);
+    let played = story.found().and_then(|()| match seed % 3 {
+        0 => story.restore(&order),
+        1 => story.force_a_start(&order),
+        _ => story.duplicate(order[0]),
+    });
+    story.judge(played.err())
+}
+
+impl Story<'_> {
+    fn nodes_of(&self, replicas: &[ReplicaId]) -> Vec<Index> {
+        let is_of = |node: NodeId| node.replica().is_some_and(|replica| replicas.contains(&replica));
+        (0..self.world.nodes.len()).filter(|&index| is_of(self.world.nodes[index].id)).collect()
+    }
+
+    fn stop(&mut self, nodes: &[Index]) {
+        nodes.iter().for_each(|&index| self.world.stop(index, false));
+    }
+
+    fn start(&mut self, nodes: &[Index]) {
+        for &index in nodes {
+            let at_us =
+                self.world.now_us() + self.world.random.random_range(0..self.world.scenario.beat_us());
+            self.world.start_at(at_us, index);
+        }
+    }
+
+    fn start_trading(&mut self) {
+        let world = &mut self.world;
+        world.clients.traders = Some(Traders::new(world.now_us(), world.scenario, &mut world.random));
+    }
+
+    fn run_beats(&mut self, most: u64) -> Result<(), Failure> {
+        let span_us = self.world.random.random_range(1..=most * self.world.scenario.beat_us());
+        self.world.run_for(span_us)
+    }
+
+    /// Six replicas are restored. The seventh keeps a longer chain with higher terms, and comes back.
+    fn restore(&mut self, order: &[ReplicaId]) -> Result<(), Failure> {
+        self.start_trading();
+        self.run_beats(3)?;
+        // The primary stops first, so that its workers hold all that it names.
+        let (source, everyone) = (self.nodes_of(&order[..1]), self.nodes_of(order));
+        self.stop(&source[..2]);
+        self.world.run_for(2 * self.world.scenario.beat_us())?;
+        self.stop(&source[2..]);
+        let backup: Vec<FakeDisk> = source.iter().map(|&index| self.world.nodes[index].disk.copy()).collect();
+        let kept = self.world.witness.header_at(self.world.witness.heights[&NodeId::Executor(order[0])]);
+        self.world.note(format_args!("replica {} is backed up at block {}", order[0], kept.height));
+        self.start(&source);
+        self.run_beats(3)?;
+        self.stop_trading();
+        for _ in 0..2 {
+            self.wait_until_ready()?;
+            self.stop(&everyone);
+            self.start(&everyone);
+        }
+        self.wait_until_ready()?;
+
+        self.world.note(format_args!("all but replica {} are restored", order[6]));
+        self.world.coverage.count("restores");
+        let (epoch, seventh) = (Epoch(0).after_restore(), self.nodes_of(&order[6..]));
+        self.stop(&everyone);
+        self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
+        for replica in &order[..6] {
+            for (index, disk) in self.nodes_of(&[*replica]).into_iter().zip(&backup) {
+                let node = &mut self.world.nodes[index];
+                (node.disk, node.lineage) =
+                    (disk.copy(), Lineage { epoch, backup: 1, since: epoch, begun: false });
+            }
+        }
+        let early = if self.world.random.random() { everyone.clone() } else { self.nodes_of(&order[..6]) };
+        self.start(&early);
+        self.await_epoch(epoch)?;
+        self.world.note("the power fails, and every replica comes back");
+        self.stop(&[self.nodes_of(&order[..6]), seventh].concat());
+        self.start(&everyone);
+        self.settle_in(epoch)
+    }
+
+    /// Four replicas start by force, and the other three come back after all.
+    fn force_a_start(&mut self, order: &[ReplicaId]) -> Result<(), Failure> {
+        self.start_trading();
+        self.run_beats(3)?;
+        let (survivors, missing) = (self.nodes_of(&order[..QUORUM]), self.nodes_of(&order[QUORUM..]));
+        self.stop(&[&survivors[..], &missing[..]].concat());
+        self.stop_trading();
+        self.world.note(format_args!("replicas {:?} force a start", &order[..QUORUM]));
+        self.world.coverage.count("forced starts");
+        survivors.iter().for_each(|&index| self.world.nodes[index].is_forced = true);
+        self.start(&survivors);
+        self.await_epoch(Epoch(1))?;
+        self.start(&missing);
+        self.settle_in(Epoch(1))
+    }
+
+    fn await_epoch(&mut self, epoch: Epoch) -> Result<(), Failure> {
+        self.wait_for("a block of the new epoch", |world, _| world.witness.newest.height.epoch() == epoch)
+    }
+
+    /// Every node must end in `epoch`, on the chain that the witness has seen, and the venue must trade.
+    fn settle_in(&mut self, epoch: Epoch) -> Result<(), Failure> {
+        self.wait_for("every node to enter the epoch", |world, _| {
+            world.nodes.iter().all(|it| it.lineage.epoch == epoch)
+        })?;
+        self.demand_progress()?;
+        let last = self.world.witness.newest.height.max(Height(1).in_epoch(epoch));
+        self.wait_for("every executor to reach the last block", |world, _| {
+            world.witness.heights.values().all(|&it| it >= last)
+        })
+    }
+
+    /// A second machine keeps taking a replica's names, and losing them. Whichever primary is displaced
+    /// restarts, as under a supervisor, while its workers live on.
+    fn duplicate(&mut self, replica: ReplicaId) -> Result<(), Failure> {
+        self.world.coverage.count("duplicate replicas");
+        self.start_trading();
+        let nodes = self.nodes_of(&[replica]);
+        let mut unheard: Vec<Unheard> = nodes.iter().map(|_| Unheard::default()).collect();
+        for _ in 0..self.world.random.random_range(2..7) {
+            self.run_beats(2)?;
+            self.world.note(format_args!("the other machine takes the names of replica {replica}"));
+            self.stop(&nodes[..2]);
+            unheard =
+                nodes.iter().zip(unheard).map(|(&index, other)| self.world.displace(index, other)).collect();
+        }
+        self.run_beats(2)?;
+        self.stop_trading();
+        self.demand_progress()?;
+        self.settle_old_keys()?;
+        self.close_books()
+    }
+}

@@ -1,0 +1,60 @@
+//! What real nodes do about epochs: they link only within one, and start afresh when they hear of a newer.
+
+use tidewater_store::FakeDisk;
+use tidewater_types::epoch::Lineage;
+use tidewater_types::{Epoch, NodeId};
+
+use super::World;
+use crate::node::Index;
+
+impl World<'_> {
+    /// Two nodes greet each other. Returns whether they may link.
+    pub(super) fn greet(&mut self, a: Index, b: Index) -> bool {
+        let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.nodes[index].lineage));
+        for (index, (id, mine), (peer, theirs)) in [(a, first, second), (b, second, first)] {
+            let lineage = mine.after_hearing(id, peer, theirs);
+            if lineage.epoch > mine.epoch {
+                self.start_afresh(index, lineage);
+            }
+        }
+        first.1.is_with(second.1)
+    }
+
+    fn start_afresh(&mut self, index: Index, lineage: Lineage) {
+        let id = self.nodes[index].id;
+        self.note(format_args!("{id} starts afresh in epoch {}", lineage.epoch));
+        for index in self.process_of(index) {
+            self.stop(index, false);
+            let node = &mut self.nodes[index];
+            if node.lineage.epoch < lineage.since {
+                self.coverage.count("disks set aside");
+                node.disk = FakeDisk::default();
+            }
+            node.lineage = lineage;
+            self.start_at(self.now_us(), index);
+        }
+    }
+
+    /// The primary at `index` has a commit of `epoch`.
+    pub(super) fn follow_commits(&mut self, index: Index, epoch: Epoch) {
+        let before = self.nodes[index].lineage;
+        if epoch < before.epoch || (epoch == before.epoch && before.begun) {
+            return;
+        }
+        let lineage = Lineage { epoch, begun: true, ..before };
+        self.process_of(index).into_iter().for_each(|near| self.nodes[near].lineage = lineage);
+        for near in self.process_of(index).into_iter().filter(|_| epoch > before.epoch) {
+            for far in 0..self.nodes.len() {
+                let are_primaries =
+                    [near, far].iter().all(|&it| matches!(self.nodes[it].id, NodeId::Primary(_)));
+                if !are_primaries && !self.nodes[far].lineage.is_with(lineage) {
+                    self.reset(near, far);
+                }
+            }
+        }
+    }
+
+    fn process_of(&self, index: Index) -> Vec<Index> {
+        (0..self.nodes.len()).filter(|&it| self.nodes[it].process() == self.nodes[index].process()).collect()
+    }
+}

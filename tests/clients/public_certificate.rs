@@ -1,0 +1,60 @@
+//! A gateway behind a public name.
+
+use std::fs;
+use std::time::Duration;
+
+use ed25519_dalek::Signer;
+use serde_json::json;
+use tidewater_config::tls::{self, Authority};
+use tidewater_config::{ClusterFile, Folder};
+use tidewater_types::client::CertificateHash;
+use tidewater_types::{GatewayId, NodeId};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
+
+use crate::support::{Http, Venue};
+
+const NAME: &str = "trade.example.com";
+const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
+
+/// Installs a certificate from a new authority, and returns its hash once the gateway shows it.
+async fn renew(cluster: &ClusterFile) -> CertificateHash {
+    let (dir, mut named) = (tempfile::tempdir().unwrap(), cluster.clone());
+    let authority = Folder::new(dir.path());
+    named.gateways[0].names = vec![NAME.to_owned()];
+    Authority::open(&authority).unwrap().issue(&named, GATEWAY, &authority).unwrap();
+    let installed = |extension| cluster.folder.certificate(GATEWAY).with_extension(extension);
+    fs::copy(authority.certificate_key(GATEWAY), installed("public.key")).unwrap();
+    fs::copy(authority.certificate(GATEWAY), installed("public.pem")).unwrap();
+
+    let connector = TlsConnector::from(tls::client_config(&authority.ca_certificate()).unwrap());
+    for _ in 0..600 {
+        let socket = TcpStream::connect(cluster.gateways[0].http.to_string()).await.unwrap();
+        if let Ok(stream) = connector.connect(NAME.try_into().unwrap(), socket).await {
+            return CertificateHash::of(&stream.get_ref().1.peer_certificates().unwrap()[0]);
+        }
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    panic!("the gateway never showed the new certificate");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_public_certificate_is_shown_and_renewed_while_the_gateway_runs() {
+    let venue = &Venue::start().await;
+    let logs_in = async |shown: CertificateHash| {
+        let (mut http, key) = (Http::connect(venue).await, venue.key("operator"));
+        let challenge = http.post("/v1/challenge", "").await.1["challenge"].take();
+        let message =
+            [b"tidewater login v1", &hex::decode(challenge.as_str().unwrap()).unwrap()[..], &shown.0]
+                .concat();
+        let signature = hex::encode(key.sign(&message).to_bytes());
+        let login = json!({ "public_key": hex::encode(key.verifying_key()), "signature": signature, "challenge": challenge });
+        http.post("/v1/login", login).await.1["token"].is_string()
+    };
+    let first = renew(venue.cluster.file()).await;
+    assert!(logs_in(first).await);
+    let second = renew(venue.cluster.file()).await;
+    assert!(first != second && logs_in(second).await);
+    assert!(!logs_in(CertificateHash::default()).await);
+    Http::login(venue, "operator").await;
+}
