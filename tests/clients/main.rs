@@ -9,6 +9,7 @@ mod failover;
 mod http;
 mod public_certificate;
 mod python;
+mod quoting;
 mod released;
 mod risk;
 mod stolen_gateway;

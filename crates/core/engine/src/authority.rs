@@ -27,7 +27,7 @@ impl Engine {
     }
 
     /// The sender's stake, if it may trade this account in this market.
-    #[inline]
+    #[inline(always)]
     pub(crate) fn authorise(
         &mut self,
         sender: SenderId,
@@ -42,6 +42,16 @@ impl Engine {
         {
             return Ok(slot);
         }
+        self.authorise_afresh(sender, account, market)
+    }
+
+    #[inline(never)]
+    fn authorise_afresh(
+        &mut self,
+        sender: SenderId,
+        account: AccountId,
+        market: MarketId,
+    ) -> Result<Slot, Rejection> {
         let is_limited = self.ledger.owner(account)? != sender && {
             let terms = self.grants.terms(account, sender).filter(|terms| terms.covers(market));
             terms.ok_or(Rejection::NotAuthorised)?.limits.is_some()
@@ -53,7 +63,7 @@ impl Engine {
         self.markets.get(market)?;
         self.drop_idle_rows();
         let stake = self.stake(account, sender, market);
-        self.stakes.slab[stake].authorised_at = version;
+        self.stakes.slab[stake].authorised_at = Some(self.grants.version());
         self.stakes.slab[stake].is_limited = is_limited;
         Ok(stake)
     }

@@ -35,11 +35,15 @@ impl Engine {
             for (content, Routed { entry, .. }) in contents.iter_mut().zip(entries) {
                 *content = entry.action.fingerprint();
             }
-            self.pipeline(entries, |engine, at, routed @ Routed { gateway, entry, .. }| {
-                engine.commit(routed, contents[at], |fate| {
-                    notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
-                });
-            });
+            self.pipeline(
+                entries,
+                #[inline(always)]
+                |engine, at, routed @ Routed { gateway, entry, .. }| {
+                    engine.commit(routed, contents[at], |fate| {
+                        notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
+                    });
+                },
+            );
         }
         self.block.body.catch_up();
     }

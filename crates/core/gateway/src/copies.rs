@@ -91,9 +91,9 @@ impl Copies {
         self.queues.iter().map(|queue| queue.hedged_total).sum()
     }
 
-    pub fn submit(&mut self, connection: ConnectionId, id: u32, entry: Entry, cx: &mut Context) {
+    pub fn submit(&mut self, connection: ConnectionId, id: u32, mut entry: Entry, cx: &mut Context) {
         let overdue = entry.key.deadline() < cx.venue.committed_time();
-        let (holder, alone) = match self.accept(connection, &entry, overdue, cx) {
+        let (holder, alone) = match self.accept(connection, &mut entry, overdue, cx) {
             Ok(accepted) => accepted,
             Err(refusal) => return self.refuse(connection, id, refusal, cx),
         };
@@ -141,7 +141,7 @@ impl Copies {
     fn accept(
         &mut self,
         connection: ConnectionId,
-        entry: &Entry,
+        entry: &mut Entry,
         overdue: bool,
         cx: &mut Context,
     ) -> Result<(HolderId, bool), Refusal> {
@@ -149,9 +149,13 @@ impl Copies {
         let holder = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
-        if let Some(class) = entry.action.class() {
-            let verdict = self.shedder.judge(cx.now.mono_us, offer(holder, entry, class));
-            verdict.inspect_err(|_| self.tally.shed += 1).map_err(|throttle| refusal(class, throttle))?;
+        while let Some(class) = entry.action.class()
+            && let Err(throttle) = self.shedder.judge(cx.now.mono_us, offer(holder, entry, class))
+        {
+            if !entry.action.keep_only_cancels() {
+                self.tally.shed += 1;
+                return Err(refusal(class, throttle));
+            }
         }
         let room = if session.pending < QUIET_PENDING { MAX_PENDING } else { MAX_PENDING / 2 };
         // Not `Invalid`, which tells a client that the message itself can never run.
@@ -174,6 +178,9 @@ impl Copies {
         }
         if let Decline::Throttled(class, throttle) = decline {
             self.shedder.throttled(copy.since_us, offer(copy.holder, &copy.entry, class), throttle);
+            if copy.entry.action.keep_only_cancels() {
+                return self.hold(ticket, cx);
+            }
         }
         match decline {
             Decline::Unavailable => self.hold(ticket, cx),

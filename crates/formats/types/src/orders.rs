@@ -4,7 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::block::{OrderRef, Removal};
 use crate::{
-    AccountId, Action, Digest, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size,
+    AccountId, Action, Class, Digest, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size,
     UnixMillis,
 };
 
@@ -174,6 +174,16 @@ impl Action {
             Self::PlaceWith(placement) => placement.after,
             _ => None,
         }
+    }
+
+    /// Turns a mass quote that was throttled into one that only pulls the old quotes, and so draws on the budget for
+    /// cancels. False for any other action, and if it already does.
+    #[inline]
+    pub fn keep_only_cancels(&mut self) -> bool {
+        let is_making = self.class() == Some(Class::Make);
+        let Self::Quote(ladder) = self else { return false };
+        ladder.cancels_only |= is_making;
+        is_making
     }
 
     /// Its list price, in its [class](Self::class): 1, or the number of its parts.

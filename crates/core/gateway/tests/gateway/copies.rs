@@ -305,3 +305,27 @@ fn marks_trail_further_while_a_crowd_logs_in_to_a_new_gateway() {
     rig.run_ms(100);
     assert_eq!(trail(&rig), 0);
 }
+
+#[test]
+fn a_throttled_mass_quote_goes_on_as_its_cancels() {
+    let mut rig = Rig::new();
+    let (account, market, bids) = (AccountId(0), MarketId(0), vec![(Price(9), Size(1))]);
+    let action =
+        Action::Quote(orders::Ladder { account, market, bids, asks: Vec::new(), cancels_only: false }.into());
+    let [first, second] = [(); 2].map(|()| Entry { action: action.clone(), ..rig.cancel() });
+    rig.submit(1, &first);
+    let whole = rig.submission();
+    rig.run_ms(2);
+    let Decline::Throttled(_, throttle) = throttled(10_000) else { unreachable!() };
+    rig.decline(&whole, Decline::Throttled(Class::Make, throttle));
+    assert_eq!(rig.submission().1.entry.action.class(), Some(Class::Cancel));
+    rig.notify(&first, ran(&first));
+
+    // The sender is now held back at the gateway. Only a throttle of its cancels refuses it.
+    rig.submit(2, &second);
+    let cancels = rig.submission();
+    assert_eq!(cancels.1.entry.action.class(), Some(Class::Cancel));
+    rig.decline(&cancels, THROTTLED);
+    let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 };
+    assert_eq!(rig.verdicts(), [(1, outcome(false)), (2, Verdict::Refused(refusal))]);
+}

@@ -242,6 +242,30 @@ fn an_account_sees_its_fills_without_the_other_side() {
 }
 
 #[test]
+fn a_large_sweep_shows_on_its_account_or_else_to_its_sender() {
+    let mut rig = Rig::new();
+    rig.send(CLIENT, Request::Extend);
+    subscribe(&mut rig, Topic::Account(ACCOUNT), None);
+    rig.run_ms(30);
+    rig.take_replies();
+    let scopes = [
+        (BOB, None, false),
+        (ALICE, None, true),
+        (ALICE, Some(AccountId(6)), false),
+        (BOB, Some(ACCOUNT), true),
+    ];
+    for (sender, account, is_shown) in scopes {
+        let cause = block::Removal::CancelAll;
+        let sweep =
+            Record::Sweep(orders::Sweep { sender: Some(sender), account, market: None, cause, pending: 300 });
+        rig.records.push(sweep.clone());
+        rig.run_ms(10);
+        let shown = Reply::Feed { id: 1, height: rig.height(), update: Update::Account(vec![sweep]) };
+        assert_eq!(rig.take_replies(), Vec::from_iter(is_shown.then_some(shown)));
+    }
+}
+
+#[test]
 fn a_stranger_cannot_write_to_an_accounts_feed() {
     let mut rig = Rig::new();
     subscribe(&mut rig, Topic::Account(ACCOUNT), None);
