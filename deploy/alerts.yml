@@ -1,13 +1,101 @@
-# Prometheus alert rules. Scrape /metrics at each node's admin address, in a job named tidewater.
+# Prometheus alert rules. Scrape /metrics at each node's admin address, in a job named tidewater, at least
+# once a minute. `promtool test rules alerts.test.yml` tests them.
+#
+# Each tidewater:obstacle is one reason why an order cannot run. The lowest is the one that
+# `tidewater status` and the operator's page give.
 groups:
-  - name: tidewater
+  - name: tidewater-trading
     rules:
-      - alert: NoBlocks
-        expr: max(delta(tidewater_committed_height[30s])) < 1
+      - record: tidewater:obstacle
+        labels: { cause: no_quorum }
+        expr: >
+          vector(1) unless on () tidewater_taking_traders == 1
+          unless on () (sum(tidewater_serving{node=~"executor-.*"}) >= 4 and sum(tidewater_ready{node=~"primary-.*"}) >= 4)
+
+      - record: tidewater:obstacle
+        labels: { cause: no_gateway }
+        expr: vector(2) unless on () tidewater_taking_traders == 1
+
+      - record: tidewater:obstacle
+        labels: { cause: disks_full }
+        expr: vector(3) and on () max(tidewater_trading_disks_full and on (node) tidewater_serving == 1) == 1
+
+      - record: tidewater:obstacle
+        labels: { cause: stopped }
+        expr: vector(4) and on () max(tidewater_trading_stopped and on (node) tidewater_serving == 1) == 1
+
+      - record: tidewater:obstacle
+        labels: { cause: stale_oracle }
+        expr: >
+          vector(5) and on () max(tidewater_markets_open and on (node) tidewater_serving == 1) == 0
+          and on () max(tidewater_markets_stale and on (node) tidewater_serving == 1) > 0
+
+      - record: tidewater:obstacle
+        labels: { cause: no_market }
+        expr: vector(6) and on () max(tidewater_markets_open and on (node) tidewater_serving == 1) == 0
+
+      - record: tidewater:obstacle
+        labels: { cause: reopening }
+        expr: vector(7) and on () max(tidewater_trading_reopening and on (node) tidewater_serving == 1) == 1
+
+      - alert: OrdersCannotRun
+        expr: bottomk(1, tidewater:obstacle)
+        for: 1m
         labels: { severity: page }
         annotations:
-          summary: No replica has committed a block for 30 s. `tidewater status` says what they wait for.
+          summary: "Orders cannot run: {{ $labels.cause }}. `tidewater status` says more."
 
+      - alert: NoBlocks
+        expr: max(tidewater_committed_height) <= max(tidewater_committed_height offset 2m)
+        labels: { severity: page }
+        annotations:
+          summary: No replica has committed a block for 2 minutes. `tidewater status` says what they wait for.
+
+      - alert: StaleOracle
+        expr: max(tidewater_markets_stale and on (node) tidewater_serving == 1) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} markets have a stale price, and take cancels only."
+
+      - alert: InsuranceFundFalling
+        expr: max(tidewater_insurance_fund) < 0.8 * max(max_over_time(tidewater_insurance_fund[1h]))
+        labels: { severity: page }
+        annotations:
+          summary: The insurance fund has lost over a fifth within an hour.
+
+      - alert: InsuranceFundEmpty
+        expr: max(tidewater_insurance_fund and on (node) tidewater_serving == 1) == 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: The insurance fund is empty, so any deficit falls on traders.
+
+      - alert: NegativeEquity
+        expr: max(tidewater_negative_equity_accounts and on (node) tidewater_serving == 1) > 0
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $value }} accounts have negative equity."
+
+      - alert: SlowCancels
+        expr: >
+          histogram_quantile(0.99,
+            sum by (le) (rate(tidewater_gateway_latency_seconds_bucket{class="cancel"}[5m]))) > 0.1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: More than 1% of cancels take over 100 ms.
+
+      - alert: LongOverload
+        expr: sum by (class) (rate(tidewater_admission_throttled_total[5m])) > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The {{ $labels.class }} class has been throttling for 10 minutes."
+
+  - name: tidewater-nodes
+    rules:
       - alert: QuorumAtRisk
         expr: (sum(tidewater_serving{node=~"executor-.*"}) or vector(0)) <= 4
         for: 30s
@@ -36,25 +124,94 @@ groups:
         annotations:
           summary: Execution trails commits on most replicas. Lower the capacity.
 
-      - alert: SlowCancels
-        expr: >
-          histogram_quantile(0.99,
-            sum by (le) (rate(tidewater_gateway_latency_seconds_bucket{class="cancel"}[1m]))) > 0.1
-        for: 2m
-        labels: { severity: page }
-        annotations:
-          summary: More than 1% of cancels take over 100 ms.
-
-      - alert: LongOverload
-        expr: sum by (class) (rate(tidewater_admission_throttled_total[1m])) > 0
-        for: 10m
-        labels: { severity: ticket }
-        annotations:
-          summary: "The {{ $labels.class }} class has been throttling for 10 minutes."
-
       - alert: ThreadSaturated
-        expr: rate(tidewater_loop_busy_seconds_total[1m]) > 0.8
+        expr: rate(tidewater_loop_busy_seconds_total[5m]) > 0.8
         for: 5m
         labels: { severity: ticket }
         annotations:
           summary: "{{ $labels.node }} has no room left for a burst."
+
+      - alert: GatewayExceededAuthority
+        expr: sum(increase(tidewater_authority_violations_total[10m])) > 0
+        labels: { severity: page }
+        annotations:
+          summary: A gateway's key may be stolen. The replicas' logs name it.
+
+      - alert: LinksRefused
+        expr: increase(tidewater_refused_links_total[5m]) > 0
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} keeps refusing a node that was removed or replaced, or runs twice."
+
+      - alert: ClusterFilesDiffer
+        expr: max(tidewater_peers_with_other_settings) > 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: The nodes' cluster files differ.
+
+      - alert: VenueClockWrong
+        expr: >
+          abs(max(tidewater_venue_time_seconds - timestamp(tidewater_venue_time_seconds))) > 5
+          and on () tidewater_taking_traders == 1
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "The venue's clock is {{ $value }} s from Prometheus's."
+
+      - alert: HostClockWrong
+        expr: abs(tidewater_clock_error_seconds) > 1
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The clock of {{ $labels.node }} is {{ $value }} s from the venue's."
+
+  - name: tidewater-storage
+    rules:
+      - alert: DiskLow
+        expr: tidewater_disk_low == 1
+        labels: { severity: page }
+        annotations:
+          summary: "The disk of {{ $labels.node }} is nearly full."
+
+      - alert: DiskFilling
+        expr: predict_linear(tidewater_disk_free_bytes[1h], 24 * 3600) < 0
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The disk of {{ $labels.node }} will be full within a day."
+
+      - alert: ArchiveBehind
+        expr: tidewater_archive_lag_seconds > 120
+        for: 2m
+        labels: { severity: page }
+        annotations:
+          summary: "{{ $labels.node }} has not archived its blocks for {{ $value }} s."
+
+      - alert: ArchiveStoreFailing
+        expr: tidewater_archive_store_up == 0 or tidewater_archive_store_lag_seconds > 300
+        for: 5m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} is not getting its archive to the store, so it waits on its disk."
+
+      - alert: ArchiveHasGaps
+        expr: tidewater_archive_gaps > 0
+        for: 15m
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} lacks blocks, and has found no copy of them."
+
+      - alert: ArchiveDamaged
+        expr: tidewater_archive_damaged_pieces > 0 or increase(tidewater_archive_damage_found_total[1h]) > 0
+        labels: { severity: ticket }
+        annotations:
+          summary: "{{ $labels.node }} has found damage in its archive. Its disk may be failing."
+
+      - alert: IndexBehind
+        expr: tidewater_index_lag_blocks > 5000
+        for: 10m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Accounts' histories at {{ $labels.node }} are {{ $value }} blocks behind."

@@ -11,7 +11,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[derive(Parser)]
-#[command(version, about)]
+#[command(version = concat!(env!("CARGO_PKG_VERSION"), " (commit ", env!("TIDEWATER_COMMIT"), ")"), about)]
 struct Cli {
     #[command(subcommand)]
     command: commands::Command,

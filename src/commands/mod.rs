@@ -40,7 +40,7 @@ pub enum Command {
     Backup(backup::BackupArgs),
     /// Put the venue back to a backup, in a new epoch
     Restore(backup::RestoreArgs),
-    /// Show each replica's height, hash, lag and lanes
+    /// Show whether orders can run, and each replica's height, hash, lag and lanes
     Status(status::Args),
     /// Serve the operator's live page on loopback
     Dashboard(dashboard::Args),

@@ -6,8 +6,8 @@ use std::time::Duration;
 use tidewater_config::{ClusterFile, Folder, NodeName};
 use tidewater_node::Options;
 use tidewater_types::NodeId;
-use tracing_subscriber::EnvFilter;
-use tracing_subscriber::filter::LevelFilter;
+use tracing_subscriber::filter::{LevelFilter, Targets};
+use tracing_subscriber::prelude::*;
 
 use crate::memory;
 
@@ -58,12 +58,33 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     })
 }
 
-/// One JSON object a line, or plain text for a person at a terminal.
+fn log_level(setting: &str) -> Option<LevelFilter> {
+    match setting.trim().to_lowercase().as_str() {
+        "warning" => Some(LevelFilter::WARN),
+        word => word.parse().ok(),
+    }
+}
+
+/// One JSON object a line, or plain text for a person at a terminal. `TIDEWATER_LOG` holds a level, and any
+/// number of `module=level`. Whatever it says, the reason for an exit is written.
 fn start_logging() {
-    let filter =
-        EnvFilter::builder().with_default_directive(LevelFilter::INFO.into()).with_env_var("TIDEWATER_LOG");
-    let logs = tracing_subscriber::fmt().with_env_filter(filter.from_env_lossy()).with_writer(io::stderr);
+    let setting = std::env::var_os("TIDEWATER_LOG").unwrap_or_default().to_string_lossy().into_owned();
+    let (mut filter, mut ignored) = (Targets::new().with_default(LevelFilter::INFO), Vec::new());
+    for part in setting.split(',').filter(|part| !part.trim().is_empty()) {
+        let (module, level) = part.split_once('=').map_or((None, part), |(module, level)| (Some(module.trim()), level));
+        match (module, log_level(level)) {
+            (Some(module), Some(level)) => filter = filter.with_target(module, level),
+            (None, Some(level)) => filter = filter.with_default(level),
+            (_, None) => ignored.push(part),
+        }
+    }
+    let filter = filter.with_target(module_path!(), LevelFilter::WARN);
     // The library would report a failed write with `eprintln!`, which then panics.
-    let logs = logs.with_target(false).with_thread_names(true).log_internal_errors(false);
-    if io::stderr().is_terminal() { logs.init() } else { logs.json().flatten_event(true).init() }
+    let logs = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
+    let logs = logs.with_target(false).with_thread_names(true);
+    let logs = if io::stderr().is_terminal() { logs.boxed() } else { logs.json().flatten_event(true).boxed() };
+    tracing_subscriber::registry().with(filter).with(logs).init();
+    for part in ignored {
+        tracing::warn!("ignoring {part:?} in TIDEWATER_LOG: the levels are off, error, warn, info, debug and trace");
+    }
 }

@@ -37,6 +37,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn describe(overview: &Overview) -> std::io::Result<()> {
+    print(format_args!("{}.", overview.orders.text))?;
+    overview.warnings.iter().try_for_each(print)?;
+    print("")?;
     let hash = overview.hash_height.map_or("hash".to_owned(), |height| format!("hash at {height}"));
     let head = ["replica", "region", "state", "height", "lag", &hash, "lanes", "cores", "memory"];
     table(head, overview.replicas.iter().map(row))?;

@@ -4,6 +4,7 @@ use std::fs;
 
 use serde_json::{Value, json};
 use tidewater_config::keys;
+use tidewater_types::client::fresh_key;
 use tidewater_types::{Effect, Refusal, Side, TimeInForce};
 
 use crate::cli::{key_of, run};
@@ -123,4 +124,19 @@ async fn the_operator_sees_and_stops_a_customers_orders() {
     assert_says(run(venue.path(), "withdraw 1", 1), "frozen");
     ok("operator unfreeze 0");
     ok("withdraw 1");
+
+    let resting = ok("place buy 0.1 BTC-PERP 49000");
+    ok("operator restrict alice 0");
+    eventually("the limit reaches the worker", async || ok("share").contains("make    0\n")).await;
+    let mut socket = WebSocket::login(&venue, "alice").await;
+    let (sender, key) = (socket.sender.clone(), fresh_key().to_string());
+    let submit = json!({ "type": "submit", "id": 1, "sender": sender, "key": key, "action": crate::bid("49000") });
+    assert_eq!(socket.call(submit).await["verdict"]["error"]["code"], "throttled");
+    let cancelled = ok(&format!("cancel {}", key_of(&resting)));
+    eventually("the trace tells of the throttle", async || {
+        ok(&format!("operator trace {}", key_of(&cancelled))).contains("throttled  yes: 1 a second in take")
+    })
+    .await;
+    ok("operator restrict alice --off");
+    ok("place buy 0.1 BTC-PERP 49000");
 }

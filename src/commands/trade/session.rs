@@ -58,6 +58,7 @@ pub struct Venue {
 
 pub struct Session {
     pub venue: Venue,
+    pub cluster: ClusterFile,
     pub sender: Sender,
     pub public_key: PublicKey,
 }
@@ -102,7 +103,7 @@ impl Venue {
         let key = keys::read(&self.dir.key_file(signer))?;
         let public_key = keys::public(&key);
         let sender = Client::connect(options).await?.login(key).await?;
-        Ok(Session { venue: self, sender, public_key })
+        Ok(Session { venue: self, cluster, sender, public_key })
     }
 }
 

@@ -49,13 +49,12 @@ pub fn run(args: Args) -> Result<ExitCode> {
 async fn serve(cluster: &LocalCluster) -> Result<()> {
     let file = cluster.file();
     let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
-    let operator_key = keys::read(&file.folder.operator_key())?;
-    let operator = client.login(operator_key.clone()).await?;
+    let operator = client.login(keys::read(&file.folder.operator_key())?).await?;
     let oracle = client.login(keys::read(&file.folder.oracle_key())?).await?;
     demo::stock(&file.folder, &operator, &oracle).await.context("cannot set up the demo")?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
-    let dashboard = Dashboard::bind(file.clone(), operator_key, 0).await?;
+    let dashboard = Dashboard::bind(file.clone(), None).await?;
     print_guide(file, dashboard.address()?);
     tokio::select! {
         _ = interrupt.recv() => Ok(()),

@@ -31,6 +31,7 @@ impl Admission {
         }
         let mut throttled: Vec<_> = self.throttled.last_second(now_us).collect();
         throttled.sort_unstable_by_key(|&(.., copies)| Reverse(copies));
+        status.add("admission_unlisted_holders", &[], throttled.len().saturating_sub(LISTED) as f64);
         throttled.truncate(LISTED);
         let busiest =
             Class::ALL.map(|class| self.ledger.busiest(class).map(move |holder| (holder, class, 0)));

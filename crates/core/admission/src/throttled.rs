@@ -3,8 +3,8 @@
 use tidewater_types::{Class, HolderId, Micros};
 
 const PERIOD_US: Micros = 1_000_000;
-/// Each holder and class has one place, which the first to be throttled in a period keeps. So counting
-/// costs one write, and of many thousands that are throttled only a sample is listed.
+/// Of a hash table that is filled no more than half, so that counting stays cheap in a flood. Beyond that
+/// many holders, only those that were throttled first in a period are counted.
 const PLACES: usize = 1_024;
 
 type Counts = Vec<Option<(HolderId, Class, u32)>>;
@@ -13,6 +13,7 @@ type Counts = Vec<Option<(HolderId, Class, u32)>>;
 pub struct Throttled {
     period: u64,
     current: Counts,
+    used: usize,
     /// Of the period before.
     previous: Counts,
 }
@@ -26,12 +27,21 @@ impl Throttled {
             if period != self.period + 1 {
                 self.previous.clear();
             }
-            self.period = period;
+            (self.period, self.used) = (period, 0);
         }
-        let place = (holder.0 as usize + class as usize * (PLACES / 4 + 1)) % PLACES;
-        let (its_holder, its_class, count) = self.current[place].get_or_insert((holder, class, 0));
-        if (*its_holder, *its_class) == (holder, class) {
-            *count = count.saturating_add(copies);
+        let mut place = (holder.0.wrapping_mul(0x9e37_79b9) >> 22) as usize + class as usize;
+        loop {
+            match &mut self.current[place % PLACES] {
+                Some((its_holder, its_class, count)) if (*its_holder, *its_class) == (holder, class) => {
+                    return *count = count.saturating_add(copies);
+                }
+                Some(_) => place += 1,
+                None if self.used >= PLACES / 2 => return,
+                free => {
+                    self.used += 1;
+                    return *free = Some((holder, class, copies));
+                }
+            }
         }
     }
 

@@ -410,6 +410,7 @@ impl Machine for Executor {
 
     fn status(&self, _now: Now) -> Status {
         let mut status = Status::default();
+        crate::trading_metrics::report(&self.runner.engine, &mut status);
         self.feed.describe(&mut status);
         self.history.describe(self.runner.anchor.height.number(), &mut status);
         self.repairs.describe(&mut status);

@@ -29,6 +29,7 @@ mod snapshot;
 mod space;
 mod surge;
 mod task;
+mod trading_metrics;
 mod verify;
 
 pub use executor::{Executor, Role};

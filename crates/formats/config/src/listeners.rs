@@ -42,6 +42,13 @@ impl ClusterFile {
         listeners!(self, node, mut)
     }
 
+    /// Where a node whose admin address is its host's loopback also serves it, over mutual TLS.
+    pub fn remote_admin_address(&self, node: NodeId) -> Option<Address> {
+        let (admin, host) = (self.admin_address(node), self.host(node));
+        let is_elsewhere = admin.is_loopback() && host != admin.host() && host != "localhost";
+        Address::new(host, admin.port()).ok().filter(|_| is_elsewhere)
+    }
+
     /// The socket address for one of this machine's listeners. If the host's name means only loopback here,
     /// one that is safe in `public` takes every interface, and any other the one that leads to the replicas.
     pub fn listen_address(&self, address: &Address, public: bool) -> io::Result<SocketAddr> {

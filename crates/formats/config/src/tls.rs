@@ -96,6 +96,19 @@ impl Authority {
         })
     }
 
+    /// Writes a certificate and its key in one file, unless that holds a good one.
+    fn issue_monitor(&self, path: &Path) -> Result<(), Error> {
+        if certificates(path).is_ok_and(|chain| self.verifier.verify_client_cert(&chain[0], &[], UnixTime::now()).is_ok()) {
+            return Ok(());
+        }
+        let mut params = params("monitor", Vec::new()).map_err(Error::at(path))?;
+        params.extended_key_usages = vec![ExtendedKeyUsagePurpose::ClientAuth];
+        let key = generate_key().map_err(Error::at(path))?;
+        let certificate = params.signed_by(&key, &self.issuer).map_err(Error::at(path))?;
+        durable::remove(path)?;
+        durable::create_secret(path, &(certificate.pem() + &key.serialize_pem()))
+    }
+
     /// Writes a key and a certificate for `node` into `folder`, unless it has good ones. Returns whether it did.
     pub fn issue(&self, cluster: &ClusterFile, node: NodeId, folder: &Folder) -> Result<bool, Error> {
         let (certificate_path, key_path) = (folder.certificate(node), folder.certificate_key(node));
@@ -124,6 +137,23 @@ impl Authority {
         durable::create_secret(&key_path, &key.serialize_pem())?;
         durable::replace(&certificate_path, &certificate.pem()).map(|()| true)
     }
+}
+
+/// For asking nodes how they are. The certificate is `secrets/monitor.pem`, which names no node, and is made
+/// here if the folder has the authority's key. On a host, one of its nodes' certificates does as well.
+pub fn monitor_config(cluster: &ClusterFile) -> Result<Arc<ClientConfig>, Error> {
+    let (folder, path) = (&cluster.folder, cluster.folder.secrets().join("monitor.pem"));
+    if folder.ca_key().exists() {
+        Authority::open(folder)?.issue_monitor(&path)?;
+    }
+    if !path.exists()
+        && let Some(node) = cluster.nodes().find(|&node| folder.certificate_key(node).exists())
+    {
+        return peer_client_config(folder, node);
+    }
+    let key = PrivateKeyDer::from_pem_file(&path).map_err(Error::at(&path))?;
+    let config = client_builder(&folder.ca_certificate())?.with_client_auth_cert(certificates(&path)?, key);
+    Ok(Arc::new(config.map_err(Error::at(&path))?))
 }
 
 fn params(common_name: &str, names: Vec<String>) -> Result<CertificateParams, rcgen::Error> {

@@ -3,30 +3,81 @@
 use std::thread;
 use std::time::Duration;
 
-use anyhow::{Result, ensure};
-use tidewater_config::ClusterFile;
-use tidewater_node::Report;
+use anyhow::{Context, Result, anyhow, ensure};
+use futures_util::{StreamExt, stream};
+use http_body_util::{BodyExt, Limited};
+use hyper::Request;
+use hyper::body::Bytes;
+use hyper_util::rt::TokioIo;
+use serde::de::DeserializeOwned;
+use tidewater_config::{Address, ClusterFile, tls};
+use tidewater_node::{Report, ThrottleQuery, Throttles};
 use tidewater_types::NodeId;
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsConnector;
 
-const MAX_THREADS: usize = 64;
+const AT_ONCE: usize = 512;
+const MAX_ANSWER_BYTES: usize = 16 << 20;
 
 /// The reports of each of `processes`, in the same order.
 pub fn fetch(cluster: &ClusterFile, processes: &[NodeId], patience: Duration) -> Vec<Result<Vec<Report>>> {
-    let agent = &ureq::Agent::config_builder().proxy(None).timeout_global(Some(patience)).build().new_agent();
-    let ask = move |&node: &NodeId| {
-        let address = cluster.admin_address(node);
-        let body = agent.get(format!("http://{address}/status")).call()?.body_mut().read_to_vec()?;
-        let reports: Vec<Report> = serde_json::from_slice(&body)?;
-        // Every host has its own loopback, so this address may be another node's here.
-        ensure!(reports.iter().any(|report| report.node.0 == node), "another node answers at {address}");
+    let venue = cluster.venue_id().to_string();
+    let check = |(&node, answer): (&NodeId, Result<Vec<Report>>)| {
+        let reports = answer?;
+        ensure!(reports.iter().all(|report| report.venue == venue), "a node of another venue answers there");
+        ensure!(reports.iter().any(|report| report.node.0 == node), "another node answers there");
         Ok(reports)
     };
-    thread::scope(|scope| {
-        let shares = processes.chunks(processes.len().div_ceil(MAX_THREADS).max(1));
-        let threads: Vec<_> =
-            shares.map(|share| scope.spawn(move || share.iter().map(ask).collect::<Vec<_>>())).collect();
-        threads.into_iter().flat_map(|thread| thread.join().expect("asking does not panic")).collect()
-    })
+    processes.iter().zip(ask_all(cluster, processes, "/status", patience)).map(check).collect()
+}
+
+/// What each worker of a holder's shard remembers of throttling it.
+pub fn throttles(cluster: &ClusterFile, query: ThrottleQuery, patience: Duration) -> Vec<Result<Throttles>> {
+    let shard = query.holder.shard(cluster.shards);
+    let workers: Vec<_> = cluster.nodes().filter(|node| matches!(node, NodeId::Worker(_, its) if *its == shard)).collect();
+    ask_all(cluster, &workers, &format!("/throttles?holder={}&at_ms={}", query.holder, query.at_ms), patience)
+}
+
+/// It has a thread of its own, since a caller may be inside another runtime.
+fn ask_all<T: DeserializeOwned + Send>(cluster: &ClusterFile, nodes: &[NodeId], path: &str, patience: Duration) -> Vec<Result<T>> {
+    let is_remote = nodes.iter().any(|&node| cluster.remote_admin_address(node).is_some());
+    let tls = is_remote.then(|| tls::monitor_config(cluster).map(TlsConnector::from));
+    let ask_locally = async |node| get(dial(cluster.admin_address(node)).await?, cluster.admin_address(node), path).await;
+    let ask = async |&node: &NodeId| {
+        let body = match (cluster.remote_admin_address(node), &tls) {
+            (Some(address), Some(Ok(tls))) => get(tls.connect(tls::node_name(node), dial(&address).await?).await?, &address, path).await,
+            (Some(_), Some(Err(error))) => ask_locally(node).await.with_context(|| format!("{error}, so only this host's nodes can be asked")),
+            _ => ask_locally(node).await,
+        };
+        serde_json::from_slice(&body?).context("its answer is not one of this version")
+    };
+    let ask_in_time = async |node| {
+        let answer = tokio::time::timeout(patience, ask(node)).await;
+        answer.unwrap_or_else(|_| Err(anyhow!("it was silent for {patience:?}")))
+    };
+    let run = || {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts");
+        let answers = runtime.block_on(stream::iter(nodes).map(|node| ask_in_time(node)).buffered(AT_ONCE).collect());
+        // A name that is still being looked up must not hold the caller.
+        runtime.shutdown_background();
+        answers
+    };
+    thread::scope(|scope| scope.spawn(run).join().expect("asking does not panic"))
+}
+
+async fn dial(address: &Address) -> Result<TcpStream> {
+    let socket = TcpStream::connect((address.host(), address.port())).await.with_context(|| address.to_string())?;
+    socket.set_nodelay(true)?;
+    Ok(socket)
+}
+
+async fn get(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, address: &Address, path: &str) -> Result<Bytes> {
+    let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
+    tokio::spawn(connection);
+    let request = Request::get(path).header("host", address.to_string()).body(String::new())?;
+    let body = Limited::new(sender.send_request(request).await?.into_body(), MAX_ANSWER_BYTES);
+    Ok(body.collect().await.map_err(|error| anyhow!(error))?.to_bytes())
 }
 
 /// The sum of a metric over its labels.

@@ -2,6 +2,9 @@
 import { Chart, compact } from "./chart.js";
 
 const SLOWEST_MS = 1000;
+/** Figures that are older than this say so. The server itself waits 1 s for a silent node. */
+const FRESH_MS = 3000;
+const MOST_NAMED = 12;
 const byId = (id) => document.getElementById(id);
 const loadChart = new Chart(byId("load-chart"), { admitted: "#2b8ae2", throttled: "#e5533d" });
 const latencyChart = new Chart(byId("latency-chart"), {
@@ -28,15 +31,25 @@ function announce(text, good) {
   Object.assign(byId("verdict"), { textContent: text, className: good ? "good" : "bad" });
 }
 
+let venueId;
+
 function showOverview(venue) {
-  const shown = venue.replicas.filter((replica) => replica.hash).length;
-  if (venue.diverged.length) {
-    announce(`State hashes differ at block ${venue.diverged[0]}`, false);
-  } else {
-    announce(`${shown} of ${venue.replicas.length} hashes agree`, shown === venue.replicas.length);
-  }
-  byId("totals").textContent = `${venue.ready_nodes} of ${venue.nodes} nodes ready · ${venue.connections} connections`;
-  byId("problems").replaceChildren(...venue.problems.map((problem) => element("li", problem.join(" "))));
+  // Another venue now answers at this address, so nothing on the page is its own.
+  if ((venueId ??= venue.venue) !== venue.venue) return location.reload();
+
+  const problems = [...venue.warnings, ...venue.problems.map((problem) => problem.join(" "))];
+  const divergence = venue.diverged.length ? `. State hashes differ at block ${venue.diverged[0]}` : "";
+  announce(venue.orders.text + divergence, venue.orders.can_run && !divergence);
+  const leader = venue.replicas.find((replica) => replica.state === "leader");
+  const hashes = venue.replicas.filter((replica) => replica.hash).length;
+  byId("totals").textContent = [
+    leader ? `replica ${leader.replica} leads` : "no leader",
+    `${hashes} of ${venue.replicas.length} hashes ${divergence ? "shown" : "agree"}`,
+    `${venue.ready_nodes} of ${venue.nodes} nodes ready`,
+    `${venue.connections} connections`,
+    `venue ${venue.venue.slice(0, 8)}`,
+  ].join(" · ");
+  byId("problems").replaceChildren(...problems.map((problem) => element("li", problem)));
   byId("hash-height").textContent = venue.hash_height ? `hashes after block ${venue.hash_height}` : "";
   byId("capacity").textContent = venue.capacity_per_s
     ? `Capacity is ${compact(venue.capacity_per_s)}. A level is each holder's share while its class is overloaded.`
@@ -59,12 +72,12 @@ function showOverview(venue) {
     it.throttled_per_s ? judged(compact(it.throttled_per_s), false) : 0,
     it.level_per_s === null ? "open" : compact(it.level_per_s),
   ]));
-  fill("holders", venue.holders.slice(0, 8).map((it) => [
+  fill("holders", venue.holders.map((it) => [
     it.holder,
     it.class,
-    judged(compact(it.offered_per_s), it.offered_per_s <= it.share_per_s),
+    compact(it.offered_per_s),
     compact(it.share_per_s),
-    Object.assign(element("meter", []), { high: 0.99, value: Math.min(1, it.offered_per_s / (it.share_per_s || 1)) }),
+    it.throttled_per_s ? judged(`${Math.round((100 * it.throttled_per_s) / it.offered_per_s)}% throttled`, false) : "no",
   ]));
 
   loadChart.add([sum(venue.classes, "admitted_per_s"), sum(venue.classes, "throttled_per_s")]);
@@ -72,12 +85,26 @@ function showOverview(venue) {
   latencyChart.add([cancels.p50_ms, cancels.p99_ms, orders.p99_ms].map((ms) => ms && Math.min(ms, SLOWEST_MS)));
 }
 
+function named(what, symbols) {
+  const rest = symbols.length > MOST_NAMED ? ` and ${symbols.length - MOST_NAMED} more` : "";
+  return symbols.length ? `${what}: ${symbols.slice(0, MOST_NAMED).join(", ")}${rest}. ` : "";
+}
+
+function clearMarket() {
+  for (const id of ["mark", "book", "traded", "trades"]) byId(id).replaceChildren();
+}
+
 function showMarket(market) {
   const choice = byId("symbol");
+  // It was asked for before another was chosen.
+  if (choice.value && choice.value !== market.symbol) return;
   if (choice.length !== market.symbols.length) {
     choice.replaceChildren(...market.symbols.map((symbol) => new Option(symbol, symbol, false, symbol === market.symbol)));
   }
+  byId("closed").textContent = named("Halted", market.halted) + named("Stale price", market.stale);
   byId("mark").textContent = `mark ${market.mark}`;
+  byId("traded").textContent = market.symbol;
+  fill("trades", market.trades.map((it) => [it.height, judged(it.taker_buys ? "buys" : "sells", it.taker_buys), it.price, it.size]));
   fill("book", Array.from({ length: Math.max(market.bids.length, market.asks.length) }, (_, depth) => {
     const [bid, ask] = [market.bids[depth] ?? [], market.asks[depth] ?? []];
     return [bid[1], judged(bid[0], true), judged(ask[0], false), ask[1]];
@@ -91,21 +118,37 @@ function showMarket(market) {
   ]));
 }
 
-async function poll(path, everyMs, show, showError) {
+/** Keeps asking for `name`. Whenever its last answer is old, its sections say so and `showAge` is called. */
+async function poll(name, query, everyMs, show, showAge) {
+  let [askedAt, trouble, hasAnswered] = [Date.now(), "no answer", false];
+  const markAge = () => {
+    const ageMs = Date.now() - askedAt;
+    const age = `${hasAnswered ? `${Math.round(ageMs / 1000)} s old` : "Nothing to show"}: ${trouble}`;
+    for (const section of document.querySelectorAll(`[data-from=${name}]`)) {
+      if (ageMs > FRESH_MS) section.dataset.age = age;
+      else delete section.dataset.age;
+    }
+    if (ageMs > FRESH_MS) showAge(Math.round(ageMs / 1000));
+  };
+  setInterval(markAge, 250);
   for (;;) {
-    const pause = new Promise((resolve) => setTimeout(resolve, everyMs));
+    const [pause, now] = [new Promise((resolve) => setTimeout(resolve, everyMs)), Date.now()];
     try {
-      const response = await fetch(path());
+      const response = await fetch(`${name}?${new URLSearchParams(query())}`, { signal: AbortSignal.timeout(3 * FRESH_MS) });
       if (!response.ok) throw new Error(await response.text());
       show(await response.json());
+      [askedAt, trouble, hasAnswered] = [now, "no answer", true];
     } catch (error) {
-      showError(error.message);
+      trouble = error.message;
     }
+    markAge();
     await pause;
   }
 }
 
-poll(() => "overview", 200, showOverview, (error) => announce(`Out of date: ${error}`, false));
-poll(() => `market?${new URLSearchParams({ symbol: byId("symbol").value })}`, 500, showMarket, (error) => {
-  byId("mark").replaceChildren(judged(`out of date: ${error}`, false));
+byId("symbol").addEventListener("change", clearMarket);
+poll("overview", () => ({}), 200, showOverview, (ageS) => {
+  announce(`Unknown whether orders can run: this page's server has not answered for ${ageS} s`, false);
+  for (const id of ["totals", "problems"]) byId(id).replaceChildren();
 });
+poll("market", () => ({ symbol: byId("symbol").value }), 500, showMarket, () => byId("closed").replaceChildren());

@@ -4,9 +4,13 @@ mod load;
 mod market;
 mod overview;
 mod page;
+mod reader;
 mod sample;
+mod tape;
+mod verdict;
 
 pub use load::{ClassLoad, Latency};
 pub use overview::{Lanes, Overview, ReplicaView};
 pub use page::Dashboard;
 pub use sample::Sample;
+pub use verdict::{Cause, Verdict};

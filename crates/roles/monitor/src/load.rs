@@ -1,6 +1,6 @@
 //! Traffic between two samples: by class, by holder, and how long it took.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
 use tidewater_types::Class;
@@ -47,18 +47,18 @@ pub(crate) fn classes(before: &Sample, now: &Sample) -> [ClassLoad; 4] {
     })
 }
 
-/// Several workers see each holder. The one that saw the most speaks for it.
+/// Those that are throttled come first. Every worker sees all that a holder offers, and only what it refused itself.
 pub(crate) fn busiest(now: &Sample) -> Vec<HolderLoad> {
-    let mut holders: Vec<&HolderLoad> =
-        now.reports.values().flat_map(|report| &report.status.holders).collect();
-    holders.sort_by(|a, b| b.offered_per_s.total_cmp(&a.offered_per_s));
-    let mut listed = BTreeSet::new();
+    let mut merged = BTreeMap::<_, HolderLoad>::new();
+    for load in now.reports.values().flat_map(|report| &report.status.holders) {
+        let all = merged.entry((load.holder, load.class)).or_insert(HolderLoad { throttled_per_s: 0.0, ..*load });
+        all.throttled_per_s += load.throttled_per_s;
+        all.offered_per_s = all.offered_per_s.max(load.offered_per_s).max(all.throttled_per_s);
+    }
+    let mut holders: Vec<_> = merged.into_values().collect();
+    holders.sort_by(|a, b| b.throttled_per_s.total_cmp(&a.throttled_per_s).then(b.offered_per_s.total_cmp(&a.offered_per_s)));
+    holders.truncate(LISTED_HOLDERS);
     holders
-        .into_iter()
-        .filter(|it| listed.insert((it.holder, it.class)))
-        .take(LISTED_HOLDERS)
-        .cloned()
-        .collect()
 }
 
 pub(crate) fn latency(before: &Sample, now: &Sample, class: &str) -> Latency {

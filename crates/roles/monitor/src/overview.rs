@@ -1,14 +1,21 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::Serialize;
-use tidewater_config::{ClusterFile, NodeName};
+use tidewater_config::{ClusterFile, Gateway, NodeName};
 use tidewater_types::machine::HolderLoad;
 use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
-use crate::{ClassLoad, Latency, Sample, load};
+use crate::{ClassLoad, Latency, Sample, Verdict, load};
+
+const CLOCK_TOLERANCE_S: f64 = 5.0;
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Overview {
+    pub orders: Verdict,
+    /// The venue's id, in hex.
+    pub venue: String,
+    /// What needs a person, though every node may be ready.
+    pub warnings: Vec<String>,
     pub replicas: Vec<ReplicaView>,
     /// The block that the replicas' `hash` is of: the newest of those that the most nodes showed.
     pub hash_height: Option<Height>,
@@ -66,6 +73,9 @@ impl Overview {
             Some((report.node, format!("is waiting for: {}", report.status.waiting_for.as_ref()?)))
         });
         Self {
+            orders: Verdict::of(now),
+            venue: cluster.venue_id().to_string(),
+            warnings: warnings(cluster, now),
             replicas: ReplicaId::all()
                 .map(|it| ReplicaView::new(cluster, it, before, now, hash_height))
                 .collect(),
@@ -89,6 +99,32 @@ impl Overview {
     pub fn is_healthy(&self) -> bool {
         self.problems.is_empty() && self.diverged.is_empty()
     }
+}
+
+fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
+    let most = |name| now.metrics(name, &[]).map(|(_, it)| it.value).reduce(f64::max);
+    let mut warnings = Vec::new();
+    if !cluster.gateways.iter().any(Gateway::is_private) {
+        warnings.push("No gateway is private, so the operator and the oracle cannot log in. Run `tidewater init` again.".into());
+    }
+    // The clock stands still while no block is made.
+    let is_live = now.metrics("taking_traders", &[]).any(|(_, it)| it.value > 0.0);
+    if let Some(ahead_s) = most("venue_time_seconds").map(|venue_s| venue_s - now.unix_s)
+        && is_live && ahead_s.abs() > CLOCK_TOLERANCE_S
+    {
+        warnings.push(format!("The venue's clock differs from this machine's by {ahead_s:+.0} s."));
+    }
+    for (metric, warning) in [
+        ("authority_violations_total", "A gateway has exceeded its authority. Its key may be stolen: see the replicas' logs."),
+        ("peers_with_other_settings", "The nodes' cluster files differ."),
+        ("negative_equity_accounts", "Some accounts have negative equity."),
+        ("disk_low", "A disk is nearly full."),
+    ] {
+        if most(metric).is_some_and(|value| value > 0.0) {
+            warnings.push(warning.into());
+        }
+    }
+    warnings
 }
 
 impl ReplicaView {

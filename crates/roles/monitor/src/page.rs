@@ -1,5 +1,6 @@
 //! Serves the live page. Nodes are asked only while somebody is looking.
 
+use std::fs;
 use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,12 +14,14 @@ use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::Deserialize;
-use tidewater_client::{Client, Options, Sender, SigningKey};
+use tidewater_client::{Error, Sender};
 use tidewater_config::ClusterFile;
+use tidewater_types::query::QueryError;
 use tokio::net::TcpListener;
-use tokio::sync::{Mutex, OnceCell};
+use tokio::sync::Mutex;
 
-use crate::{Overview, Sample, market};
+use crate::tape::Tapes;
+use crate::{Overview, Sample, market, reader};
 
 /// However many pages are open, nodes are asked no more often than this.
 const FRESH_FOR: Duration = Duration::from_millis(150);
@@ -39,8 +42,8 @@ pub struct Dashboard {
 
 struct Venue {
     cluster: ClusterFile,
-    operator_key: SigningKey,
-    operator: OnceCell<Sender>,
+    reader: Mutex<Option<Sender>>,
+    tapes: Tapes,
     latest: Mutex<Option<(Sample, Overview)>>,
 }
 
@@ -51,11 +54,22 @@ struct Choice {
 }
 
 impl Dashboard {
-    /// Port 0 takes any free one. The operator's key is used only to read.
-    pub async fn bind(cluster: ClusterFile, operator_key: SigningKey, port: u16) -> Result<Self> {
-        let listener = TcpListener::bind(("127.0.0.1", port)).await;
-        let listener = listener.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))?;
-        let venue = Venue { cluster, operator_key, operator: OnceCell::new(), latest: Mutex::new(None) };
+    /// Without a `port` it takes the one that it had last time if that is free, and otherwise any.
+    pub async fn bind(cluster: ClusterFile, port: Option<u16>) -> Result<Self> {
+        let listen = async |port: u16| {
+            TcpListener::bind(("127.0.0.1", port)).await.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))
+        };
+        let memo = cluster.folder.path().join("page-port");
+        let last = fs::read_to_string(&memo).ok().and_then(|text| text.trim().parse().ok());
+        let listener = match listen(port.or(last).unwrap_or(0)).await {
+            Err(_) if port.is_none() => listen(0).await?,
+            listener => listener?,
+        };
+        if last.is_none() && port.is_none() {
+            // A folder that can't be written only costs the steady address.
+            fs::write(memo, listener.local_addr()?.port().to_string()).ok();
+        }
+        let venue = Venue { cluster, reader: Mutex::default(), tapes: Tapes::default(), latest: Mutex::default() };
         Ok(Self { listener, venue: Arc::new(venue) })
     }
 
@@ -104,12 +118,19 @@ async fn overview(State(venue): State<Arc<Venue>>) -> Json<Overview> {
 }
 
 async fn market(State(venue): State<Arc<Venue>>, Query(choice): Query<Choice>) -> Response {
-    let log_in = async || -> Result<Sender> {
-        let client =
-            Client::connect(Options { patience: PATIENCE, ..Options::from_cluster(&venue.cluster)? }).await?;
-        Ok(client.login(venue.operator_key.clone()).await?)
+    let read = async {
+        let mut session = venue.reader.lock().await;
+        // A session that was logged out is dropped, so that a new key is picked up.
+        let reader = match session.take() {
+            Some(reader) => reader,
+            None => reader::log_in(&venue.cluster).await?,
+        };
+        let panel = market::read(&reader, &venue.tapes, &choice.symbol).await;
+        let is_logged_out = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Query(QueryError::Forbidden)));
+        *session = (!panel.as_ref().is_err_and(is_logged_out)).then_some(reader);
+        panel
     };
-    match async { market::read(venue.operator.get_or_try_init(log_in).await?, &choice.symbol).await }.await {
+    match read.await {
         Ok(panel) => Json(panel).into_response(),
         Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")).into_response(),
     }

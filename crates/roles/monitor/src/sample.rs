@@ -1,5 +1,5 @@
 use std::collections::BTreeMap;
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, UNIX_EPOCH};
 
 use tidewater_cluster::{Report, status};
 use tidewater_config::ClusterFile;
@@ -10,6 +10,8 @@ use tidewater_types::machine::Metric;
 #[derive(Clone, Debug)]
 pub struct Sample {
     pub taken: Instant,
+    /// The same time, by this machine's clock.
+    pub unix_s: f64,
     pub reports: BTreeMap<NodeId, Report>,
     /// The processes that did not answer, and why.
     pub silent: BTreeMap<NodeId, String>,
@@ -21,7 +23,8 @@ pub(crate) type Filter<'a> = &'a [(&'a str, &'a str)];
 impl Sample {
     /// Blocks for up to `patience` on a node that hangs.
     pub fn take(cluster: &ClusterFile, patience: Duration) -> Self {
-        let mut sample = Self { taken: Instant::now(), reports: BTreeMap::new(), silent: BTreeMap::new() };
+        let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
+        let mut sample = Self { taken: Instant::now(), unix_s, reports: BTreeMap::new(), silent: BTreeMap::new() };
         let processes: Vec<NodeId> = cluster.processes().collect();
         for (&node, answer) in processes.iter().zip(status::fetch(cluster, &processes, patience)) {
             match answer {

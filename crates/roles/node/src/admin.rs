@@ -4,27 +4,33 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use axum::extract::State;
+use axum::extract::{Query, State};
 use axum::http::{StatusCode, header};
 use axum::response::IntoResponse;
 use axum::routing::get;
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
-use tidewater_config::{ClusterFile, NodeName};
+use tidewater_config::{Address, ClusterFile, Gateway, NodeName, tls};
+use tidewater_net::now;
 use tidewater_types::NodeId;
 use tidewater_types::machine::Status;
 use tokio::net::TcpListener;
+use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::driver::Remote;
-use crate::{Usage, metrics};
+use crate::throttles::{ThrottleLog, ThrottleQuery, Throttles};
+use crate::{Usage, metrics, remote_admin};
 
 const PATIENCE: Duration = Duration::from_secs(1);
+const THROTTLES_EVERY: Duration = Duration::from_millis(700);
 
 /// One node's entry in the list that `/status` returns.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Report {
     pub node: NodeName,
+    /// The id of its venue, in hex.
+    pub venue: String,
     /// Whether its thread answered. It does not while it reads its disk at the start.
     pub responsive: bool,
     pub status: Status,
@@ -32,23 +38,62 @@ pub struct Report {
     pub usage: Usage,
 }
 
-type Remotes = State<Arc<[Remote]>>;
-
-pub(crate) fn listen(cluster: &ClusterFile, node: NodeId) -> Result<TcpListener> {
-    let address = cluster.listen_address(cluster.admin_address(node), false)?;
-    Ok(TcpListener::from_std(tidewater_net::listen(address)?.into())?)
+struct Admin {
+    venue: String,
+    remotes: Vec<Remote>,
+    /// Whether this is a gateway for customers: a public one, or any in a venue that has no public one.
+    for_traders: bool,
+    throttles: Mutex<ThrottleLog>,
 }
 
-pub(crate) async fn serve(listener: TcpListener, remotes: Vec<Remote>) -> Result<()> {
+type Remotes = State<Arc<Admin>>;
+
+fn listen(cluster: &ClusterFile, address: &Address) -> Result<TcpListener> {
+    Ok(TcpListener::from_std(tidewater_net::listen(cluster.listen_address(address, false)?)?.into())?)
+}
+
+/// Listens at once, and serves when the result is awaited.
+pub(crate) fn open(cluster: &ClusterFile, node: NodeId, remotes: Vec<Remote>) -> Result<impl Future<Output = Result<()>> + use<>> {
+    let listener = listen(cluster, cluster.admin_address(node))?;
     for remote in &remotes {
         tokio::spawn(log_readiness(remote.clone()));
+    }
+    let admin = Arc::new(Admin {
+        venue: cluster.venue_id().to_string(),
+        remotes,
+        for_traders: matches!(node, NodeId::Gateway(id) if !cluster.is_private(id) || cluster.gateways.iter().all(Gateway::is_private)),
+        throttles: Mutex::new(ThrottleLog::new(now().wall_ms)),
+    });
+    if let NodeId::Worker(..) = node {
+        tokio::spawn(watch_throttles(admin.clone()));
     }
     let routes = Router::new()
         .route("/health", get(health))
         .route("/ready", get(ready))
         .route("/metrics", get(prometheus))
-        .route("/status", get(async |remotes| Json(reports(remotes).await)));
-    axum::serve(listener, routes.with_state(remotes.into())).await.context("the admin endpoint failed")
+        .route("/status", get(async |remotes| Json(reports(remotes).await)))
+        .route("/throttles", get(throttles))
+        .with_state(admin);
+    if let Some(address) = cluster.remote_admin_address(node) {
+        let tls = tls::peer_server_config(&cluster.folder, node)?;
+        match listen(cluster, &address) {
+            Ok(listener) => drop(tokio::spawn(remote_admin::serve(listener, tls, routes.clone()))),
+            Err(error) => tracing::warn!(%address, %error, "`tidewater status` cannot reach this node from elsewhere"),
+        }
+    }
+    Ok(async { axum::serve(listener, routes).await.context("the admin endpoint failed") })
+}
+
+async fn watch_throttles(admin: Arc<Admin>) {
+    loop {
+        sleep(THROTTLES_EVERY).await;
+        let (responsive, status) = ask(&admin.remotes[0]).await;
+        admin.throttles.lock().await.note(now().wall_ms, responsive.then_some(&status));
+    }
+}
+
+async fn throttles(State(admin): Remotes, Query(query): Query<ThrottleQuery>) -> Json<Throttles> {
+    Json(admin.throttles.lock().await.find(now().wall_ms, query))
 }
 
 async fn ask(remote: &Remote) -> (bool, Status) {
@@ -60,12 +105,15 @@ async fn ask(remote: &Remote) -> (bool, Status) {
     }
 }
 
-async fn reports(State(remotes): Remotes) -> Vec<Report> {
+async fn reports(State(admin): Remotes) -> Vec<Report> {
     let usage = Usage::of(std::process::id()).unwrap_or_default();
     let mut reports = Vec::new();
-    for remote in remotes.iter() {
-        let (responsive, status) = ask(remote).await;
-        reports.push(Report { node: NodeName(remote.node), responsive, status, usage });
+    for remote in &admin.remotes {
+        let (responsive, mut status) = ask(remote).await;
+        if admin.for_traders {
+            status.add("taking_traders", &[], f64::from(status.waiting_for.is_none()));
+        }
+        reports.push(Report { node: NodeName(remote.node), venue: admin.venue.clone(), responsive, status, usage });
     }
     reports
 }

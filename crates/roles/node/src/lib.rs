@@ -11,8 +11,10 @@ mod guard;
 mod launcher;
 mod marks;
 mod metrics;
+mod remote_admin;
 mod roles;
 mod stop;
+mod throttles;
 mod usage;
 
 use std::thread;
@@ -32,6 +34,7 @@ use epochs::Epochs;
 pub use launcher::Orders;
 use stop::Stop;
 pub use stop::needs_a_person;
+pub use throttles::{ThrottleQuery, Throttles};
 pub use usage::Usage;
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -95,7 +98,7 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
-    tasks.spawn(admin::serve(admin::listen(cluster, node)?, remotes));
+    tasks.spawn(admin::open(cluster, node, remotes)?);
     for (node, driver) in nodes.into_iter().zip(drivers) {
         let (cluster, (stop, stopped)) = (cluster.clone(), oneshot::channel());
         let play = move || stop.send(roles::run(&cluster, node, driver, options));

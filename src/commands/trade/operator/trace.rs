@@ -1,16 +1,19 @@
 //! Answers "my cancel was sent before that fill": lays the cancel, its order and the takes side by side.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
+use std::time::Duration;
 
 use anyhow::Result;
 use futures_util::TryStreamExt;
 use serde::Serialize;
 use serde_json::json;
+use tidewater_cluster::status;
 use tidewater_json as json;
+use tidewater_node::ThrottleQuery;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, Record};
 use tidewater_types::units::Catalog;
-use tidewater_types::{Action, HolderId, Key, Outcome, SenderId};
+use tidewater_types::{Action, Class, HolderId, Key, Outcome, SenderId, UnixMillis};
 
 use super::past::{self, Ran, utc};
 use crate::commands::table::{facts, print};
@@ -18,6 +21,7 @@ use crate::commands::trade::session::{Session, explain};
 
 /// Fills are looked for from this long before a cancel was made.
 const FILLS_BEFORE_MS: u64 = 1_000;
+const PATIENCE: Duration = Duration::from_secs(2);
 const MOST_MESSAGES: usize = 32;
 
 #[derive(Serialize)]
@@ -37,6 +41,8 @@ enum End {
         holder: Option<HolderId>,
         action: Option<json::Action>,
         sealed: String,
+        /// Whether its holder was throttled at about that time. `None` if the workers cannot tell.
+        throttled: Option<Vec<(Class, u32)>>,
         outcome: json::Outcome,
     },
     NotFound {
@@ -94,19 +100,39 @@ async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalo
         holder,
         action: json::Action::describe(&entry.action, catalog).ok(),
         sealed: utc(header.time),
+        throttled: holder.and_then(|holder| throttled(session, holder, header.time)),
         outcome: json::Outcome::describe(Outcome { height: header.height, effect: *effect }, catalog)?,
     })
+}
+
+/// The copies a second that workers refused the holder, by class.
+fn throttled(session: &Session, holder: HolderId, at_ms: UnixMillis) -> Option<Vec<(Class, u32)>> {
+    let (mut refused, mut complete) = (BTreeMap::new(), true);
+    for answer in status::throttles(&session.cluster, ThrottleQuery { holder, at_ms }, PATIENCE) {
+        let answer = answer.unwrap_or_default();
+        complete &= answer.complete;
+        answer.refused_per_s.into_iter().for_each(|(class, copies)| *refused.entry(class).or_default() += copies);
+    }
+    (complete || !refused.is_empty()).then(|| refused.into_iter().collect())
 }
 
 fn show(Story { key, made, end }: &Story) -> Result<()> {
     let (key, made) = (key.0, format!("{made}, by its sender's clock"));
     match end {
-        End::Ran { sender, holder, action, sealed, outcome } => facts(&[
+        End::Ran { sender, holder, action, sealed, throttled, outcome } => facts(&[
             ("key", &key),
             ("action", &json!(action)),
             ("sender", &format!("{sender}, of holder {}", json!(holder))),
             ("made", &made),
             ("block", &format!("{}, sealed {sealed}", outcome.height)),
+            ("throttled", &match throttled.as_deref() {
+                None => "not known: a worker does not answer, or does not remember that time in full".to_owned(),
+                Some([]) => "no".to_owned(),
+                Some(classes) => {
+                    let each = classes.iter().map(|(class, refused)| format!("{refused} a second in {}", class.name()));
+                    format!("yes: {}", each.collect::<Vec<_>>().join(", "))
+                }
+            }),
             ("outcome", &explain(&outcome.effect)),
         ]),
         End::NotFound { fate } => facts(&[("key", &key), ("made", &made), ("fate", &json!(fate)["type"])]),

@@ -128,6 +128,7 @@ impl ReplicaFeed {
         let is_news = mem::replace(&mut self.policy_sent, version) != version;
         if is_news {
             context.out.multicast(workers.clone(), ToWorker::Policy(engine.policy().clone()));
+            context.out.multicast(workers.clone(), ToWorker::Restrictions(engine.restrictions()));
         }
         if is_news || context.now_us >= self.hoards_due_us {
             self.hoards_due_us = context.now_us + HOARDS_EVERY_US;

@@ -30,6 +30,8 @@ pub enum ToWorker {
     Stream(bool),
     /// From its executor, when the link comes up and at each change.
     Policy(Policy),
+    /// With each `Policy`: the holders that the operator holds to so many orders a second.
+    Restrictions(Vec<(HolderId, u32)>),
     /// From its primary, every few milliseconds.
     Progress(Box<Progress>),
     /// From its primary: another shard's [`ToPrimary::Demand`].

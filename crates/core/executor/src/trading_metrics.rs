@@ -1,0 +1,25 @@
+//! The state of trading, as metrics. The operator's page, `tidewater status` and the alerts all go by these.
+
+use tidewater_engine::Engine;
+use tidewater_types::Money;
+use tidewater_types::machine::Status;
+
+pub fn report(engine: &Engine, status: &mut Status) {
+    let venue = engine.status();
+    let closed = venue.halted.len() + venue.stale.iter().filter(|market| !venue.halted.contains(market)).count();
+    let whole = |money: Money| money.0 as f64 / 1e6;
+    for (name, value) in [
+        ("trading_stopped", venue.stopped.into()),
+        ("trading_disks_full", venue.disks_full.into()),
+        ("trading_reopening", venue.reopening_until.is_some().into()),
+        ("markets_open", (usize::from(venue.markets) - closed) as f64),
+        ("markets_halted", venue.halted.len() as f64),
+        // A halted market needs no price.
+        ("markets_stale", (closed - venue.halted.len()) as f64),
+        ("insurance_fund", whole(venue.insurance)),
+        ("fees_collected", whole(venue.fees)),
+        ("negative_equity_accounts", venue.negative_equity.into()),
+    ] {
+        status.add(name, &[], value);
+    }
+}

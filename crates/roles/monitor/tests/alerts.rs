@@ -1,0 +1,83 @@
+//! The alert rules, run by Prometheus's `promtool`.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::process::Command;
+use std::time::Instant;
+
+use serde_json::{Value, json};
+use tidewater_cluster::Report;
+use tidewater_config::NodeName;
+use tidewater_monitor::{Sample, Verdict};
+use tidewater_types::machine::Status;
+
+const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy");
+
+fn promtool(tests: &Path) {
+    let output = Command::new("promtool").args(["test", "rules"]).arg(tests).output();
+    let output = output.expect("promtool is in Debian's package prometheus");
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&[output.stdout, output.stderr].concat()));
+}
+
+#[test]
+fn every_alert_fires_at_the_default_scrape_interval() {
+    let path = Path::new(DEPLOY).join("alerts.test.yml");
+    promtool(&path);
+    let tests = std::fs::read_to_string(path).unwrap();
+    for line in include_str!("../../../../deploy/alerts.yml").lines() {
+        assert!(line.split_once("- alert: ").is_none_or(|(_, name)| tests.contains(name)), "untested: {line}");
+    }
+}
+
+/// A venue whose first `replicas` serve with these metrics. The others are behind, and know nothing.
+fn venue(replicas: u8, gateway_is_ready: bool, metrics: &[(&str, f64)]) -> Sample {
+    let mut reports = BTreeMap::new();
+    let mut add = |name: String, is_ready: bool, metrics: &[(&str, f64)]| {
+        let mut status = Status { waiting_for: (!is_ready).then(String::new), ..Status::default() };
+        metrics.iter().for_each(|&(name, value)| status.add(name, &[], value));
+        let node: NodeName = name.parse().unwrap();
+        reports.insert(node.0, Report { node, venue: String::new(), responsive: true, status, usage: Default::default() });
+    };
+    for replica in 0..7 {
+        let serves = replica < replicas;
+        let behind = [("serving", 0.0), ("markets_open", 9.0), ("trading_stopped", 1.0)];
+        add(format!("primary-{replica}"), serves, &[]);
+        add(format!("executor-{replica}"), serves, &if serves { [&[("serving", 1.0)], metrics].concat() } else { behind.into() });
+    }
+    add("gateway-0".into(), gateway_is_ready, &[("taking_traders", gateway_is_ready.into())]);
+    add("gateway-1".into(), true, &[]);
+    Sample { taken: Instant::now(), unix_s: 0.0, reports, silent: BTreeMap::new() }
+}
+
+#[test]
+fn the_alert_gives_the_same_cause_as_status_and_the_page() {
+    let (open, none) = (("markets_open", 3.0), ("markets_open", 0.0));
+    let cases = [
+        (venue(4, true, &[open, ("markets_stale", 1.0)]), Value::Null),
+        (venue(3, false, &[open]), json!("no_quorum")),
+        (venue(7, false, &[none]), json!("no_gateway")),
+        (venue(6, true, &[open, ("trading_disks_full", 1.0), ("trading_stopped", 1.0)]), json!("disks_full")),
+        (venue(6, true, &[none, ("trading_stopped", 1.0)]), json!("stopped")),
+        (venue(6, true, &[none, ("markets_stale", 2.0), ("trading_reopening", 1.0)]), json!("stale_oracle")),
+        (venue(6, true, &[none, ("markets_halted", 2.0)]), json!("no_market")),
+        (venue(6, true, &[open, ("trading_reopening", 1.0)]), json!("reopening")),
+    ];
+    let tests = cases.map(|(sample, cause)| {
+        let verdict = Verdict::of(&sample);
+        assert_eq!((json!(verdict.cause), verdict.can_run), (cause.clone(), Some(cause.is_null())));
+        let mut series = Vec::new();
+        for (node, Report { status, .. }) in &sample.reports {
+            let metrics = status.metrics.iter().map(|metric| (metric.name.as_str(), metric.value));
+            for (name, value) in metrics.chain([("ready", status.waiting_for.is_none().into())]) {
+                series.push(json!({ "series": format!("tidewater_{name}{{node='{node}'}}"), "values": format!("{value}x5") }));
+            }
+        }
+        let firing = cause.as_str().map(|cause| json!({ "labels": format!("{{cause='{cause}'}}"), "value": 1 }));
+        let expr = "count by (cause) (ALERTS{alertname='OrdersCannotRun', alertstate='firing'})";
+        let check = json!({ "eval_time": "3m", "expr": expr, "exp_samples": Vec::from_iter(firing) });
+        json!({ "interval": "1m", "input_series": series, "promql_expr_test": [check] })
+    });
+    let file = tempfile::NamedTempFile::new().unwrap();
+    serde_json::to_writer(&file, &json!({ "rule_files": [format!("{DEPLOY}/alerts.yml")], "tests": tests })).unwrap();
+    promtool(file.path());
+}
