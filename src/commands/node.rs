@@ -60,6 +60,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn log_level(setting: &str) -> Option<LevelFilter> {
     match setting.trim().to_lowercase().as_str() {
+        "" => None,
         "warning" => Some(LevelFilter::WARN),
         word => word.parse().ok(),
     }
@@ -71,7 +72,8 @@ fn start_logging() {
     let setting = std::env::var_os("TIDEWATER_LOG").unwrap_or_default().to_string_lossy().into_owned();
     let (mut filter, mut ignored) = (Targets::new().with_default(LevelFilter::INFO), Vec::new());
     for part in setting.split(',').filter(|part| !part.trim().is_empty()) {
-        let (module, level) = part.split_once('=').map_or((None, part), |(module, level)| (Some(module.trim()), level));
+        let (module, level) =
+            part.split_once('=').map_or((None, part), |(module, level)| (Some(module.trim()), level));
         match (module, log_level(level)) {
             (Some(module), Some(level)) => filter = filter.with_target(module, level),
             (None, Some(level)) => filter = filter.with_default(level),
@@ -82,9 +84,12 @@ fn start_logging() {
     // The library would report a failed write with `eprintln!`, which then panics.
     let logs = tracing_subscriber::fmt::layer().with_writer(io::stderr).log_internal_errors(false);
     let logs = logs.with_target(false).with_thread_names(true);
-    let logs = if io::stderr().is_terminal() { logs.boxed() } else { logs.json().flatten_event(true).boxed() };
+    let logs =
+        if io::stderr().is_terminal() { logs.boxed() } else { logs.json().flatten_event(true).boxed() };
     tracing_subscriber::registry().with(filter).with(logs).init();
     for part in ignored {
-        tracing::warn!("ignoring {part:?} in TIDEWATER_LOG: the levels are off, error, warn, info, debug and trace");
+        tracing::warn!(
+            "ignoring {part:?} in TIDEWATER_LOG: the levels are off, error, warn, info, debug and trace"
+        );
     }
 }

@@ -130,7 +130,8 @@ async fn the_operator_sees_and_stops_a_customers_orders() {
     eventually("the limit reaches the worker", async || ok("share").contains("make    0\n")).await;
     let mut socket = WebSocket::login(&venue, "alice").await;
     let (sender, key) = (socket.sender.clone(), fresh_key().to_string());
-    let submit = json!({ "type": "submit", "id": 1, "sender": sender, "key": key, "action": crate::bid("49000") });
+    let submit =
+        json!({ "type": "submit", "id": 1, "sender": sender, "key": key, "action": crate::bid("49000") });
     assert_eq!(socket.call(submit).await["verdict"]["error"]["code"], "throttled");
     let cancelled = ok(&format!("cancel {}", key_of(&resting)));
     eventually("the trace tells of the throttle", async || {

@@ -7,6 +7,7 @@ mod cli;
 mod customers;
 mod failover;
 mod http;
+mod page;
 mod public_certificate;
 mod python;
 mod quoting;

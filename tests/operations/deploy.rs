@@ -9,7 +9,7 @@ use serde_json::Value;
 use tidewater_bench::clock;
 use tidewater_types::{NodeId, ReplicaId, Shard};
 
-use crate::deployment::{Deployment, in_replicas, init};
+use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::support::{
     Running, all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed,
 };
@@ -115,7 +115,8 @@ fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
     let words = text.split(|it: char| !it.is_ascii_alphanumeric() && it != '_');
     let names: Vec<&str> = words.filter(|word| word.starts_with("tidewater_")).collect();
     assert!(names.len() > 10);
-    for name in names {
+    // This venue has no store, without which those are not exported. The executor's own tests read them.
+    for name in names.into_iter().filter(|name| !name.starts_with("tidewater_archive_store_")) {
         assert!(exported.contains(&format!("\n{name}{{")), "{name}");
     }
     for line in ["seconds histogram\n", "seconds_count{", "seconds_bucket{le=\"+Inf\","] {
@@ -175,4 +176,48 @@ fn a_node_outlives_a_log_that_cannot_be_written() {
         venue.nodes.values_mut().for_each(|node| assert_eq!(node.0.try_wait().unwrap(), None));
         all_agree(status)
     });
+}
+
+#[test]
+fn status_reaches_a_node_whose_admin_address_is_another_hosts_loopback_and_strangers_do_not() {
+    let _turn = one_venue_at_a_time();
+    let (dir, other) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    let (mut cluster, mut stranger) =
+        (init(dir.path(), [0, 1, 2, 3, 4, 5, 6]), init(other.path(), [0, 1, 2, 3, 4, 5, 6]));
+    let folder = cluster.folder.host(&host(100));
+    // Hosts have a loopback each, so the node's is at an address that the operator's file does not have.
+    let address = |number| format!("{}:7777", host(number)).parse().unwrap();
+    cluster.gateways[0].admin = address(101);
+    cluster.save(&folder).unwrap();
+    cluster.gateways[0].admin = address(102);
+    cluster.save(&cluster.folder).unwrap();
+    let _gateway = Running(command(folder.path(), "node gateway-0").stderr(Stdio::null()).spawn().unwrap());
+    let says = |dir: &std::path::Path, words: &str| {
+        String::from_utf8(command(dir, "status").output().unwrap().stdout).unwrap().contains(words)
+    };
+    eventually("the gateway's answer", || says(dir.path(), "gateway-0 is waiting for"));
+
+    let anonymous = tidewater_config::tls::client_config(&cluster.folder.ca_certificate()).unwrap();
+    let name = tidewater_config::tls::GATEWAY_NAME.try_into().unwrap();
+    let connection = tokio_rustls::rustls::ClientConnection::new(anonymous, name).unwrap();
+    let socket = std::net::TcpStream::connect(format!("{}:7777", host(100))).unwrap();
+    let refusal = io::read_to_string(tokio_rustls::rustls::StreamOwned::new(connection, socket)).unwrap_err();
+    assert!(refusal.to_string().contains("CertificateRequired"), "{refusal}");
+
+    (stranger.gateways[0].admin, stranger.gateways[0].clients) =
+        (address(101), format!("{}:1", host(101)).parse().unwrap());
+    stranger.save(&stranger.folder).unwrap();
+    assert!(says(other.path(), "gateway-0 does not answer: a node of another venue"));
+}
+
+#[test]
+fn no_setting_of_the_log_level_hides_why_a_node_stopped() {
+    let dir = tempfile::tempdir().unwrap();
+    init(dir.path(), [0, 1, 2, 3, 4, 5, 6]);
+    for setting in ["warning", "WARN", "verbose", "off", "", "tidewater_net=debug", "=,="] {
+        let output = command(dir.path(), "node primary-0").env("TIDEWATER_LOG", setting).output().unwrap();
+        let log = String::from_utf8(output.stderr).unwrap();
+        assert!(log.contains("primary-0.pem"), "{setting}: {log}");
+        assert_eq!(log.contains("ignoring"), ["verbose", "=,="].contains(&setting), "{setting}: {log}");
+    }
 }

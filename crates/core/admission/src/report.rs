@@ -37,10 +37,13 @@ impl Admission {
             Class::ALL.map(|class| self.ledger.busiest(class).map(move |holder| (holder, class, 0)));
         for (holder, class, refused) in throttled.into_iter().chain(busiest.into_iter().flatten()) {
             if !status.holders.iter().any(|listed| (listed.holder, listed.class) == (holder, class)) {
+                // What a restriction refuses never reaches the ledger.
+                let unseen = self.restrictions.rate_per_s(holder, class).map_or(0.0, |_| refused.into());
                 status.holders.push(HolderLoad {
                     holder,
                     class,
-                    offered_per_s: self.ledger.offered_per_s(now_us, holder, class).max(refused.into()),
+                    offered_per_s: (self.ledger.offered_per_s(now_us, holder, class) + unseen)
+                        .max(refused.into()),
                     throttled_per_s: refused.into(),
                     share_per_s: self.share_per_s(holder, class),
                 });

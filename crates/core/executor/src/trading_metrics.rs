@@ -6,7 +6,8 @@ use tidewater_types::machine::Status;
 
 pub fn report(engine: &Engine, status: &mut Status) {
     let venue = engine.status();
-    let closed = venue.halted.len() + venue.stale.iter().filter(|market| !venue.halted.contains(market)).count();
+    let closed =
+        venue.halted.len() + venue.stale.iter().filter(|market| !venue.halted.contains(market)).count();
     let whole = |money: Money| money.0 as f64 / 1e6;
     for (name, value) in [
         ("trading_stopped", venue.stopped.into()),

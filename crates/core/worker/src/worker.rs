@@ -176,7 +176,9 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
             (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
             (NodeId::Executor(_), ToWorker::Policy(policy)) => self.intake.admission.set_policy(&policy),
-            (NodeId::Executor(_), ToWorker::Restrictions(limits)) => self.intake.admission.set_restrictions(&limits),
+            (NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
+                self.intake.admission.set_restrictions(&limits)
+            }
             (NodeId::Executor(_), ToWorker::Hoards(hoards)) => self.intake.sweeps.set_hoards(&hoards),
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 self.follow(now_us, *progress)?;

@@ -98,7 +98,9 @@ impl Authority {
 
     /// Writes a certificate and its key in one file, unless that holds a good one.
     fn issue_monitor(&self, path: &Path) -> Result<(), Error> {
-        if certificates(path).is_ok_and(|chain| self.verifier.verify_client_cert(&chain[0], &[], UnixTime::now()).is_ok()) {
+        if certificates(path)
+            .is_ok_and(|chain| self.verifier.verify_client_cert(&chain[0], &[], UnixTime::now()).is_ok())
+        {
             return Ok(());
         }
         let mut params = params("monitor", Vec::new()).map_err(Error::at(path))?;

@@ -35,19 +35,30 @@ pub fn fetch(cluster: &ClusterFile, processes: &[NodeId], patience: Duration) ->
 /// What each worker of a holder's shard remembers of throttling it.
 pub fn throttles(cluster: &ClusterFile, query: ThrottleQuery, patience: Duration) -> Vec<Result<Throttles>> {
     let shard = query.holder.shard(cluster.shards);
-    let workers: Vec<_> = cluster.nodes().filter(|node| matches!(node, NodeId::Worker(_, its) if *its == shard)).collect();
+    let workers: Vec<_> =
+        cluster.nodes().filter(|node| matches!(node, NodeId::Worker(_, its) if *its == shard)).collect();
     ask_all(cluster, &workers, &format!("/throttles?holder={}&at_ms={}", query.holder, query.at_ms), patience)
 }
 
 /// It has a thread of its own, since a caller may be inside another runtime.
-fn ask_all<T: DeserializeOwned + Send>(cluster: &ClusterFile, nodes: &[NodeId], path: &str, patience: Duration) -> Vec<Result<T>> {
+fn ask_all<T: DeserializeOwned + Send>(
+    cluster: &ClusterFile,
+    nodes: &[NodeId],
+    path: &str,
+    patience: Duration,
+) -> Vec<Result<T>> {
     let is_remote = nodes.iter().any(|&node| cluster.remote_admin_address(node).is_some());
     let tls = is_remote.then(|| tls::monitor_config(cluster).map(TlsConnector::from));
-    let ask_locally = async |node| get(dial(cluster.admin_address(node)).await?, cluster.admin_address(node), path).await;
+    let ask_locally =
+        async |node| get(dial(cluster.admin_address(node)).await?, cluster.admin_address(node), path).await;
     let ask = async |&node: &NodeId| {
         let body = match (cluster.remote_admin_address(node), &tls) {
-            (Some(address), Some(Ok(tls))) => get(tls.connect(tls::node_name(node), dial(&address).await?).await?, &address, path).await,
-            (Some(_), Some(Err(error))) => ask_locally(node).await.with_context(|| format!("{error}, so only this host's nodes can be asked")),
+            (Some(address), Some(Ok(tls))) => {
+                get(tls.connect(tls::node_name(node), dial(&address).await?).await?, &address, path).await
+            }
+            (Some(_), Some(Err(error))) => ask_locally(node)
+                .await
+                .with_context(|| format!("{error}, so only this host's nodes can be asked")),
             _ => ask_locally(node).await,
         };
         serde_json::from_slice(&body?).context("its answer is not one of this version")
@@ -57,8 +68,10 @@ fn ask_all<T: DeserializeOwned + Send>(cluster: &ClusterFile, nodes: &[NodeId], 
         answer.unwrap_or_else(|_| Err(anyhow!("it was silent for {patience:?}")))
     };
     let run = || {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts");
-        let answers = runtime.block_on(stream::iter(nodes).map(|node| ask_in_time(node)).buffered(AT_ONCE).collect());
+        let runtime =
+            tokio::runtime::Builder::new_current_thread().enable_all().build().expect("a runtime starts");
+        let answers =
+            runtime.block_on(stream::iter(nodes).map(|node| ask_in_time(node)).buffered(AT_ONCE).collect());
         // A name that is still being looked up must not hold the caller.
         runtime.shutdown_background();
         answers
@@ -67,12 +80,17 @@ fn ask_all<T: DeserializeOwned + Send>(cluster: &ClusterFile, nodes: &[NodeId], 
 }
 
 async fn dial(address: &Address) -> Result<TcpStream> {
-    let socket = TcpStream::connect((address.host(), address.port())).await.with_context(|| address.to_string())?;
+    let socket =
+        TcpStream::connect((address.host(), address.port())).await.with_context(|| address.to_string())?;
     socket.set_nodelay(true)?;
     Ok(socket)
 }
 
-async fn get(stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static, address: &Address, path: &str) -> Result<Bytes> {
+async fn get(
+    stream: impl AsyncRead + AsyncWrite + Send + Unpin + 'static,
+    address: &Address,
+    path: &str,
+) -> Result<Bytes> {
     let (mut sender, connection) = hyper::client::conn::http1::handshake(TokioIo::new(stream)).await?;
     tokio::spawn(connection);
     let request = Request::get(path).header("host", address.to_string()).body(String::new())?;

@@ -1,4 +1,6 @@
 const WINDOW_MS = 60_000;
+/** No line is drawn across a longer time without figures. */
+const GAP_MS = 3000;
 const [LEFT, TOP, BOTTOM] = [44, 28, 8];
 
 export const compact = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
@@ -43,14 +45,14 @@ export class Chart {
       const latest = values[index] === null ? "–" : compact(values[index]);
       pen.fillText(`${name} ${latest}`, LEFT + index * Math.min(130, (width - LEFT) / this.series.length), 8);
       pen.beginPath();
-      let joined = false;
+      let lastAt = -Infinity;
       for (const point of this.#points) {
         const value = point.values[index];
         if (value !== null) {
-          if (!joined) pen.moveTo(x(point.at) - 2, y(value));
+          if (point.at - lastAt > GAP_MS) pen.moveTo(x(point.at) - 2, y(value));
           pen.lineTo(x(point.at), y(value));
         }
-        joined = value !== null;
+        lastAt = value === null ? -Infinity : point.at;
       }
       pen.stroke();
     });

@@ -51,12 +51,15 @@ pub(crate) fn classes(before: &Sample, now: &Sample) -> [ClassLoad; 4] {
 pub(crate) fn busiest(now: &Sample) -> Vec<HolderLoad> {
     let mut merged = BTreeMap::<_, HolderLoad>::new();
     for load in now.reports.values().flat_map(|report| &report.status.holders) {
-        let all = merged.entry((load.holder, load.class)).or_insert(HolderLoad { throttled_per_s: 0.0, ..*load });
+        let all =
+            merged.entry((load.holder, load.class)).or_insert(HolderLoad { throttled_per_s: 0.0, ..*load });
         all.throttled_per_s += load.throttled_per_s;
         all.offered_per_s = all.offered_per_s.max(load.offered_per_s).max(all.throttled_per_s);
     }
     let mut holders: Vec<_> = merged.into_values().collect();
-    holders.sort_by(|a, b| b.throttled_per_s.total_cmp(&a.throttled_per_s).then(b.offered_per_s.total_cmp(&a.offered_per_s)));
+    holders.sort_by(|a, b| {
+        b.throttled_per_s.total_cmp(&a.throttled_per_s).then(b.offered_per_s.total_cmp(&a.offered_per_s))
+    });
     holders.truncate(LISTED_HOLDERS);
     holders
 }

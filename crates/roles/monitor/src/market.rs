@@ -68,13 +68,16 @@ pub(crate) async fn read(reader: &Sender, tapes: &Tapes, symbol: &str) -> Result
             state: header.state.to_string(),
         });
     }
-    let symbols = |wanted: fn(&MarketView) -> bool| markets.iter().filter(|it| wanted(it)).map(|it| it.spec.symbol.clone()).collect();
-    let trades = tapes.read(reader, market.id, book.height).into_iter().map(|(height, side, price, size)| TradeRow {
-        height,
-        taker_buys: side == Side::Buy,
-        price: spec.format_price(price),
-        size: spec.format_lots(size.0),
-    });
+    let symbols = |wanted: fn(&MarketView) -> bool| {
+        markets.iter().filter(|it| wanted(it)).map(|it| it.spec.symbol.clone()).collect()
+    };
+    let trades =
+        tapes.read(reader, market.id, book.height).into_iter().map(|(height, side, price, size)| TradeRow {
+            height,
+            taker_buys: side == Side::Buy,
+            price: spec.format_price(price),
+            size: spec.format_lots(size.0),
+        });
     Ok(MarketPanel {
         symbols: symbols(|_| true),
         halted: symbols(|market| market.halted),

@@ -110,12 +110,16 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     // The clock stands still while no block is made.
     let is_live = now.metrics("taking_traders", &[]).any(|(_, it)| it.value > 0.0);
     if let Some(ahead_s) = most("venue_time_seconds").map(|venue_s| venue_s - now.unix_s)
-        && is_live && ahead_s.abs() > CLOCK_TOLERANCE_S
+        && is_live
+        && ahead_s.abs() > CLOCK_TOLERANCE_S
     {
         warnings.push(format!("The venue's clock differs from this machine's by {ahead_s:+.0} s."));
     }
     for (metric, warning) in [
-        ("authority_violations_total", "A gateway has exceeded its authority. Its key may be stolen: see the replicas' logs."),
+        (
+            "authority_violations_total",
+            "A gateway has exceeded its authority. Its key may be stolen: see the replicas' logs.",
+        ),
         ("peers_with_other_settings", "The nodes' cluster files differ."),
         ("negative_equity_accounts", "Some accounts have negative equity."),
         ("disk_low", "A disk is nearly full."),

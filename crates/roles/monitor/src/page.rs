@@ -57,7 +57,9 @@ impl Dashboard {
     /// Without a `port` it takes the one that it had last time if that is free, and otherwise any.
     pub async fn bind(cluster: ClusterFile, port: Option<u16>) -> Result<Self> {
         let listen = async |port: u16| {
-            TcpListener::bind(("127.0.0.1", port)).await.with_context(|| format!("cannot listen on 127.0.0.1:{port}"))
+            TcpListener::bind(("127.0.0.1", port))
+                .await
+                .with_context(|| format!("cannot listen on 127.0.0.1:{port}"))
         };
         let memo = cluster.folder.path().join("page-port");
         let last = fs::read_to_string(&memo).ok().and_then(|text| text.trim().parse().ok());
@@ -69,7 +71,8 @@ impl Dashboard {
             // A folder that can't be written only costs the steady address.
             fs::write(memo, listener.local_addr()?.port().to_string()).ok();
         }
-        let venue = Venue { cluster, reader: Mutex::default(), tapes: Tapes::default(), latest: Mutex::default() };
+        let venue =
+            Venue { cluster, reader: Mutex::default(), tapes: Tapes::default(), latest: Mutex::default() };
         Ok(Self { listener, venue: Arc::new(venue) })
     }
 
@@ -126,7 +129,8 @@ async fn market(State(venue): State<Arc<Venue>>, Query(choice): Query<Choice>) -
             None => reader::log_in(&venue.cluster).await?,
         };
         let panel = market::read(&reader, &venue.tapes, &choice.symbol).await;
-        let is_logged_out = |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Query(QueryError::Forbidden)));
+        let is_logged_out =
+            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Query(QueryError::Forbidden)));
         *session = (!panel.as_ref().is_err_and(is_logged_out)).then_some(reader);
         panel
     };

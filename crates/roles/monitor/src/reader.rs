@@ -18,14 +18,17 @@ pub(crate) async fn log_in(cluster: &ClusterFile) -> Result<Sender> {
     let (folder, path) = (&cluster.folder, cluster.folder.sender_key("reader"));
     let options = Options { patience: PATIENCE, ..Options::from_private_gateways(cluster)? };
     ensure!(!options.gateways.is_empty(), "the venue has no private gateway");
-    let key = if folder.operator_key().exists() { keys::read_or_generate(&path) } else { keys::read(&path) }.context(ADVICE)?;
+    let key = if folder.operator_key().exists() { keys::read_or_generate(&path) } else { keys::read(&path) }
+        .context(ADVICE)?;
     let client = Client::connect(options.clone()).await?;
     match client.login(key.clone()).await {
         Err(Error::Login(_)) if folder.operator_key().exists() => {}
         login => return Ok(login?),
     }
     let operator = Client::connect(options).await?.login(keys::read(&folder.operator_key())?).await?;
-    if let Err(Error::Query(QueryError::NotFound)) = operator.admin(AdminQuery::Sender { sender: SenderId::READER }).await {
+    if let Err(Error::Query(QueryError::NotFound)) =
+        operator.admin(AdminQuery::Sender { sender: SenderId::READER }).await
+    {
         let first_key = Admin::ReplaceKey { sender: SenderId::READER, public_key: keys::public(&key) };
         operator.execute(Action::Operate(Box::new(Operation::Admin(first_key)))).await?;
     }

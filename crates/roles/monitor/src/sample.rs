@@ -24,7 +24,8 @@ impl Sample {
     /// Blocks for up to `patience` on a node that hangs.
     pub fn take(cluster: &ClusterFile, patience: Duration) -> Self {
         let unix_s = UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64();
-        let mut sample = Self { taken: Instant::now(), unix_s, reports: BTreeMap::new(), silent: BTreeMap::new() };
+        let mut sample =
+            Self { taken: Instant::now(), unix_s, reports: BTreeMap::new(), silent: BTreeMap::new() };
         let processes: Vec<NodeId> = cluster.processes().collect();
         for (&node, answer) in processes.iter().zip(status::fetch(cluster, &processes, patience)) {
             match answer {

@@ -25,7 +25,10 @@ fn every_alert_fires_at_the_default_scrape_interval() {
     promtool(&path);
     let tests = std::fs::read_to_string(path).unwrap();
     for line in include_str!("../../../../deploy/alerts.yml").lines() {
-        assert!(line.split_once("- alert: ").is_none_or(|(_, name)| tests.contains(name)), "untested: {line}");
+        assert!(
+            line.split_once("- alert: ").is_none_or(|(_, name)| tests.contains(name)),
+            "untested: {line}"
+        );
     }
 }
 
@@ -36,13 +39,20 @@ fn venue(replicas: u8, gateway_is_ready: bool, metrics: &[(&str, f64)]) -> Sampl
         let mut status = Status { waiting_for: (!is_ready).then(String::new), ..Status::default() };
         metrics.iter().for_each(|&(name, value)| status.add(name, &[], value));
         let node: NodeName = name.parse().unwrap();
-        reports.insert(node.0, Report { node, venue: String::new(), responsive: true, status, usage: Default::default() });
+        reports.insert(
+            node.0,
+            Report { node, venue: String::new(), responsive: true, status, usage: Default::default() },
+        );
     };
     for replica in 0..7 {
         let serves = replica < replicas;
         let behind = [("serving", 0.0), ("markets_open", 9.0), ("trading_stopped", 1.0)];
         add(format!("primary-{replica}"), serves, &[]);
-        add(format!("executor-{replica}"), serves, &if serves { [&[("serving", 1.0)], metrics].concat() } else { behind.into() });
+        add(
+            format!("executor-{replica}"),
+            serves,
+            &if serves { [&[("serving", 1.0)], metrics].concat() } else { behind.into() },
+        );
     }
     add("gateway-0".into(), gateway_is_ready, &[("taking_traders", gateway_is_ready.into())]);
     add("gateway-1".into(), true, &[]);
@@ -78,6 +88,7 @@ fn the_alert_gives_the_same_cause_as_status_and_the_page() {
         json!({ "interval": "1m", "input_series": series, "promql_expr_test": [check] })
     });
     let file = tempfile::NamedTempFile::new().unwrap();
-    serde_json::to_writer(&file, &json!({ "rule_files": [format!("{DEPLOY}/alerts.yml")], "tests": tests })).unwrap();
+    serde_json::to_writer(&file, &json!({ "rule_files": [format!("{DEPLOY}/alerts.yml")], "tests": tests }))
+        .unwrap();
     promtool(file.path());
 }

@@ -53,7 +53,11 @@ fn listen(cluster: &ClusterFile, address: &Address) -> Result<TcpListener> {
 }
 
 /// Listens at once, and serves when the result is awaited.
-pub(crate) fn open(cluster: &ClusterFile, node: NodeId, remotes: Vec<Remote>) -> Result<impl Future<Output = Result<()>> + use<>> {
+pub(crate) fn open(
+    cluster: &ClusterFile,
+    node: NodeId,
+    remotes: Vec<Remote>,
+) -> Result<impl Future<Output = Result<()>> + use<>> {
     let listener = listen(cluster, cluster.admin_address(node))?;
     for remote in &remotes {
         tokio::spawn(log_readiness(remote.clone()));
@@ -78,7 +82,9 @@ pub(crate) fn open(cluster: &ClusterFile, node: NodeId, remotes: Vec<Remote>) ->
         let tls = tls::peer_server_config(&cluster.folder, node)?;
         match listen(cluster, &address) {
             Ok(listener) => drop(tokio::spawn(remote_admin::serve(listener, tls, routes.clone()))),
-            Err(error) => tracing::warn!(%address, %error, "`tidewater status` cannot reach this node from elsewhere"),
+            Err(error) => {
+                tracing::warn!(%address, %error, "`tidewater status` cannot reach this node from elsewhere")
+            }
         }
     }
     Ok(async { axum::serve(listener, routes).await.context("the admin endpoint failed") })
@@ -113,7 +119,13 @@ async fn reports(State(admin): Remotes) -> Vec<Report> {
         if admin.for_traders {
             status.add("taking_traders", &[], f64::from(status.waiting_for.is_none()));
         }
-        reports.push(Report { node: NodeName(remote.node), venue: admin.venue.clone(), responsive, status, usage });
+        reports.push(Report {
+            node: NodeName(remote.node),
+            venue: admin.venue.clone(),
+            responsive,
+            status,
+            usage,
+        });
     }
     reports
 }

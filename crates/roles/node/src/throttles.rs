@@ -27,11 +27,14 @@ pub struct Throttles {
     pub complete: bool,
 }
 
+/// So many copies in a second.
+type Refused = (HolderId, Class, u32);
+
 pub(crate) struct ThrottleLog {
     /// All from this time on is there.
     since_ms: UnixMillis,
     /// `None` stands for holders that were not listed.
-    entries: VecDeque<(UnixMillis, Option<(HolderId, Class, u32)>)>,
+    entries: VecDeque<(UnixMillis, Option<Refused>)>,
 }
 
 impl ThrottleLog {
@@ -42,8 +45,11 @@ impl ThrottleLog {
     /// Call at least once a second, with `None` if the worker did not answer.
     pub(crate) fn note(&mut self, now_ms: UnixMillis, status: Option<&Status>) {
         let listed = status.iter().flat_map(|status| &status.holders).filter(|it| it.throttled_per_s > 0.0);
-        self.entries.extend(listed.map(|it| (now_ms, Some((it.holder, it.class, it.throttled_per_s as u32)))));
-        if status.is_none_or(|it| it.metrics.iter().any(|it| it.name == "admission_unlisted_holders" && it.value > 0.0)) {
+        self.entries
+            .extend(listed.map(|it| (now_ms, Some((it.holder, it.class, it.throttled_per_s as u32)))));
+        if status.is_none_or(|it| {
+            it.metrics.iter().any(|it| it.name == "admission_unlisted_holders" && it.value > 0.0)
+        }) {
             self.entries.push_back((now_ms, None));
         }
         while self.entries.len() > MOST_ENTRIES {
@@ -51,17 +57,26 @@ impl ThrottleLog {
         }
     }
 
-    pub(crate) fn find(&self, now_ms: UnixMillis, ThrottleQuery { holder, at_ms }: ThrottleQuery) -> Throttles {
+    pub(crate) fn find(
+        &self,
+        now_ms: UnixMillis,
+        ThrottleQuery { holder, at_ms }: ThrottleQuery,
+    ) -> Throttles {
         let times = at_ms..at_ms.saturating_add(DELAY_MS);
         let (mut most, mut complete) = ([0; 4], self.since_ms <= times.start && times.end <= now_ms);
         for (_, entry) in self.entries.iter().filter(|(at_ms, _)| times.contains(at_ms)) {
             match *entry {
-                Some((its, class, refused)) if its == holder => most[class as usize] = refused.max(most[class as usize]),
+                Some((its, class, refused)) if its == holder => {
+                    most[class as usize] = refused.max(most[class as usize])
+                }
                 Some(_) => {}
                 None => complete = false,
             }
         }
-        Throttles { refused_per_s: Class::ALL.into_iter().zip(most).filter(|&(_, most)| most > 0).collect(), complete }
+        Throttles {
+            refused_per_s: Class::ALL.into_iter().zip(most).filter(|&(_, most)| most > 0).collect(),
+            complete,
+        }
     }
 }
 
@@ -80,7 +95,9 @@ mod tests {
         log.note(31_000, None);
         let find = |holder, at_ms| log.find(40_000, ThrottleQuery { holder: HolderId(holder), at_ms });
         assert_eq!(find(7, 20_000), Throttles { refused_per_s: vec![(class, 4)], complete: true });
-        for (holder, at_ms, complete) in [(8, 20_000, true), (7, 15_000, true), (7, 9_000, false), (7, 30_000, false), (7, 39_000, false)] {
+        for (holder, at_ms, complete) in
+            [(8, 20_000, true), (7, 15_000, true), (7, 9_000, false), (7, 30_000, false), (7, 39_000, false)]
+        {
             assert_eq!(find(holder, at_ms), Throttles { refused_per_s: Vec::new(), complete }, "{at_ms}");
         }
     }

@@ -111,7 +111,10 @@ fn throttled(session: &Session, holder: HolderId, at_ms: UnixMillis) -> Option<V
     for answer in status::throttles(&session.cluster, ThrottleQuery { holder, at_ms }, PATIENCE) {
         let answer = answer.unwrap_or_default();
         complete &= answer.complete;
-        answer.refused_per_s.into_iter().for_each(|(class, copies)| *refused.entry(class).or_default() += copies);
+        answer
+            .refused_per_s
+            .into_iter()
+            .for_each(|(class, copies)| *refused.entry(class).or_default() += copies);
     }
     (complete || !refused.is_empty()).then(|| refused.into_iter().collect())
 }
@@ -125,14 +128,20 @@ fn show(Story { key, made, end }: &Story) -> Result<()> {
             ("sender", &format!("{sender}, of holder {}", json!(holder))),
             ("made", &made),
             ("block", &format!("{}, sealed {sealed}", outcome.height)),
-            ("throttled", &match throttled.as_deref() {
-                None => "not known: a worker does not answer, or does not remember that time in full".to_owned(),
-                Some([]) => "no".to_owned(),
-                Some(classes) => {
-                    let each = classes.iter().map(|(class, refused)| format!("{refused} a second in {}", class.name()));
-                    format!("yes: {}", each.collect::<Vec<_>>().join(", "))
-                }
-            }),
+            (
+                "throttled",
+                &match throttled.as_deref() {
+                    None => "not known: a worker does not answer, or does not remember that time in full"
+                        .to_owned(),
+                    Some([]) => "no".to_owned(),
+                    Some(classes) => {
+                        let each = classes
+                            .iter()
+                            .map(|(class, refused)| format!("{refused} a second in {}", class.name()));
+                        format!("yes: {}", each.collect::<Vec<_>>().join(", "))
+                    }
+                },
+            ),
             ("outcome", &explain(&outcome.effect)),
         ]),
         End::NotFound { fate } => facts(&[("key", &key), ("made", &made), ("fate", &json!(fate)["type"])]),

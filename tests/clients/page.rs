@@ -1,0 +1,85 @@
+//! The operator's page in a real browser. `TIDEWATER_SCREENSHOTS` names a folder for a picture of each state.
+
+mod browser;
+
+use std::process::Command;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+use tidewater_cluster::Target;
+use tidewater_types::action::Operation;
+use tidewater_types::{GatewayId, NodeId, ReplicaId, Side, TimeInForce};
+
+use self::browser::{Browser, Server};
+use crate::assert_says;
+use crate::cli::run;
+use crate::support::{ALICE, MARK, Venue, order};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    // No oracle prices this one.
+    venue.operate(Operation::ListMarket(Venue::market("ETH-PERP"))).await;
+    ok("operator reopen");
+    ok("place buy 0.3 BTC-PERP 49990");
+    ok("place sell 0.1 BTC-PERP 49990 --as bob --account 1");
+
+    let serve = || {
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        Server::start(command.arg("dashboard").env("TIDEWATER_DIR", venue.path()), "is at ")
+    };
+    let (server, browser) = (serve(), Browser::start());
+    browser.open(&server.said);
+    browser.await_text("#verdict.good", "Orders can run");
+    browser.await_text("#totals", "leads · 7 of 7 hashes agree");
+    browser.await_text("#book", "0.2\t49990");
+    browser.await_text("#trades", "sells\t49990\t0.1");
+    assert_says(ok("whoami --as reader"), "4294967295");
+
+    ok("operator restrict alice 20");
+    let alice = venue.login("alice", 0).await;
+    let flood = tokio::spawn(async move {
+        loop {
+            drop(alice.submit(order(ALICE, Side::Buy, MARK - 500, TimeInForce::PostOnly)).await);
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
+    });
+    browser.await_text("#holders tr:first-child", "% throttled");
+    browser.screenshot("throttled");
+    flood.abort();
+
+    // The choice takes effect while the server is frozen, so the old book can't be replaced by the right one.
+    server.signal(Signal::SIGSTOP);
+    browser.run("const it = document.querySelector('#symbol'); it.value = 'ETH-PERP'; it.dispatchEvent(new Event('change'))");
+    browser.await_text("#verdict.bad", "Unknown whether orders can run");
+    browser.await_text("section[data-age*='s old'] #replicas", "leader");
+    assert_eq!(browser.text("#book") + &browser.text("#trades"), "");
+    browser.screenshot("frozen");
+    let address = server.said.clone();
+    drop(server);
+    let server = serve();
+    assert_eq!(server.said, address);
+    browser.await_text("#traded", "ETH-PERP");
+
+    ok("operator halt BTC-PERP");
+    browser.await_text("#closed", "Halted: BTC-PERP. Stale price: ETH-PERP");
+    let stale = "Orders cannot run: the oracle's prices are stale";
+    browser.await_text("#verdict.bad", stale);
+    let status = Command::new(env!("CARGO_BIN_EXE_tidewater"))
+        .arg("status")
+        .env("TIDEWATER_DIR", venue.path())
+        .output();
+    assert!(status.unwrap().stdout.starts_with(stale.as_bytes()));
+    browser.screenshot("stale");
+
+    for gateway in (0..7).map(GatewayId) {
+        venue.cluster.pause(Target::Node(NodeId::Gateway(gateway))).unwrap();
+    }
+    browser.await_text("#verdict.bad", "no gateway for traders is ready");
+    for replica in (0..4).map(ReplicaId) {
+        venue.cluster.kill(Target::Node(NodeId::Primary(replica))).unwrap();
+    }
+    browser.await_text("#verdict.bad", "there is no quorum");
+    browser.screenshot("no-quorum");
+}
