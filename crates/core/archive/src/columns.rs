@@ -1,24 +1,23 @@
 //! Compresses rows of bytes by column.
 //!
 //! Encoded values of one length nearly always have one layout. So rows are grouped by length, and each byte
-//! position of a group becomes a column with a Huffman table of its own: a constant column costs four bytes, a
-//! small number its entropy, and the random bits of a key just themselves. The format knows no type, so it
-//! outlives changes to them.
+//! position of a group becomes a column. A constant column costs two bytes, the random bits of a key are copied as
+//! they are, and only the rest goes through zstd. The format knows no type, so it outlives changes to them.
 //!
-//! The encoding is one zstd frame:
+//! The encoding is a [`Packed`]. Its shared frame holds:
 //!
 //! | content | |
 //! |---|---|
 //! | `Vec<(u32, u32)>` | each group's row length and number of rows. Group 0 holds the rows of rare lengths |
 //! | `Vec<u32>` | the length of each row of group 0 |
-//! | a byte a row | its group |
-//! | | the rows of group 0, and then every other group's columns |
+//! | | the rows of group 0 |
+//! | a tag for each column | first the column that gives each row's group, and then every other group's |
 
 use std::io;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
-use zstd::stream::raw::{Encoder, InBuffer, Operation, OutBuffer};
+use zstd::bulk;
 
 use crate::table::invalid;
 
@@ -28,12 +27,35 @@ const LEAST_ROWS: u32 = 48;
 /// This also keeps a group's number within a byte.
 const LONGEST_ROW_BYTES: usize = 255;
 
+/// A shorter column would not pay for a frame, with a Huffman table, of its own.
+const LEAST_FRAME_BYTES: usize = 512;
+/// A column is taken for random if a sample of this many bytes has that many different ones. Uniform bytes
+/// give 57 on average, and bytes of seven random bits 50.
+const SAMPLE_BYTES: usize = 64;
+const RANDOM_DISTINCT: usize = 51;
+
+/// Where a column is. After `CONSTANT` comes its byte, and after `SHARED` all of it.
+const CONSTANT: u8 = 0;
+const SHARED: u8 = 1;
+const RAW: u8 = 2;
+const FRAME: u8 = 3;
+
+#[derive(Default, BorshSerialize, BorshDeserialize)]
+struct Packed {
+    shared: Vec<u8>,
+    raw: Vec<u8>,
+    frames: Vec<Vec<u8>>,
+}
+
 /// Keeps zstd's tables from one call to the next.
-pub struct Compressor(Encoder<'static>);
+pub struct Compressor(bulk::Compressor<'static>);
 
 impl Compressor {
     pub fn new() -> io::Result<Self> {
-        Encoder::new(LEVEL).map(Self)
+        let mut zstd = bulk::Compressor::new(LEVEL)?;
+        // Short matches in a column are chance. They take time to find, and more room than Huffman codes.
+        zstd.set_parameter(zstd::zstd_safe::CParameter::MinMatch(7))?;
+        Ok(Self(zstd))
     }
 
     pub fn compress(&mut self, rows: &[&[u8]]) -> io::Result<Vec<u8>> {
@@ -59,40 +81,46 @@ impl Compressor {
         }
         groups[0].1 = rare_lengths.len() as u32;
 
-        let mut frame = Vec::new();
-        self.0.reinit()?;
-        for section in [&codec::encode(&(&groups, rare_lengths)), &order, &members[0]] {
-            self.append(section, &mut frame)?;
-        }
+        let mut packed = Packed { shared: codec::encode(&(&groups, rare_lengths)), ..Packed::default() };
+        packed.shared.extend_from_slice(&members[0]);
+        self.add(&order, &mut packed)?;
         for (&(length, count), rows) in groups.iter().zip(&members).skip(1) {
             for column in transpose(rows, length as usize).chunks(count as usize) {
-                self.append(column, &mut frame)?;
+                self.add(column, &mut packed)?;
             }
         }
-        drain(&mut frame, |output| self.0.finish(output, true))?;
-        Ok(frame)
+        packed.shared = self.0.compress(&packed.shared)?;
+        Ok(codec::encode(&packed))
     }
 
-    /// Adds `bytes` as a block of their own.
-    fn append(&mut self, bytes: &[u8], frame: &mut Vec<u8>) -> io::Result<()> {
-        let mut input = InBuffer::around(bytes);
-        drain(frame, |output| self.0.run(&mut input, output).map(|_| bytes.len() - input.pos()))?;
-        drain(frame, |output| self.0.flush(output))
+    fn add(&mut self, column: &[u8], packed: &mut Packed) -> io::Result<()> {
+        match column {
+            [first, rest @ ..] if *rest == column[..rest.len()] => packed.shared.extend([CONSTANT, *first]),
+            _ if looks_random(column) => {
+                packed.shared.push(RAW);
+                packed.raw.extend_from_slice(column);
+            }
+            _ if column.len() < LEAST_FRAME_BYTES => {
+                packed.shared.push(SHARED);
+                packed.shared.extend_from_slice(column);
+            }
+            _ => {
+                packed.shared.push(FRAME);
+                packed.frames.push(self.0.compress(column)?);
+            }
+        }
+        Ok(())
     }
 }
 
-/// Gives `step` room at the end of `frame` until it says that nothing is left.
-fn drain(
-    frame: &mut Vec<u8>,
-    mut step: impl FnMut(&mut OutBuffer<Vec<u8>>) -> io::Result<usize>,
-) -> io::Result<()> {
-    loop {
-        frame.reserve(4 << 10);
-        let written = frame.len();
-        if step(&mut OutBuffer::around_pos(frame, written))? == 0 {
-            return Ok(());
-        }
+/// It samples a few stretches, so that a column of long runs is not taken for random.
+fn looks_random(column: &[u8]) -> bool {
+    const STRETCHES: usize = 4;
+    let mut seen = [false; 256];
+    for part in column.chunks(column.len() / STRETCHES + 1) {
+        part.iter().take(SAMPLE_BYTES / STRETCHES).for_each(|&byte| seen[usize::from(byte)] = true);
     }
+    seen.iter().filter(|&&seen| seen).count() >= RANDOM_DISTINCT
 }
 
 /// Turns a matrix whose rows have `width` bytes into one whose rows are its columns.
@@ -114,23 +142,78 @@ fn take<'a>(bytes: &mut &'a [u8], length: usize) -> io::Result<&'a [u8]> {
     bytes.split_off(..length).ok_or_else(|| invalid("its columns end early"))
 }
 
-/// The rows, laid end to end.
-pub fn decompress(frame: &[u8]) -> io::Result<Vec<u8>> {
-    let content = zstd::decode_all(frame)?;
-    let mut rest = &content[..];
-    let (groups, rare_lengths) = <(Vec<(u32, u32)>, Vec<u32>)>::deserialize(&mut rest)?;
-    let order = take(&mut rest, groups.iter().map(|&(_, count)| count as usize).sum())?;
-    let mut members =
-        vec![take(&mut rest, rare_lengths.iter().map(|&length| length as usize).sum())?.to_vec()];
+/// Gives `visit` each row, in order.
+pub fn each_row(bytes: &[u8], mut visit: impl FnMut(&[u8]) -> io::Result<()>) -> io::Result<()> {
+    let Packed { shared, raw, frames } = borsh::from_slice(bytes)?;
+    let shared = zstd::decode_all(&shared[..])?;
+    let (mut shared, mut raw, mut frames) = (&shared[..], &raw[..], frames.iter());
+    let (groups, rare_lengths) = <(Vec<(u32, u32)>, Vec<u32>)>::deserialize(&mut shared)?;
+    let mut members = vec![take(&mut shared, rare_lengths.iter().map(|&length| length as usize).sum())?.to_vec()];
+    let mut zstd = bulk::Decompressor::new()?;
+    let mut columns = |number: u32, length: usize| {
+        let mut columns = Vec::with_capacity(number as usize * length);
+        for _ in 0..number {
+            match (take(&mut shared, 1)?[0], frames.as_slice()) {
+                (CONSTANT, _) => columns.resize(columns.len() + length, take(&mut shared, 1)?[0]),
+                (SHARED, _) => columns.extend_from_slice(take(&mut shared, length)?),
+                (RAW, _) => columns.extend_from_slice(take(&mut raw, length)?),
+                (FRAME, [frame, ..]) => {
+                    columns.extend(zstd.decompress(frame, length)?);
+                    frames.next();
+                }
+                _ => return Err(invalid("a column is nowhere")),
+            }
+        }
+        Ok(columns)
+    };
+    let order = columns(1, groups.iter().map(|&(_, count)| count as usize).sum())?;
     for &(length, count) in groups.iter().skip(1) {
-        members.push(transpose(take(&mut rest, length as usize * count as usize)?, count as usize));
+        members.push(transpose(&columns(length, count as usize)?, count as usize));
     }
-    let mut members: Vec<&[u8]> = members.iter().map(Vec::as_slice).collect();
-    let (mut rows, mut rare_lengths) = (Vec::with_capacity(content.len()), rare_lengths.into_iter());
-    for group in order.iter().map(|&group| usize::from(group)) {
+    let (mut members, mut rare_lengths): (Vec<&[u8]>, _) = (members.iter().map(Vec::as_slice).collect(), rare_lengths.into_iter());
+    for group in order.into_iter().map(usize::from) {
         let length = if group == 0 { rare_lengths.next() } else { groups.get(group).map(|group| group.0) };
         let length = length.ok_or_else(|| invalid("a row is in no group"))?;
-        rows.extend_from_slice(take(&mut members[group], length as usize)?);
+        visit(take(&mut members[group], length as usize)?)?;
     }
+    Ok(())
+}
+
+/// The rows, laid end to end.
+pub fn decompress(bytes: &[u8]) -> io::Result<Vec<u8>> {
+    let mut rows = Vec::with_capacity(4 * bytes.len());
+    each_row(bytes, |row| io::Write::write_all(&mut rows, row))?;
     Ok(rows)
+}
+
+/// Cuts `bytes` into values of `T`. What does not parse is one row, so any bytes come back as they were.
+pub fn rows_of<T: BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let mut rest = bytes;
+        let length = if T::deserialize(&mut rest).is_ok() { bytes.len() - rest.len() } else { bytes.len() };
+        bytes.split_off(..length).filter(|row| !row.is_empty())
+    })
+}
+
+/// Rows that are made, not borrowed.
+#[derive(Clone, Default)]
+pub struct Rows {
+    pub bytes: Vec<u8>,
+    ends: Vec<usize>,
+}
+
+impl Rows {
+    /// What has been added to `bytes` since the last row is the next.
+    pub fn end_row(&mut self) {
+        self.ends.push(self.bytes.len());
+    }
+
+    /// Leaves it empty.
+    pub fn compress(&mut self, compressor: &mut Compressor) -> io::Result<Vec<u8>> {
+        let starts = [0].into_iter().chain(self.ends.iter().copied());
+        let packed = compressor.compress(&starts.zip(&self.ends).map(|(start, &end)| &self.bytes[start..end]).collect::<Vec<_>>());
+        self.bytes.clear();
+        self.ends.clear();
+        packed
+    }
 }

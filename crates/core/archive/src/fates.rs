@@ -9,11 +9,11 @@ use tidewater_types::peer::Notice;
 use tidewater_types::{Fate, Key, SenderId, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::columns::{self, Compressor};
+use crate::columns::{self, Compressor, Rows};
 use crate::table::Table;
 
 /// More would compress a little better, and slow each look-up.
-const KEYS_PER_PART: usize = 2_048;
+const KEYS_PER_PART: usize = 4_096;
 
 fn bucket(sender: SenderId, key: Key, parts: usize) -> usize {
     (xxh3_64_with_seed(&key.0, sender.0.into()) % parts as u64) as usize
@@ -22,18 +22,13 @@ fn bucket(sender: SenderId, key: Key, parts: usize) -> usize {
 pub fn encode(keys: impl Iterator<Item = Notice>) -> io::Result<Vec<Vec<u8>>> {
     let keys: Vec<Notice> = keys.collect();
     let parts = keys.len() / KEYS_PER_PART + 1;
-    let mut buckets: Vec<(Vec<u8>, Vec<usize>)> = vec![Default::default(); parts];
+    let (mut buckets, mut compressor) = (vec![Rows::default(); parts], Compressor::new()?);
     for notice in keys {
-        let (bytes, ends) = &mut buckets[bucket(notice.sender, notice.key, parts)];
-        codec::append(bytes, &notice);
-        ends.push(bytes.len());
+        let rows = &mut buckets[bucket(notice.sender, notice.key, parts)];
+        codec::append(&mut rows.bytes, &notice);
+        rows.end_row();
     }
-    let mut compressor = Compressor::new()?;
-    let compress = |(bytes, ends): (Vec<u8>, Vec<usize>)| {
-        let starts = [0].into_iter().chain(ends.iter().copied());
-        compressor.compress(&starts.zip(&ends).map(|(start, &end)| &bytes[start..end]).collect::<Vec<_>>())
-    };
-    buckets.into_iter().map(compress).collect()
+    buckets.into_iter().map(|mut rows| rows.compress(&mut compressor)).collect()
 }
 
 pub fn find(table: &Table, sender: SenderId, key: Key) -> io::Result<Fate> {

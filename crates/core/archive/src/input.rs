@@ -11,7 +11,6 @@
 use std::io;
 use std::sync::Arc;
 
-use borsh::BorshDeserialize;
 use bytes::Bytes;
 use tidewater_types::batch::Routed;
 use tidewater_types::codec;
@@ -43,22 +42,12 @@ pub fn bodies(replay: &Replay) -> impl Iterator<Item = &Bytes> {
     replay.steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None })
 }
 
-/// Cuts a batch into its entries. What does not parse is one row, so any bytes come back as they were.
-fn cut<'a>(mut body: &'a [u8], rows: &mut Vec<&'a [u8]>) {
-    while !body.is_empty() {
-        let mut rest = body;
-        let length =
-            if Routed::deserialize(&mut rest).is_ok() { body.len() - rest.len() } else { body.len() };
-        rows.extend(body.split_off(..length));
-    }
-}
-
 pub fn encode(replays: &[Arc<Replay>]) -> io::Result<Vec<Vec<u8>>> {
     let (mut by_column, mut plainly) = (Compressor::new()?, zstd::bulk::Compressor::new(LEVEL)?);
     let (mut parts, mut rows) = (Vec::new(), Vec::new());
     for replay in replays {
         rows.clear();
-        bodies(replay).for_each(|body| cut(body, &mut rows));
+        rows.extend(bodies(replay).flat_map(|body| columns::rows_of::<Routed>(body)));
         let lengths: Vec<u32> = bodies(replay).map(|body| body.len() as u32).collect();
         let mut outline = Replay { dag: Bytes::new(), ..Replay::clone(replay) };
         for step in &mut outline.steps {

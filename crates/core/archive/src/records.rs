@@ -1,66 +1,100 @@
-//! A block, in two parts of a `records` piece: its [`Head`], and its body as a zstd frame.
+//! A block, in two parts of a `records` piece: its [`Head`], and a row for each record, as [`columns`].
 //!
-//! Most of a body repeats the block's entries, whose keys are random and don't compress. So the frame refers to
-//! the archived entries as its prefix, as `zstd --patch-from` does.
+//! Most records begin with a tag and a copy of an entry, whose keys are random and don't compress. Such a row
+//! points into the block's archived entries instead:
+//!
+//! | row | content |
+//! |---|---|
+//! | [`WHOLE`] | the record |
+//! | [`POINTING`] | how far the copy begins after the last one's end (`i32`), its length (`u8`), and the record without it |
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::batch::Routed;
+use tidewater_types::block::{Block, BlockHeader, Record};
 use tidewater_types::codec;
 use tidewater_types::peer::Replay;
-use zstd::zstd_safe::{self, CCtx, CParameter, DCtx, DParameter};
+use xxhash_rust::xxh3::xxh3_64;
 
-use crate::columns::LEVEL;
+use crate::columns::{self, Compressor, Rows};
 use crate::input;
 use crate::table::{Table, invalid};
 
 const PARTS: u64 = 2;
-const LONGEST_WINDOW_LOG: u32 = 30;
+const WHOLE: u8 = 0;
+const POINTING: u8 = 1;
+/// A [`Routed`] is a gateway, a stamp and an entry. An entry begins with its name: a sender and a key.
+const ROUTE_BYTES: usize = 4;
+const NAME_BYTES: usize = 20;
 
 #[derive(BorshSerialize, BorshDeserialize)]
 pub struct Head {
     pub header: BlockHeader,
-    body_bytes: u32,
-    /// Whether the frame has the entries as its prefix.
+    /// Whether any row points into the entries.
     pub needs_entries: bool,
 }
 
-fn failed(code: usize) -> io::Error {
-    invalid(zstd_safe::get_error_name(code))
+/// Finds a block's entries by their names. One that loses its slot to another is copied whole.
+#[derive(Default)]
+struct Entries {
+    bytes: Vec<u8>,
+    /// Each has an offset and a length.
+    slots: Vec<(u32, u8)>,
 }
 
-fn compress(body: &[u8], entries: &[u8]) -> Result<Vec<u8>, usize> {
-    let window_log = (body.len() + entries.len()).next_power_of_two().ilog2().clamp(10, LONGEST_WINDOW_LOG);
-    let mut context = CCtx::create();
-    for parameter in [
-        CParameter::CompressionLevel(LEVEL),
-        CParameter::WindowLog(window_log),
-        // The level's own table would have forgotten the first entries before it reached the body.
-        CParameter::HashLog((window_log - 2).min(20)),
-        CParameter::ChecksumFlag(true),
-    ] {
-        context.set_parameter(parameter)?;
+impl Entries {
+    fn load(&mut self, replay: Option<&Replay>) {
+        self.bytes.clear();
+        replay.into_iter().flat_map(input::bodies).for_each(|batch| self.bytes.extend_from_slice(batch));
+        self.slots.clear();
+        self.slots.resize((self.bytes.len() / 8).next_power_of_two(), (0, 0));
+        let mut end = 0;
+        for row in columns::rows_of::<Routed>(&self.bytes) {
+            let entry = row.get(ROUTE_BYTES..).unwrap_or_default();
+            end += row.len();
+            if let (Some(slot), Ok(length)) = (self.slot(entry), u8::try_from(entry.len())) {
+                let slot = if self.slots[slot].1 == 0 { slot } else { slot ^ 1 };
+                self.slots[slot] = ((end - entry.len()) as u32, length);
+            }
+        }
     }
-    context.ref_prefix(entries)?;
-    let mut frame = Vec::with_capacity(zstd_safe::compress_bound(body.len()));
-    context.compress2(&mut frame, body)?;
-    frame.shrink_to_fit();
-    Ok(frame)
+
+    /// The slot beside it is the second choice.
+    fn slot(&self, entry: &[u8]) -> Option<usize> {
+        let name = entry.first_chunk::<NAME_BYTES>().filter(|_| self.slots.len() > 1)?;
+        Some(xxh3_64(name) as usize & (self.slots.len() - 1))
+    }
+
+    /// The offset and the length of an entry that `bytes` begin with.
+    fn find(&self, bytes: &[u8]) -> Option<(u32, u8)> {
+        let slot = self.slot(bytes)?;
+        [self.slots[slot], self.slots[slot ^ 1]].into_iter().find(|&(offset, length)| {
+            length > 0 && bytes.starts_with(&self.bytes[offset as usize..][..length.into()])
+        })
+    }
 }
 
 pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)]) -> io::Result<Vec<Vec<u8>>> {
-    let (mut parts, mut entries) = (Vec::new(), Vec::new());
+    let (mut compressor, mut entries, mut rows) = (Compressor::new()?, Entries::default(), Rows::default());
+    let mut parts = Vec::new();
     for (Block { header, body }, replay) in blocks {
-        entries.clear();
-        replay
-            .iter()
-            .flat_map(|replay| input::bodies(replay))
-            .for_each(|batch| entries.extend_from_slice(batch));
-        let head =
-            Head { header: *header, body_bytes: body.len() as u32, needs_entries: !entries.is_empty() };
-        parts.extend([codec::encode(&head), compress(body, &entries).map_err(failed)?]);
+        entries.load(replay.as_deref());
+        let mut end = 0u32;
+        for record in columns::rows_of::<Record>(body) {
+            if let Some((offset, length)) = entries.find(&record[1..]) {
+                let [a, b, c, d] = offset.wrapping_sub(end).to_le_bytes();
+                rows.bytes.extend_from_slice(&[POINTING, a, b, c, d, length, record[0]]);
+                rows.bytes.extend_from_slice(&record[1 + usize::from(length)..]);
+                end = offset + u32::from(length);
+            } else {
+                rows.bytes.push(WHOLE);
+                rows.bytes.extend_from_slice(record);
+            }
+            rows.end_row();
+        }
+        parts.extend([codec::encode(&Head { header: *header, needs_entries: end > 0 }), rows.compress(&mut compressor)?]);
     }
     Ok(parts)
 }
@@ -69,11 +103,25 @@ pub fn head(table: &Table, place: u64) -> io::Result<Head> {
     borsh::from_slice(&table.part(place * PARTS)?)
 }
 
+/// Fails unless the body has the hash that its header gives.
 pub fn decode(table: &Table, place: u64, head: &Head, entries: &[u8]) -> io::Result<Block> {
-    let (frame, mut context) = (table.part(place * PARTS + 1)?, DCtx::create());
-    let mut body = Vec::with_capacity(head.body_bytes as usize);
-    context.set_parameter(DParameter::WindowLogMax(LONGEST_WINDOW_LOG)).map_err(failed)?;
-    context.ref_prefix(entries).map_err(failed)?;
-    context.decompress(&mut body, &frame).map_err(failed)?;
+    let (mut body, mut end) = (Vec::with_capacity(2 * entries.len()), 0u32);
+    columns::each_row(&table.part(place * PARTS + 1)?, |row| {
+        match *row {
+            [POINTING, a, b, c, d, length, tag, ref rest @ ..] => {
+                let offset = end.wrapping_add(u32::from_le_bytes([a, b, c, d]));
+                end = offset.wrapping_add(length.into());
+                body.push(tag);
+                body.extend_from_slice(entries.get(offset as usize..end as usize).ok_or_else(|| invalid("a record points nowhere"))?);
+                body.extend_from_slice(rest);
+            }
+            [WHOLE, ref record @ ..] => body.extend_from_slice(record),
+            _ => return Err(invalid("a row is of no kind")),
+        }
+        Ok(())
+    })?;
+    if tidewater_types::Digest::of(&body) != head.header.body {
+        return Err(invalid("a block's body does not have the hash in its header"));
+    }
     Ok(Block { header: head.header, body: body.into() })
 }

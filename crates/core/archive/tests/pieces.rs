@@ -56,7 +56,7 @@ fn block(height: u64, messages: usize) -> (Block, Arc<Replay>) {
         }
         steps.push(Step::Apply(batch.into()));
     }
-    let header = BlockHeader { height: Height(height), ..BlockHeader::default() };
+    let header = BlockHeader { height: Height(height), body: Digest::of(&body), ..BlockHeader::default() };
     let replay = Replay { steps, anchor: Arc::new(Anchor::genesis(2)), header, dag: vec![7; 90].into() };
     (Block { header, body: body.into() }, Arc::new(replay))
 }

@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::AccountId;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::QueryError;
@@ -13,7 +14,7 @@ use crate::orders::{self, Change};
 use crate::{Event, Store, events};
 
 /// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
-const FLUSH_BYTES: usize = 24 << 20;
+const FLUSH_BYTES: usize = 32 << 20;
 const FLUSH_BLOCKS: u64 = 2_048;
 /// What a block costs to file besides its body, counted in bytes of body.
 const BLOCK_COST_BYTES: usize = 2 << 10;
@@ -44,12 +45,14 @@ pub struct Index {
     pub(crate) progress: Progress,
     /// `Progress::last` as the store has it. `None` until that has been read.
     flushed: Option<u64>,
+    /// The accounts that have placed an order in the block that is being filed.
+    placers: foldhash::HashSet<AccountId>,
 }
 
 impl Index {
     /// Reads nothing yet, so that a node's start does not wait for it.
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { lists: Lists::new(store), progress: Progress::default(), flushed: None }
+        Self { lists: Lists::new(store), progress: Progress::default(), flushed: None, placers: Default::default() }
     }
 
     /// The number of the newest block that it covers.
@@ -104,7 +107,7 @@ impl Index {
                 }
                 _ => break,
             }
-            if self.lists.pending_bytes >= FLUSH_BYTES
+            if self.lists.pending_bytes() >= FLUSH_BYTES
                 || Some(self.progress.last.saturating_sub(FLUSH_BLOCKS)) > self.flushed
             {
                 self.lists.flush(&self.progress)?;
@@ -118,6 +121,7 @@ impl Index {
         let BlockHeader { height, time, .. } = block.header;
         let (lists, number) = (&mut self.lists, height.number());
         lists.push(List::Clock, (number, 0), &Row { cursor: Cursor { height, place: 0 }, time, item: () });
+        self.placers.clear();
         let filed = events(block, |account, Row { cursor, time, item }| {
             let spot = spot(cursor);
             match item {
@@ -143,7 +147,8 @@ impl Index {
                         lists.push(List::Withdrawal(number), spot, &spot);
                     }
                 }
-                Event::Placed(..) => lists.push(List::Placings(account), (number, 0), &number),
+                Event::Placed(..) if self.placers.insert(account) => lists.push(List::Placings(account), (number, 0), &number),
+                Event::Placed(..) => {}
                 Event::Ended(order, market, status) => {
                     orders::note(lists, account, spot, (order, market), Change::Ended(status))
                 }

@@ -12,8 +12,8 @@ use crate::{Store, StoreKey};
 
 /// A page reads at most two chunks beyond its rows.
 const CHUNK_BYTES: usize = 8 << 10;
-/// What a chunk takes in memory besides its rows.
-const CHUNK_OVERHEAD_BYTES: usize = 96;
+/// What a list takes in memory besides its rows.
+const LIST_BYTES: usize = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum List {
@@ -91,63 +91,117 @@ impl List {
     }
 }
 
+/// Comes before each row in memory.
+#[derive(BorshSerialize, BorshDeserialize)]
+struct Link {
+    /// The place of its list in [`Lists::names`].
+    list: u32,
+    /// The offset of that list's row before, or its own if there is none.
+    previous: u32,
+    spot: Spot,
+    length: u16,
+}
+
+const LINK_BYTES: usize = 22;
+
 pub struct Lists {
     store: Box<dyn Store>,
-    /// Chunks that are not in the store, each with the spot of its last row.
-    pending: HashMap<List, Vec<(Spot, Vec<u8>)>>,
-    pub pending_bytes: usize,
+    /// The rows that are not in the store, in the order that they came. So adding one touches little memory.
+    log: Vec<u8>,
+    /// Each list that has some, with its place in `names` and the offset of its last.
+    lasts: HashMap<List, (u32, u32)>,
+    names: Vec<List>,
+}
+
+/// A list's rows, cut into chunks that are each filed under their last spot.
+#[derive(Clone, Default)]
+struct Chunks {
+    full: Vec<(Spot, Vec<u8>)>,
+    open: (Spot, Vec<u8>),
+}
+
+impl Chunks {
+    fn push(&mut self, spot: Spot, row: &[u8]) {
+        if self.open.1.len() >= CHUNK_BYTES && spot != self.open.0 {
+            self.full.push(std::mem::take(&mut self.open));
+        }
+        self.open.0 = spot;
+        self.open.1.extend_from_slice(row);
+    }
+
+    fn finish(self) -> impl DoubleEndedIterator<Item = (Spot, Vec<u8>)> {
+        self.full.into_iter().chain([self.open]).filter(|(_, rows)| !rows.is_empty())
+    }
 }
 
 impl Lists {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, pending: HashMap::default(), pending_bytes: 0 }
+        Self { store, log: Vec::new(), lasts: HashMap::default(), names: Vec::new() }
     }
 
-    /// Leaves out a row from the same spot as the list's last.
+    pub fn pending_bytes(&self) -> usize {
+        self.log.len() + self.names.len() * LIST_BYTES
+    }
+
     pub fn push(&mut self, list: List, spot: Spot, row: &impl BorshSerialize) {
-        let chunks = self.pending.entry(list).or_insert_with(|| Vec::with_capacity(1));
-        match chunks.last() {
-            Some((last, _)) if *last == spot => return,
-            Some((_, rows)) if rows.len() < CHUNK_BYTES => {}
-            _ => {
-                chunks.push((spot, Vec::new()));
-                self.pending_bytes += CHUNK_OVERHEAD_BYTES;
-            }
-        }
-        let (last, rows) = chunks.last_mut().expect("there is a chunk with room");
-        let before = rows.len();
-        codec::append(rows, row);
-        (*last, self.pending_bytes) = (spot, self.pending_bytes + rows.len() - before);
+        let offset = self.log.len() as u32;
+        let (place, last) = self.lasts.entry(list).or_insert_with(|| {
+            self.names.push(list);
+            (self.names.len() as u32 - 1, offset)
+        });
+        let (list, previous) = (*place, std::mem::replace(last, offset));
+        codec::with_encoding(row, |row| {
+            codec::with_encoding(&Link { list, previous, spot, length: row.len() as u16 }, |link| self.log.extend_from_slice(link));
+            self.log.extend_from_slice(row);
+        });
+    }
+
+    fn row_at(&self, offset: usize) -> (Link, &[u8]) {
+        let link: Link = borsh::from_slice(&self.log[offset..][..LINK_BYTES]).expect("a row begins with its link");
+        let row = &self.log[offset + LINK_BYTES..][..link.length.into()];
+        (link, row)
     }
 
     /// Stores what is in memory, and `progress` with it.
     pub fn flush(&mut self, progress: &impl BorshSerialize) -> io::Result<()> {
-        let chunks = self
-            .pending
-            .drain()
-            .flat_map(|(list, chunks)| chunks.into_iter().map(move |(last, rows)| (list.key(last), rows)));
-        let mut entries: Vec<_> =
-            chunks.chain([(List::Progress.key((0, 0)), codec::encode(progress))]).collect();
-        entries.sort_unstable_by_key(|(key, _)| *key);
-        self.pending_bytes = 0;
+        let (mut lists, mut offset) = (vec![Chunks::default(); self.names.len()], 0);
+        while offset < self.log.len() {
+            let (link, row) = self.row_at(offset);
+            lists[link.list as usize].push(link.spot, row);
+            offset += LINK_BYTES + row.len();
+        }
+        let chunks = self.names.iter().zip(lists).flat_map(|(list, chunks)| chunks.finish().map(|(last, rows)| (list.key(last), rows)));
+        let mut entries: Vec<_> = chunks.chain([(List::Progress.key((0, 0)), codec::encode(progress))]).collect();
+        entries.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        self.forget_pending();
         self.store.write(entries)
     }
 
+    fn forget_pending(&mut self) {
+        self.log.clear();
+        self.lasts.clear();
+        self.names.clear();
+    }
+
     pub fn clear(&mut self) -> io::Result<()> {
-        (self.pending, self.pending_bytes) = (HashMap::default(), 0);
+        self.forget_pending();
         self.store.clear()
     }
 
-    /// The chunks whose last rows lie from `first` to `last`.
-    fn chunks(
-        &self,
-        list: List,
-        first: Spot,
-        last: Spot,
-    ) -> impl DoubleEndedIterator<Item = io::Result<Vec<u8>>> {
-        let pending = self.pending.get(&list).into_iter().flatten();
+    /// A list's rows in memory.
+    fn pending(&self, list: List) -> Chunks {
+        let earlier = |&offset: &usize| Some(self.row_at(offset).0.previous as usize).filter(|&previous| previous != offset);
+        let offsets: Vec<usize> = std::iter::successors(self.lasts.get(&list).map(|&(_, last)| last as usize), earlier).collect();
+        let mut chunks = Chunks::default();
+        offsets.into_iter().rev().map(|offset| self.row_at(offset)).for_each(|(link, row)| chunks.push(link.spot, row));
+        chunks
+    }
+
+    /// The chunks whose last rows lie from `first` to `last`. Those in memory are gathered only if they are reached.
+    fn chunks(&self, list: List, first: Spot, last: Spot) -> impl DoubleEndedIterator<Item = io::Result<Vec<u8>>> {
+        let pending = std::iter::once(list).flat_map(|list| self.pending(list).finish());
         let pending = pending.filter(move |(spot, _)| (first..=last).contains(spot));
-        self.store.scan(list.key(first)..=list.key(last)).chain(pending.map(|(_, rows)| Ok(rows.clone())))
+        self.store.scan(list.key(first)..=list.key(last)).chain(pending.map(|(_, rows)| Ok(rows)))
     }
 
     /// Gives `visit` every row of a list.
