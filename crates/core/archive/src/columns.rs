@@ -148,7 +148,8 @@ pub fn each_row(bytes: &[u8], mut visit: impl FnMut(&[u8]) -> io::Result<()>) ->
     let shared = zstd::decode_all(&shared[..])?;
     let (mut shared, mut raw, mut frames) = (&shared[..], &raw[..], frames.iter());
     let (groups, rare_lengths) = <(Vec<(u32, u32)>, Vec<u32>)>::deserialize(&mut shared)?;
-    let mut members = vec![take(&mut shared, rare_lengths.iter().map(|&length| length as usize).sum())?.to_vec()];
+    let mut members =
+        vec![take(&mut shared, rare_lengths.iter().map(|&length| length as usize).sum())?.to_vec()];
     let mut zstd = bulk::Decompressor::new()?;
     let mut columns = |number: u32, length: usize| {
         let mut columns = Vec::with_capacity(number as usize * length);
@@ -170,7 +171,8 @@ pub fn each_row(bytes: &[u8], mut visit: impl FnMut(&[u8]) -> io::Result<()>) ->
     for &(length, count) in groups.iter().skip(1) {
         members.push(transpose(&columns(length, count as usize)?, count as usize));
     }
-    let (mut members, mut rare_lengths): (Vec<&[u8]>, _) = (members.iter().map(Vec::as_slice).collect(), rare_lengths.into_iter());
+    let (mut members, mut rare_lengths): (Vec<&[u8]>, _) =
+        (members.iter().map(Vec::as_slice).collect(), rare_lengths.into_iter());
     for group in order.into_iter().map(usize::from) {
         let length = if group == 0 { rare_lengths.next() } else { groups.get(group).map(|group| group.0) };
         let length = length.ok_or_else(|| invalid("a row is in no group"))?;
@@ -211,7 +213,9 @@ impl Rows {
     /// Leaves it empty.
     pub fn compress(&mut self, compressor: &mut Compressor) -> io::Result<Vec<u8>> {
         let starts = [0].into_iter().chain(self.ends.iter().copied());
-        let packed = compressor.compress(&starts.zip(&self.ends).map(|(start, &end)| &self.bytes[start..end]).collect::<Vec<_>>());
+        let packed = compressor.compress(
+            &starts.zip(&self.ends).map(|(start, &end)| &self.bytes[start..end]).collect::<Vec<_>>(),
+        );
         self.bytes.clear();
         self.ends.clear();
         packed

@@ -10,6 +10,7 @@ use tidewater_types::{Fate, Key, SenderId, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::columns::{self, Compressor, Rows};
+use crate::piece::Pause;
 use crate::table::Table;
 
 /// More would compress a little better, and slow each look-up.
@@ -19,7 +20,7 @@ fn bucket(sender: SenderId, key: Key, parts: usize) -> usize {
     (xxh3_64_with_seed(&key.0, sender.0.into()) % parts as u64) as usize
 }
 
-pub fn encode(keys: impl Iterator<Item = Notice>) -> io::Result<Vec<Vec<u8>>> {
+pub fn encode(keys: impl Iterator<Item = Notice>, pause: Pause) -> io::Result<Vec<Vec<u8>>> {
     let keys: Vec<Notice> = keys.collect();
     let parts = keys.len() / KEYS_PER_PART + 1;
     let (mut buckets, mut compressor) = (vec![Rows::default(); parts], Compressor::new()?);
@@ -28,7 +29,7 @@ pub fn encode(keys: impl Iterator<Item = Notice>) -> io::Result<Vec<Vec<u8>>> {
         codec::append(&mut rows.bytes, &notice);
         rows.end_row();
     }
-    buckets.into_iter().map(|mut rows| rows.compress(&mut compressor)).collect()
+    buckets.into_iter().map(|mut rows| pause().and_then(|()| rows.compress(&mut compressor))).collect()
 }
 
 pub fn find(table: &Table, sender: SenderId, key: Key) -> io::Result<Fate> {

@@ -17,6 +17,7 @@ use tidewater_types::codec;
 use tidewater_types::peer::{Replay, Step};
 
 use crate::columns::{self, Compressor, LEVEL};
+use crate::piece::Pause;
 use crate::table::{Table, invalid};
 
 const PARTS: u64 = 3;
@@ -42,10 +43,11 @@ pub fn bodies(replay: &Replay) -> impl Iterator<Item = &Bytes> {
     replay.steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None })
 }
 
-pub fn encode(replays: &[Arc<Replay>]) -> io::Result<Vec<Vec<u8>>> {
+pub fn encode(replays: &[Arc<Replay>], pause: Pause) -> io::Result<Vec<Vec<u8>>> {
     let (mut by_column, mut plainly) = (Compressor::new()?, zstd::bulk::Compressor::new(LEVEL)?);
     let (mut parts, mut rows) = (Vec::new(), Vec::new());
     for replay in replays {
+        pause()?;
         rows.clear();
         rows.extend(bodies(replay).flat_map(|body| columns::rows_of::<Routed>(body)));
         let lengths: Vec<u32> = bodies(replay).map(|body| body.len() as u32).collect();

@@ -69,7 +69,10 @@ impl fmt::Display for Piece {
     }
 }
 
-type Parts = Box<dyn FnOnce() -> io::Result<Vec<Vec<u8>>> + Send>;
+/// Called between the steps of long work, which it may hold up.
+pub(crate) type Pause<'a> = &'a mut dyn FnMut() -> io::Result<()>;
+
+type Parts = Box<dyn FnOnce(Pause) -> io::Result<Vec<Vec<u8>>> + Send>;
 
 /// A piece that has yet to be written. Making one is cheap: [`Self::write`] does all the work.
 pub struct NewPiece {
@@ -81,14 +84,14 @@ impl NewPiece {
     /// The input of one or more consecutive blocks.
     pub fn input(replays: Vec<Arc<Replay>>) -> Self {
         let piece = of_heights(Kind::Input, replays.iter().map(|replay| replay.header.height.number()));
-        Self { piece, parts: Box::new(move || input::encode(&replays)) }
+        Self { piece, parts: Box::new(move |pause| input::encode(&replays, pause)) }
     }
 
     /// One or more consecutive blocks. One that comes with its input takes far less room, and can be read
     /// only where that input is archived too.
     pub fn records(blocks: Vec<(Block, Option<Arc<Replay>>)>) -> Self {
         let piece = of_heights(Kind::Records, blocks.iter().map(|(block, _)| block.header.height.number()));
-        Self { piece, parts: Box::new(move || records::encode(&blocks)) }
+        Self { piece, parts: Box::new(move |pause| records::encode(&blocks, pause)) }
     }
 
     /// One or more consecutive blocks whose input was not kept.
@@ -98,12 +101,16 @@ impl NewPiece {
 
     /// Every key that ran and was created in `times`. The iterator is run by [`Self::write`].
     pub fn fates(times: Range<UnixMillis>, keys: impl Iterator<Item = Notice> + Send + 'static) -> Self {
-        Self { piece: Piece::new(Kind::Fates, times), parts: Box::new(move || fates::encode(keys)) }
+        Self {
+            piece: Piece::new(Kind::Fates, times),
+            parts: Box::new(move |pause| fates::encode(keys, pause)),
+        }
     }
 
-    /// Returns the length of the file.
+    /// Returns the length of the file. It flushes `output` about every millisecond, so that it can be held up.
     pub fn write(self, output: &mut dyn Write) -> io::Result<u64> {
-        table::write(output, self.piece, &(self.parts)()?)
+        let parts = (self.parts)(&mut || output.flush())?;
+        table::write(output, self.piece, &parts)
     }
 }
 

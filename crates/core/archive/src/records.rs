@@ -20,6 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::columns::{self, Compressor, Rows};
 use crate::input;
+use crate::piece::Pause;
 use crate::table::{Table, invalid};
 
 const PARTS: u64 = 2;
@@ -76,10 +77,11 @@ impl Entries {
     }
 }
 
-pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)]) -> io::Result<Vec<Vec<u8>>> {
+pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)], pause: Pause) -> io::Result<Vec<Vec<u8>>> {
     let (mut compressor, mut entries, mut rows) = (Compressor::new()?, Entries::default(), Rows::default());
     let mut parts = Vec::new();
     for (Block { header, body }, replay) in blocks {
+        pause()?;
         entries.load(replay.as_deref());
         let mut end = 0u32;
         for record in columns::rows_of::<Record>(body) {
@@ -94,7 +96,10 @@ pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)]) -> io::Result<Vec<Vec<u8>
             }
             rows.end_row();
         }
-        parts.extend([codec::encode(&Head { header: *header, needs_entries: end > 0 }), rows.compress(&mut compressor)?]);
+        parts.extend([
+            codec::encode(&Head { header: *header, needs_entries: end > 0 }),
+            rows.compress(&mut compressor)?,
+        ]);
     }
     Ok(parts)
 }
@@ -112,7 +117,11 @@ pub fn decode(table: &Table, place: u64, head: &Head, entries: &[u8]) -> io::Res
                 let offset = end.wrapping_add(u32::from_le_bytes([a, b, c, d]));
                 end = offset.wrapping_add(length.into());
                 body.push(tag);
-                body.extend_from_slice(entries.get(offset as usize..end as usize).ok_or_else(|| invalid("a record points nowhere"))?);
+                body.extend_from_slice(
+                    entries
+                        .get(offset as usize..end as usize)
+                        .ok_or_else(|| invalid("a record points nowhere"))?,
+                );
                 body.extend_from_slice(rest);
             }
             [WHOLE, ref record @ ..] => body.extend_from_slice(record),

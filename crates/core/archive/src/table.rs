@@ -19,6 +19,7 @@ use crate::Piece;
 
 const MAGIC: [u8; 8] = *b"TWPIECE\x01";
 const HEADER_BYTES: usize = 12;
+const PARTS_PER_FLUSH: usize = 8;
 const SLOT_BYTES: usize = 16;
 
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -50,7 +51,10 @@ pub fn write(mut file: &mut dyn Write, piece: Piece, parts: &[Vec<u8>]) -> io::R
             .serialize(&mut file)?;
         offset += part.len() as u64;
     }
-    parts.iter().try_for_each(|part| file.write_all(part))?;
+    for parts in parts.chunks(PARTS_PER_FLUSH) {
+        parts.iter().try_for_each(|part| file.write_all(part))?;
+        file.flush()?;
+    }
     Ok(offset)
 }
 

@@ -52,7 +52,12 @@ pub struct Index {
 impl Index {
     /// Reads nothing yet, so that a node's start does not wait for it.
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { lists: Lists::new(store), progress: Progress::default(), flushed: None, placers: Default::default() }
+        Self {
+            lists: Lists::new(store),
+            progress: Progress::default(),
+            flushed: None,
+            placers: Default::default(),
+        }
     }
 
     /// The number of the newest block that it covers.
@@ -147,7 +152,9 @@ impl Index {
                         lists.push(List::Withdrawal(number), spot, &spot);
                     }
                 }
-                Event::Placed(..) if self.placers.insert(account) => lists.push(List::Placings(account), (number, 0), &number),
+                Event::Placed(..) if self.placers.insert(account) => {
+                    lists.push(List::Placings(account), (number, 0), &number)
+                }
                 Event::Placed(..) => {}
                 Event::Ended(order, market, status) => {
                     orders::note(lists, account, spot, (order, market), Change::Ended(status))

@@ -151,13 +151,16 @@ impl Lists {
         });
         let (list, previous) = (*place, std::mem::replace(last, offset));
         codec::with_encoding(row, |row| {
-            codec::with_encoding(&Link { list, previous, spot, length: row.len() as u16 }, |link| self.log.extend_from_slice(link));
+            codec::with_encoding(&Link { list, previous, spot, length: row.len() as u16 }, |link| {
+                self.log.extend_from_slice(link)
+            });
             self.log.extend_from_slice(row);
         });
     }
 
     fn row_at(&self, offset: usize) -> (Link, &[u8]) {
-        let link: Link = borsh::from_slice(&self.log[offset..][..LINK_BYTES]).expect("a row begins with its link");
+        let link: Link =
+            borsh::from_slice(&self.log[offset..][..LINK_BYTES]).expect("a row begins with its link");
         let row = &self.log[offset + LINK_BYTES..][..link.length.into()];
         (link, row)
     }
@@ -170,9 +173,14 @@ impl Lists {
             lists[link.list as usize].push(link.spot, row);
             offset += LINK_BYTES + row.len();
         }
-        let chunks = self.names.iter().zip(lists).flat_map(|(list, chunks)| chunks.finish().map(|(last, rows)| (list.key(last), rows)));
-        let mut entries: Vec<_> = chunks.chain([(List::Progress.key((0, 0)), codec::encode(progress))]).collect();
-        entries.sort_unstable_by(|(a, _), (b, _)| a.cmp(b));
+        let chunks = self
+            .names
+            .iter()
+            .zip(lists)
+            .flat_map(|(list, chunks)| chunks.finish().map(|(last, rows)| (list.key(last), rows)));
+        let mut entries: Vec<_> =
+            chunks.chain([(List::Progress.key((0, 0)), codec::encode(progress))]).collect();
+        entries.sort_unstable_by_key(|(key, _)| *key);
         self.forget_pending();
         self.store.write(entries)
     }
@@ -190,15 +198,27 @@ impl Lists {
 
     /// A list's rows in memory.
     fn pending(&self, list: List) -> Chunks {
-        let earlier = |&offset: &usize| Some(self.row_at(offset).0.previous as usize).filter(|&previous| previous != offset);
-        let offsets: Vec<usize> = std::iter::successors(self.lasts.get(&list).map(|&(_, last)| last as usize), earlier).collect();
+        let earlier = |&offset: &usize| {
+            Some(self.row_at(offset).0.previous as usize).filter(|&previous| previous != offset)
+        };
+        let offsets: Vec<usize> =
+            std::iter::successors(self.lasts.get(&list).map(|&(_, last)| last as usize), earlier).collect();
         let mut chunks = Chunks::default();
-        offsets.into_iter().rev().map(|offset| self.row_at(offset)).for_each(|(link, row)| chunks.push(link.spot, row));
+        offsets
+            .into_iter()
+            .rev()
+            .map(|offset| self.row_at(offset))
+            .for_each(|(link, row)| chunks.push(link.spot, row));
         chunks
     }
 
     /// The chunks whose last rows lie from `first` to `last`. Those in memory are gathered only if they are reached.
-    fn chunks(&self, list: List, first: Spot, last: Spot) -> impl DoubleEndedIterator<Item = io::Result<Vec<u8>>> {
+    fn chunks(
+        &self,
+        list: List,
+        first: Spot,
+        last: Spot,
+    ) -> impl DoubleEndedIterator<Item = io::Result<Vec<u8>>> {
         let pending = std::iter::once(list).flat_map(|list| self.pending(list).finish());
         let pending = pending.filter(move |(spot, _)| (first..=last).contains(spot));
         self.store.scan(list.key(first)..=list.key(last)).chain(pending.map(|(_, rows)| Ok(rows)))

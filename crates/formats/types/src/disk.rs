@@ -59,6 +59,9 @@ pub trait Disk: Send {
     /// Runs `task` in its turn among the other requests.
     fn run(&mut self, task: Task) -> Ticket;
 
+    /// While this is set, for a second at most, a [`Producer`] waits whenever it calls `flush`.
+    fn hold(&mut self, _is_held: bool) {}
+
     /// The newest request that has completed, or 0. After an error nothing more ever completes.
     fn completed(&mut self) -> io::Result<Ticket>;
 

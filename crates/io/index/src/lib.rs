@@ -13,7 +13,7 @@ use tidewater_past::{Entries, Store, StoreKey};
 
 /// A table is synced whole, and the logs' syncs queue behind it.
 const TABLE_BYTES: u64 = 4 << 20;
-const CACHE_BYTES: u64 = 32 << 20;
+const CACHE_BYTES: u64 = 16 << 20;
 /// Raised with each change to what the index holds, which is then made again.
 const KEYSPACE: &str = "past-1";
 

@@ -5,7 +5,7 @@ use std::io::{self, BufWriter, Read, Seek, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
-use std::sync::{Arc, OnceLock};
+use std::sync::{Arc, Mutex, OnceLock};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
@@ -21,6 +21,8 @@ const SEGMENT_BYTES: u64 = 8 << 20;
 const PIECE_BYTES: usize = 128 << 10;
 /// A queue with this many more requests waiting has fallen behind, and writes without resting.
 const BEHIND_REQUESTS: usize = 4;
+const LONGEST_HOLD: Duration = Duration::from_secs(1);
+const HOLD_LOOK: Duration = Duration::from_millis(10);
 const LONGEST_REST: Duration = Duration::from_millis(2);
 /// They are freed piece by piece too: discarding one at once holds up every sync on the device.
 const FREE_BYTES: u64 = 4 << 20;
@@ -51,6 +53,8 @@ enum Request {
 struct Progress {
     completed: AtomicU64,
     failure: OnceLock<(io::ErrorKind, String)>,
+    /// When the hold began, if there is one.
+    held: Mutex<Option<Instant>>,
 }
 
 pub struct RealDisk {
@@ -59,6 +63,7 @@ pub struct RealDisk {
     /// Bounded by its users, who wait for one request before they send many more.
     queue: Option<(Sender<Job>, JoinHandle<()>)>,
     issued: Ticket,
+    is_held: bool,
     progress: Arc<Progress>,
 }
 
@@ -98,7 +103,7 @@ impl RealDisk {
             .name("disk".into())
             .spawn(move || writer.run(&requests, &shared, &*notify))
             .expect("the process can start a thread");
-        Self { folder, wake, queue: Some((sender, thread)), issued: 0, progress }
+        Self { folder, wake, queue: Some((sender, thread)), issued: 0, is_held: false, progress }
     }
 
     fn request(&mut self, name: &str, request: Request) -> Ticket {
@@ -139,6 +144,12 @@ impl Disk for RealDisk {
 
     fn run(&mut self, task: Task) -> Ticket {
         self.request("", Request::Run(task))
+    }
+
+    fn hold(&mut self, is_held: bool) {
+        if std::mem::replace(&mut self.is_held, is_held) != is_held {
+            *self.progress.held.lock().expect("no holder has panicked") = is_held.then(Instant::now);
+        }
     }
 
     fn completed(&mut self) -> io::Result<Ticket> {
@@ -190,7 +201,7 @@ impl Writer {
             }
             // After a failed sync the kernel may drop the data and report the next sync as a success,
             // so the first failure is final.
-            if let Err(error) = self.perform(&path, request, requests.len() < BEHIND_REQUESTS) {
+            if let Err(error) = self.perform(&path, request, requests.len() < BEHIND_REQUESTS, progress) {
                 let _ = progress.failure.set((error.kind(), format!("{}: {error}", path.display())));
                 return wake();
             }
@@ -199,7 +210,7 @@ impl Writer {
         }
     }
 
-    fn perform(&mut self, path: &Path, request: Request, rests: bool) -> io::Result<()> {
+    fn perform(&mut self, path: &Path, request: Request, rests: bool, progress: &Progress) -> io::Result<()> {
         let open = self.open.take().filter(|(open, _)| open == path);
         match request {
             Request::Write { offset, bytes } => {
@@ -218,7 +229,7 @@ impl Writer {
                 let partial = partial(path);
                 let mut file = BufWriter::with_capacity(
                     WRITE_BYTES,
-                    SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0, rests },
+                    SyncedPieces { file: File::create(&partial)?, unsynced_bytes: 0, rests, progress },
                 );
                 producer(&mut file)?;
                 file.into_inner()?.file.sync_all()?;
@@ -261,13 +272,14 @@ fn partial(path: &Path) -> PathBuf {
     partial.into()
 }
 
-struct SyncedPieces {
+struct SyncedPieces<'a> {
+    progress: &'a Progress,
     file: File,
     unsynced_bytes: usize,
     rests: bool,
 }
 
-impl Write for SyncedPieces {
+impl Write for SyncedPieces<'_> {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         let written = self.file.write(&bytes[..bytes.len().min(WRITE_BYTES)])?;
         self.unsynced_bytes += written;
@@ -285,6 +297,10 @@ impl Write for SyncedPieces {
     }
 
     fn flush(&mut self) -> io::Result<()> {
+        let held = || *self.progress.held.lock().expect("no holder has panicked");
+        while self.rests && held().is_some_and(|since| since.elapsed() < LONGEST_HOLD) {
+            thread::sleep(HOLD_LOOK);
+        }
         Ok(())
     }
 }

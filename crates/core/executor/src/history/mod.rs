@@ -126,8 +126,10 @@ impl History {
         }
     }
 
-    /// Notes finished writes, and unless `is_surging` starts those that are due.
+    /// Notes finished writes, and starts those that are due. While `is_surging`, none starts and all stand still.
     pub fn poll(&mut self, disk: &mut dyn Disk, completed: Ticket, is_surging: bool) -> io::Result<()> {
+        disk.hold(is_surging);
+        self.background.hold(is_surging);
         let done = self.background.completed()?;
         while let Some((piece, bytes)) =
             self.writer.input.next_done(completed).or_else(|| self.writer.derived.next_done(done))

@@ -30,7 +30,7 @@ pub struct Backlog {
 
 impl Default for Backlog {
     fn default() -> Self {
-        Self { run_bytes: 48 << 20, derived_bytes: 512 << 20, input_bytes: 1 << 30 }
+        Self { run_bytes: 32 << 20, derived_bytes: 512 << 20, input_bytes: 1 << 30 }
     }
 }
 
@@ -88,9 +88,12 @@ impl Writer {
         self.writing_input.push_back((ticket, run));
     }
 
-    /// Whichever thread comes to the piece first compresses it.
+    /// Behind another piece, it is compressed by whichever thread comes to it first.
     fn write_input(&mut self, disk: &mut dyn Disk, new: NewPiece) -> Ticket {
         let piece = new.piece;
+        if self.writing_input.is_empty() {
+            return self.input.start(disk, piece, |output| new.write(output));
+        }
         let file = Arc::new(LazyLock::new(|| {
             let mut file = Vec::new();
             new.write(&mut file).map(|_| file).map_err(|error| error.to_string())

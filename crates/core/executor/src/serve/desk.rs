@@ -74,6 +74,8 @@ pub struct Desk {
     allowance: Allowance,
     /// `None` while the index is having its turn.
     index_us: Option<Micros>,
+    /// When that turn began.
+    index_began_us: Micros,
     indexed: u64,
 }
 
@@ -86,6 +88,7 @@ impl Desk {
             running: VecDeque::new(),
             allowance: Allowance::default(),
             index_us: Some(0),
+            index_began_us: 0,
             indexed: 0,
         }
     }
@@ -128,6 +131,7 @@ impl Desk {
     /// Gives the index a turn, if one is due.
     pub fn index(&mut self, newest: Height, now_us: Micros) {
         if self.indexed < newest.number() && self.index_us.take_if(|due_us| now_us >= *due_us).is_some() {
+            self.index_began_us = now_us;
             self.waiting.extend(Client::Index, [Errand::Index]);
         }
     }
@@ -144,8 +148,13 @@ impl Desk {
                 }
                 Done::Loaded(item) => loaded.push(item),
                 Done::Indexed { last, has_more } => {
-                    (self.indexed, self.index_us) =
-                        (last, Some(now_us + if has_more { 0 } else { INDEX_EVERY_US }));
+                    // An index that is behind takes half of a core at most.
+                    let rest_us = if has_more {
+                        INDEX_EVERY_US.min(now_us - self.index_began_us)
+                    } else {
+                        INDEX_EVERY_US
+                    };
+                    (self.indexed, self.index_us) = (last, Some(now_us + rest_us));
                 }
             }
         }
