@@ -202,6 +202,7 @@ impl Executor {
         self.surge.note_block(entries);
         if self.snapshots.is_due_after(entries, header.time, self.feed.is_caught_up(), now_us)
             && !self.surge.is_surging()
+            && !self.runner.is_upgrading()
         {
             self.take_snapshot(now_us);
         }

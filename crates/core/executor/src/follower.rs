@@ -158,7 +158,7 @@ impl Feed for FollowerFeed {
         }
         self.return_to_first(context);
         let limit = if self.caught_up { FAR_BLOCKS } else { NEAR_BLOCKS };
-        self.caught_up = self.lag().is_some_and(|lag| lag <= limit);
+        self.caught_up = !runner.is_upgrading() && self.lag().is_some_and(|lag| lag <= limit);
         Micros::MAX
     }
 

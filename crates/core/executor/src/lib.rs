@@ -6,6 +6,7 @@
 //! | module | job |
 //! |---|---|
 //! | `runner` | gives the engine one step at a time |
+//! | `released` | runs the last input of an upgraded venue under the rules that answered it |
 //! | `serve` | notices and heartbeats, look-ups and queries, streams of blocks |
 //! | `history` | the newest blocks in memory, and all of them in the archive |
 //! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
@@ -19,6 +20,7 @@ mod follower;
 mod history;
 mod ledgers;
 mod logouts;
+mod released;
 mod repair;
 mod replayer;
 mod replica;

@@ -8,7 +8,6 @@ use tidewater_engine::Engine;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
 use tidewater_types::peer::Replay;
-use tidewater_types::seal::Rules;
 
 use crate::history::Sealed;
 use crate::runner::{Job, Progress, Runner};
@@ -62,7 +61,8 @@ impl Replayer {
 
     /// Runs the next block, and checks that it has the header that it had before.
     pub fn run(&mut self, replay: Replay) -> Result<Sealed, ReplayError> {
-        if replay.anchor.rules != Rules::CURRENT {
+        self.runner.follow_rules(replay.anchor.rules);
+        if self.runner.check_rules(replay.anchor.rules).is_err() {
             return Err(ReplayError::OtherRules(replay.header.height, replay.anchor.rules.0));
         }
         let replay = Arc::new(replay);

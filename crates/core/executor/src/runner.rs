@@ -48,6 +48,8 @@ pub enum Progress {
 
 pub struct Runner {
     pub engine: Engine,
+    /// It takes the place of `engine` until an upgrade is over.
+    pub released: Option<Box<tidewater_released::Engine>>,
     /// The newest anchor that has run to its end.
     pub anchor: Arc<Anchor>,
     job: Option<Job>,
@@ -60,11 +62,19 @@ pub struct Runner {
 
 impl Runner {
     pub fn new(engine: Engine, anchor: Arc<Anchor>) -> Self {
-        Self { engine, anchor, job: None, done: Vec::new(), histories: Vec::new(), entries: Vec::new() }
+        Self {
+            engine,
+            released: None,
+            anchor,
+            job: None,
+            done: Vec::new(),
+            histories: Vec::new(),
+            entries: Vec::new(),
+        }
     }
 
     pub fn header(&self) -> BlockHeader {
-        self.engine.header()
+        self.released.as_ref().map_or(self.engine.header(), |released| released.header())
     }
 
     /// Tells a gateway whether the venue has gone on without a key.
@@ -81,7 +91,7 @@ impl Runner {
         notify: &mut impl FnMut(GatewayId, Notice, bool),
     ) -> Progress {
         if self.job.is_none() {
-            self.job = next_job();
+            self.job = next_job().inspect(|job| self.follow_rules(job.anchor.rules));
         }
         let Some(job) = &mut self.job else { return Progress::Idle };
         if job.steps.is_empty() {
@@ -92,6 +102,13 @@ impl Runner {
             self.histories.push(job.anchor.proof.history.clone());
             self.job = None;
             return Progress::Ran { entries: 0, urgent: false };
+        }
+        if let Some(released) = &mut self.released
+            && let Some(step) = job.steps.pop_front()
+        {
+            let entries = released.run(&step);
+            self.done.push(step);
+            return Progress::Ran { entries, urgent: false };
         }
         self.entries.clear();
         let (mut bytes, quiet) = (0, job.quiet > 0);
@@ -122,8 +139,13 @@ impl Runner {
     /// Ends the job that said [`Progress::SealDue`].
     pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
         let Job { anchor, expected, dag, .. } = self.job.take().expect("a seal is due");
-        self.engine.enter_epoch_of(anchor.height);
-        let block = self.engine.seal(anchor.seal, notify);
+        self.check_rules(anchor.rules)?;
+        let block = if let Some(released) = &mut self.released {
+            released.seal(anchor.height.epoch())
+        } else {
+            self.engine.enter_epoch_of(anchor.height);
+            self.engine.seal(anchor.seal, notify)
+        };
         let header = block.header;
         if header.height != anchor.height {
             return Err(Halt::Unsafe(format!(

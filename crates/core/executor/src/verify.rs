@@ -62,7 +62,7 @@ pub struct Verified {
     /// Entries that ran again, and the room that their blocks' input takes.
     pub messages: u64,
     pub input: InputBytes,
-    /// Blocks that were checked by their hashes alone: they ran under earlier rules, or no snapshot leads to them.
+    /// Blocks that were checked by their hashes alone: their input was not kept, or no snapshot leads to them.
     pub hashed_blocks: u64,
     /// Anchors whose cut and seal were worked out again from the DAG.
     pub anchors: u64,

@@ -18,7 +18,12 @@ use crate::{Options, epochs, gateway, incarnation};
 
 pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: Options) -> Result<()> {
     let (layout, wake) = (cluster.layout(), driver.net.waker());
-    let disk = || RealDisk::open(&cluster.folder.data(node), wake).map(Box::new);
+    let disk = || -> Result<Box<RealDisk>> {
+        let folder = cluster.folder.data(node);
+        tidewater_upgrade::upgrade_folder(node, &folder)
+            .with_context(|| format!("cannot open {}", folder.display()))?;
+        Ok(Box::new(RealDisk::open(&folder, wake)?))
+    };
     match node {
         NodeId::Primary(replica) => {
             let mut primary = Primary::open(replica, layout, incarnation(), disk()?)?;

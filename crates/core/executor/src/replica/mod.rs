@@ -270,7 +270,9 @@ impl Feed for ReplicaFeed {
     }
 
     fn poll(&mut self, runner: &mut Runner, snapshot: u64, context: &mut Context) -> Micros {
-        self.caught_up = self.active && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };
+        self.caught_up = self.active
+            && !runner.is_upgrading()
+            && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };
         self.lanes.drop_ended(&self.taken.cut, context.now_us);
         self.fetch(context);
         self.report(runner, snapshot, context.out);

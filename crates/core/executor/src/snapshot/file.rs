@@ -2,7 +2,7 @@
 //!
 //! | bytes | content |
 //! |---|---|
-//! | 8 | `TWSTATE` and the version, 1 |
+//! | 8 | `TWSTATE` and the version, 2 |
 //! | | the venue's [`Genesis`], and the [`Anchor`] that sealed the newest block |
 //! | | the engine's state, in the engine's own versioned format |
 //! | 4 | the CRC-32 of all before |
@@ -18,7 +18,7 @@ use tidewater_types::venue::Genesis;
 
 use crate::runner::Runner;
 
-const MAGIC: [u8; 8] = *b"TWSTATE\x01";
+const MAGIC: [u8; 8] = *b"TWSTATE\x02";
 /// The CRC-32 of any bytes followed by their own CRC-32.
 const RESIDUE: u32 = 0x2144_df1c;
 const BUFFER_BYTES: usize = 256 << 10;
@@ -107,8 +107,10 @@ fn check(input: impl Read) -> io::Result<()> {
 
 fn parse(input: impl Read) -> io::Result<(Genesis, Runner)> {
     let mut input = BufReader::with_capacity(BUFFER_BYTES, input);
-    if <[u8; 8]>::deserialize_reader(&mut input)? != MAGIC {
-        return Err(io::Error::other("not a snapshot of version 1"));
+    match <[u8; 8]>::deserialize_reader(&mut input)? {
+        MAGIC => {}
+        tidewater_released::SNAPSHOT_MAGIC => return crate::released::load(input),
+        _ => return Err(io::Error::other("not a snapshot of version 1 or 2")),
     }
     let (genesis, anchor) = <(Genesis, Anchor)>::deserialize_reader(&mut input)?;
     Ok((genesis, Runner::new(Engine::restore(&mut input)?, Arc::new(anchor))))

@@ -1,0 +1,51 @@
+//! Runs the last anchors of release 0.1.0 under its own rules, and then hands the state to today's engine.
+//!
+//! Until then the node answers nothing and takes no snapshot, and `Runner::engine` is only the genesis.
+
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use tidewater_engine::Engine;
+use tidewater_types::machine::Halt;
+use tidewater_types::seal::Rules;
+use tidewater_types::venue::Genesis;
+
+use crate::runner::Runner;
+
+/// Reads a released snapshot, from after its magic.
+pub fn load(file: impl Read) -> io::Result<(Genesis, Runner)> {
+    let ([operator, oracle], anchor, released) = tidewater_released::Engine::restore(file)?;
+    let genesis = Genesis { operator, oracle };
+    let mut runner = Runner::new(Engine::new(&genesis), Arc::new(anchor));
+    // Which rules begin a venue is up to its first anchor, on every replica alike.
+    runner.released = (released.header().height.0 > 0).then(|| Box::new(released));
+    Ok((genesis, runner))
+}
+
+impl Runner {
+    pub fn is_upgrading(&self) -> bool {
+        self.released.is_some()
+    }
+
+    /// Changes to the engine that has `rules`, if the blocks so far allow that.
+    pub fn follow_rules(&mut self, rules: Rules) {
+        match &self.released {
+            None if rules == tidewater_released::RULES => {
+                self.released = self.engine.released_genesis().map(Box::new);
+            }
+            Some(released) if rules == Rules::CURRENT => {
+                let Some(state) = released.sealed_state() else { return };
+                tracing::info!(height = state.header.height.0, "taking over the state of release 0.1.0");
+                (self.engine, self.released) = (Engine::import(state), None);
+            }
+            _ => {}
+        }
+    }
+
+    pub fn check_rules(&self, rules: Rules) -> Result<(), Halt> {
+        let here = if self.is_upgrading() { tidewater_released::RULES } else { Rules::CURRENT };
+        let cause =
+            || format!("the next block has rules {}, but it has run under rules {} here", rules.0, here.0);
+        if rules == here { Ok(()) } else { Err(Halt::Unsafe(cause())) }
+    }
+}

@@ -1,0 +1,169 @@
+//! All that the release told its client, and the checks that today's venue still says so.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+
+use futures_util::{StreamExt, stream};
+use tidewater_types::balance::Cause;
+use tidewater_types::block::{BlockHeader, Record};
+use tidewater_types::client::{Reply, Request, Update, Verdict};
+use tidewater_types::query::{Answer, MarketView, Query};
+use tidewater_types::{AccountId, Digest, Entry, Fate, Height, MarketId, Outcome, SenderId, Side};
+
+use crate::venue::{Venue, eventually};
+
+#[derive(Default)]
+pub struct Given {
+    /// With no outcome, the entry was only acknowledged.
+    verdicts: Vec<(Entry, Option<Outcome>)>,
+    headers: BTreeMap<Height, BlockHeader>,
+    /// About alice's account, which nothing has changed since, and the venue's settings.
+    answers: Vec<(Query, Answer)>,
+}
+
+fn decode<T: borsh::BorshDeserialize>(text: &str) -> T {
+    borsh::from_slice(&hex::decode(text).unwrap()).unwrap()
+}
+
+impl Given {
+    pub fn read(folder: &Path) -> Self {
+        let mut given = Self::default();
+        for line in fs::read_to_string(folder.join("given.txt")).unwrap().lines() {
+            let (request, reply) = line.split_once(' ').unwrap();
+            match (decode(request), decode(reply)) {
+                (Request::Submit { entry, .. }, Reply::Copy { verdict, .. }) => match verdict {
+                    Verdict::Ack => given.verdicts.push((entry, None)),
+                    Verdict::Outcome { outcome, .. } => given.verdicts.push((entry, Some(outcome))),
+                    _ => {}
+                },
+                (Request::Query { query, .. }, Reply::Answer { answer, .. }) => {
+                    given.answers.push((query, answer))
+                }
+                (_, Reply::Feed { update: Update::Header { header, .. }, .. }) => {
+                    given.headers.insert(header.height, header);
+                }
+                _ => {}
+            }
+        }
+        assert!(given.verdicts.len() > 10 && given.headers.len() > 10 && given.answers.len() == 4);
+        given
+    }
+
+    pub fn has_outcome_beyond_its_headers(&self) -> bool {
+        let newest = self.verdicts.iter().filter_map(|(_, outcome)| Some(outcome.as_ref()?.height)).max();
+        newest.as_ref() > self.headers.keys().last()
+    }
+
+    pub async fn check(&self, venue: &Venue) {
+        // Bob's switch fell due while the venue was down.
+        let operator = venue.sender(SenderId::OPERATOR);
+        eventually("the switch", async || {
+            operator.open_orders(AccountId(1)).await.unwrap().is_empty().then_some(())
+        })
+        .await;
+        self.check_outcomes(venue).await;
+        let records = self.check_blocks(venue, Height(1)).await;
+        check_state(venue, &records).await;
+        self.check_answers(venue, &records).await;
+    }
+
+    async fn check_outcomes(&self, venue: &Venue) {
+        let check = async |(entry, given): &(Entry, Option<Outcome>)| {
+            let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
+            let Fate::Ran { content, outcome } = fate else { panic!("{entry:?} is now {fate:?}") };
+            assert_eq!(
+                (content, outcome),
+                (entry.action.fingerprint(), given.unwrap_or(outcome)),
+                "{entry:?}"
+            );
+        };
+        stream::iter(&self.verdicts).for_each_concurrent(64, check).await;
+
+        let (entry, outcome) = self.verdicts.iter().rfind(|(_, outcome)| outcome.is_some()).unwrap();
+        let retry = venue.sender(entry.sender).resubmit(entry.key, entry.action.clone()).await;
+        assert_eq!(retry.await.ok(), *outcome);
+    }
+
+    /// The blocks from `first` to the newest are one chain, through every header that was given. Returns
+    /// their records.
+    pub async fn check_blocks(&self, venue: &Venue, first: Height) -> Vec<Record> {
+        let newest = venue.sender(SenderId::OPERATOR).header(None).await.unwrap().height;
+        assert!(Some(&newest) > self.headers.keys().last());
+        let blocks = stream::iter(first.0..=newest.0).map(|height| venue.block(Height(height)));
+        let blocks: Vec<_> = blocks.buffered(16).collect().await;
+        for block in &blocks {
+            assert_eq!(&block.header, self.headers.get(&block.header.height).unwrap_or(&block.header));
+            assert_eq!(block.header.body, Digest::of(&block.body));
+        }
+        assert!(blocks.is_sorted_by(|parent, block| block.header.parent == parent.header.digest()));
+        blocks.iter().flat_map(|block| block.records()).map(Result::unwrap).collect()
+    }
+
+    async fn check_answers(&self, venue: &Venue, records: &[Record]) {
+        // An hour may have ended since.
+        let funding = records.iter().map(|record| match record {
+            Record::Balance(it)
+                if it.account == AccountId(0) && matches!(it.cause, Cause::Funding { .. }) =>
+            {
+                it.amount.0
+            }
+            _ => 0,
+        });
+        let funding: i128 = funding.sum();
+        let settings = |it: &MarketView| (it.id, it.spec.clone(), it.mark, it.halted);
+        for (query, given) in &self.answers {
+            match (venue.sender(SenderId::OPERATOR).query(query.clone()).await.unwrap(), given) {
+                (Answer::Markets(today), Answer::Markets(given)) => {
+                    assert!(today.iter().map(settings).eq(given.iter().map(settings)));
+                }
+                (Answer::Account(mut today), Answer::Account(given)) => {
+                    (today.balance.0, today.equity.0) = (today.balance.0 - funding, today.equity.0 - funding);
+                    today.height = given.height;
+                    assert_eq!(&today, given);
+                }
+                (today, given) => assert_eq!(&today, given),
+            }
+        }
+    }
+}
+
+/// Every position is the sum of its fills, and the books of the load are what their records add up to.
+async fn check_state(venue: &Venue, records: &[Record]) {
+    let (mut lots, mut levels) = (BTreeMap::<_, i64>::new(), BTreeMap::new());
+    for record in records {
+        match *record {
+            Record::Fill(fill) => {
+                for (party, side) in [(fill.taker, fill.taker_side), (fill.maker, fill.taker_side.opposite())]
+                {
+                    *lots.entry((party.account.0, fill.market)).or_default() +=
+                        side.sign() * i64::from(fill.size.0);
+                }
+            }
+            Record::Level { market, side, price, size } => _ = levels.insert((market, side, price), size),
+            _ => {}
+        }
+    }
+    let operator = venue.sender(SenderId::OPERATOR);
+    let Answer::Audit(audit) = operator.query(Query::Audit).await.unwrap() else { panic!("no audit") };
+    let accounts = (0..).zip(&audit.accounts);
+    let held =
+        accounts.flat_map(|(account, (_, held))| held.iter().map(move |it| ((account, it.market), it.size)));
+    assert!(held.eq(lots.into_iter().filter(|&(_, lots)| lots != 0)));
+
+    for market in (3..=5).map(MarketId) {
+        let book = operator.book(market, 100).await.unwrap();
+        let sides = book
+            .bids
+            .iter()
+            .rev()
+            .map(|it| (Side::Buy, it))
+            .chain(book.asks.iter().map(|it| (Side::Sell, it)));
+        let recorded = levels.iter().filter(|&(&(it, ..), &size)| it == market && size > 0);
+        assert!(
+            sides
+                .map(|(side, &(price, size))| ((market, side, price), size))
+                .eq(recorded.map(|(&at, &size)| (at, size)))
+        );
+    }
+}

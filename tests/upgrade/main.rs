@@ -1,0 +1,120 @@
+//! Today's binary is started on folders that release 0.1.0 wrote, and must keep every word that it gave.
+
+#[path = "../../crates/upgrade/upgrade/tests/folders/mod.rs"]
+mod folders;
+mod given;
+mod power_cut;
+mod venue;
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use tidewater_types::block::Record;
+use tidewater_types::query::QueryError;
+use tidewater_types::risk::Control;
+use tidewater_types::{
+    AccountId, Action, Effect, Fate, Height, MarketId, Order, Price, SenderId, Side, Size, TimeInForce,
+};
+
+use crate::given::Given;
+use crate::venue::Venue;
+
+const ALICE: SenderId = SenderId(2);
+const BOB: SenderId = SenderId(3);
+const AGENT: SenderId = SenderId(5);
+
+/// Removes the files in `data/` whose folder and name begin so.
+fn remove(folder: &Path, nodes: &[&str], name: &str) {
+    let starts = |path: &Path, start: &str| path.file_name().unwrap().to_str().unwrap().starts_with(start);
+    let entries = |path: &Path| fs::read_dir(path).unwrap().map(|entry| entry.unwrap().path());
+    let of_nodes = entries(&folder.join("data")).filter(|path| nodes.iter().any(|node| starts(path, node)));
+    let files: Vec<_> = of_nodes.flat_map(|node| entries(&node)).filter(|path| starts(path, name)).collect();
+    assert!(!files.is_empty());
+    files.into_iter().for_each(|file| fs::remove_file(file).unwrap());
+}
+
+fn verify(folder: &Path, node: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let output = command.arg("verify").arg(folder.join("data").join(node)).output().unwrap();
+    assert!(output.status.success(), "{node}: {}", String::from_utf8_lossy(&output.stderr));
+}
+
+/// Bob sells into the two orders that alice and her agent left at one price. They fill in their old order.
+async fn trade_on(venue: &Venue) {
+    let (account, market, price, size) = (AccountId(1), MarketId(0), Price(49_999), Size(20));
+    let (side, time_in_force, self_trade) = (Side::Sell, TimeInForce::ImmediateOrCancel, Default::default());
+    let sell = Action::Place(Order {
+        account,
+        market,
+        side,
+        time_in_force,
+        reduce_only: false,
+        self_trade,
+        price,
+        size,
+    });
+    venue.execute(SenderId::ORACLE, Action::Prices(vec![(market, Price(50_000))])).await;
+    venue.control(Control::Reopen { in_ms: 0 }).await;
+    let outcome = venue.execute(BOB, sell).await;
+    assert_eq!(outcome.effect, Effect::Placed { market, filled: size, resting: Size(0) });
+    let block = venue.block(outcome.height).await;
+    let makers = block.records().filter_map(|record| match record.unwrap() {
+        Record::Fill(fill) => Some((fill.maker.order?.sender, fill.size.0)),
+        _ => None,
+    });
+    assert_eq!(makers.collect::<Vec<_>>(), [(ALICE, 15), (AGENT, 5)]);
+}
+
+/// Replica 5 is wiped, so it runs the old rules from the genesis.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_young_venue_that_was_stopped_is_started_node_by_node() {
+    let folder = folders::unpack(folders::STOPPED);
+    remove(folder.path(), &["primary-5", "executor-5", "worker-5"], "");
+    let venue = Venue::start_nodes(folder.path()).await;
+    Given::read(folder.path()).check(&venue).await;
+    trade_on(&venue).await;
+    venue.await_agreement().await;
+}
+
+/// Replica 6 is further behind than the logs reach, and replica 5 is wiped.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_was_killed_under_load() {
+    let folder = folders::unpack(folders::KILLED);
+    let given = Given::read(folder.path());
+    assert!(given.has_outcome_beyond_its_headers());
+    remove(folder.path(), &["primary-5", "executor-5", "worker-5"], "");
+    let venue = Venue::start(folder.path()).await;
+    given.check(&venue).await;
+
+    // Killed again, some nodes have no snapshot of the new rules yet.
+    drop(venue);
+    let venue = Venue::start(folder.path()).await;
+    given.check(&venue).await;
+    trade_on(&venue).await;
+    venue.await_agreement().await;
+    drop(venue);
+    ["executor-0", "executor-6", "follower-0"].into_iter().for_each(|node| verify(folder.path(), node));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_lost_power_and_no_longer_had_its_oldest_blocks() {
+    let folder = folders::unpack(folders::KILLED);
+    let cancels = power_cut::lose_what_no_worker_had_synced(folder.path());
+    assert!(!cancels.is_empty());
+    for oldest in ["blocks-00000000000000", "replays-00000000000000", "keys-0000000000000000"] {
+        remove(folder.path(), &["executor", "follower"], oldest);
+    }
+    let venue = Venue::start(folder.path()).await;
+    for cancel in cancels {
+        let fate = venue.sender(cancel.sender).fate(cancel.key).await.unwrap();
+        assert!(matches!(fate, Fate::Ran { .. }), "{cancel:?} was committed, and is now {fate:?}");
+    }
+    let gone = venue.sender(SenderId::OPERATOR).block(Height(20)).await;
+    assert!(matches!(gone, Err(tidewater_client::Error::Query(QueryError::TooOld))), "{gone:?}");
+    Given::read(folder.path()).check_blocks(&venue, Height(200)).await;
+    trade_on(&venue).await;
+    venue.await_agreement().await;
+    drop(venue);
+    verify(folder.path(), "executor-0");
+}

@@ -1,0 +1,130 @@
+//! Today's binary on a released folder.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
+use std::process::Stdio;
+use std::time::Duration;
+
+use tidewater_client::{Client, Error, Options, Sender, SigningKey};
+use tidewater_cluster::{LocalCluster, Report, status};
+use tidewater_config::{ClusterFile, keys};
+use tidewater_types::action::Operation;
+use tidewater_types::block::Block;
+use tidewater_types::query::QueryError;
+use tidewater_types::risk::Control;
+use tidewater_types::{Action, Effect, Height, NodeId, Outcome, REPLICAS, SenderId};
+use tokio::sync::Mutex;
+
+const BINARY: &str = env!("CARGO_BIN_EXE_tidewater");
+const PATIENCE: Duration = Duration::from_secs(90);
+
+static ONE_AT_A_TIME: Mutex<()> = Mutex::const_new(());
+
+pub struct Venue {
+    senders: BTreeMap<SenderId, Sender>,
+    file: ClusterFile,
+    /// They are killed when this is dropped.
+    _processes: Box<dyn Any>,
+}
+
+/// Asks until there is an answer.
+pub async fn eventually<T>(what: &str, mut ask: impl AsyncFnMut() -> Option<T>) -> T {
+    let asking = async {
+        loop {
+            match ask().await {
+                Some(answer) => return answer,
+                None => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    };
+    tokio::time::timeout(PATIENCE, asking).await.expect(what)
+}
+
+fn reports(file: &ClusterFile) -> Vec<Report> {
+    let processes: Vec<_> = file.processes().collect();
+    status::fetch(file, &processes, Duration::from_secs(2)).into_iter().flatten().flatten().collect()
+}
+
+impl Venue {
+    /// As `tidewater up` starts it, with a cluster file and certificates made afresh.
+    pub async fn start(folder: &Path) -> Self {
+        let (turn, executable) = (ONE_AT_A_TIME.lock().await, Some(BINARY.into()));
+        let options = tidewater_cluster::Options { executable, followers: 1, ..Default::default() };
+        let cluster = LocalCluster::start(folder, &options).unwrap();
+        cluster.wait_ready(PATIENCE).unwrap();
+        Self::connect(cluster.file().clone(), Box::new((cluster, turn))).await
+    }
+
+    /// As on real hosts, with the cluster file and the certificates of the release.
+    pub async fn start_nodes(folder: &Path) -> Self {
+        let (turn, path) = (ONE_AT_A_TIME.lock().await, folder.join("cluster.toml"));
+        // Its ports are fixed, so it gets a loopback address of its own.
+        let host = format!("127.{}.{}.1", rand::random_range(1..255), rand::random::<u8>());
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("127.0.0.1", &host)).unwrap();
+        let file = ClusterFile::load(&path).unwrap();
+        let spawn = |node: NodeId| {
+            let mut command = tokio::process::Command::new(BINARY);
+            command.args(["node", &node.to_string(), "--dir"]).arg(folder).stderr(Stdio::null());
+            command.kill_on_drop(true).spawn().unwrap()
+        };
+        let nodes: Vec<_> = file.processes().map(spawn).collect();
+        let is_ready = |it: &Vec<Report>| {
+            it.len() == file.nodes().count() && it.iter().all(|report| report.status.waiting_for.is_none())
+        };
+        eventually("every node", async || Some(reports(&file)).filter(is_ready)).await;
+        Self::connect(file, Box::new((nodes, turn))).await
+    }
+
+    async fn connect(file: ClusterFile, processes: Box<dyn Any>) -> Self {
+        let options = Options { patience: PATIENCE, ..Options::from_cluster(&file).unwrap() };
+        let (client, mut senders) = (Client::connect(options).await.unwrap(), BTreeMap::new());
+        let named = ["operator", "oracle", "alice", "bob", "agent"].map(|name| file.folder.sender_key(name));
+        // The key that alice minted, and the traders of the load, where there was one.
+        let seeded = [1].into_iter().chain(10..18).map(|seed| SigningKey::from_bytes(&[seed; 32]));
+        for key in named.iter().map(|path| keys::read(path).unwrap()).chain(seeded) {
+            senders.extend(client.login(key).await.map(|sender| (sender.id(), sender)));
+        }
+        Self { senders, file, _processes: processes }
+    }
+
+    pub fn sender(&self, sender: SenderId) -> &Sender {
+        &self.senders[&sender]
+    }
+
+    pub async fn execute(&self, sender: SenderId, action: Action) -> Outcome {
+        self.sender(sender).execute(action).await.unwrap()
+    }
+
+    /// Returns the height at which it ran.
+    pub async fn control(&self, control: Control) -> Height {
+        let outcome =
+            self.execute(SenderId::OPERATOR, Action::Operate(Operation::Control(control).into())).await;
+        assert_eq!(outcome.effect, Effect::Done);
+        outcome.height
+    }
+
+    /// Waits for a block that is not sealed yet, or that this gateway's replica is still fetching.
+    pub async fn block(&self, height: Height) -> Block {
+        eventually("a block", async || match self.sender(SenderId::OPERATOR).block(height).await {
+            Err(Error::Query(QueryError::NotFound | QueryError::Unavailable)) => None,
+            block => Some(block.unwrap_or_else(|error| panic!("block {height}: {error}"))),
+        })
+        .await
+    }
+
+    /// Waits until every replica and the follower show one state hash for a block after the newest.
+    pub async fn await_agreement(&self) {
+        let newest = self.sender(SenderId::OPERATOR).header(None).await.unwrap().height;
+        let hashes = eventually("a hash from every node", async || {
+            let mut by_height = BTreeMap::<_, Vec<String>>::new();
+            for (height, hash) in reports(&self.file).into_iter().flat_map(|it| it.status.hashes) {
+                by_height.entry(height).or_default().push(hash);
+            }
+            by_height.split_off(&newest).into_values().find(|hashes| hashes.len() == REPLICAS + 1)
+        });
+        let hashes = hashes.await;
+        assert!(hashes.iter().all(|hash| *hash == hashes[0]), "{hashes:?}");
+    }
+}
