@@ -163,8 +163,15 @@ impl ClusterFile {
     pub fn save(&self, folder: &Folder) -> Result<(), Error> {
         let path = folder.cluster_file();
         check::cluster(self).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
-        let text = toml::to_string(self).map_err(Error::at(&path))?;
-        durable::replace(&path, &text)
+        // Programs built with the first release read this file too, and know of no `number`.
+        let mut file = self.clone();
+        if self.gateway_ids().zip(0..).all(|(id, place)| id.0 == place) {
+            file.gateways.iter_mut().for_each(|it| it.number = None);
+        }
+        if self.follower_ids().zip(0..).all(|(id, place)| id.0 == place) {
+            file.followers.iter_mut().for_each(|it| it.number = None);
+        }
+        durable::replace(&path, &toml::to_string(&file).map_err(Error::at(&path))?)
     }
 
     pub fn layout(&self) -> Layout {

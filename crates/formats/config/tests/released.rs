@@ -1,5 +1,7 @@
 //! A host list of release 0.1.0, and the cluster file that its `init` made of it, still work unedited.
 
+use std::collections::BTreeSet;
+use std::fs;
 use std::path::{Path, PathBuf};
 
 use tidewater_config::{ClusterFile, Folder, HostList};
@@ -28,4 +30,20 @@ fn the_host_list_puts_every_node_where_it_was() {
         (today.replicas, today.gateways, today.followers),
         (before.replicas, before.gateways, before.followers)
     );
+}
+
+/// A released SDK program or command line refuses a cluster file with any key that it does not know.
+#[test]
+fn a_venue_on_loopback_gets_a_cluster_file_that_the_release_can_read() {
+    let keys = |path: PathBuf| -> BTreeSet<String> {
+        let text = fs::read_to_string(path).unwrap();
+        text.lines().filter_map(|line| line.split(' ').next()).map(String::from).collect()
+    };
+    let folder = tempfile::tempdir().unwrap();
+    let (list, text) =
+        (folder.path().join("hosts.toml"), fs::read_to_string(released("hosts.toml")).unwrap());
+    fs::write(&list, text.replace("\"10.", "\"127.")).unwrap();
+    HostList::load(&list).unwrap().provision(&Folder::new(folder.path())).unwrap();
+    let new = &keys(folder.path().join("cluster.toml")) - &keys(released("cluster.toml"));
+    assert!(new.is_empty(), "{new:?}");
 }
