@@ -4,10 +4,12 @@ use std::collections::BTreeSet;
 
 use tidewater_engine::Engine;
 use tidewater_released::State;
+use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, OrderRef};
 use tidewater_types::query::{Answer, GrantView, OpenOrder, PositionView, Query};
 use tidewater_types::seal::Seal;
-use tidewater_types::{AccountId, Fate, Money, SenderId};
+use tidewater_types::stamp::Stamp;
+use tidewater_types::{AccountId, Action, Entry, Fate, GatewayId, Key, Money, SenderId};
 
 fn ask(engine: &Engine, query: Query) -> Answer {
     engine.query(SenderId::OPERATOR, &query).unwrap()
@@ -85,6 +87,16 @@ fn money(engine: &Engine) -> i128 {
     worth.sum::<i128>() + audit.fees.0 + audit.insurance.0
 }
 
+fn assert_owners_can_cancel(engine: &mut Engine, old: &State) {
+    for (row, rest) in old.accounts.values().take(20).zip(0..) {
+        let (now, action) =
+            (engine.header().time, Action::CancelAll { account: Some(row.id), market: None, agent: None });
+        let entry = Entry { sender: row.owner, key: Key::new(now, rest), action };
+        engine.apply(&[Routed { gateway: GatewayId(0), stamp: Stamp::at(now), entry }], &mut |_, _| {});
+        assert_eq!(open_orders(engine, row.id), []);
+    }
+}
+
 /// The first block after an upgrade that took `outage_ms`.
 fn reopen(engine: &mut Engine, outage_ms: u64) -> Block {
     engine.advance(engine.header().time + outage_ms);
@@ -112,6 +124,7 @@ fn the_import_keeps_all_and_is_the_same_from_any_snapshot() {
         let mut snapshot = Vec::new();
         twin.snapshot().write_to(&mut snapshot).unwrap();
         assert_eq!(reopen(&mut Engine::restore(&mut &snapshot[..]).unwrap(), 1), reopen(&mut engine, 1));
+        assert_owners_can_cancel(&mut engine, old);
         for (kind, is_there) in [
             ("funding", old.markets.values().any(|it| it.funding != 0)),
             ("distress", old.accounts.values().any(|it| it.distressed)),
