@@ -17,7 +17,7 @@ impl Engine {
     }
 
     #[inline]
-    fn record_balance(&mut self, account: AccountId, amount: i128, cause: Cause) {
+    pub(crate) fn record_balance(&mut self, account: AccountId, amount: i128, cause: Cause) {
         let (amount, balance) = (Money(amount), Money(self.ledger.balance(account)));
         let change = BalanceChange { account, amount, balance, cause };
         if !self.block.body.try_append(|cursor| cursor.balance(&change)) {

@@ -2,6 +2,7 @@
 //! same state of it, whichever snapshot it ran from. State that the release lacked starts as in a new venue.
 
 use tidewater_released as released;
+use tidewater_types::balance::Cause;
 use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::{AccountId, SenderId};
 
@@ -70,6 +71,7 @@ impl Engine {
         }
         for account in (0..old.accounts.len() as u32).map(AccountId) {
             engine.ledger.review(&engine.markets, account);
+            engine.record_balance(account, engine.ledger.balance(account), Cause::Opening);
         }
         engine
     }

@@ -45,6 +45,8 @@ pub enum BalanceCause {
     Insurance,
     /// The operator took a deposit back.
     Reversal,
+    /// The balance that the account had when its venue was upgraded from 0.1.0, which kept no ledger.
+    Opening,
 }
 
 /// Changes to a market's terms. A term that is left out stays as it is.
@@ -145,6 +147,7 @@ impl BalanceCause {
             }
             C::Penalty => Self::Penalty,
             C::Reversal => Self::Reversal,
+            C::Opening => Self::Opening,
             C::Insurance => Self::Insurance,
         })
     }

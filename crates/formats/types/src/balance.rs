@@ -41,6 +41,8 @@ pub enum Cause {
     Insurance,
     /// The operator took a deposit back.
     Reversal,
+    /// The balance that the account had when its venue was upgraded from 0.1.0, which kept no ledger.
+    Opening,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use tidewater_engine::Engine;
 use tidewater_released::State;
+use tidewater_types::balance::Cause;
 use tidewater_types::batch::Routed;
-use tidewater_types::block::{Block, OrderRef};
+use tidewater_types::block::{Block, OrderRef, Record};
 use tidewater_types::query::{Answer, GrantView, OpenOrder, PositionView, Query};
 use tidewater_types::seal::Seal;
 use tidewater_types::stamp::Stamp;
@@ -119,6 +120,11 @@ fn the_import_keeps_all_and_is_the_same_from_any_snapshot() {
         let block = reopen(&mut engine, outage_ms);
         assert_eq!(block, reopen(&mut twin, outage_ms), "{}", path.display());
         assert_eq!((block.header.parent, money(&engine)), (old.header.digest(), old.totals.deposits));
+        let openings = block.records().filter_map(|record| match record.unwrap() {
+            Record::Balance(it) if it.cause == Cause::Opening => Some((it.account, it.amount.0)),
+            _ => None,
+        });
+        assert!(openings.eq(old.accounts.keys().map(|&account| (account, old.balance(account)))));
         assert!(engine.status().reopening_until.is_some(), "makers have had no time to cancel");
 
         let mut snapshot = Vec::new();
