@@ -11,7 +11,7 @@ use tidewater_types::client::{
 use tidewater_types::machine::Now;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::timers::Timers;
-use tidewater_types::venue::Layout;
+use tidewater_types::venue::{Identity, Layout};
 use tidewater_types::{
     Action, FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
     UnixMillis,
@@ -294,7 +294,8 @@ impl Gateway {
     ) -> Result<HolderId, QueryError> {
         let session = self.sessions.get(connection).ok_or(QueryError::Forbidden)?;
         let holder = *session.senders.get(&asker).ok_or(QueryError::Forbidden)?;
-        let allowed = !session.congested && self.queries.allow(now.mono_us, holder, query);
+        let allowed =
+            !session.congested && self.queries.allow(now.mono_us, Identity { sender: asker, holder }, query);
         allowed.then_some(holder).ok_or(QueryError::Busy)
     }
 }

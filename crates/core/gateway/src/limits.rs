@@ -2,7 +2,7 @@
 
 use tidewater_types::Micros;
 
-/// When all are taken, the oldest that has not logged in gives way to a newcomer.
+/// When all are taken, the holder with the most gives way to a newcomer, or else the oldest stranger.
 pub const MAX_CONNECTIONS: usize = 16_000;
 /// Connections on which a sender of one holder was the first to log in.
 pub const MAX_CONNECTIONS_PER_HOLDER: u32 = 10_000;
@@ -32,7 +32,8 @@ pub const MAX_GRANT_MARKETS: usize = 1024;
 
 /// Unanswered queries at one gateway.
 pub const MAX_QUERIES: usize = 1 << 17;
-/// Unanswered queries of one holder, look-ups of keys aside.
+/// Unanswered queries of one holder, look-ups of keys aside. Its own key has this and the next two limits to
+/// itself, and its minted keys share as much again.
 pub const MAX_QUERIES_PER_HOLDER: u32 = 64;
 /// Unanswered look-ups of one holder.
 pub const MAX_LOOKUPS_PER_HOLDER: u32 = 1 << 14;
@@ -43,6 +44,7 @@ pub const LOOKUPS_PER_QUERY: u64 = 20;
 /// How long a query, or a login, waits for a replica.
 pub const ANSWER_TIMEOUT_US: Micros = 5_000_000;
 
+/// When all are taken, the holder with the most gives one up. Inside a holder, the minted key with the most does.
 pub const MAX_SUBSCRIPTIONS: usize = 1 << 17;
 pub const MAX_SUBSCRIPTIONS_PER_HOLDER: u32 = 1024;
 /// Subscriptions end once their connection has been too full to take more for this long.

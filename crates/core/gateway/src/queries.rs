@@ -61,7 +61,8 @@ pub struct Queries {
     route_from: u64,
     /// The first query for which no node was fit when it was last looked at.
     stuck_from: Option<u64>,
-    allowances: Map<HolderId, Allowance>,
+    /// By holder, and whether it is its own key that asks: minted keys cannot use up their owner's.
+    allowances: Map<(HolderId, bool), Allowance>,
 }
 
 fn is_lookup(query: &Query) -> bool {
@@ -84,12 +85,17 @@ impl Queries {
         self.asked.len()
     }
 
-    /// Charges `holder` for a query, or for a new subscription, and says whether it may have it.
-    pub fn allow(&mut self, now_us: Micros, holder: HolderId, query: Option<&Query>) -> bool {
+    /// Charges the asker for a query, or for a new subscription, and says whether it may have it.
+    pub fn allow(
+        &mut self,
+        now_us: Micros,
+        Identity { sender, holder }: Identity,
+        query: Option<&Query>,
+    ) -> bool {
         if SenderId(holder.0).reads_all() {
             return self.asked.len() < MAX_QUERIES;
         }
-        let allowance = self.allowances.entry(holder).or_default();
+        let allowance = self.allowances.entry((holder, sender.0 == holder.0)).or_default();
         let (room, cost_us) = match query.map(is_lookup) {
             Some(true) => {
                 (allowance.in_flight[1] < MAX_LOOKUPS_PER_HOLDER, QUERY_COST_US / LOOKUPS_PER_QUERY)
@@ -131,7 +137,8 @@ impl Queries {
 
     fn in_flight(&mut self, question: &Question) -> Option<&mut u32> {
         let Waiter::Client { .. } = question.waiter else { return None };
-        let allowance = self.allowances.entry(question.holder).or_default();
+        let allowance =
+            self.allowances.entry((question.holder, question.asker.0 == question.holder.0)).or_default();
         Some(&mut allowance.in_flight[usize::from(is_lookup(&question.query))])
     }
 

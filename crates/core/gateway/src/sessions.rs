@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 
 use tidewater_types::admin::Logout;
 use tidewater_types::client::{Reply, Verdict};
+use tidewater_types::occupancy::Occupancy;
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId, PublicKey, SenderId, base};
 
@@ -57,7 +58,7 @@ pub struct Sessions {
     /// The checks of those on which nobody has logged in, and so the oldest first.
     strangers: BTreeSet<(Micros, ConnectionId)>,
     logged_in: BTreeSet<(PublicKey, ConnectionId)>,
-    per_holder: Map<HolderId, u32>,
+    per_holder: Occupancy<HolderId, ConnectionId>,
     pub replies: Vec<(ConnectionId, Reply)>,
     /// Connections that have closed, and may still have subscriptions.
     pub closed: Vec<ConnectionId>,
@@ -86,8 +87,8 @@ impl Sessions {
             check_at_us: now_us + LOGIN_TIMEOUT_US,
         };
         self.checks.insert((session.check_at_us, connection));
-        // It can be refused only if no other stranger is left to give way.
-        let leaver = self.strangers.first().map_or(connection, |&(_, stranger)| stranger);
+        let oldest = self.strangers.first().map(|&(_, stranger)| stranger);
+        let leaver = self.per_holder.to_yield_to_stranger(self.strangers.len(), oldest).unwrap_or(connection);
         self.strangers.insert((session.check_at_us, connection));
         self.open.insert(connection, session);
         if self.open.len() > MAX_CONNECTIONS {
@@ -103,12 +104,12 @@ impl Sessions {
     ) {
         let Some(session) = self.open.get_mut(&connection) else { return };
         if session.holder.is_none() {
-            let count = self.per_holder.entry(holder).or_default();
-            if *count >= MAX_CONNECTIONS_PER_HOLDER {
+            if self.per_holder.count(holder) >= MAX_CONNECTIONS_PER_HOLDER as usize {
                 let reason = format!("busy: this holder has {MAX_CONNECTIONS_PER_HOLDER} connections here");
                 return self.dismiss(connection, reason);
             }
-            (*count, session.holder) = (*count + 1, Some(holder));
+            session.holder = Some(holder);
+            self.per_holder.insert(holder, connection);
             self.strangers.remove(&(session.check_at_us, connection));
         }
         session.senders.insert(sender, holder);
@@ -167,7 +168,7 @@ impl Sessions {
             self.checks.remove(&(session.check_at_us, connection));
             self.strangers.remove(&(session.check_at_us, connection));
             if let Some(holder) = session.holder {
-                self.per_holder.entry(holder).and_modify(|count| *count -= 1);
+                self.per_holder.remove(holder, connection);
             }
             session.keys.iter().for_each(|&key| _ = self.logged_in.remove(&(key, connection)));
             self.closed.push(connection);

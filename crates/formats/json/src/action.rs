@@ -58,6 +58,9 @@ pub enum Action {
     },
     /// Cancels all of the sender's orders once the venue's clock passes `at_ms`. Null disarms it.
     DeadMan {
+        // Left out by mistake, it would disarm the switch.
+        #[serde(deserialize_with = "Option::deserialize")]
+        #[schema(required)]
         at_ms: Option<u64>,
     },
     /// Lets `agent` trade `account` from the next block on. No `markets` means all of them.

@@ -30,6 +30,7 @@ pub enum ProblemCode {
     TooOld,
     Busy,
     EpochEnded,
+    TooManySubscriptions,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -50,6 +51,7 @@ impl Problem {
             ProblemCode::NotFound | ProblemCode::Invalid => QueryError::NotFound,
             ProblemCode::Forbidden | ProblemCode::NotLoggedIn => QueryError::Forbidden,
             ProblemCode::EpochEnded => QueryError::EpochEnded,
+            ProblemCode::TooManySubscriptions => QueryError::TooManySubscriptions,
             ProblemCode::TooOld => QueryError::TooOld,
             ProblemCode::Busy | ProblemCode::Throttled => QueryError::Busy,
             ProblemCode::Unavailable | ProblemCode::KeyInFuture => QueryError::Unavailable,
@@ -69,6 +71,7 @@ impl From<QueryError> for Problem {
             QueryError::NotFound => ProblemCode::NotFound,
             QueryError::Forbidden => ProblemCode::Forbidden,
             QueryError::EpochEnded => ProblemCode::EpochEnded,
+            QueryError::TooManySubscriptions => ProblemCode::TooManySubscriptions,
             QueryError::TooOld => ProblemCode::TooOld,
             QueryError::Busy => ProblemCode::Busy,
             QueryError::Unavailable => ProblemCode::Unavailable,

@@ -237,12 +237,14 @@ impl Block {
 impl Record {
     pub fn describe(record: &block::Record, catalog: &Catalog) -> Result<Self> {
         use block::Record as R;
-        use tidewater_types::Effect as E;
+        use tidewater_types::{Effect as E, Rejection};
         Ok(match *record {
             R::Ran { ref entry, account, effect } => {
+                let may_be_void = matches!(effect, E::Rejected(_) | E::PartlyPriced { .. });
+                let is_conclusive = catalog.is_current || effect == E::Rejected(Rejection::UnknownMarket);
                 let action = match Action::describe(&entry.action, catalog) {
                     // A binary client can name any market id, and no newer catalog need ever have it.
-                    Err(_) if matches!(effect, E::Rejected(_) | E::PartlyPriced { .. }) => None,
+                    Err(invalid) if may_be_void && (is_conclusive || !invalid.is_unknown_market()) => None,
                     described => Some(described?),
                 };
                 let (sender, account) = (entry.sender.0, account.map(|account| account.0));

@@ -76,6 +76,23 @@ fn an_order_maps_exactly_to_ticks_and_lots() {
 }
 
 #[test]
+fn a_dead_man_switch_must_be_given_a_time_or_null() {
+    assert!(resolve(&submit(json!({"type": "dead_man"}))).unwrap_err().contains("missing field `at_ms`"));
+    assert!(resolve(&submit(json!({"type": "dead_man", "at_ms": null}))).is_ok());
+}
+
+#[test]
+fn a_rejected_action_is_left_out_only_once_its_market_is_known_not_to_exist() {
+    let Ok(client::Request::Submit { entry, .. }) = resolve(&place()) else { panic!("no order") };
+    let effect = wire::Effect::Rejected(wire::Rejection::PriceBand);
+    let record = wire::block::Record::Ran { entry, account: None, effect };
+    let mut stale = Catalog::default();
+    assert!(tidewater_json::Record::describe(&record, &stale).unwrap_err().is_unknown_market());
+    stale.is_current = true;
+    assert_eq!(json!(tidewater_json::Record::describe(&record, &stale).unwrap())["action"], Value::Null);
+}
+
+#[test]
 fn a_mistake_in_an_order_is_named() {
     let cases = [
         ("price", json!("100.25"), "tick, 0.5"),

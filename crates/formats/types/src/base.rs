@@ -147,6 +147,7 @@ fn query_error(error: QueryError) -> QueryError {
         | QueryError::Busy
         | QueryError::Unavailable => error,
         QueryError::EpochEnded => QueryError::TooOld,
+        QueryError::TooManySubscriptions => QueryError::Busy,
     }
 }
 

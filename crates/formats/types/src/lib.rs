@@ -22,6 +22,7 @@ pub mod ids;
 pub mod key;
 pub mod machine;
 pub mod marks;
+pub mod occupancy;
 pub mod orders;
 pub mod outcome;
 pub mod peer;

@@ -101,6 +101,8 @@ pub enum QueryError {
         "that height is of an epoch that has ended: a restore or a forced start may have undone blocks since"
     )]
     EpochEnded,
+    #[error("too many subscriptions for this holder, or at this gateway; end some first")]
+    TooManySubscriptions,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -80,7 +80,11 @@ impl FromRequestParts<Arc<Api>> for Caller {
             Some(session) => session,
             None => {
                 let session = Session::open(&api.bridge, public_key).await?;
-                parts.extensions.get::<Arc<Place>>().expect("the listener adds it").keep();
+                parts
+                    .extensions
+                    .get::<Arc<Place>>()
+                    .expect("the listener adds it")
+                    .keep(session.identity.holder);
                 session
             }
         };

@@ -40,7 +40,9 @@ impl IntoResponse for Failure {
 
 fn status_of(problem: &Problem) -> StatusCode {
     match problem.code {
-        ProblemCode::Throttled | ProblemCode::Busy => StatusCode::TOO_MANY_REQUESTS,
+        ProblemCode::Throttled | ProblemCode::Busy | ProblemCode::TooManySubscriptions => {
+            StatusCode::TOO_MANY_REQUESTS
+        }
         ProblemCode::Unavailable => StatusCode::SERVICE_UNAVAILABLE,
         ProblemCode::KeyInFuture | ProblemCode::Invalid => StatusCode::BAD_REQUEST,
         ProblemCode::NotLoggedIn => StatusCode::UNAUTHORIZED,

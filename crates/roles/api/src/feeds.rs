@@ -32,7 +32,7 @@ impl Feeds {
     pub fn open(&mut self, feed: Feed) -> Result<u32, Problem> {
         if self.numbers.len() >= limits::SUBSCRIPTIONS {
             let message = format!("a connection may have {} subscriptions", limits::SUBSCRIPTIONS);
-            return Err(Problem::new(ProblemCode::Busy, message));
+            return Err(Problem::new(ProblemCode::TooManySubscriptions, message));
         }
         self.last_number = self.last_number.wrapping_add(1);
         self.numbers.insert(feed.id, self.last_number);

@@ -8,8 +8,8 @@ pub const MESSAGE_BYTES: usize = 64 << 10;
 pub const BATCH: usize = 1024;
 /// The longest request line and headers.
 pub const HEAD_BYTES: usize = 16 << 10;
-/// Connections at once, HTTP and WebSocket together. When all are taken, the oldest that has not logged
-/// in gives way to a newcomer. If there is none, newcomers are turned away.
+/// Connections at once, HTTP and WebSocket together. When all are taken, the holder with the most gives
+/// way to a newcomer, or else the oldest that has not logged in. If there is neither, newcomers are turned away.
 pub const CONNECTIONS: usize = 8192;
 /// Subscriptions on one WebSocket. The gateway has its own limit for each holder.
 pub const SUBSCRIPTIONS: usize = 4096;

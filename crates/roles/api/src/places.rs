@@ -1,58 +1,79 @@
-//! The places that connections hold. One that has not logged in keeps its place only until it is needed.
+//! The places that connections hold. When all are taken, the holder with the most gives way to a newcomer,
+//! or else the oldest connection that has not logged in.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex, MutexGuard};
 
+use tidewater_types::HolderId;
+use tidewater_types::occupancy::Occupancy;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio_util::sync::CancellationToken;
 
-/// How to end each connection that has not logged in, oldest first.
-#[derive(Clone, Default)]
-struct Strangers(Arc<Mutex<BTreeMap<u64, CancellationToken>>>);
+#[derive(Default)]
+struct Taken {
+    /// How to end each connection that has not been told to yet.
+    tokens: HashMap<u64, (CancellationToken, Option<HolderId>)>,
+    strangers: BTreeSet<u64>,
+    holders: Occupancy<HolderId, u64>,
+}
 
-impl Strangers {
-    fn lock(&self) -> MutexGuard<'_, BTreeMap<u64, CancellationToken>> {
-        self.0.lock().expect("no holder of this lock panics")
+impl Taken {
+    fn end(&mut self, number: u64) {
+        let Some((token, holder)) = self.tokens.remove(&number) else { return };
+        token.cancel();
+        self.strangers.remove(&number);
+        holder.inspect(|&holder| _ = self.holders.remove(holder, number));
     }
+}
+
+fn lock(taken: &Mutex<Taken>) -> MutexGuard<'_, Taken> {
+    taken.lock().expect("no holder of this lock panics")
 }
 
 pub struct Places {
     free: Arc<Semaphore>,
-    strangers: Strangers,
+    taken: Arc<Mutex<Taken>>,
     given: u64,
 }
 
 /// It is free again once every task that serves its connection has dropped it.
 pub struct Place {
     number: u64,
-    strangers: Strangers,
+    taken: Arc<Mutex<Taken>>,
     lost: CancellationToken,
     _permit: OwnedSemaphorePermit,
 }
 
 impl Places {
     pub fn new(count: usize) -> Self {
-        Self { free: Arc::new(Semaphore::new(count)), strangers: Strangers::default(), given: 0 }
+        Self { free: Arc::new(Semaphore::new(count)), taken: Arc::default(), given: 0 }
     }
 
     pub async fn take(&mut self) -> Arc<Place> {
-        if self.free.available_permits() == 0
-            && let Some((_, oldest)) = self.strangers.lock().pop_first()
-        {
-            oldest.cancel();
+        if self.free.available_permits() == 0 {
+            let mut taken = lock(&self.taken);
+            let oldest = taken.strangers.first().copied();
+            if let Some(leaver) = taken.holders.to_yield_to_stranger(taken.strangers.len(), oldest) {
+                taken.end(leaver);
+            }
         }
         let _permit = self.free.clone().acquire_owned().await.expect("the semaphore is never closed");
         self.given += 1;
-        let (number, lost) = (self.given, CancellationToken::new());
-        self.strangers.lock().insert(number, lost.clone());
-        Arc::new(Place { number, strangers: self.strangers.clone(), lost, _permit })
+        let (number, lost, mut taken) = (self.given, CancellationToken::new(), lock(&self.taken));
+        taken.tokens.insert(number, (lost.clone(), None));
+        taken.strangers.insert(number);
+        Arc::new(Place { number, taken: self.taken.clone(), lost, _permit })
     }
 }
 
 impl Place {
-    /// A sender has logged in, so nobody can take the place now.
-    pub fn keep(&self) {
-        self.strangers.lock().remove(&self.number);
+    /// A sender has logged in. The place counts as that of the first holder to do so.
+    pub fn keep(&self, holder: HolderId) {
+        let mut taken = lock(&self.taken);
+        if taken.strangers.remove(&self.number) {
+            taken.tokens.entry(self.number).and_modify(|(_, its)| *its = Some(holder));
+            taken.holders.insert(holder, self.number);
+        }
     }
 
     /// Runs `work`, unless the place goes to a newcomer first.
@@ -63,6 +84,28 @@ impl Place {
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.strangers.lock().remove(&self.number);
+        lock(&self.taken).end(self.number);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures_util::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn the_holder_with_the_most_places_gives_one_to_a_newcomer() {
+        let (mut places, mut held) = (Places::new(4), Vec::new());
+        for holder in [7, 7, 7, 8] {
+            held.push(places.take().await);
+            held[held.len() - 1].keep(HolderId(holder));
+        }
+        let mut newcomer = std::pin::pin!(places.take());
+        assert!((&mut newcomer).now_or_never().is_none());
+        let lost: Vec<_> = held.iter().map(|place| place.lost.is_cancelled()).collect();
+        assert_eq!(lost, [false, false, true, false]);
+        held.remove(2);
+        newcomer.await;
     }
 }

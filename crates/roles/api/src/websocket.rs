@@ -205,8 +205,8 @@ impl Link {
     async fn pass_reply(&mut self, mut reply: Reply) -> Flow {
         match &mut reply {
             Reply::Goodbye { reason } => return Err(std::mem::take(reason)),
-            Reply::LoggedIn { public_key, .. } => {
-                self.place.keep();
+            Reply::LoggedIn { public_key, identity } => {
+                self.place.keep(identity.holder);
                 self.asker = Some(*public_key);
             }
             Reply::Hello { height, .. }

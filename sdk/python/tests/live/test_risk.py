@@ -37,5 +37,5 @@ async def test_a_market_is_stopped_changed_and_settled(client: tw.Client, login:
     async for _, update in feed:
         changes = [record for record in update.records if isinstance(record, streams.Balance)]
         if settled := [change for change in changes if change.cause.type == "settlement"]:
-            assert (settled[0].amount, settled[0].balance) == (6, (await maker.account(mine)).balance)
+            assert (settled[0].amount, settled[0].balance) == (D(6), (await maker.account(mine)).balance)
             break

@@ -73,7 +73,7 @@ async def test_a_trade_shows_in_every_query_and_stream(client: tw.Client, login:
 
     assert [at.fill for at in (await maker.fills(mine, traded.height))[0]] == [fill]
     (row,) = (await maker.fill_history(mine, newest_first=True, limit=1)).rows
-    assert (row.price, row.size, row.maker, row.profit) == (fill.price, fill.size, True, Decimal(0))
+    assert (row.price, row.size, row.maker, row.profit) == (fill.price, fill.size, True, D(0))
     assert row.order in [placed.name for placed in (await maker.order_history(mine)).rows if placed.filled]
     assert row.order
     assert len((await maker.certificate(row.order.key)).certificate.replicas) == 4

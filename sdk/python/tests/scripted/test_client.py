@@ -221,3 +221,12 @@ def test_a_key_file_is_private_and_never_overwritten(tmp_path: Path) -> None:
 
 async def test_clients_with_the_same_list_spread_over_it(venue: Venue) -> None:
     assert {(await venue.login(preferred=0))[1].gateway for _ in range(40)} == {0, 1}
+
+
+async def test_a_subscription_over_the_limit_fails(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    trades = await sender.watch_trades("BTC-PERP", 1)
+    error = {"code": "too_many_subscriptions", "message": "too many subscriptions"}
+    await peer.reply("feed_ended", id=(await peer.request("subscribe"))["id"], next=1, error=error)
+    with pytest.raises(tw.QueryFailed, match="too many subscriptions"):
+        await anext(trades)

@@ -211,6 +211,15 @@ async fn a_subscription_resumes_even_if_every_wait_on_it_is_cancelled() {
 }
 
 #[tokio::test]
+async fn a_subscription_over_the_limit_fails() {
+    let (sender, mut peer) = Venue::new(0).await.login().await;
+    let mut trades = sender.subscribe(TRADES, Some(Height(1))).await.unwrap();
+    let (id, reason) = (subscribed(&mut peer).await.0, QueryError::TooManySubscriptions);
+    peer.reply(Reply::FeedEnded { id, next: Height(1), reason });
+    assert_eq!(trades.next().await, Err(reason.into()));
+}
+
+#[tokio::test]
 async fn a_subscriber_that_falls_behind_misses_nothing() {
     let (sender, mut peer) = Venue::new(0).await.login().await;
     let mut trades = sender.subscribe(TRADES, Some(Height(1))).await.unwrap();

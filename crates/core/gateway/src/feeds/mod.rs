@@ -6,6 +6,7 @@
 //! An ended one stays in its place until its turn comes, and is dropped then.
 
 mod index;
+mod quota;
 mod shelf;
 mod subscription;
 
@@ -13,15 +14,16 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 pub use index::Index;
+use quota::Quota;
 use shelf::{Need, Shelf};
 pub use subscription::Interest;
 use subscription::{Step, Subscription};
 use tidewater_types::client::{Reply, Topic};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{Height, HolderId, Micros, NodeId};
+use tidewater_types::{Height, Micros, NodeId};
 
-use crate::limits::{CURSOR_EVERY_BLOCKS, MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER, SLOW_READER_US};
+use crate::limits::{CURSOR_EVERY_BLOCKS, SLOW_READER_US};
 use crate::queries::{Queries, Question, Waiter};
 use crate::sessions::Sessions;
 use crate::venue::Venue;
@@ -50,7 +52,7 @@ pub struct Feeds {
     pub shelf: Shelf,
     subscriptions: Map<SubscriptionId, Subscription>,
     by_connection: BTreeMap<(ConnectionId, u32), SubscriptionId>,
-    per_holder: Map<HolderId, u32>,
+    quota: Quota,
     /// Subscriptions by their [`Need`].
     needing: [usize; 3],
     following_accounts: usize,
@@ -79,18 +81,15 @@ impl Feeds {
         if interest.topic == Topic::Blocks && !reads_all {
             return Err(QueryError::Forbidden);
         }
-        let count = self.per_holder.entry(interest.holder).or_default();
-        if *count >= MAX_SUBSCRIPTIONS_PER_HOLDER && !reads_all
-            || self.subscriptions.len() >= MAX_SUBSCRIPTIONS
-        {
-            return Err(QueryError::Busy);
-        }
         if cx.venue.published() == Height(0) && interest.from.is_none() {
             return Err(QueryError::Unavailable);
         }
-        *count += 1;
+        if let Some(leaver) = self.quota.room_for(&interest)? {
+            self.end(leaver, QueryError::TooManySubscriptions, cx.sessions);
+        }
         self.issued += 1;
         let id = SubscriptionId(self.issued);
+        self.quota.insert(id, &interest);
         self.by_connection.insert((interest.connection, interest.id), id);
         let subscription = Subscription::new(interest, cx.venue.published());
         self.needing[subscription.need() as usize] += 1;
@@ -111,7 +110,7 @@ impl Feeds {
         self.needing[subscription.need() as usize] -= 1;
         self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
         self.reading_whole.remove(&id);
-        *self.per_holder.entry(subscription.interest.holder).or_default() -= 1;
+        self.quota.remove(id, &subscription.interest);
     }
 
     fn end(&mut self, id: SubscriptionId, reason: QueryError, sessions: &mut Sessions) {

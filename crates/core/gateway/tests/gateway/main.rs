@@ -7,5 +7,6 @@ mod progress;
 mod properties;
 mod protocol;
 mod queries;
+mod quotas;
 mod rig;
 mod sessions;

@@ -277,7 +277,7 @@ fn one_holder_cannot_take_every_place() {
 }
 
 #[test]
-fn strangers_give_way_and_only_a_gateway_full_of_senders_refuses() {
+fn strangers_give_way_and_then_the_holder_with_the_most() {
     let mut rig = Rig::new();
     let busy = "busy: this gateway has 16000 connections".to_owned();
     let (last, newcomer, refused) = (MAX_CONNECTIONS as u64, ConnectionId(20_000), ConnectionId(20_001));
@@ -285,8 +285,15 @@ fn strangers_give_way_and_only_a_gateway_full_of_senders_refuses() {
     rig.connect(newcomer, &[BOB]);
     assert_eq!(complaint(&mut rig), (OTHER, busy.clone()));
 
-    (3..=last).for_each(|n| rig.gateway.vouch(rig.now, ConnectionId(n), public(SenderId(n as u32 % 8))));
+    for number in 3..=last {
+        // Only the holder of the first two has more than one.
+        let (id, key) = (number.max(4) as u32, PublicKey(Digest::of(&number.to_le_bytes()).0));
+        rig.identities.insert(key, Identity { sender: SenderId(id), holder: HolderId(id) });
+        rig.gateway.vouch(rig.now, ConnectionId(number), key);
+    }
     rig.settle();
+    rig.connect(ConnectionId(19_000), &[SenderId(1)]);
+    assert_eq!(complaint(&mut rig), (ConnectionId(4), busy.clone()));
     rig.gateway.open(rig.now, refused);
     rig.settle();
     assert_eq!(complaint(&mut rig), (refused, busy));

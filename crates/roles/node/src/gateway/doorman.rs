@@ -3,9 +3,13 @@
 //!
 //! Callers wait while the gateway is behind with the clients that it has. One that has waited a second is
 //! closed, before any work is spent on it, so that it tries another gateway.
+//!
+//! Callers that stall never stop others being accepted. Beyond a limit, the address with the most of them
+//! loses its oldest.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, ErrorKind};
+use std::net::{IpAddr, Ipv6Addr};
 use std::sync::Arc;
 use std::thread;
 
@@ -14,14 +18,13 @@ use mio::{Interest, Token};
 use rustls::ServerConfig;
 use tidewater_net::{Poller, Readiness, TlsStream, give_way, mono_us};
 use tidewater_types::Micros;
+use tidewater_types::occupancy::Occupancy;
 
 const HANDSHAKE_TIMEOUT_US: Micros = 10_000_000;
-/// Beyond this many callers that have sent nothing, the oldest gives way.
-const MAX_SILENT: usize = 4096;
-/// With this many others under way, further callers wait in the kernel's queue.
-const MAX_HANDSHAKES: usize = 2048;
-/// When all places are taken, a handshake as old as this gives its place to a new caller.
-const CROWDED_TIMEOUT_US: Micros = 2_000_000;
+/// Callers whose first message has not come whole, and callers that have been answered.
+const MAX_CALLERS: [usize; 2] = [4096, 2048];
+/// While this many wait for their turn, further callers wait in the kernel's queue.
+const MAX_WAITING: usize = 2048;
 /// How long a caller waits for its turn. It is less than the SDKs do. Refusing sooner would bring callers
 /// round again faster, and when every gateway is full that costs more than serving them.
 const TURN_TIMEOUT_US: Micros = 1_000_000;
@@ -42,14 +45,24 @@ pub trait House: Send + 'static {
 pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, house: impl House) -> io::Result<()> {
     let poller = Poller::new()?;
     poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
-    let (handshakes, silent, waiting) = Default::default();
-    let doorman = Doorman { poller, listener, tls, house, handshakes, silent, waiting, accepted: 0 };
+    let (handshakes, callers, waiting) = Default::default();
+    let doorman = Doorman { poller, listener, tls, house, handshakes, callers, waiting, accepted: 0 };
     thread::Builder::new().name("gateway-door".to_owned()).spawn(|| doorman.run()).map(drop)
+}
+
+/// One IPv6 customer has a whole /64.
+fn network(address: IpAddr) -> IpAddr {
+    match address.to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
 }
 
 struct Handshake {
     stream: TlsStream,
+    network: IpAddr,
     began_us: Micros,
+    waiting: bool,
     /// Its first message has been answered, which is nearly all of a handshake's cost.
     greeted: bool,
 }
@@ -61,8 +74,9 @@ struct Doorman<H> {
     house: H,
     /// Oldest first.
     handshakes: BTreeMap<Token, Handshake>,
-    silent: BTreeSet<Token>,
-    /// Those whose first message has come, each with the time when it did.
+    /// Those that have not been greeted, and those that have.
+    callers: [Occupancy<IpAddr, Token>; 2],
+    /// Those that have input and have not been greeted, each with the time when it came.
     waiting: VecDeque<(Token, Micros)>,
     accepted: usize,
 }
@@ -74,9 +88,8 @@ impl<H: House> Doorman<H> {
         loop {
             let now_us = mono_us();
             self.greet(now_us);
-            let timeout_us = if self.is_crowded() { CROWDED_TIMEOUT_US } else { HANDSHAKE_TIMEOUT_US };
             while let Some((&token, oldest)) = self.handshakes.first_key_value()
-                && now_us >= oldest.began_us + timeout_us
+                && now_us >= oldest.began_us + HANDSHAKE_TIMEOUT_US
             {
                 self.close(token);
             }
@@ -93,29 +106,37 @@ impl<H: House> Doorman<H> {
         }
     }
 
-    fn is_crowded(&self) -> bool {
-        self.handshakes.len() - self.silent.len() >= MAX_HANDSHAKES
+    fn close(&mut self, token: Token) -> Option<Handshake> {
+        let handshake = self.handshakes.remove(&token)?;
+        self.callers[usize::from(handshake.greeted)].remove(handshake.network, token);
+        Some(handshake)
     }
 
-    fn close(&mut self, token: Token) {
-        self.handshakes.remove(&token);
-        self.silent.remove(&token);
+    fn enter(&mut self, token: Token, handshake: Handshake) {
+        let stage = usize::from(handshake.greeted);
+        if self.callers[stage].total() >= MAX_CALLERS[stage]
+            && let Some(&oldest) = self.callers[stage].of_largest_above(0).and_then(|tokens| tokens.first())
+        {
+            self.close(oldest);
+        }
+        self.callers[stage].insert(handshake.network, token);
+        self.handshakes.insert(token, handshake);
     }
 
     /// Says whether another caller may be waiting.
     fn accept(&mut self, now_us: Micros) -> bool {
-        if self.is_crowded() {
+        if self.waiting.len() >= MAX_WAITING {
             return false;
         }
-        let accepted = self.listener.accept().and_then(|(socket, _)| {
+        let accepted = self.listener.accept().and_then(|(socket, address)| {
             self.accepted += 1;
             let (token, mut stream) = (Token(self.accepted), TlsStream::accept(socket, self.tls.clone())?);
             self.poller.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;
-            self.handshakes.insert(token, Handshake { stream, began_us: now_us, greeted: false });
-            self.silent.insert(token);
-            if let Some(&oldest) = self.silent.first().filter(|_| self.silent.len() > MAX_SILENT) {
-                self.close(oldest);
-            }
+            let network = network(address.ip());
+            self.enter(
+                token,
+                Handshake { stream, network, began_us: now_us, waiting: false, greeted: false },
+            );
             Ok(())
         });
         if let Some(error) = accepted.as_ref().err().filter(|error| error.kind() != ErrorKind::WouldBlock) {
@@ -126,13 +147,15 @@ impl<H: House> Doorman<H> {
 
     fn notice(&mut self, now_us: Micros, readiness: Readiness) {
         let token = readiness.token;
-        let Some(Handshake { stream, greeted, .. }) = self.handshakes.get_mut(&token) else { return };
+        let Some(Handshake { stream, greeted, waiting, .. }) = self.handshakes.get_mut(&token) else {
+            return;
+        };
         stream.notice(readiness);
         if *greeted {
             self.advance(token);
         } else if readiness.closed {
             self.close(token);
-        } else if readiness.readable && self.silent.remove(&token) {
+        } else if readiness.readable && !std::mem::replace(waiting, true) {
             self.waiting.push_back((token, now_us));
         }
     }
@@ -142,7 +165,7 @@ impl<H: House> Doorman<H> {
         for _ in 0..GREETINGS_PER_TURN {
             let Some((token, _)) = self.waiting.pop_front_if(|_| self.house.has_room()) else { break };
             if let Some(handshake) = self.handshakes.get_mut(&token) {
-                handshake.greeted = true;
+                handshake.waiting = false;
                 self.advance(token);
             }
         }
@@ -166,11 +189,16 @@ impl<H: House> Doorman<H> {
         while stream.is_readable() && stream.is_handshaking() {
             stream.receive_at_most(super::sockets::READ_BYTES)?;
         }
+        let has_answer = stream.can_flush();
         stream.flush()?;
-        if stream.is_handshaking() {
-            return Ok(());
+        if !stream.is_handshaking() {
+            self.poller.registry().deregister(stream)?;
+            let stream = self.close(token).expect("just found").stream;
+            return self.house.receive(stream);
+        } else if has_answer {
+            let handshake = self.close(token).expect("just found");
+            self.enter(token, Handshake { greeted: true, ..handshake });
         }
-        self.poller.registry().deregister(stream)?;
-        self.house.receive(self.handshakes.remove(&token).expect("just found").stream)
+        Ok(())
     }
 }

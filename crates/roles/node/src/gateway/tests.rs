@@ -1,5 +1,6 @@
 //! The socket layer, with real TLS on loopback and a gateway that has no peers. Time is the test's.
 
+use std::io::{Read, Write};
 use std::sync::Arc;
 
 use mio::Token;
@@ -216,6 +217,30 @@ fn a_caller_is_closed_with_no_handshake_while_the_gateway_stays_behind() {
     }
     server.slow_turn(1_000);
     server.connect();
+}
+
+#[test]
+fn callers_that_stall_after_one_byte_or_one_message_keep_nobody_out() {
+    crate::raise_open_file_limit().unwrap();
+    let (mut server, mut stalled) = (Server::new(), Vec::new());
+    let name = "localhost".try_into().unwrap();
+    let mut hello = Vec::new();
+    rustls::ClientConnection::new(server.trust.clone(), name).unwrap().write_tls(&mut hello).unwrap();
+    for (count, bytes) in [(2_100, &hello[..]), (2_100, &hello[..1])] {
+        for _ in 0..count {
+            let mut socket = std::net::TcpStream::connect(server.address).unwrap();
+            socket.write_all(bytes).unwrap();
+            // Waiting for the answer keeps the callers from timing out in the queue.
+            assert!(bytes.len() == 1 || socket.read(&mut [0]).unwrap() == 1);
+            stalled.push(socket);
+        }
+    }
+    server.connect();
+    // It got in with no need for the others to time out: all that sent one byte are still there.
+    for socket in &mut stalled[2_100..] {
+        socket.set_nonblocking(true).unwrap();
+        assert_eq!(socket.read(&mut [0]).map_err(|error| error.kind()), Err(std::io::ErrorKind::WouldBlock));
+    }
 }
 
 #[test]
