@@ -32,17 +32,27 @@ so it never reached deleveraging's fault. Half of the seeds now have no fund.
 | A wrong price | Hyperliquid's mark is a median of several inputs | There is one oracle, so the second opinion is its next price. Until then initial margin covers the distance, or else the pause would be the time to open a doomed position |
 | Funding | Hyperliquid samples impact prices | The price at the impact size's far end, not its mean, on which one lot still has a say |
 
-A deficit is shared by each market's recent move. Sharing it by open loss was simpler, but an account can buy far above
-the mark from a friend, and so put an old loss in a market that never moved.
+A deficit is shared by each market's move since its holders were last all solvent. Sharing it by open loss was simpler,
+but an account can buy far above the mark from a friend, and so put an old loss in a market that never moved. My first
+choice, at cdbe08f, was the move of the last one to two minutes. Seeds 11,566 and 14,110 beat it: a move that the account had
+survived drew a share, from a winner who had already withdrawn that profit.
 
 Funding used to change one number in each market, which made it free but whole per lot and invisible. Each position now
 pays with a record of its own, 1,024 in a block, and one bit says whether it has.
 
+## What it costs
+
+Instructions in the engine's blocks, by callgrind on `cargo bench -p tidewater-engine`, against the commit before cdbe08f:
+
+| scenario | before | after |
+|---|---|---|
+| `calm` | 4,164 million | 4,314 million, 3.6% more |
+| `takes` | 1,683 million | 1,752 million, 4.1% more. It was 15% more until fills and their changes of balance were encoded by hand, and small fees divided in one word |
+
 ## What is still open
 
-With a market that jumps while it is halted, and a second that jumps too, 6 of 5,000 seeds found a gain. The largest that I
-saw was 24,408 on deposits of 40,000, from the fund's reserve; in one the honest account lost 1,859. The winner's profit in
-the halted market is not yet cut by deleveraging, and it loses that profit elsewhere. Holding the profit back as initial margin
-stops new orders and withdrawals, but not losses on positions that are already open. Freezing a halted market's mark would
-close the gap, but would hide the price from those who must decide when to resume. I built neither that nor a higher
-maintenance margin for the winners, which would liquidate accounts that entered during the move.
+When the search also lets a market jump while it is halted, and a second jumps too, 3 of 5,000 seeds find a gain, the largest
+6,590 on deposits of 40,000. The winner's profit in the halted market is not yet cut by deleveraging, and it loses that profit
+elsewhere. Holding the profit back as initial margin stops new orders and withdrawals, but not losses on positions that are
+already open. I did not build the obvious cure, which is to leave that profit out of equity or to freeze the mark. A hedged
+account would then be deleveraged in its other market while it is solvent, at the cost of that market's winners.
