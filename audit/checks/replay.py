@@ -6,17 +6,19 @@ It decides nothing by itself: it follows each record, and objects if the rules f
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from math import inf
 
 from audit.checks.chain import order_of
 from audit.client.keys import created_ms
 from audit.client.wire import Value
 from audit.history import History, Name, name_of, show
-from audit.load.hoard import TIMER_BUDGET
 
 Finding = tuple[str, str]
 """The promise, and how it was broken."""
 
 BEFORE_CANCEL_HALF = ("NotAuthorised", "UnknownAccount", "UnknownMarket", "OrderGone", "OutOfRange")
+HEAD_START_S = 0.25
+"""Blocks show no stamps. An order is surely ahead of one that was sent this long after its ack."""
 
 
 @dataclass
@@ -26,6 +28,9 @@ class _Resting:
     side: str
     price: int
     size: int
+    queued_s: tuple[float, float]
+    """It got its place in the queue between these times."""
+    is_cut: bool = False
 
 
 @dataclass
@@ -52,6 +57,10 @@ class _Grant:
     expires: int | None
 
 
+def _is_past(time: int | None, now: int) -> bool:
+    return time is not None and time < now
+
+
 class Replay:
     def __init__(self, history: History) -> None:
         self.findings: list[Finding] = []
@@ -59,6 +68,11 @@ class Replay:
         self.readable: dict[int, set[tuple[int, int]]] = {}
         """By height, the accounts and agents with a grant as that block ends."""
         self._book: dict[Name, _Resting] = {}
+        self._uncleared: dict[Name, _Resting] = {}
+        """Killed by a large sweep, and still in the levels."""
+        self._replaced: dict[bytes, _Resting] = {}
+        self._ended_early: set[Name] = set()
+        self._history, self._time = history, 0
         self._levels: dict[tuple[int, str, int], int] = {}
         self._dead: set[Name] = set()
         self._sweeps: list[_Sweep] = []
@@ -69,9 +83,8 @@ class Replay:
         self._revoked_by: dict[tuple[int, int], bytes] = {}
         self._taken: dict[Name, int] = defaultdict(int)
         for self._height, block in history.blocks.items():
-            self._time = block.header.time
+            self._began, self._time = self._time, block.header.time
             self._fresh: set[tuple[int, int]] = set()
-            self._timed_out = 0
             for record in block.records:
                 self._follow(record)
             self._expect_timers()
@@ -88,12 +101,12 @@ class Replay:
         if record.kind == "Fill":
             self._fill(record.value)
         elif record.kind == "Removed":
-            name = name_of(record.order)
-            resting = self._book.pop(name, None)
-            self._swept += record.cause.kind in ("CancelAll", "Revoked")
-            self._timed_out += record.cause.kind == "DeadMan"
-            if not resting or resting.size != record.size:
-                self._object("matching", name, f"lost {record.size} lots, but was {resting}")
+            self._removed(name_of(record.order), record.size, record.cause)
+        elif record.kind == "Reduced":
+            resting = self._book[name_of(record.order)]
+            resting.size, resting.is_cut = resting.size - record.size, True
+        elif record.kind == "Sweep" and record.value.pending:
+            self._sweep(record.value)
         elif record.kind == "Level":
             self._levels[record.market, record.side.kind, record.price] = record.size
         elif record.kind == "Ran":
@@ -108,27 +121,56 @@ class Replay:
                 self._object("matching", name, f"removed {self._swept} orders, and got {effect}")
             self._swept = 0
 
-    def _may_trade(self, sender: int, account: int, market: int) -> bool:
+    def _removed(self, name: Name, size: int, cause: Value) -> None:
+        self._swept += cause.kind in ("CancelAll", "Revoked") and name in self._book
+        resting = self._book.pop(name, None) or self._uncleared.pop(name, None)
+        if resting and cause.kind == "Replaced":
+            self._replaced[cause.by] = resting
+        if not (resting.size == size if resting else size == 0 and name in self._ended_early):
+            self._object("matching", name, f"lost {size} lots, but was {resting}")
+
+    def _sweep(self, record: Value) -> None:
+        scope = _Sweep(b"\xff", record.sender, record.account, record.market)
+        for name, resting in list(self._book.items()):
+            if scope.covers(name, resting.account, resting.market):
+                self._uncleared[name] = self._book.pop(name)
+                self._swept += record.cause.kind in ("CancelAll", "Revoked")
+
+    def _may_trade(self, sender: int, account: int, market: int, now: int) -> bool:
         grant = self._grants.get((account, sender))
         return self.owners.get(account) == sender or (
             grant is not None
-            and not self._is_past(grant.expires)
+            and not _is_past(grant.expires, now)
             and market in (grant.markets or [market])
         )
 
-    def _is_past(self, time: int | None) -> bool:
-        return time is not None and time < self._time
-
-    def _is_switched_off(self, name: Name) -> bool:
+    def _is_switched_off(self, name: Name, now: int) -> bool:
         at = self._dead_men.get(name[0])
-        return at is not None and self._is_past(at) and created_ms(name[1]) < at
+        return at is not None and at < now and created_ms(name[1]) < at
+
+    def _queued_s(self, name: Name, order: Value) -> tuple[float, float]:
+        old = self._replaced.pop(name[1], None)
+        terms = order.account, order.market, order.side.kind, order.price
+        if (
+            old
+            and (old.account, old.market, old.side, old.price) == terms
+            and order.size < old.size
+        ):
+            return old.queued_s
+        copies = self._history.copies_of.get(name, [])
+        replies = (reply for copy in copies for reply in copy.replies)
+        acks = (reply.at_s for reply in replies if reply.verdict.kind in ("Ack", "Outcome"))
+        return min((copy.request.at_s for copy in copies), default=-inf), min(acks, default=inf)
 
     def _order(self, name: Name, action: Value, order: Value, effect: Value) -> None:
         rejection = effect.value.kind if effect.kind == "Rejected" else None
         if action.kind == "Replace" and rejection not in BEFORE_CANCEL_HALF:
             self._kill((name[0], action.old))
         pair = order.account, name[0]
-        allowed = self._may_trade(name[0], order.account, order.market)
+        # A post-only order may have rested at any time in its block.
+        is_early = order.time_in_force.kind == "PostOnly" and not rejection
+        now = self._began if is_early else self._time
+        allowed = self._may_trade(name[0], order.account, order.market, now)
         # The docs leave open which way a grant goes in the millisecond of its expiry.
         is_ending = pair in self._grants and self._grants[pair].expires == self._time
         if rejection == "NotAuthorised" and allowed and not is_ending:
@@ -146,7 +188,7 @@ class Replay:
             self._object("revocation", name, f"traded account {order.account} with no grant")
         if (
             name in self._dead
-            or self._is_switched_off(name)
+            or self._is_switched_off(name, now)
             or any(sweep.covers(name, order.account, order.market) for sweep in self._sweeps)
         ):
             self._object("cancel_missed", name, "was placed after it was cancelled")
@@ -162,7 +204,12 @@ class Replay:
             self._object("matching", name, f"is {order}, and got {effect}")
         if effect.resting:
             self._book[name] = _Resting(
-                order.account, order.market, order.side.kind, order.price, effect.resting
+                order.account,
+                order.market,
+                order.side.kind,
+                order.price,
+                effect.resting,
+                self._queued_s(name, order),
             )
 
     def _meets(self, order: Value) -> bool:
@@ -194,8 +241,10 @@ class Replay:
             self.owners[effect.account] = action.value.owner
         elif action.kind == "CancelAll":
             whose = action.agent if self.owners.get(action.account) == sender else sender
-            self._sweeps.append(sweep := _Sweep(key, whose, action.account, action.market))
-            self._expect_swept("cancel_missed", sweep)
+            self._sweeps.append(_Sweep(key, whose, action.account, action.market))
+            self._expect_swept(
+                "cancel_missed", _Sweep(b"\xff", whose, action.account, action.market)
+            )
         elif action.kind == "Revoke":
             pair = action.account, action.agent
             self._grants.pop(pair, None)
@@ -217,15 +266,14 @@ class Replay:
 
     def _expect_timers(self) -> None:
         """As a block ends, no order rests past its authority or its dead-man switch."""
-        self._grants = {pair: g for pair, g in self._grants.items() if not self._is_past(g.expires)}
+        self._grants = {
+            pair: g for pair, g in self._grants.items() if not _is_past(g.expires, self._time)
+        }
         for name, resting in self._book.items():
-            if not self._may_trade(name[0], resting.account, resting.market):
+            if not self._may_trade(name[0], resting.account, resting.market, self._time):
                 self._object("revocation", name, "outlived its grant")
-        if self._timed_out >= TIMER_BUDGET:
-            # The other switches may wait for the next block. Their orders still may not trade.
-            return
         for sender, at in list(self._dead_men.items()):
-            if at is not None and self._is_past(at):
+            if at is not None and at < self._time:
                 self._sweeps.append(sweep := _Sweep(at.to_bytes(6), sender, None, None))
                 self._expect_swept("cancel_missed", sweep)
                 del self._dead_men[sender]
@@ -241,31 +289,37 @@ class Replay:
         if not fill.maker.order:
             return
         name = name_of(fill.maker.order)
-        if name in self._dead:
+        if name in self._dead or name in self._uncleared:
             self._object("cancel_missed", name, "filled after it was cancelled")
-        if self._is_switched_off(name):
+        if self._is_switched_off(name, self._time):
             self._object("cancel_missed", name, "filled after its dead-man switch was due")
-        if not self._may_trade(name[0], fill.maker.account, fill.market):
+        if not self._may_trade(name[0], fill.maker.account, fill.market, self._time):
             self._object("revocation", name, "filled with no grant")
         sign = 1 if fill.taker_side.kind == "Buy" else -1
-        opposite = [
-            other
-            for other, resting in self._book.items()
-            if resting.market == fill.market and resting.side != fill.taker_side.kind
-        ]
-        # The book is in order of arrival, and `min` gives the first of equals.
-        best = min(opposite, key=lambda other: sign * self._book[other].price, default=None)
         resting = self._book.get(name)
-        if not resting or name != best or fill.price != resting.price or fill.size > resting.size:
+        is_passing = resting and any(
+            (other.market, other.side) == (resting.market, resting.side)
+            and (sign * other.price, other.queued_s[1] + HEAD_START_S)
+            < (sign * resting.price, resting.queued_s[0])
+            for other in self._book.values()
+        )
+        if (
+            not resting
+            or is_passing
+            or (fill.market, fill.price) != (resting.market, resting.price)
+            or fill.taker_side.kind == resting.side
+            or fill.size > resting.size
+        ):
             self._object("matching", name, f"was {resting}, and not next in line for {fill}")
         if resting:
             resting.size -= fill.size
             if resting.size <= 0:
                 del self._book[name]
+                self._ended_early.update([name] * resting.is_cut)
 
     def _compare_levels(self) -> None:
         sizes: dict[tuple[int, str, int], int] = defaultdict(int)
-        for resting in self._book.values():
+        for resting in (self._book | self._uncleared).values():
             sizes[resting.market, resting.side, resting.price] += resting.size
         self._levels = {level: size for level, size in self._levels.items() if size}
         if wrong := sizes.items() ^ self._levels.items():

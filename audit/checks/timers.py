@@ -7,7 +7,7 @@ from audit.history import History
 
 
 def fair_timers(history: History) -> Iterator[str]:
-    """A switch shows that it has fired by the first order that it removes."""
+    """A switch shows that it has fired by its sweep, or else the first order that it removes."""
     holders: dict[int, int] = {}
     armed: dict[int, int] = {}
     passed_by: dict[int, Counter[int]] = {}
@@ -22,8 +22,10 @@ def fair_timers(history: History) -> Iterator[str]:
                     armed.pop(sender, None)
                     if action.at is not None:
                         armed[sender], passed_by[sender] = action.at, Counter()
-            elif record.kind == "Removed" and record.cause.kind == "DeadMan":
-                if armed.pop(sender := record.order.sender, None) is None:
+            elif record.kind in ("Removed", "Sweep"):
+                sweep = record.value if record.kind == "Sweep" else record
+                sender = getattr(sweep, "order", sweep).sender
+                if sweep.cause.kind != "DeadMan" or armed.pop(sender, None) is None:
                     continue
                 holder, ahead = holders.get(sender, sender), passed_by[sender]
                 if not ahead[holder] and max(ahead.values(), default=0) > 1:

@@ -87,7 +87,10 @@ class _Codec:
                 return _take(stream, self.length)
             case "enum":
                 kind, fields = _ENUMS[self.shape][_take(stream, 1)[0]]
-                return Value(kind=kind, **{name: read(shape, stream) for name, shape in fields})
+                values = {name: read(shape, stream) for name, shape in fields}
+                if "kind" in values:
+                    values["its_kind"] = values.pop("kind")
+                return Value(kind=kind, **values)
             case "struct":
                 return Value(**{name: read(shape, stream) for name, shape in _STRUCTS[self.shape]})
             case "bool":

@@ -1,4 +1,4 @@
-"""Books so deep that a cancel-all is paced, and that dead-man switches outlast a block's budget."""
+"""Books so deep that a cancel-all and a dead-man switch clear them in slices."""
 
 import asyncio
 
@@ -8,7 +8,7 @@ from audit.client.wire import Value, variant
 from audit.load.cast import DEPOSITS, PRICE, Cast, operate
 from audit.load.flood import GET_FLAT
 
-PACED_SWEEP, TIMER_BUDGET = 1024, 4096
+LARGE_SWEEP, CLEARED_PER_BLOCK = 1024, 4096
 AT_ONCE = 100
 
 
@@ -43,7 +43,7 @@ async def hoard(pool: Pool, cast: Cast) -> None:
     (hoarder, *agents), (other,), _ = cast.heavy
     deep, shallow = await _open(pool, hoarder), await _open(pool, other)
 
-    await _rest(pool, other, shallow, PACED_SWEEP + AT_ONCE)
+    await _rest(pool, other, shallow, LARGE_SWEEP + AT_ONCE)
     racing = [_bid(shallow)] * 10 + [GET_FLAT] + [_bid(shallow)] * 10
     await asyncio.gather(*(pool.settle(other, new_key(), action) for action in racing))
 
@@ -51,7 +51,7 @@ async def hoard(pool: Pool, cast: Cast) -> None:
         grant = variant("Grant", account=deep, agent=agent, markets=[], expires=None)
         await pool.perform(hoarder, grant)
         await _rest(pool, agent, deep, 1)
-    await _rest(pool, hoarder, deep, TIMER_BUDGET + AT_ONCE)
+    await _rest(pool, hoarder, deep, CLEARED_PER_BLOCK + AT_ONCE)
     # The other holder's switch is due last, so firing by time alone would put it behind six.
     at = created_ms(new_key()) + 1000
     times = {hoarder: at} | dict.fromkeys(agents, at + 1) | {other: at + 2}

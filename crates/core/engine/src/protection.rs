@@ -23,7 +23,7 @@ pub struct Guard {
     /// The message that set it. One that it overtook must not undo it.
     set_by: Key,
     terms: Option<Protection>,
-    /// The value filled in each recent step, and when that stops counting.
+    /// The value filled in each recent step, and the last time at which that counts.
     fills: Vec<(UnixMillis, i128)>,
     has_tripped: bool,
 }
@@ -45,8 +45,8 @@ impl Guard {
             return false;
         };
         let step_ms = u64::from(window_ms).div_ceil(STEPS);
-        let until = (now - now % step_ms).saturating_add(step_ms + u64::from(window_ms));
-        self.fills.retain(|&(end, _)| now < end);
+        let until = (now - now % step_ms).saturating_add(step_ms + u64::from(window_ms) - 1);
+        self.fills.retain(|&(end, _)| now <= end);
         match self.fills.last_mut() {
             Some((end, filled)) if *end == until => *filled += value,
             _ => self.fills.push((until, value)),
