@@ -21,7 +21,7 @@ fn main() {
             let now_us = u64::from(now_ms) * 1_000;
             for copy in now_ms * COPIES_PER_MS..(now_ms + 1) * COPIES_PER_MS {
                 let id = copy.wrapping_mul(0x9e37_79b9) % holders;
-                let verdict = admission.admit(now_us, HolderId(id), SenderId(id), Class::Cancel);
+                let verdict = admission.admit(now_us, HolderId(id), SenderId(id), Class::Cancel, 1);
                 throttled += u32::from(verdict.is_err());
             }
             let stepping = Instant::now();

@@ -191,8 +191,9 @@ impl Ledger {
         holder: HolderId,
         sender: SenderId,
         class: Class,
+        cost: u32,
     ) -> Result<(), Throttle> {
-        let used = Used { holder, sender, class, offered: 1, admitted: 1, relieved: 0 };
+        let used = Used { holder, sender, class, offered: cost, admitted: cost, relieved: 0 };
         if cfg!(feature = "first-come") || self.classes[class as usize].refill.enforced {
             return self.judge_limited(now_us, used);
         }
@@ -210,15 +211,15 @@ impl Ledger {
     fn judge_limited(&mut self, now_us: Micros, used: Used) -> Result<(), Throttle> {
         let ledger = &mut self.classes[used.class as usize];
         let (mut account, lead_s) = ledger.offer(now_us, &used, self.shards, &self.weights);
-        account.holder.count_here(1);
+        account.holder.count_here(used.offered);
         let verdict = if cfg!(feature = "first-come") {
             self.first_come.judge(now_us)
         } else {
             // Copies that went elsewhere were counted late, which makes them look bunched.
             let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
-            account.judge(now_us, lead_s - FLOOR_LEAD_S - late_s, &mut self.dice)
+            account.judge(now_us, used.offered, lead_s - FLOOR_LEAD_S - late_s, &mut self.dice)
         };
-        let (admitted, relieved) = (verdict.is_ok().into(), (verdict == Ok(Grant::Relief)).into());
+        let [admitted, relieved] = [verdict.is_ok(), verdict == Ok(Grant::Relief)].map(|is_so| used.offered * u32::from(is_so));
         self.unreported.add(Used { admitted, relieved, ..used });
         verdict.map(drop)
     }

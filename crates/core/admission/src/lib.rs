@@ -124,6 +124,9 @@ impl Admission {
     }
 
     /// Judges one copy of a holder of this shard. Refused copies count as demand too.
+    ///
+    /// Each counts by its `cost`. One that is admitted may overdraw its holder's deficit, so a small share still
+    /// pays for a large message in the end.
     #[inline]
     pub fn admit(
         &mut self,
@@ -131,22 +134,23 @@ impl Admission {
         holder: HolderId,
         sender: SenderId,
         class: Class,
+        cost: u32,
     ) -> Result<(), Throttle> {
         self.wake(now_us);
         if let Err(throttle) = self.restrictions.check(now_us, holder, class) {
             // It is no demand, since no level would admit it.
-            self.judged.count(class, 1, 0);
-            self.throttled.note(now_us, holder, class, 1);
+            self.judged.count(class, cost, 0);
+            self.throttled.note(now_us, holder, class, cost);
             return Err(throttle);
         }
-        let verdict = self.ledger.judge(now_us, holder, sender, class);
-        let admitted = u32::from(verdict.is_ok());
+        let verdict = self.ledger.judge(now_us, holder, sender, class, cost);
+        let admitted = if verdict.is_ok() { cost } else { 0 };
         self.restrictions.charge(now_us, holder, class, admitted);
         if verdict.is_err() {
-            self.throttled.note(now_us, holder, class, 1);
+            self.throttled.note(now_us, holder, class, cost);
         }
-        self.shard_flow.count(class, 1, admitted);
-        self.judged.count(class, 1, admitted);
+        self.shard_flow.count(class, cost, admitted);
+        self.judged.count(class, cost, admitted);
         verdict.map_err(|throttle| Throttle {
             rationed: throttle.ban_us > 0 && self.lateness.is_late(),
             ..throttle

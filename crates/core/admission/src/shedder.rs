@@ -28,6 +28,7 @@ pub struct Offer {
     pub holder: HolderId,
     pub sender: SenderId,
     pub class: Class,
+    pub cost: u32,
     /// When its key was made.
     pub created: UnixMillis,
 }
@@ -50,11 +51,11 @@ struct Ration {
 impl Ban {
     /// When the next copy may pass.
     #[inline]
-    fn opens_us(&mut self, now_us: Micros) -> Micros {
+    fn opens_us(&mut self, now_us: Micros, cost: u32) -> Micros {
         let Some(Ration { used_us, .. }) = &mut self.ration else { return self.until_us };
         let opens_us = self.until_us.min(*used_us);
         if opens_us <= now_us {
-            let each_us = 1e6 / (RATION_SHARES * f64::from(self.rate_per_s.max(1)));
+            let each_us = 1e6 * f64::from(cost) / (RATION_SHARES * f64::from(self.rate_per_s.max(1)));
             *used_us = opens_us.max(now_us.saturating_sub(RATION_SAVED_US)) + each_us as Micros;
         }
         opens_us
@@ -95,10 +96,10 @@ impl Shedder {
     pub fn judge(&mut self, now_us: Micros, offer: Offer) -> Result<(), Throttle> {
         let ban = self.bans.get_mut(&(offer.sender, offer.class));
         let Some(ban) = ban.filter(|ban| offer.created >= ban.cause.created) else { return Ok(()) };
-        match ban.opens_us(now_us).saturating_sub(now_us) {
+        match ban.opens_us(now_us, offer.cost).saturating_sub(now_us) {
             0 => Ok(()),
             wait_us => {
-                ban.unreported += 1;
+                ban.unreported += offer.cost;
                 let retry_after_ms = wait_us.div_ceil(1000) as u32;
                 Err(Throttle { rate_per_s: ban.rate_per_s, retry_after_ms, ban_us: 0, rationed: false })
             }

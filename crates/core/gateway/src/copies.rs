@@ -60,7 +60,7 @@ pub struct Context<'a> {
 }
 
 fn offer(holder: HolderId, entry: &Entry, class: Class) -> Offer {
-    Offer { holder, sender: entry.sender, class, created: entry.key.created() }
+    Offer { holder, sender: entry.sender, class, cost: entry.action.cost(), created: entry.key.created() }
 }
 
 fn refusal(class: Class, Throttle { rate_per_s, retry_after_ms, .. }: Throttle) -> Refusal {

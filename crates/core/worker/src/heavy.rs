@@ -17,14 +17,14 @@ impl Heavy {
         Self { shards: shards.into(), clear_us: Vec::new() }
     }
 
-    /// Counts one cancel, and says whether it is heavy.
-    pub fn count(&mut self, now_us: Micros, holder: HolderId) -> bool {
+    /// Counts a message of so many cancels, and says whether it is heavy.
+    pub fn count(&mut self, now_us: Micros, holder: HolderId, cancels: u32) -> bool {
         let place = (holder.0 / self.shards) as usize;
         if place >= self.clear_us.len() {
             self.clear_us.resize(place + 1, 0);
         }
         let clear_us = &mut self.clear_us[place];
-        *clear_us = (*clear_us + SPACING_US).clamp(now_us, now_us + 2 * BURST_US);
+        *clear_us = (*clear_us + SPACING_US * Micros::from(cancels)).clamp(now_us, now_us + 2 * BURST_US);
         *clear_us > now_us + BURST_US
     }
 }

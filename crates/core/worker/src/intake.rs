@@ -67,14 +67,14 @@ impl Intake {
         if !copy.insist && !waited && self.hedges.keep(now, gateway, copy, print) {
             return Ok(());
         }
-        let class = entry.action.class();
+        let (class, cost) = (entry.action.class(), entry.action.cost());
         if let Some(class) = class {
             self.admission
-                .admit(now_us, copy.holder, entry.sender, class)
+                .admit(now_us, copy.holder, entry.sender, class, cost)
                 .map_err(|throttle| Decline::Throttled(class, throttle))?;
         }
         self.seen.insert(entry.key, print);
-        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder)
+        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder, cost)
             || self.sweeps.is_large(entry);
         let kind = if heavy { LaneKind::HeavyCancels } else { LaneKind::of(class) };
         self.authors[kind as usize].push(&self.scratch);

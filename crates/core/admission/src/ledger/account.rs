@@ -44,6 +44,7 @@ impl Account<'_> {
     pub fn judge(
         &mut self,
         now_us: Micros,
+        cost: u32,
         over_floor_s: f64,
         dice: &mut impl Rng,
     ) -> Result<Grant, Throttle> {
@@ -90,10 +91,10 @@ impl Account<'_> {
             });
         };
         if let Some(local) = local {
-            local.charge(&mut self.holder.local, 1.0);
+            local.charge(&mut self.holder.local, cost.into());
         }
-        held.charge(&mut self.holder.deficit, 1.0);
-        self.charge_sender(share, 1, u32::from(grant == Grant::Relief));
+        held.charge(&mut self.holder.deficit, cost.into());
+        self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 });
         Ok(grant)
     }
 

@@ -168,7 +168,7 @@ impl Cluster {
                     to.0 = self.layout.nearest(replica)[1];
                 }
                 let offer =
-                    Offer { holder: HolderId(holder), sender: SenderId(sender), class, created: sent_ms };
+                    Offer { holder: HolderId(holder), sender: SenderId(sender), class, cost: 1, created: sent_ms };
                 let admitted = self.admit(to, offer);
                 let copy = Copy { sent_ms: sent_ms as u32, sender, admitted, served: load.served };
                 self.record.add(holder, class, copy);
@@ -185,7 +185,7 @@ impl Cluster {
             return false;
         }
         self.judged += 1;
-        let verdict = worker.admit(now_us, offer.holder, offer.sender, offer.class);
+        let verdict = worker.admit(now_us, offer.holder, offer.sender, offer.class, offer.cost);
         verdict
             .inspect_err(|&throttle| {
                 shedder.throttled(now_us.saturating_sub(self.throttle_age_us), offer, throttle)
