@@ -219,7 +219,8 @@ impl Ledger {
             let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
             account.judge(now_us, used.offered, lead_s - FLOOR_LEAD_S - late_s, &mut self.dice)
         };
-        let [admitted, relieved] = [verdict.is_ok(), verdict == Ok(Grant::Relief)].map(|is_so| used.offered * u32::from(is_so));
+        let [admitted, relieved] =
+            [verdict.is_ok(), verdict == Ok(Grant::Relief)].map(|is_so| used.offered * u32::from(is_so));
         self.unreported.add(Used { admitted, relieved, ..used });
         verdict.map(drop)
     }

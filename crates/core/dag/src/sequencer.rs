@@ -30,6 +30,8 @@ pub struct Sequencer {
     epoch: Epoch,
     /// When the open block began, by the leader's rounds.
     sealed_us: Micros,
+    /// What counted as an outage when it began. The gap that is judged may itself have made the venue seem slow.
+    outage_ms: u32,
     /// The open block has batches.
     is_busy: bool,
     /// No take that has been ordered has a later stamp.
@@ -48,6 +50,7 @@ impl Sequencer {
             start,
             epoch,
             sealed_us,
+            outage_ms: parent.seal.outage_ms,
             is_busy: true,
             ordered: parent.time,
             changed: [0; REPLICAS],
@@ -129,12 +132,13 @@ impl Sequencer {
 
     fn seal(&mut self, own: &Vertex, linked: &Linked, complete: UnixMillis, anchor: &mut Anchor) {
         let with_room = linked.iter().flatten().filter(|vertex| !vertex.disk_low).count();
+        let outage_ms = (anchor.constants.outage_us / 1_000) as u32;
         anchor.height = Height(anchor.height.0 + 1).in_epoch(self.epoch);
         anchor.seal = Seal {
             complete,
             draw: own.links.iter().fold(0, |draw, link| draw ^ link.digest),
             trading: self.start == Start::Warm,
-            outage_ms: (anchor.constants.outage_us / 1_000) as u32,
+            outage_ms: std::mem::replace(&mut self.outage_ms, outage_ms).min(outage_ms),
             disks_full: with_room < QUORUM.min(linked.iter().flatten().count()),
         };
         (self.sealed_us, self.is_busy) = (own.round, false);

@@ -169,9 +169,12 @@ impl Election {
         let order = view.chain.committed().successors;
         let successor = |(leader, ballot, cost_us): (ReplicaId, Ballot, u32)| {
             let mut supporters = [None; REPLICAS];
-            supporters[view.me.index()] = own;
+            let candidate = view.peers.newest(leader);
+            let is_heard = |by, incarnation| candidate.is_none_or(|it| hears(it, by, incarnation, view));
+            supporters[view.me.index()] = own.filter(|own| is_heard(view.me, own.incarnation));
             for other in others.clone().filter(|it| hears(it, leader, ballot.incarnation, view)) {
-                supporters[other.author.index()] = Some(other.ballot());
+                supporters[other.author.index()] =
+                    is_heard(other.author, other.incarnation).then(|| other.ballot());
             }
             let start =
                 elects(&supporters, &view.chain.accepted().members, self.candidate(ballot.vote, view))?;
@@ -250,11 +253,11 @@ fn is_own_term(view: &View) -> bool {
     term.leader == view.me && term.incarnation == view.incarnation
 }
 
-/// A replica that has not heard a candidate for a long while would not hear it lead.
-fn hears(replica: &Heard, candidate: ReplicaId, incarnation: Incarnation, view: &View) -> bool {
-    let echo = replica.gossip.echoes[candidate.index()];
-    replica.author == candidate
-        || echo.incarnation == incarnation && Micros::from(echo.held_us) < view.timers.absence_us
+/// Whether `listener` has heard `speaker` lately. A term needs its leader and a quorum to hear each other.
+fn hears(listener: &Heard, speaker: ReplicaId, incarnation: Incarnation, view: &View) -> bool {
+    let (echo, timers) = (listener.gossip.echoes[speaker.index()], &view.timers);
+    let is_fresh = Micros::from(echo.held_us) < timers.idle_heartbeat_us + timers.most_suspicion_us;
+    listener.author == speaker || echo.incarnation == incarnation && is_fresh
 }
 
 #[cfg(test)]

@@ -58,8 +58,10 @@ impl Suspicion {
         let patience_us = (timers.heartbeat_us + 2 * stall_us)
             .clamp(timers.least_suspicion_us, timers.most_suspicion_us)
             + if is_settling(view) { timers.round_trip_us } else { 0 };
-        view.peers.received_us(leader).max(self.term_us).max(view.stalls.woke_us())
-            + (patience_us << self.doublings())
+        // A successor that has not heard of its term leads nobody, however much it talks.
+        let is_aware = view.peers.newest(leader).is_some_and(|it| it.term >= view.chain.term());
+        let heard_us = if is_aware { view.peers.received_us(leader) } else { 0 };
+        heard_us.max(self.term_us).max(view.stalls.woke_us()) + (patience_us << self.doublings())
     }
 
     fn doublings(&self) -> u32 {

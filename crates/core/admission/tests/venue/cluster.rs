@@ -167,8 +167,13 @@ impl Cluster {
                 if self.paused_until_ms(to).is_some() {
                     to.0 = self.layout.nearest(replica)[1];
                 }
-                let offer =
-                    Offer { holder: HolderId(holder), sender: SenderId(sender), class, cost: 1, created: sent_ms };
+                let offer = Offer {
+                    holder: HolderId(holder),
+                    sender: SenderId(sender),
+                    class,
+                    cost: 1,
+                    created: sent_ms,
+                };
                 let admitted = self.admit(to, offer);
                 let copy = Copy { sent_ms: sent_ms as u32, sender, admitted, served: load.served };
                 self.record.add(holder, class, copy);

@@ -95,7 +95,8 @@ fn a_message_of_many_parts_uses_as_much_share_as_that_many_messages() {
             cluster.run_until(ms);
             let now_us = cluster.clock_us(home);
             let worker = cluster.workers.get_mut(&home).unwrap();
-            let verdicts = (0..20 / cost).map(|_| worker.admit(now_us, HolderId(20), SenderId(20), Class::Cancel, cost));
+            let verdicts =
+                (0..20 / cost).map(|_| worker.admit(now_us, HolderId(20), SenderId(20), Class::Cancel, cost));
             admitted += verdicts.flatten().count() as u32 * cost * u32::from(ms >= 2_000);
         }
         f64::from(admitted)
