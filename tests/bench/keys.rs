@@ -139,7 +139,7 @@ fn every_key_and_event_does_what_it_says() {
     );
 
     let (mut gateways, mut disconnections) = (BTreeMap::<_, BTreeSet<u16>>::new(), 0);
-    let mut reread = 0;
+    let (mut reread, mut certified) = (0, 0);
     let mut dues_us = BTreeMap::<_, Vec<_>>::new();
     for stream in &history.events {
         let note = |event| {
@@ -148,6 +148,7 @@ fn every_key_and_event_does_what_it_says() {
                     gateways.entry(group_of[&sent.entry.sender]).or_default().insert(sent.gateway.0);
                     dues_us.entry((sent.entry.sender, sent.entry.key)).or_default().push(sent.due_us);
                 }
+                Event::Certified { sample: Some(_), .. } => certified += 1,
                 Event::Reread { block: Some(_), .. } => reread += 1,
                 Event::Disconnected { at_us, .. } if at_us < facts.end_us => disconnections += 1,
                 _ => {}
@@ -158,7 +159,7 @@ fn every_key_and_event_does_what_it_says() {
     }
     assert_eq!(gateways[&Some(0)].len(), 7);
     assert_eq!((&gateways[&Some(1)], &gateways[&Some(2)]), (&[5, 6].into(), &[4].into()));
-    assert!(disconnections >= 4);
+    assert!(disconnections >= 4 && certified > 0 && report["stale_fills_by_arrival"].is_object());
     assert!(reread > count(&report["blocks"]), "set-up's blocks are read again too");
 
     // The last keys' retries are due after the measured time, so the history has them and the report does not.

@@ -13,7 +13,7 @@ use std::sync::{Mutex, MutexGuard, PoisonError};
 use serde_json::Value;
 use tempfile::TempDir;
 
-const SAFETY: [&str; 11] = [
+const SAFETY: [&str; 12] = [
     "lost",
     "unanswered",
     "refused_but_executed",
@@ -23,6 +23,7 @@ const SAFETY: [&str; 11] = [
     "cancel_missed",
     "revocation",
     "money",
+    "uncertified",
     "forgotten",
     "reopening",
 ];

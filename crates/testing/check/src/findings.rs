@@ -18,6 +18,7 @@ pub enum Promise {
     CancelMissed,
     Revocation,
     Money,
+    Uncertified,
     Forgotten,
     WronglyThrottled,
     Late,
@@ -27,7 +28,7 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Self; 15] = [
+    pub const ALL: [Self; 16] = [
         Self::Lost,
         Self::Unanswered,
         Self::RefusedButExecuted,
@@ -37,6 +38,7 @@ impl Promise {
         Self::CancelMissed,
         Self::Revocation,
         Self::Money,
+        Self::Uncertified,
         Self::Forgotten,
         Self::WronglyThrottled,
         Self::Late,
@@ -56,6 +58,7 @@ impl Promise {
             Self::CancelMissed => "cancel_missed",
             Self::Revocation => "revocation",
             Self::Money => "money",
+            Self::Uncertified => "uncertified",
             Self::Forgotten => "forgotten",
             Self::WronglyThrottled => "wrongly_throttled",
             Self::Late => "late",

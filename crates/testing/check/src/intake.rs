@@ -8,6 +8,7 @@ use tidewater_types::client::Verdict;
 use tidewater_types::query::Audit;
 use tidewater_types::{Action, Class, Fate, Height, Micros};
 
+use crate::certificates::Certificates;
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
 use crate::history::{ConnectionId, CopyId, Event, Reread, Sent, Stream, invalid};
@@ -24,6 +25,8 @@ pub(crate) struct Summary {
     /// When each copy of a cancel-all was sent.
     pub cancel_alls: Vec<(OrderRef, Micros)>,
     pub rereads: Vec<(Height, Option<Reread>)>,
+    pub certificates: Certificates,
+    pub compared_arrivals: bool,
     pub findings: Findings,
 }
 
@@ -90,6 +93,16 @@ impl Intake<'_> {
             }
             Event::Audited(audit) => self.summary.audits.push(*audit),
             Event::Reread { height, block } => self.summary.rereads.push((height, block)),
+            Event::Certified { height, certificates, sample } => {
+                let Summary { certificates: all, findings, .. } = &mut self.summary;
+                all.add(height, &certificates.unwrap_or_default(), sample.as_deref(), findings);
+            }
+            Event::Overtaken(cancels) => {
+                self.summary.compared_arrivals = true;
+                for (cancel, head_start_ms) in cancels {
+                    self.by_key.file(cancel, Evidence::Overtaken { head_start_ms })?;
+                }
+            }
             Event::Diverted { copy, from } => {
                 let open = self.open.get_mut(&copy);
                 open.ok_or_else(|| invalid(format!("copy {} is diverted, but is not open", copy.0)))?

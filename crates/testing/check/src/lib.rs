@@ -10,6 +10,7 @@
 //! 3. `keys` puts all that is known of each key side by side, and judges it.
 
 mod capacity;
+mod certificates;
 mod chain;
 mod fairness;
 mod faults;
@@ -69,9 +70,11 @@ pub fn check(history: &History) -> io::Result<Report> {
     findings.merge(order_findings?);
     let copies: Vec<u32> = streams.iter().map(|stream| stream.copies).collect();
     let (mut headers, mut audits, mut rereads) = (Headers::default(), Vec::new(), Vec::new());
+    let compared_arrivals = streams.iter().any(|stream| stream.compared_arrivals);
     let mut cancel_alls = keys::FirstSent::default();
     for stream in streams {
         findings.merge(stream.findings);
+        stream.certificates.check_every_block(&chain, &mut findings);
         headers.merge(stream.headers, &mut findings);
         audits.extend(stream.audits);
         rereads.extend(stream.rereads);
@@ -100,5 +103,7 @@ pub fn check(history: &History) -> io::Result<Report> {
     drop(by_second);
 
     let (tally, stale) = keys::check(&run, &chain, &shares, &cancel_alls, &by_key, &mut findings)?;
-    Ok(Report::new(&run, &chain, &headers, &tally, &stale, findings))
+    let mut report = Report::new(&run, &chain, &headers, &tally, &stale, findings);
+    report.stale_fills_by_arrival.take_if(|_| !compared_arrivals);
+    Ok(report)
 }

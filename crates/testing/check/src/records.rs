@@ -182,6 +182,10 @@ pub(crate) enum Evidence {
         copy: CopyNumber,
         sent_us: Micros,
     },
+    /// This cancel reached its gateway this long before a take that filled its order.
+    Overtaken {
+        head_start_ms: u64,
+    },
     /// This order was the maker of the fill with this number.
     Made {
         fill: u32,

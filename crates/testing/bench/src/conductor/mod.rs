@@ -2,6 +2,7 @@
 //! of headers, blocks and the final audit.
 
 mod blocks;
+mod inquiry;
 mod oracle;
 
 use std::path::{Path, PathBuf};
@@ -14,13 +15,14 @@ use tidewater_types::action::Operation;
 use tidewater_types::block::Block;
 use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::venue::Policy;
-use tidewater_types::{Action, GatewayId, Height, MarketId, Micros, ReplicaId};
+use tidewater_types::{Action, GatewayId, Height, MarketId, Micros, REPLICAS, ReplicaId};
 use tidewater_workload::{Population, Workload};
 use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use self::blocks::BlockReader;
+use self::inquiry::Inquiry;
 pub(crate) use self::oracle::Oracle;
 use crate::generator::DRAIN_US;
 use crate::setup::succeeded;
@@ -31,6 +33,9 @@ use crate::{Roster, Site, clock, facts, headers, host};
 pub const LEAD_IN_US: Micros = 1_000_000;
 /// How long the venue gets to serve again after the last fault.
 const RECOVERY: Duration = Duration::from_secs(30);
+/// How much later than a take a cancel's key may be, if the cancel is to have arrived first.
+const SKEW_MS: u64 = 100;
+const SKEW_ON_ONE_MACHINE_MS: u64 = 5;
 /// How long liquidations get to finish: the longest reopening, in which there are none, and then some.
 const LIQUIDATING: Duration = Duration::from_secs(75);
 
@@ -135,18 +140,30 @@ impl Conductor {
         record(&self.events, &Event::Audited(Box::new(audit)));
         let readers = std::mem::take(&mut self.block_readers);
         self.runtime.block_on(readers.join_all()).into_iter().collect::<Result<()>>()?;
-        let reread = |block: &Block| {
-            record(
-                &self.events,
-                &Event::Reread { height: block.header.height, block: Some(Reread::of(block)) },
-            )
-        };
-        if self.runtime.block_on(self.reader(self.site.gateways().collect(), RECOVERY).run(reread)).is_err() {
-            record(&self.events, &Event::Reread { height: last, block: None });
-        }
+        self.runtime.block_on(self.inquire(last)).context("asking for certificates")?;
         let recorder = self.events.lock().expect("recording does not panic").take();
         recorder.map(Recorder::finish).transpose()?;
         Ok(())
+    }
+
+    /// Reads every block again, and asks about those that came.
+    async fn inquire(&self, last: Height) -> Result<()> {
+        let record = |event: &Event| record(&self.events, event);
+        let mut inquiry = Inquiry::new(if self.site.file.emulate { SKEW_ON_ONE_MACHINE_MS } else { SKEW_MS });
+        let reread = |block: &Block| {
+            record(&Event::Reread { height: block.header.height, block: Some(Reread::of(block)) });
+            inquiry.note(block);
+        };
+        if self.reader(self.site.gateways().collect(), RECOVERY).run(reread).await.is_err() {
+            record(&Event::Reread { height: last, block: None });
+        }
+        let mut operators = Vec::new();
+        for turn in 0..REPLICAS {
+            operators.push(
+                log_in(self.site.options(self.site.gateways_from(turn)), self.site.operator_key()?).await?,
+            );
+        }
+        inquiry.ask(&operators, record).await
     }
 
     /// Blocks are read as they come, so that a venue which forgets them can still be judged.

@@ -40,6 +40,7 @@ pub(crate) struct BlockSummary {
     pub header: BlockHeader,
     pub entries: u64,
     pub duplicates: u64,
+    pub has_run_any: bool,
     /// The capacity that it commits, if it changes that.
     pub capacity: Option<u32>,
     trading: Trading,
@@ -108,7 +109,14 @@ pub(crate) fn index(
         let trading = markets.apply(&block.header, records, &mut findings);
         let ran = chain.blocks.last().map_or(0, |last| last.header.time)..=block.header.time;
         let capacity = records.iter().rev().find_map(committed_capacity);
-        let mut summary = BlockSummary { header: block.header, entries: 0, duplicates: 0, capacity, trading };
+        let mut summary = BlockSummary {
+            header: block.header,
+            entries: 0,
+            duplicates: 0,
+            has_run_any: false,
+            capacity,
+            trading,
+        };
         for (record, position) in records.iter().zip(first..) {
             match *record {
                 Record::Ran { ref entry, effect, .. } => {
@@ -116,6 +124,7 @@ pub(crate) fn index(
                     check_deadline(entry, outcome, &ran, &mut findings);
                     by_key.file(name(entry), Evidence::Ran { position, content, outcome })?;
                     summary.entries += 1;
+                    summary.has_run_any = true;
                 }
                 Record::Duplicate { .. } => {
                     summary.entries += 1;

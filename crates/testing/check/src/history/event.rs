@@ -1,9 +1,10 @@
 //! What a client saw. All times are microseconds on one clock that the whole history shares.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::client::Verdict;
 use tidewater_types::query::Audit;
+use tidewater_types::query::certificate::{Certificate, KeyCertificate};
 use tidewater_types::{Digest, Entry, Fate, GatewayId, Height, Key, Micros, NodeId, SenderId};
 
 /// A copy's place among the [`Event::Sent`] of its stream, from 0.
@@ -82,4 +83,13 @@ pub enum Event {
         height: Height,
         block: Option<Reread>,
     },
+    /// The answers for a block's certificates, and for that of one of its messages. They come in order of height.
+    Certified {
+        height: Height,
+        certificates: Option<Vec<Certificate>>,
+        sample: Option<Box<KeyCertificate>>,
+    },
+    /// For every fill whose maker's cancel reached its gateway before the take did: that cancel, and its head
+    /// start in milliseconds by the venue's stamps.
+    Overtaken(Vec<(OrderRef, u64)>),
 }

@@ -121,7 +121,10 @@ impl<'a> Case<'a> {
                 Evidence::Outlived { cancel_all } => {
                     self.outlived_us = self.outlived_us.max(cancel_alls.get(&cancel_all).copied())
                 }
-                Evidence::CancelSent { .. } | Evidence::Made { .. } | Evidence::Took { .. } => {}
+                Evidence::CancelSent { .. }
+                | Evidence::Overtaken { .. }
+                | Evidence::Made { .. }
+                | Evidence::Took { .. } => {}
             }
         }
         self.copies.sort_unstable_by_key(|copy| (copy.sent_us, copy.number));
@@ -138,6 +141,11 @@ impl<'a> Case<'a> {
             match (*evidence, cancel_us, self.copies.first()) {
                 (Evidence::Made { fill }, Some(cancel_us), _) => stale.cancel_sent(fill, cancel_us),
                 (Evidence::Took { fill }, _, Some(first)) => stale.take_sent(fill, first.sent_us),
+                (Evidence::Overtaken { head_start_ms }, _, Some(first))
+                    if self.run.is_measured(first.due_us) && self.is_within_share(first) =>
+                {
+                    stale.overtaken(head_start_ms)
+                }
                 _ => {}
             }
         }

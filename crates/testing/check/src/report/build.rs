@@ -77,6 +77,7 @@ impl Report {
             late_at_client: late,
             late_from_client_percent: 100.0 * late as f64 / held.max(1) as f64,
             stale_fills: HEAD_STARTS_MS.map(|ms| (ms, stale.count(run, ms * 1000))).into(),
+            stale_fills_by_arrival: Some(HEAD_STARTS_MS.map(|ms| (ms, stale.count_by_arrival(ms))).into()),
             consensus_message_bytes: MessageBytes {
                 p50: facts.resources.consensus_message_p50_bytes,
                 max: facts.resources.consensus_message_max_bytes,

@@ -55,6 +55,8 @@ pub struct Report {
     pub late_from_client_percent: f64,
     /// By least head start in milliseconds.
     pub stale_fills: BTreeMap<u64, u64>,
+    /// The same by the venue's stamps of arrival, which need no sender's clock, if those were asked for.
+    pub stale_fills_by_arrival: Option<BTreeMap<u64, u64>>,
     pub consensus_message_bytes: MessageBytes,
     pub replica_peak_rss_mb: f64,
     pub replica_cpu_cores: f64,

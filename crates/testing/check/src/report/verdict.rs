@@ -72,9 +72,19 @@ impl Report {
                 )?;
             }
         }
-        let stale: Vec<_> =
-            self.stale_fills.iter().map(|(ms, count)| format!("{count} at {ms} ms")).collect();
-        writeln!(f, "stale fills by head start: {}", stale.join(", "))?;
+        let list = |figures: &mut dyn Iterator<Item = &u64>| {
+            figures.map(u64::to_string).collect::<Vec<_>>().join("/")
+        };
+        write!(
+            f,
+            "stale fills at {} ms: {}",
+            list(&mut self.stale_fills.keys()),
+            list(&mut self.stale_fills.values())
+        )?;
+        if let Some(counts) = &self.stale_fills_by_arrival {
+            write!(f, "; by arrival {}", list(&mut counts.values()))?;
+        }
+        writeln!(f)?;
         writeln!(f, "generator lag: {} ms, {:.1} at most", brief(lag), longest(lag))?;
         if self.replica_cpu_cores > 0.0 {
             writeln!(

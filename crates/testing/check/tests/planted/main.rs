@@ -1,6 +1,7 @@
 //! Each test plants a violation in a sound history and sees that promise, and no other, counted.
 //! Most first show that the nearest lawful history passes.
 
+mod certificates;
 mod fairness;
 mod report;
 mod safety;

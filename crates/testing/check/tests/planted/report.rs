@@ -28,7 +28,7 @@ fn the_report_counts_keys_and_times_them_from_their_due_time() {
     script.answer(11 * T, &refused, client::Verdict::Refused(Refusal::KeyInFuture));
     let report = serde_json::to_value(script.report()).unwrap();
     assert_eq!(report["ok"], true);
-    assert_eq!(report["violations"].as_object().unwrap().len(), 15);
+    assert_eq!(report["violations"].as_object().unwrap().len(), 16);
     assert_eq!(report["stale_fills"], json!({"0": 1, "2": 1, "5": 1, "10": 0, "25": 0}));
     assert_eq!([&report["copies_sent"], &report["executed"], &report["blocks"]], [4, 3, 900]);
     assert_eq!([&report["per_second"][1]["admitted"], &report["per_second"][2]["refused"]], [2, 1]);
@@ -40,6 +40,20 @@ fn the_report_counts_keys_and_times_them_from_their_due_time() {
     }
     assert_eq!(busy["regions"]["0"]["cancel_ms"], busy["cancel_ms"]);
     assert!(report["groups"]["quiet"]["cancel_ms"].is_null());
+}
+
+#[test]
+fn stale_fills_by_arrival_count_only_cancels_within_their_share() {
+    let mut script = stale_fill();
+    assert_eq!(script.report().stale_fills_by_arrival, None);
+    let within = script.run(5 * T, MAKER, junk_cancel(), DONE);
+    burst(&mut script, 5 * T, MAKER, 100);
+    let beyond = script.run(5 * T, MAKER, junk_cancel(), DONE);
+    script.events.push(Event::Overtaken(vec![(name(&within), 2), (name(&within), 10), (name(&beyond), 30)]));
+    assert_eq!(
+        script.report().stale_fills_by_arrival,
+        Some([(0, 2), (2, 2), (5, 1), (10, 1), (25, 0)].into())
+    );
 }
 
 #[test]
