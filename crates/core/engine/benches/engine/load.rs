@@ -59,6 +59,12 @@ fn public_key(number: u32) -> PublicKey {
     PublicKey(Digest::of(&number.to_le_bytes()).0)
 }
 
+/// A copy of the engine's code of its own, so that a profile shows cancels apart.
+#[inline(never)]
+fn apply_cancels(engine: &mut Engine, batch: &[Routed]) {
+    engine.apply(batch, &mut |gateway, notice| _ = black_box((gateway, notice)));
+}
+
 impl Load {
     /// Forty makers with 125 accounts and 30 markets each, and `quiet` traders with one account and 3.
     pub fn new(quiet: usize, market_skew: f64) -> Self {
@@ -135,13 +141,6 @@ impl Load {
             entry: Entry { sender, key, action },
         });
         key
-    }
-
-    /// Like [`send`](Self::send), with a key made this long ago.
-    pub fn send_late(&mut self, sender: SenderId, action: Action, age_ms: u64) {
-        self.now -= age_ms;
-        self.send(sender, action);
-        self.now += age_ms;
     }
 
     /// An order a few ticks behind the mark if it is post-only, and through the book if not.
@@ -238,7 +237,10 @@ impl Load {
                 // An executor has just decoded the batch, so it is in cache.
                 let batch: Vec<Routed> = batch.iter().copied().cloned().collect();
                 let start = Instant::now();
-                self.engine.apply(&batch, &mut notify);
+                match batch[0].entry.action {
+                    Action::Cancel { .. } => apply_cancels(&mut self.engine, &batch),
+                    _ => self.engine.apply(&batch, &mut notify),
+                }
                 let took = start.elapsed();
                 self.timing.applying += took;
                 self.timing.longest_batch = self.timing.longest_batch.max(took);

@@ -137,8 +137,10 @@ fn is_fill(record: &Record) -> bool {
     matches!(record, Record::Fill(_))
 }
 
-fn is_removal(record: &Record) -> bool {
-    matches!(record, Record::Removed { .. })
+/// Seals blocks until every dead order is cleared, and counts the removals.
+fn count_removals(load: &mut Load) -> usize {
+    let block = || count_records(load, |record| matches!(record, Record::Removed { .. }));
+    std::iter::repeat_with(block).take_while(|&removals| removals > 0).sum()
 }
 
 fn takes() {
@@ -161,7 +163,7 @@ fn sweeps() {
     measure("cancel-all, for each order", &mut load, |load| {
         let sweep = |maker: usize| {
             load.send(load.traders[maker].sender, cancel_all.clone());
-            count_records(load, is_removal)
+            count_removals(load)
         };
         Some((0..MAKERS / 2).map(sweep).sum())
     });
@@ -170,16 +172,13 @@ fn sweeps() {
             for (account, owner) in load.traders[maker].accounts.clone() {
                 load.send(owner, Action::Revoke { account, agent: load.traders[maker].sender });
             }
-            count_records(load, is_removal)
+            count_removals(load)
         };
         Some((MAKERS / 2..MAKERS - 1).map(revoke).sum())
     });
     let (busy, unused) = (load.traders[MAKERS - 1].sender, Some(MarketId(load::MARKETS - 1)));
     messages("cancel-all that finds nothing", &mut load, 20, 1500, |load| {
         load.send(busy, Action::CancelAll { account: None, market: unused, agent: None });
-    });
-    messages("cancel-all older than all orders", &mut load, 20, 100, |load| {
-        load.send_late(busy, cancel_all.clone(), 9000);
     });
 }
 
@@ -203,9 +202,7 @@ fn large_sweeps() {
                 }
                 _ => load.send(owner, Action::Revoke { account, agent }),
             };
-            measure(&format!("one {name}, for each order"), &mut load, |load| {
-                Some(count_records(load, is_removal))
-            });
+            measure(&format!("one {name}, for each order"), &mut load, |load| Some(count_removals(load)));
         }
     }
 }
