@@ -42,6 +42,8 @@ Commit 311ca43 frees large files in steps.
 
 ## What to keep when it cannot all be written
 
+[the-archive.md](the-archive.md) has since replaced this choice.
+
 The options, of which only the last was built:
 
 - Write everything and slow execution down. Then history sets the venue's throughput. That is right for

@@ -8,6 +8,7 @@ mod customers;
 mod failover;
 mod http;
 mod page;
+mod past;
 mod public_certificate;
 mod python;
 mod quoting;

@@ -1,6 +1,7 @@
 //! Adds up each account's ledger, apart from the engine, to compare the sums with its balances.
 
 use tidewater_engine::Engine;
+use tidewater_types::balance::Cause;
 use tidewater_types::block::{Block, Record};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Money, SenderId};
@@ -28,6 +29,10 @@ impl Ledgers {
             let Record::Balance(change) = record else { continue };
             let account = change.account.0 as usize;
             self.0.resize(self.0.len().max(account + 1), Money(0));
+            // An upgraded ledger opens with the balance that was there, which may have been counted already.
+            if change.cause == Cause::Opening && self.0[account] == change.amount {
+                self.0[account] = Money(0);
+            }
             self.0[account].0 += change.amount.0;
             if self.0[account] != change.balance {
                 let (sum, balance) = (self.0[account], change.balance);

@@ -198,6 +198,7 @@ def test_every_route_answers_as_the_openapi_description_says(folder: Path) -> No
     call("/v1/actions", 400, {"key": fresh, "action": {"type": "halt", "market": "NONE"}})
     call("/v1/accounts/{account}/fills", query="?from=1", account=0)
     call("/v1/ws", 400)
+    places: dict[str, Any] = {"market": "BTC-PERP", "account": 0, "height": hello["height"]}
     for route in sorted(untried):
-        call(route, key=fresh, market="BTC-PERP", account=0, number=1, height=hello["height"])
+        call(route, key=fresh, public_key=key.public_key, number=1, **places)
     connection.close()

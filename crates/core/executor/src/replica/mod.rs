@@ -7,6 +7,7 @@ use std::collections::VecDeque;
 use std::mem;
 use std::sync::Arc;
 
+use tidewater_dag::{batches, moved};
 use tidewater_engine::Engine;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
@@ -49,6 +50,7 @@ pub struct ReplicaFeed {
     impassable: u64,
     /// The anchor and the snapshot that the primary last heard of.
     reported: Option<(u64, u64)>,
+    disk_low: bool,
     /// The version of the policy that the workers have been sent.
     policy_sent: Option<u64>,
     hoards_due_us: Micros,
@@ -70,6 +72,7 @@ impl ReplicaFeed {
             blocked_us: None,
             impassable: 0,
             reported: None,
+            disk_low: false,
             policy_sent: None,
             hoards_due_us: 0,
             sent_hoards: false,
@@ -146,15 +149,10 @@ impl ReplicaFeed {
             let header = runner.header().digest();
             out.send(
                 self.primary(),
-                ToPrimary::Executed { index, height, header, snapshot, disk_low: false },
+                ToPrimary::Executed { index, height, header, snapshot, disk_low: self.disk_low },
             );
         }
     }
-}
-
-/// The lanes that `anchor` takes further than `previous` did, with their new tips.
-fn moved<'a>(previous: &'a Anchor, anchor: &'a Anchor) -> impl Iterator<Item = (LaneId, Tip)> + 'a {
-    anchor.cut.lanes().filter(|&(lane, tip)| tip.seq > previous.cut.tip(lane).map_or(0, |tip| tip.seq))
 }
 
 /// How far `anchors` take a lane that the first of them names. A lane ends when its worker restarts, and
@@ -248,14 +246,8 @@ impl Feed for ReplicaFeed {
             return None;
         }
         let anchor = self.anchors.pop_front()?;
-        let mut lanes: Vec<(LaneId, Tip)> = moved(&self.taken, &anchor).collect();
-        // Each worker has its turn at being first. Cancel lanes run before order lanes.
-        let workers = anchor.cut.0.len();
-        let first = (anchor.id.index % workers as u64) as usize;
-        lanes
-            .sort_unstable_by_key(|(lane, _)| (lane.kind, (lane.worker_index() + workers - first) % workers));
         let (mut steps, mut quiet) = (VecDeque::from([Step::Advance(anchor.time)]), 0);
-        for (lane, tip) in lanes {
+        for (lane, tip) in batches(&self.taken, &anchor) {
             steps.extend(self.lanes.take(lane, tip).filter(|body| !body.is_empty()).map(Step::Apply));
             if lane.kind == LaneKind::Cancels {
                 quiet = steps.len();
@@ -284,6 +276,12 @@ impl Feed for ReplicaFeed {
             self.inform_workers(&mut runner.engine, context);
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }
+    }
+
+    fn set_disk_low(&mut self, is_low: bool) {
+        if mem::replace(&mut self.disk_low, is_low) != is_low {
+            self.reported = None;
+        }
     }
 
     fn needs_snapshot(&self) -> Option<u64> {

@@ -222,6 +222,7 @@ fn a_low_disk_is_reported_until_well_more_than_the_reserve_is_free() {
     for (free_mb, is_low) in [(1_100, false), (999, true), (1_200, true), (1_260, false), (1_100, false)] {
         world.node(NODE).disk.set_free_bytes(free_mb * 1_000_000);
         world.run_ms(300);
-        assert_eq!(world.metric(NODE, "disk_low") == 1.0, is_low, "{free_mb} MB free");
+        assert_eq!(world.node(NODE).reported_disk_low, is_low, "{free_mb} MB free");
+        assert_eq!(world.metric(NODE, "disk_low") == 1.0, is_low);
     }
 }

@@ -5,6 +5,7 @@ use tidewater_store::FakeDisk;
 use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::Removal;
 use tidewater_types::epoch::Epoch;
+use tidewater_types::orders::Ladder;
 use tidewater_types::query::past::*;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
@@ -157,6 +158,28 @@ fn each_order_has_its_status_of_now() {
         rows.sort_by_key(|row| row.cursor);
         assert_eq!(rows.iter().map(|row| (row.item.status, row.item.filled.0)).collect::<Vec<_>>(), expected);
     }
+}
+
+#[test]
+fn each_order_of_a_mass_quote_has_a_status_of_its_own() {
+    let mut world = World::with_venue(1, frequent());
+    for prices in [[990, 980], [1_000, 970]] {
+        let bids = prices.map(|price| (Price(price), Size(1))).into();
+        let ladder =
+            Ladder { account: MINE, market: MarketId(0), bids, asks: Vec::new(), cancels_only: false };
+        world.submit(0, ALICE, Action::Quote(Box::new(ladder)));
+        world.run_ms(20);
+    }
+    world.place(0, BOB, Side::Sell);
+    world.run_ms(20);
+    let rows = orders(&mut world, Span::default());
+    let found: Vec<_> = rows.iter().map(|row| (row.item.order.price.0, row.item.status)).collect();
+    let gone = found[0].1;
+    assert!(
+        matches!(gone, OrderStatus::Cancelled | OrderStatus::Removed(Removal::Replaced { .. })),
+        "{gone:?}"
+    );
+    assert_eq!(found, [(990, gone), (980, gone), (1_000, OrderStatus::Filled), (970, OrderStatus::Open)]);
 }
 
 #[test]

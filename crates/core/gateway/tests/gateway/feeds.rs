@@ -125,6 +125,23 @@ fn whole_blocks_are_streamed_from_a_recent_cursor_and_across_a_change_of_executo
 }
 
 #[test]
+fn a_reader_waits_for_blocks_that_its_replica_is_getting_back_and_holds_up_no_other_feed() {
+    let mut rig = Rig::new();
+    (rig.gap, rig.gap_error) = (Height(5)..Height(18), QueryError::Unavailable);
+    read_blocks(&mut rig, Height(3));
+    rig.gateway.set_congested(AGENT, true);
+    rig.take_replies();
+    subscribe(&mut rig, Topic::Trades(MARKET), None);
+    trade(&mut rig, 1..6);
+    assert_eq!(received(&mut rig), (Vec::from_iter(1..6), None));
+    rig.gateway.set_congested(AGENT, false);
+    rig.run_ms(100);
+    rig.gap = Height(0)..Height(0);
+    rig.run_ms(200);
+    assert!(heights(&mut rig).ends_with(&Vec::from_iter(5..=rig.height().0)));
+}
+
+#[test]
 fn a_reader_of_whole_blocks_ends_at_a_gap_and_holds_up_no_other_feed() {
     let mut rig = Rig::new();
     rig.gap = Height(5)..Height(18);

@@ -94,6 +94,7 @@ pub struct Rig {
     pub blocks: Vec<Block>,
     /// Blocks that no executor keeps.
     pub gap: Range<Height>,
+    pub gap_error: QueryError,
     /// What goes into the next block.
     pub records: Vec<Record>,
     /// Alice owns every account, and these are its agents.
@@ -149,6 +150,7 @@ impl Rig {
             streams: BTreeMap::new(),
             blocks: Vec::new(),
             gap: Height(0)..Height(0),
+            gap_error: QueryError::TooOld,
             records: Vec::new(),
             grants: Vec::new(),
             fates: BTreeMap::new(),
@@ -315,7 +317,7 @@ impl Rig {
                     && let Some(block) = self.blocks.get(next.0 as usize - 1)
                 {
                     if self.gap.contains(next) {
-                        let ended = ToGateway::BlocksEnded { next: *next, reason: QueryError::TooOld };
+                        let ended = ToGateway::BlocksEnded { next: *next, reason: self.gap_error };
                         self.streams.remove(&node);
                         self.hear(node, ended);
                     } else {
@@ -415,7 +417,7 @@ impl Rig {
 
     fn answer(&mut self, node: NodeId, asker: SenderId, query: &Query) -> Result<Answer, QueryError> {
         let block = |height: Height| match self.blocks.get(height.0 as usize - 1) {
-            _ if self.gap.contains(&height) => Err(QueryError::TooOld),
+            _ if self.gap.contains(&height) => Err(self.gap_error),
             block => block.cloned().ok_or(QueryError::NotFound),
         };
         let height = self.height();
