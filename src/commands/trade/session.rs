@@ -152,7 +152,10 @@ impl Session {
     }
 
     pub async fn catalog(&self) -> anyhow::Result<Catalog> {
-        Ok(self.sender.markets().await?.into_iter().map(|market| market.spec).collect())
+        let mut catalog: Catalog =
+            self.sender.markets().await?.into_iter().map(|market| market.spec).collect();
+        catalog.is_current = true;
+        Ok(catalog)
     }
 
     /// Sends a message and prints its fate. The exit code is 0 if it did what was asked.

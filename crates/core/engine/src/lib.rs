@@ -10,6 +10,7 @@
 mod account;
 mod addenda;
 mod admin;
+mod audit;
 mod authority;
 mod bars;
 mod body;
@@ -67,6 +68,7 @@ mod ticks;
 mod timers;
 mod watch;
 
+pub use audit::FrozenAudit;
 pub use engine::Engine;
 pub use keys::RetiredKeys;
 pub use snapshot::Snapshot;

@@ -60,7 +60,7 @@ impl Engine {
         Policy { capacity: *capacity, budgets: *budgets, weights: shown.copied().collect() }
     }
 
-    fn market_views(&self) -> Vec<MarketView> {
+    pub(crate) fn market_views(&self) -> Vec<MarketView> {
         let views = self.markets.table.iter().map(|(_, market)| MarketView {
             id: market.id,
             spec: market.spec.clone(),
@@ -162,12 +162,6 @@ impl Engine {
             .accounts
             .iter()
             .map(|(_, account)| (Money(account.balance), self.position_views(account.id)));
-        Audit {
-            height: self.header.height,
-            fees: Money(self.totals.fees + self.totals.collection.in_passing),
-            insurance: Money(self.totals.insurance),
-            markets: self.market_views(),
-            accounts: accounts.collect(),
-        }
+        Audit { accounts: accounts.collect(), ..self.audit_totals() }
     }
 }

@@ -10,7 +10,7 @@ use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Repair, Replay, ToExecutor, ToGateway};
-use tidewater_types::query::QueryError;
+use tidewater_types::query::{Query, QueryError};
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
@@ -21,13 +21,13 @@ use crate::history::{Backlog, History, Sealed};
 use crate::repair::{self, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
-use crate::serve::{Desk, Loaded, Notices, Question, Reader, Requests, Streams};
+use crate::serve::{Desk, Heartbeats, Loaded, Notices, Question, Reader, Requests, Streams};
 use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
 use crate::space::SpaceWatch;
 use crate::surge::Surge;
 
-/// Every gateway hears from three executors, and gives up on one after more than twenty paces.
-const PACES_PER_HEARTBEAT: u64 = 5;
+/// The longest time between two polls, and so the grain of the feeds' timeouts.
+const PACES_PER_TICK: u64 = 5;
 /// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
 const ENTRIES_PER_POLL: usize = 2_048;
 /// A follower that is further behind starts from a snapshot, and then fetches the pieces that it lacks.
@@ -64,8 +64,7 @@ pub struct Executor {
     requests: Requests,
     block_streams: Streams<Block>,
     replay_streams: Streams<Arc<Replay>>,
-    /// When the next heartbeat is due, and whether the last said that this node serves.
-    heartbeat: (Micros, bool),
+    heartbeats: Heartbeats,
     shown: VecDeque<BlockHeader>,
     executed: u64,
     duplicates: u64,
@@ -128,7 +127,7 @@ impl Executor {
             requests: Requests::new(),
             block_streams: Streams::new(),
             replay_streams: Streams::new(),
-            heartbeat: (0, false),
+            heartbeats: Heartbeats::default(),
             shown: VecDeque::new(),
             executed: 0,
             duplicates: 0,
@@ -266,11 +265,7 @@ impl Executor {
     /// Does a little of what others have asked for. Returns when to call again.
     fn serve(&mut self, now_us: Micros, out: &mut Outbox) -> Micros {
         let (serving, height) = (self.feed.is_caught_up(), self.runner.anchor.height);
-        if now_us >= self.heartbeat.0 || serving != self.heartbeat.1 {
-            let gateways = self.links.iter().copied().filter(|peer| matches!(peer, NodeId::Gateway(_)));
-            out.multicast(gateways, ToGateway::Heartbeat { serving, height, time: self.runner.anchor.time });
-            self.heartbeat = (now_us + PACES_PER_HEARTBEAT * self.layout.pace_us, serving);
-        }
+        self.heartbeats.poll(serving, height, self.runner.anchor.time, &self.notices, out);
         for loaded in self.desk.collect(now_us, out) {
             match loaded {
                 Loaded::Block(height, block) => self.block_streams.loaded(height, block),
@@ -306,7 +301,8 @@ impl Executor {
         }
         let desk_us = desk.start(history, self.runner.header(), now_us);
         let lender_us = self.lender.poll(&self.snapshots, disk, context);
-        self.heartbeat.0.min(requests_us).min(blocks_us).min(replays_us).min(lender_us).min(desk_us)
+        let tick_us = now_us + PACES_PER_TICK * self.layout.pace_us;
+        tick_us.min(requests_us).min(blocks_us).min(replays_us).min(lender_us).min(desk_us)
     }
 }
 
@@ -331,7 +327,13 @@ impl Machine for Executor {
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
             ToExecutor::Probe { sender, key } => out.send(from, self.runner.probe(sender, key)),
             ToExecutor::Query { id, asker, query } => {
-                self.requests.queries.push(now.mono_us, Question { gateway: from, id, asker, query }, out);
+                let is_audit = query == Query::Audit && asker.sender.reads_all() && self.feed.is_caught_up();
+                let question = Question { gateway: from, id, asker, query };
+                if is_audit {
+                    self.desk.audit(&mut self.runner.engine, question, out);
+                } else {
+                    self.requests.queries.push(now.mono_us, question, out);
+                }
             }
             ToExecutor::StreamBlocks(height) => self.block_streams.set(from, height),
             ToExecutor::StreamReplays(height) => {
@@ -343,6 +345,10 @@ impl Machine for Executor {
                 } else {
                     self.replay_streams.set(from, height);
                 }
+            }
+            ToExecutor::ResumeReplays(height) => {
+                self.replay_streams.forget(from);
+                self.replay_streams.set(from, Some(height));
             }
             ToExecutor::BlocksTaken(height) => {
                 self.block_streams.acknowledge(from, height);
@@ -376,6 +382,7 @@ impl Machine for Executor {
     }
 
     fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
+        self.heartbeats.link(peer, up);
         if up {
             self.links.insert(peer);
             if let NodeId::Follower(_) = peer {

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tidewater_types::failover::UsualWait;
 use tidewater_types::machine::Status;
 use tidewater_types::peer::{Replay, ToExecutor};
 use tidewater_types::{Height, Micros, NodeId};
@@ -13,7 +14,8 @@ use crate::runner::{Job, Runner};
 /// Serving starts within the first of these many blocks of the upstream's newest, and stops beyond the second.
 const NEAR_BLOCKS: u64 = 5;
 const FAR_BLOCKS: u64 = 100;
-/// Blocks come even when the venue is idle, so an executor that is quiet for this long is of no use.
+/// Blocks come even when the venue is idle, so an executor that is quiet for this long is of no use, unless
+/// all are slow.
 const PATIENCE_US: Micros = 300_000;
 /// A follower that is quiet is most likely busy with a burst, as all the others are. A move has the same blocks
 /// sent again, so if everyone below it moved, the tree would never catch up.
@@ -28,7 +30,10 @@ pub struct FollowerFeed {
     /// The upstream that was asked last, and whether its stream is still open.
     at: usize,
     streaming: bool,
-    patience_us: Micros,
+    /// The gaps between blocks.
+    wait: UsualWait,
+    /// It has loaded a snapshot, and has not caught up since.
+    is_fresh: bool,
     heard_us: Micros,
     /// When it last changed upstream, and how long it then stays away from the first.
     moved_us: Micros,
@@ -50,7 +55,8 @@ impl FollowerFeed {
             at: upstreams.len() - 1,
             upstreams,
             streaming: false,
-            patience_us: PATIENCE_US + 4 * round_trip_us,
+            wait: UsualWait::new(0, PATIENCE_US + 4 * round_trip_us),
+            is_fresh: false,
             heard_us: 0,
             moved_us: 0,
             return_after_us: FIRST_RETURN_US,
@@ -96,7 +102,13 @@ impl FollowerFeed {
         }
         (self.at, self.streaming, self.heard_us) = (at, true, context.now_us);
         self.moved_us = context.now_us;
-        context.out.send(self.upstream(), ToExecutor::StreamReplays(Some(Height(self.received.0 + 1))));
+        let next = Height(self.received.0 + 1);
+        let request = if self.is_fresh {
+            ToExecutor::ResumeReplays(next)
+        } else {
+            ToExecutor::StreamReplays(Some(next))
+        };
+        context.out.send(self.upstream(), request);
     }
 }
 
@@ -116,6 +128,7 @@ impl Feed for FollowerFeed {
         match message {
             ToExecutor::Replay { replay, newest } if replay.header.height.follows(self.received) => {
                 (self.received, self.newest) = (replay.header.height, newest);
+                self.wait.observe(context.now_us.saturating_sub(self.heard_us));
                 (self.heard_us, self.lacking) = (context.now_us, 0);
                 self.replays.push_back(replay);
             }
@@ -147,18 +160,23 @@ impl Feed for FollowerFeed {
             context.out.send(self.upstream(), ToExecutor::BlocksTaken(self.acknowledged));
         }
         let is_follower = matches!(self.upstream(), NodeId::Follower(_));
-        let patience_us = if is_follower { FOLLOWER_PATIENCE_US } else { self.patience_us };
+        let patience_us = if is_follower { FOLLOWER_PATIENCE_US } else { self.wait.patience_us() };
         let silent = context.now_us >= self.heard_us + patience_us;
         let moves = silent || !self.streaming && self.lacking < self.upstreams.len();
         if moves && self.replays.is_empty() {
             self.newest = self.newest.filter(|_| !silent && self.lacking == 0);
             if let Some(at) = context.next_linked(&self.upstreams, self.at) {
+                // Every upstream has had its turn, so it is the venue that is slow.
+                if silent && self.streaming && at <= self.at {
+                    self.wait.back_off();
+                }
                 self.stream_from(at, context);
             }
         }
         self.return_to_first(context);
         let limit = if self.caught_up { FAR_BLOCKS } else { NEAR_BLOCKS };
         self.caught_up = !runner.is_upgrading() && self.lag().is_some_and(|lag| lag <= limit);
+        self.is_fresh &= !self.caught_up;
         Micros::MAX
     }
 
@@ -169,7 +187,7 @@ impl Feed for FollowerFeed {
     fn restart(&mut self, runner: &Runner, context: &mut Context) {
         self.replays.clear();
         (self.received, self.acknowledged) = (runner.anchor.height, runner.anchor.height);
-        (self.lacking, self.newest) = (0, None);
+        (self.lacking, self.newest, self.is_fresh) = (0, None, true);
         if let Some(at) = context.next_linked(&self.upstreams, self.upstreams.len() - 1) {
             self.stream_from(at, context);
         }

@@ -162,10 +162,11 @@ impl Queries {
         (now_us >= asked.since_us + limit_us).then_some(id)
     }
 
-    /// Makes [`Self::poll`] send every query whose node has changed again.
-    pub fn routes_changed(&mut self, left: Option<NodeId>) {
+    /// Makes [`Self::poll`] send every query whose node has changed again. An audit stays while its node is
+    /// `linked`: it may be what slows that node, and would then slow each in turn.
+    pub fn routes_changed(&mut self, left: Option<NodeId>, linked: bool) {
         for asked in self.asked.values_mut().filter(|asked| asked.sent_to == left) {
-            asked.sent_to = None;
+            asked.sent_to.take_if(|_| !linked || asked.question.query != Query::Audit);
         }
         self.route_from = 0;
     }
@@ -190,6 +191,7 @@ impl Queries {
                 Query::Share => routes.worker(routes.shard(*holder)),
                 // A follower may be behind an outcome that this gateway has already given.
                 Query::Fate { .. } if !asked.forgotten => routes.reader_for(&asked.seen, true),
+                Query::Audit => routes.auditor(&asked.seen),
                 _ => routes.reader_for(&asked.seen, false),
             };
             match asked.sent_to {

@@ -92,6 +92,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::Batches(_)
         | E::Fetched { .. }
         | E::StreamReplays(_)
+        | E::ResumeReplays(_)
         | E::Replay { .. }
         | E::ReplaysEnded
         | E::NeedState { .. }

@@ -261,6 +261,13 @@ impl<T: Row> Table<T> {
 #[derive(Clone)]
 pub struct FrozenTable<T>(Frozen<Option<T>>);
 
+impl<T: Row> FrozenTable<T> {
+    /// In order of slot.
+    pub fn rows(&self) -> impl Iterator<Item = &T> {
+        self.0.iter().flatten()
+    }
+}
+
 impl<T: Row> BorshSerialize for FrozenTable<T> {
     fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
         let mut rows = self.0.iter().flatten().filter(|row| !row.is_blank());

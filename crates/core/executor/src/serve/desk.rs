@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use std::sync::{Arc, Mutex};
 
 use tidewater_archive::Piece;
+use tidewater_engine::{Engine, FrozenAudit};
 use tidewater_past::Index;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
@@ -26,6 +27,7 @@ const MOST_WAITING: usize = 16 << 10;
 const MOST_IN_ALL: usize = 512 << 10;
 /// Enough to keep the thread busy, and few enough that a newcomer's turn comes soon.
 const MOST_RUNNING: usize = 4;
+const MOST_AUDITS: usize = 4;
 const KEYS_PER_ERRAND: usize = 8;
 const INDEX_EVERY_US: Micros = 100_000;
 const INDEX_STEP_BYTES: usize = 1 << 20;
@@ -34,6 +36,8 @@ const INDEX_STEP_BYTES: usize = 1 << 20;
 enum Client {
     Holder(HolderId),
     Node(NodeId),
+    /// Each keeps old pages of the engine alive until it is done.
+    Audits,
     Streams,
     Index,
 }
@@ -41,6 +45,7 @@ enum Client {
 enum Errand {
     /// With what the engine knows of the key that it names.
     Query(Question, Option<Fate>),
+    Audit(Question, Box<FrozenAudit>),
     LookUp(NodeId, Vec<(SenderId, Key)>),
     Chunk(NodeId, Piece, u64),
     Block(Height),
@@ -104,6 +109,14 @@ impl Desk {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
         self.waiting.extend(client, [Errand::Query(question, fate)]);
+    }
+
+    /// The asker must be one who may read all. Gathering an audit in place would hold up trading for seconds.
+    pub fn audit(&mut self, engine: &mut Engine, question: Question, out: &mut Outbox) {
+        if self.waiting.count(Client::Audits) >= MOST_AUDITS {
+            return question.answer(Answer::Error(QueryError::Busy), out);
+        }
+        self.waiting.extend(Client::Audits, [Errand::Audit(question, Box::new(engine.freeze_audit()))]);
     }
 
     /// Keys past the limit are dropped, and the gateway asks again.
@@ -191,6 +204,9 @@ impl Errand {
             Self::Query(Question { gateway, id, asker, query }, fate) => {
                 let answer = answer(view, index, asker.sender, query, fate).unwrap_or_else(Answer::Error);
                 send(gateway, ToGateway::Answer { id, answer }.into())
+            }
+            Self::Audit(Question { gateway, id, .. }, audit) => {
+                send(gateway, ToGateway::Answer { id, answer: Answer::Audit(audit.gather()) }.into())
             }
             Self::LookUp(gateway, keys) => {
                 let notice = |(sender, key)| Notice {

@@ -5,13 +5,15 @@ use std::mem;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
-use tidewater_types::{GatewayId, NodeId, UnixMillis};
+use tidewater_types::{GatewayId, Height, NodeId, UnixMillis};
 
 #[derive(Clone, Default)]
 struct Listener {
     attached: bool,
     shadowed: bool,
     notices: Vec<Notice>,
+    /// The newest block whose header it was sent.
+    announced: Height,
 }
 
 #[derive(Default)]
@@ -47,6 +49,10 @@ impl Notices {
         }
     }
 
+    pub fn has_announced(&self, gateway: GatewayId, height: Height) -> bool {
+        self.gateways.get(usize::from(gateway.0)).is_some_and(|listener| listener.announced == height)
+    }
+
     pub fn is_waiting(&self) -> bool {
         self.waiting
     }
@@ -56,8 +62,9 @@ impl Notices {
         if !mem::take(&mut self.waiting) && sealed.is_none() {
             return;
         }
-        for (number, Listener { attached, notices, .. }) in self.gateways.iter_mut().enumerate() {
+        for (number, Listener { attached, notices, announced, .. }) in self.gateways.iter_mut().enumerate() {
             let sealed = sealed.filter(|_| *attached);
+            *announced = sealed.map_or(*announced, |header| header.height);
             if sealed.is_some() || !notices.is_empty() {
                 // A copy of just the right size, and a buffer that stays in cache.
                 let message = ToGateway::Executed { time, notices: notices.clone(), sealed };

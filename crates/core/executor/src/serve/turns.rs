@@ -55,6 +55,10 @@ impl<C: Copy + Ord, T> Turns<C, T> {
         self.len -= self.queues.remove(&client).map_or(0, |queue| queue.len());
     }
 
+    pub fn count(&self, client: C) -> usize {
+        self.queues.get(&client).map_or(0, VecDeque::len)
+    }
+
     pub fn is_full(&self, client: C) -> bool {
         self.queues.get(&client).is_some_and(|queue| queue.len() >= self.most_each)
     }

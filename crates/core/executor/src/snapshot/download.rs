@@ -3,6 +3,7 @@
 use std::io::{self, Read, Write};
 
 use bytes::{Buf, Bytes};
+use tidewater_types::failover::UsualWait;
 use tidewater_types::peer::{StateOffer, ToExecutor};
 use tidewater_types::{Micros, NodeId};
 
@@ -11,7 +12,7 @@ use crate::feed::Context;
 
 const WINDOW_BYTES: u64 = 8 << 20;
 const ASK_AGAIN_US: Micros = 20_000;
-/// How long a lender may be silent, beyond a few round trips.
+/// How long a lender may be silent, beyond a few round trips. It doubles whenever all have been.
 const PATIENCE_US: Micros = 400_000;
 /// How long a lender may promise a snapshot. It may be far behind itself, or have a slow disk.
 const PROMISE_US: Micros = 15_000_000;
@@ -55,22 +56,15 @@ pub struct Download {
     lenders: Vec<NodeId>,
     at: usize,
     stage: Stage,
-    patience_us: Micros,
+    wait: UsualWait,
     arrived_us: Micros,
     heard_us: Micros,
 }
 
 impl Download {
     pub fn new(lenders: Vec<NodeId>, round_trip_us: Micros) -> Self {
-        let patience_us = PATIENCE_US + 4 * round_trip_us;
-        Self {
-            at: lenders.len() - 1,
-            lenders,
-            stage: Stage::Leaving(0),
-            patience_us,
-            arrived_us: 0,
-            heard_us: 0,
-        }
+        let wait = UsualWait::new(0, PATIENCE_US + 4 * round_trip_us);
+        Self { at: lenders.len() - 1, lenders, stage: Stage::Leaving(0), wait, arrived_us: 0, heard_us: 0 }
     }
 
     /// Returns the file once its last chunk is here. If that is of no use, the next lender is tried.
@@ -122,13 +116,18 @@ impl Download {
     /// Asks for a snapshot that covers that anchor, or for more of it. Returns when to call again.
     pub fn poll(&mut self, covering: u64, context: &mut Context) -> Micros {
         let now_us = context.now_us;
+        let is_silent = now_us >= self.heard_us + self.wait.patience_us();
         let leaves = match self.stage {
             Stage::Leaving(at_us) => now_us >= at_us,
-            _ => {
-                now_us >= self.heard_us + self.patience_us || !context.links.contains(&self.lenders[self.at])
-            }
+            _ => is_silent || !context.links.contains(&self.lenders[self.at]),
         };
         if leaves {
+            if is_silent
+                && !matches!(self.stage, Stage::Leaving(_))
+                && context.next_linked(&self.lenders, self.at) <= Some(self.at)
+            {
+                self.wait.back_off();
+            }
             self.stage = Stage::Leaving(now_us + ASK_AGAIN_US);
             if let Some(at) = context.next_linked(&self.lenders, self.at) {
                 (self.at, self.stage, self.arrived_us) = (at, Stage::Waiting(now_us), now_us);
@@ -150,7 +149,7 @@ impl Download {
                 }
             }
         }
-        self.heard_us + self.patience_us
+        self.heard_us + self.wait.patience_us()
     }
 
     pub fn describe(&self) -> String {

@@ -104,6 +104,26 @@ fn a_follower_that_comes_too_late_starts_from_a_snapshot() {
 }
 
 #[test]
+fn a_follower_keeps_its_snapshot_however_long_it_takes_to_go_on_from_it() {
+    let mut world = World::with_venue(1, frequent());
+    world.run_ms(42_000);
+    world.tamper = |_, message| {
+        if let Message::Executor(ToExecutor::Replay { .. }) = message {
+            *message = ToExecutor::BlocksTaken(Height(0)).into();
+        }
+    };
+    follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());
+    world.run_ms(500);
+    let loaded = world.header(FIRST);
+    assert!(loaded.height > Height(4_000));
+    world.run_ms(48_000);
+    assert_eq!(world.header(FIRST), loaded, "it fetched another snapshot");
+    world.tamper = |_, _| {};
+    world.run_ms(8_000);
+    world.assert_agreed();
+}
+
+#[test]
 fn a_follower_stops_at_a_hash_that_it_cannot_reproduce() {
     let mut world = World::with_venue(1, frequent());
     follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());

@@ -4,6 +4,7 @@ use tidewater_executor::Retention;
 use tidewater_types::block::Party;
 use tidewater_types::peer::{ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::venue::Identity;
 use tidewater_types::*;
 
 use crate::venue::{ALICE, ALICE_KEY, BOB, holder};
@@ -20,11 +21,36 @@ fn last_heartbeat(world: &World) -> (bool, UnixMillis) {
 }
 
 #[test]
-fn heartbeats_show_a_stall() {
+fn heartbeats_come_with_blocks_and_not_in_a_stall() {
     let mut world = World::with_venue(1, Retention::default());
+    world.ask(NODE, ToExecutor::Attach(false));
+    world.commit(true);
     let time = world.time();
     world.wait_ms(500);
-    assert_eq!(last_heartbeat(&world), (true, time));
+    assert_eq!((last_heartbeat(&world), world.inbox.len()), ((true, time), 1));
+}
+
+#[test]
+fn an_audit_is_gathered_off_the_executors_thread() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.trade_ms(50, 5);
+    let asker = Identity { sender: SenderId::OPERATOR, holder: HolderId(0) };
+    world.node(NODE).disk_stalled = true;
+    assert_eq!(world.ask(NODE, ToExecutor::Query { id: 1, asker, query: Query::Audit }), []);
+    let height = world.header(NODE).height;
+    let Answer::Account(alice) = world.query(NODE, ALICE, Query::Account { account: AccountId(0) }) else {
+        panic!("no account")
+    };
+    world.trade_ms(20, 5);
+    world.node(NODE).disk_stalled = false;
+    world.wait_ms(20);
+    let audit = world.take_inbox().into_iter().find_map(|message| match message {
+        ToGateway::Answer { answer: Answer::Audit(audit), .. } => Some(audit),
+        _ => None,
+    });
+    let audit = audit.expect("no audit");
+    assert!(!alice.positions.is_empty());
+    assert_eq!((audit.height, &audit.accounts[0]), (height, &(alice.balance, alice.positions)));
 }
 
 #[test]

@@ -381,6 +381,7 @@ impl World {
                     ToExecutor::Fetched { lane, batches: batches.collect() }.into(),
                 ));
             }
+            Message::Worker(ToWorker::Restrictions(_)) => {}
             other => panic!("{from} sent {other:?}"),
         }
     }

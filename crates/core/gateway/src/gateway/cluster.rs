@@ -86,7 +86,8 @@ impl Gateway {
             for (executor, shadowing) in [(self.shadow, false), (shadow, true)] {
                 executor.inspect(|&executor| out.send(executor, ToExecutor::Shadow(shadowing)));
             }
-            self.queries.routes_changed(self.shadow.filter(|&left| Some(left) != self.routes.executor()));
+            self.queries
+                .routes_changed(self.shadow.filter(|&left| Some(left) != self.routes.executor()), true);
             self.shadow = shadow;
         }
 
@@ -96,7 +97,7 @@ impl Gateway {
 
     fn moved(&mut self, left: Option<NodeId>, joined: Option<NodeId>) {
         if left != joined {
-            self.queries.routes_changed(left);
+            self.queries.routes_changed(left, true);
             self.moves_total += u64::from(left.is_some());
         }
     }
@@ -182,6 +183,7 @@ impl Machine for Gateway {
     fn handle_link(&mut self, _now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
         if !up {
             self.routes.link_down(peer);
+            self.queries.routes_changed(Some(peer), false);
         }
     }
 

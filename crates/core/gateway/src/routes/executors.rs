@@ -66,6 +66,11 @@ impl Executors {
         self.peers.best_but(self.peers.current_rank()).map(|rank| self.peers.node(rank))
     }
 
+    /// The good one that is last in line, whose link is the least needed.
+    pub fn least_needed(&self) -> Option<NodeId> {
+        self.peers.last_good().map(|rank| self.peers.node(rank)).or(self.current())
+    }
+
     pub fn height(&self, node: NodeId) -> Height {
         self.peers.rank(node).map_or(Height(0), |rank| self.standings[rank].height)
     }

@@ -86,6 +86,14 @@ impl Routes {
         choices.find(|&node| seen.is_known_to(node, self.executors.height(node)))
     }
 
+    /// The node for an audit. Its answer may be tens of megabytes, and no outcome should wait behind that.
+    pub fn auditor(&self, seen: &Seen) -> Option<NodeId> {
+        if self.follower.current().is_some() {
+            return self.reader_for(seen, false);
+        }
+        self.executors.least_needed().filter(|&node| seen.is_known_to(node, self.executors.height(node)))
+    }
+
     /// The follower, which may remember a key that `asked` has forgotten.
     pub fn archive(&self, asked: NodeId) -> Option<NodeId> {
         self.follower.current().filter(|&follower| follower != asked)

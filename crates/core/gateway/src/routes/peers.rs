@@ -113,6 +113,10 @@ impl Peers {
         (0..self.len()).find(|&rank| self.peers[rank].good_since_us.is_some() && Some(rank) != but)
     }
 
+    pub fn last_good(&self) -> Option<usize> {
+        self.peers.iter().rposition(|peer| peer.warm && peer.good_since_us.is_some())
+    }
+
     pub fn is_fit(&self, rank: usize) -> bool {
         self.peers[rank].fit
     }

@@ -64,6 +64,8 @@ pub enum ToExecutor {
     BlocksTaken(Height),
     /// From a follower: send a [`ToExecutor::Replay`] for every block from this height on, or stop.
     StreamReplays(Option<Height>),
+    /// The same, however far back that is: the follower has just loaded a snapshot, and another would take as long.
+    ResumeReplays(Height),
     /// To a follower. `newest` is the sender's own height, unless it is catching up itself.
     Replay {
         replay: Arc<Replay>,

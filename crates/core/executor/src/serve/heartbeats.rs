@@ -1,0 +1,47 @@
+//! Tells each linked gateway how far this node is. A block is the only beat: gateways judge by progress.
+
+use std::collections::BTreeMap;
+
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::ToGateway;
+use tidewater_types::{GatewayId, Height, NodeId, UnixMillis};
+
+use super::Notices;
+
+#[derive(Default)]
+pub struct Heartbeats {
+    /// Each gateway, and whether it has been told anything on this link.
+    gateways: BTreeMap<GatewayId, bool>,
+    has_newcomers: bool,
+    told: (bool, Height),
+}
+
+impl Heartbeats {
+    pub fn link(&mut self, peer: NodeId, up: bool) {
+        let NodeId::Gateway(gateway) = peer else { return };
+        self.gateways.remove(&gateway);
+        self.gateways.extend(up.then_some((gateway, false)));
+        self.has_newcomers |= up;
+    }
+
+    pub fn poll(
+        &mut self,
+        serving: bool,
+        height: Height,
+        time: UnixMillis,
+        notices: &Notices,
+        out: &mut Outbox,
+    ) {
+        let (was_serving, told_height) = std::mem::replace(&mut self.told, (serving, height));
+        let (changed, advanced) = (serving != was_serving, serving && height != told_height);
+        if !(std::mem::take(&mut self.has_newcomers) || changed || advanced) {
+            return;
+        }
+        let due = self.gateways.iter_mut().filter_map(|(&gateway, greeted)| {
+            // One that is attached has had the block's header.
+            let lacks_block = advanced && !notices.has_announced(gateway, height);
+            (!std::mem::replace(greeted, true) || changed || lacks_block).then_some(NodeId::Gateway(gateway))
+        });
+        due.for_each(|gateway| out.send(gateway, ToGateway::Heartbeat { serving, height, time }));
+    }
+}
