@@ -174,12 +174,14 @@ fn each_order_of_a_mass_quote_has_a_status_of_its_own() {
     world.run_ms(20);
     let rows = orders(&mut world, Span::default());
     let found: Vec<_> = rows.iter().map(|row| (row.item.order.price.0, row.item.status)).collect();
-    let gone = found[0].1;
-    assert!(
-        matches!(gone, OrderStatus::Cancelled | OrderStatus::Removed(Removal::Replaced { .. })),
-        "{gone:?}"
-    );
-    assert_eq!(found, [(990, gone), (980, gone), (1_000, OrderStatus::Filled), (970, OrderStatus::Open)]);
+    let replaced_by = |row: usize| OrderStatus::Removed(Removal::Replaced { by: rows[row].item.name.key });
+    let expected = [
+        (990, replaced_by(2)),
+        (980, replaced_by(3)),
+        (1_000, OrderStatus::Filled),
+        (970, OrderStatus::Open),
+    ];
+    assert_eq!(found, expected);
 }
 
 #[test]

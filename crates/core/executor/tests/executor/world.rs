@@ -369,7 +369,6 @@ impl World {
             }
             Message::Worker(ToWorker::Stream(true)) => drop(self.streams.insert((to, from))),
             Message::Worker(ToWorker::Stream(false)) => drop(self.streams.remove(&(to, from))),
-            Message::Worker(ToWorker::Restrictions(_)) => {}
             Message::Worker(ToWorker::Policy(policy)) => self.policies.push((to, policy.capacity)),
             Message::Worker(ToWorker::Hoards(hoards)) => self.hoards = hoards,
             Message::Worker(ToWorker::Fetch { lane, from: first, to: last }) => {
