@@ -18,6 +18,10 @@ file blocks without gaps, and makes a released client's stale cursor fail with n
 None of the first two was built. Only the operator's folder can know that a number is unused, so a restore takes two steps. That folder never hears of
 forced starts, so restores count in tens.
 
+The simulator's first 450 such stories found two mistakes. A survivor forgot the operator's word when it learnt of an old commit from another. And a missing
+replica that came back at once told the survivors of the new epoch before they had seen it commit, so they set their data aside. A primary that has voted in an epoch
+now keeps its data. Duplicates also left a displaced worker waiting for ever for lanes that never open twice, so it now exits.
+
 ## What a backup is
 
 An archive and a snapshot are immutable files, so they can be copied from a running node and verified offline. A restore then seeds each primary's chain with

@@ -4,6 +4,7 @@
 //! and is steered gently toward theirs, so it follows no leap. If they are far from it, nobody can tell
 //! which is right: it runs on, says so, and moves only on the operator's command.
 
+use tidewater_types::machine::WRONG_CLOCKS;
 use tidewater_types::peer::ClockOrder;
 use tidewater_types::planted::Bug;
 use tidewater_types::{Epoch, Micros, QUORUM, UnixMillis};
@@ -94,7 +95,7 @@ impl Clock {
     pub fn complaint(&self) -> Option<String> {
         (self.error_ms.unsigned_abs() > AGREE_MS).then(|| {
             format!(
-                "clocks that agree: the venue's is {} s {} most replicas', and runs on. Put theirs right, and \
+                "{WRONG_CLOCKS}: the venue's is {} s {} most replicas', and runs on. Put theirs right, and \
                  if this remains run `tidewater operator set-clock`",
                 self.error_ms.unsigned_abs() / 1_000,
                 if self.error_ms > 0 { "ahead of" } else { "behind" },

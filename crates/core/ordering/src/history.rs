@@ -73,6 +73,10 @@ impl Primary {
         self.view.chain.synced_committed()
     }
 
+    pub fn voted_epoch(&self) -> Epoch {
+        self.view.chain.accepted().height.epoch()
+    }
+
     /// The epoch of the newest commit, once the venue has traded.
     pub fn epoch(&self) -> Option<Epoch> {
         let anchor = self.view.chain.committed();

@@ -259,6 +259,13 @@ impl Worker {
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
         self.intake.seen.advance(progress.time);
         self.shelf.prune(&progress)?;
+        // Lanes never open twice.
+        let is_listed = |own| progress.lanes.iter().any(|listed| listed.lane == own);
+        if self.since.is_some_and(|since| progress.committed >= since)
+            && !is_listed(self.intake.authors[0].lane)
+        {
+            return Err(Halt::Superseded("another process has run as this worker, and has ended its lanes"));
+        }
         if self.since.is_none() {
             self.owed = progress.lanes.iter().filter_map(|it| Some((it.lane, it.committed?))).collect();
         }

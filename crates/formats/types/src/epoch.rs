@@ -119,6 +119,12 @@ impl Lineage {
         self.begun || self.epoch > Epoch(0)
     }
 
+    /// Whether a primary whose newest vote is in `voted` has helped to begin `theirs`, and has yet to see the
+    /// commit. It keeps its data, since it may be one of only four that hold the epoch's first block.
+    pub fn has_voted_for(self, voted: Epoch, theirs: Self) -> bool {
+        theirs.begun && theirs.backup == self.backup && self.epoch < theirs.epoch && theirs.epoch <= voted
+    }
+
     /// What `me` becomes on hearing of `theirs` from `peer`.
     pub fn after_hearing(self, me: NodeId, peer: NodeId, theirs: Self) -> Self {
         // A gateway's key may be stolen, and a follower knows only what it was told.

@@ -36,6 +36,9 @@ pub enum Halt {
     Disk(#[from] std::io::Error),
     #[error("{0}")]
     Unsafe(String),
+    /// A new run of the same node can go on.
+    #[error("{0}")]
+    Superseded(&'static str),
 }
 
 #[derive(Debug)]
@@ -80,6 +83,9 @@ macro_rules! into_message {
 }
 
 into_message!(Primary(ToPrimary), Worker(ToWorker), Executor(ToExecutor), Gateway(ToGateway));
+
+/// How a primary's [`Status::waiting_for`] begins if nothing but wall clocks is wrong. The venue trades meanwhile.
+pub const WRONG_CLOCKS: &str = "clocks that agree";
 
 /// What a node shows its operator.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::Signal;
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_node::{Orders, Report, Usage};
+use tidewater_types::machine::WRONG_CLOCKS;
 use tidewater_types::{NodeId, REPLICAS, ReplicaId};
 
 use crate::cores::Cores;
@@ -77,7 +78,9 @@ impl LocalCluster {
             for (node, reports) in live.iter().zip(status::fetch(&self.file, &live, PATIENCE)) {
                 match reports {
                     Ok(reports) => laggards.extend(reports.into_iter().filter_map(|report| {
-                        Some(format!("{} is waiting for: {}", report.node.0, report.status.waiting_for?))
+                        let what =
+                            report.status.waiting_for.filter(|what| !what.starts_with(WRONG_CLOCKS))?;
+                        Some(format!("{} is waiting for: {what}", report.node.0))
                     })),
                     Err(error) => laggards.push(format!("{node} does not answer: {error}")),
                 }

@@ -28,6 +28,8 @@ pub(crate) struct Epochs {
     marks: Marks,
     data: Arc<[Data]>,
     pub lineage: Lineage,
+    /// Of a primary's newest vote.
+    voted: Epoch,
     /// A primary's, for the executor in its process to follow.
     shared: Arc<Mutex<Lineage>>,
 }
@@ -53,6 +55,7 @@ impl Epochs {
                 marks: marks.clone(),
                 data: data.clone(),
                 lineage,
+                voted: Epoch(0),
                 shared: shared.clone(),
             })
             .collect())
@@ -60,6 +63,9 @@ impl Epochs {
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
     pub(crate) fn hear(&mut self, peer: NodeId, theirs: Lineage) -> Result<()> {
+        if matches!(peer, NodeId::Primary(_)) && self.lineage.has_voted_for(self.voted, theirs) {
+            return self.follow_commits(theirs.epoch);
+        }
         let lineage = self.lineage.after_hearing(self.node, peer, theirs);
         match self.node {
             NodeId::Executor(_) => self.lineage = *lock(&self.shared),
@@ -133,6 +139,7 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Primary, forced: bool
         }
         let deadline_us = driver.settle(&mut primary)?;
         stored.store(primary.stored(), Ordering::Relaxed);
+        driver.epochs.voted = primary.voted_epoch();
         if let Some(epoch) = primary.epoch() {
             driver.change_epochs(|epochs| epochs.follow_commits(epoch))?;
         }

@@ -9,7 +9,7 @@ use tidewater_gateway::Gateway;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
 use tidewater_types::epoch::Lineage;
-use tidewater_types::machine::{Machine, Now, Status};
+use tidewater_types::machine::{Machine, Now, Status, WRONG_CLOCKS};
 use tidewater_types::venue::Genesis;
 use tidewater_types::{
     FollowerId, GatewayId, Incarnation, Micros, NodeId, REPLICAS, ReplicaId, SenderId, Shard,
@@ -186,7 +186,8 @@ impl Node {
 
     pub fn is_ready(&mut self, now_us: Micros) -> bool {
         // Wrong clocks are reported, and stop nothing.
-        self.status(now_us).is_some_and(|status| status.waiting_for.is_none_or(|it| it.starts_with("clocks")))
+        self.status(now_us)
+            .is_some_and(|status| status.waiting_for.is_none_or(|it| it.starts_with(WRONG_CLOCKS)))
     }
 
     pub fn describe(&mut self, now_us: Micros) -> String {

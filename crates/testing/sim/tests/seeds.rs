@@ -1,4 +1,4 @@
-use tidewater_sim::{Coverage, run, run_many};
+use tidewater_sim::{Coverage, run, run_history, run_many, run_many_of};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
@@ -25,6 +25,21 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "snapshots lent",
         "wrong clocks",
     ] {
+        assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
+    }
+}
+
+#[test]
+fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
+    let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
+    // In 73 and 247 a replica that was missing comes back before those that forced the start have seen it commit.
+    run_many_of(run_history, (0..60).chain([73, 247]), |outcome| {
+        coverage.merge(&outcome.coverage);
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
+        true
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+    for reached in ["restores", "forced starts", "duplicate replicas", "disks set aside"] {
         assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
     }
 }

@@ -128,10 +128,7 @@ fn nothing_that_was_decided_a_year_ahead_bars_what_comes_after() {
     correct(&mut venue);
 
     assert_eq!(price(&mut venue, 10_001), Effect::Done);
-    assert_eq!(
-        venue.run(owner, Action::Cancel { order: waiting }),
-        Effect::Cancelled { market: Some(A), size: Size(1) }
-    );
+    assert_eq!(venue.run(owner, sweep()), Effect::Swept { orders: 2 });
     let grant = Action::Grant { account, agent, markets: Vec::new(), expires: None };
     for action in [grant, Action::DeadMan { at: None }, quote()] {
         assert!(!matches!(venue.run(owner, action.clone()), Effect::Rejected(_)), "{action:?}");

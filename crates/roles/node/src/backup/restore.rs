@@ -3,11 +3,11 @@
 //! In the operator's folder it chooses the new epoch, and writes that and the backup's hash into the cluster
 //! file. In a host's folder it puts that backup in place. So all hosts begin one epoch from one backup.
 
-use std::fs;
+use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::thread;
 use std::time::Duration;
+use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::{ClusterFile, Restore};
@@ -72,8 +72,26 @@ pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool) -> Resu
         nodes.iter().try_for_each(|&node| start_chain(cluster, node))?;
     }
     folders.iter().try_for_each(|data| data.mark(lineage))?;
+    for &node in &nodes {
+        hand_over(cluster, node).context("cannot give the restored files to the folder's owner")?;
+    }
     nodes.retain(|node| !matches!(node, NodeId::Executor(_)));
     Ok(Restored { epoch, height: source.height, planned, nodes, discarded })
+}
+
+/// Root may restore, and the node runs as the owner of the host's folder.
+fn hand_over(cluster: &ClusterFile, node: NodeId) -> io::Result<()> {
+    let owner = fs::metadata(cluster.folder.path().join("."))?;
+    let is_root = fs::metadata("/proc/self")?.uid() == 0;
+    for folder in [cluster.folder.data(node), cluster.folder.marks(node)].iter().filter(|it| it.exists()) {
+        let inside = crate::data::names(folder)?.into_iter().map(|name| folder.join(name));
+        for path in inside.chain(folder.ancestors().take(2).map(Path::to_owned)) {
+            if fs::symlink_metadata(&path)?.uid() == 0 && owner.uid() != 0 && is_root {
+                lchown(path, Some(owner.uid()), Some(owner.gid()))?;
+            }
+        }
+    }
+    Ok(())
 }
 
 fn is_within(path: &Path, folder: &Path) -> bool {

@@ -5,7 +5,7 @@ use tidewater_types::epoch::Lineage;
 use tidewater_types::{Epoch, NodeId};
 
 use super::World;
-use crate::node::Index;
+use crate::node::{Index, Program};
 
 impl World<'_> {
     /// Two nodes greet each other. Returns whether they may link.
@@ -13,7 +13,11 @@ impl World<'_> {
         let [first, second] = [a, b].map(|index| (self.nodes[index].id, self.nodes[index].lineage));
         for (index, (id, mine), (peer, theirs)) in [(a, first, second), (b, second, first)] {
             let lineage = mine.after_hearing(id, peer, theirs);
-            if lineage.epoch > mine.epoch {
+            if let (Some(Program::Primary(primary)), NodeId::Primary(_)) = (&self.nodes[index].program, peer)
+                && mine.has_voted_for(primary.voted_epoch(), theirs)
+            {
+                self.follow_commits(index, theirs.epoch);
+            } else if lineage.epoch > mine.epoch {
                 self.start_afresh(index, lineage);
             }
         }

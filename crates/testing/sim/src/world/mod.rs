@@ -44,6 +44,7 @@ pub struct World<'a> {
     pub witness: Witness,
     pub coverage: Coverage,
     pub diary: Vec<String>,
+    has_duplicates: bool,
     agenda: Agenda<(Index, Event)>,
     outbox: Outbox,
 }
@@ -64,6 +65,7 @@ impl<'a> World<'a> {
             witness: Witness::new(scenario.layout.shards),
             coverage: Coverage::default(),
             diary: Vec::new(),
+            has_duplicates: false,
             agenda: Agenda::new(),
             outbox: Outbox::default(),
         }
@@ -258,10 +260,11 @@ impl<'a> World<'a> {
         self.witness.verdict()
     }
 
-    /// Only a disk that was made to fail may stop a node. Its supervisor then starts it again.
+    /// Only a disk that was made to fail, or a duplicate, may stop a node. Its supervisor then starts it again.
     fn halted(&mut self, index: Index, halt: Halt) -> Result<(), Failure> {
         let id = self.nodes[index].id;
-        if !matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull) {
+        let is_full = matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);
+        if !(is_full || self.has_duplicates && matches!(halt, Halt::Superseded(_))) {
             return Err(format!("{id} halted: {halt}"));
         }
         self.note(format_args!("{id} stops: {halt}"));
