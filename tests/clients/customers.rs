@@ -5,7 +5,7 @@ use std::fs;
 use serde_json::{Value, json};
 use tidewater_config::keys;
 use tidewater_types::client::fresh_key;
-use tidewater_types::{Effect, Refusal, Side, TimeInForce};
+use tidewater_types::{Effect, GatewayId, NodeId, Refusal, Side, TimeInForce};
 
 use crate::cli::{key_of, run};
 use crate::support::{ALICE, Http, MARK, Venue, WebSocket, order};
@@ -40,7 +40,18 @@ async fn keys_are_replaced_and_retired_on_open_sessions_too() {
     assert!(matches!(alice.execute(quote).await.unwrap().effect, Effect::Placed { .. }));
     assert_says(run(venue.path(), "whoami --as bot", 2), "not registered");
 
+    let log = venue.cluster.file().folder.log(NodeId::Gateway(GatewayId(0)));
+    let logged = |message: &str, name: &str| {
+        let key = hex::encode(keys::public(&venue.key(name)).0);
+        let text = fs::read_to_string(&log).unwrap();
+        text.lines().filter(|line| [message, &key, "\"address\":\"127.0.0.1:"].iter().all(|it| line.contains(it))).count()
+    };
+    Http::login(&venue, "bob").await;
     let mut socket = WebSocket::login(&venue, "bob").await;
+    eventually("logins by all three protocols are logged", async || {
+        logged("\"failed login\"", "bot") == 1 && logged("\"login\"", "bob") == 2
+    })
+    .await;
     ok("operator disconnect bob");
     assert_says(socket.receive().await, "the operator closed");
 
@@ -117,6 +128,7 @@ async fn the_operator_sees_and_stops_a_customers_orders() {
     for said in [&cancelled, &placed, &taken] {
         assert_says(&trace, key_of(said));
     }
+    assert_eq!(["at gateway 0", "on the disks of replicas"].map(|words| trace.matches(words).count()), [3, 3], "{trace}");
     ok("operator pay-fees 1 --reference january");
 
     ok("place buy 0.1 BTC-PERP 49000");

@@ -12,7 +12,7 @@ use tidewater_types::{GatewayId, NodeId, ReplicaId, Side, TimeInForce};
 
 use self::browser::{Browser, Server};
 use crate::assert_says;
-use crate::cli::run;
+use crate::cli::{key_of, run};
 use crate::support::{ALICE, MARK, Venue, order};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -22,7 +22,7 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     // No oracle prices this one.
     venue.operate(Operation::ListMarket(Venue::market("ETH-PERP"))).await;
     ok("operator reopen");
-    ok("place buy 0.3 BTC-PERP 49990");
+    let placed = ok("place buy 0.3 BTC-PERP 49990");
     ok("place sell 0.1 BTC-PERP 49990 --as bob --account 1");
 
     let serve = || {
@@ -35,6 +35,9 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     browser.await_text("#totals", "leads · 7 of 7 hashes agree");
     browser.await_text("#book", "0.2\t49990");
     browser.await_text("#trades", "sells\t49990\t0.1");
+    let key = key_of(&placed);
+    browser.run(&format!("const it = document.forms[0]; it.sender.value = 2; it.key.value = '{key}'; it.requestSubmit()"));
+    browser.await_text("#certificate", "of sender 2 reached gateway 0");
     assert_says(ok("whoami --as reader"), "4294967295");
 
     ok("operator restrict alice 20");

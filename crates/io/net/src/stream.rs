@@ -86,6 +86,10 @@ impl TlsStream {
         self.tls.is_handshaking()
     }
 
+    pub fn peer_address(&self) -> Option<std::net::SocketAddr> {
+        self.socket.peer_addr().ok()
+    }
+
     pub fn peer_certificate(&self) -> Option<&CertificateDer<'static>> {
         self.tls.peer_certificates()?.first()
     }

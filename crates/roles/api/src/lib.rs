@@ -13,6 +13,7 @@ mod http;
 pub mod limits;
 mod linger;
 mod listener;
+pub mod login_log;
 mod openapi;
 mod outbox;
 mod past;

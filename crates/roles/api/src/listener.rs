@@ -50,11 +50,13 @@ async fn serve(
     router: Router,
     place: Arc<Place>,
 ) -> Result<(), axum::BoxError> {
+    let address = socket.peer_addr()?;
     tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
     let stream = acceptor.accept_with(TcpStream::from_std(socket)?, |fresh| *fresh = tls).await?;
     let (router, spare) = (TowerToHyperService::new(router), Spare::default());
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(place.clone());
+        request.extensions_mut().insert(address);
         request.extensions_mut().insert(spare.clone());
         router.call(request)
     });

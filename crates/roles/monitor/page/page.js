@@ -146,6 +146,21 @@ async function poll(name, query, everyMs, show, showAge) {
   }
 }
 
+async function lookUp(sender, key) {
+  const response = await fetch(`certificate?${new URLSearchParams({ sender, key })}`);
+  if (!response.ok) throw new Error(await response.text());
+  const { certificate: it, batch, gateway, stamp_ms } = await response.json();
+  return `reached gateway ${gateway} at ${new Date(stamp_ms).toISOString()}. It is in batch ${batch} of ${it.worker}'s lane ` +
+    `${it.lane}, which replicas ${it.replicas.join(", ")} stored, and which anchor ${it.anchor} ordered in block ${it.height}.`;
+}
+
+byId("look-up").addEventListener("submit", async (event) => {
+  event.preventDefault();
+  const [sender, key] = ["sender", "key"].map((name) => event.target.elements[name].value.trim());
+  byId("certificate").textContent = "Looking…";
+  const answer = await lookUp(sender, key).catch((error) => `could not be shown: ${error.message}`);
+  byId("certificate").textContent = `Key ${key} of sender ${sender} ${answer}`;
+});
 byId("symbol").addEventListener("change", clearMarket);
 poll("overview", () => ({}), 200, showOverview, (ageS) => {
   announce(`Unknown whether orders can run: this page's server has not answered for ${ageS} s`, false);

@@ -13,10 +13,13 @@ use axum::middleware::{self, Next};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use axum::{Json, Router};
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use tidewater_client::{Error, Sender};
 use tidewater_config::ClusterFile;
-use tidewater_types::query::QueryError;
+use tidewater_json::{Key, KeyCertificate};
+use tidewater_types::SenderId;
+use tidewater_types::query::past::{PastAnswer, PastQuery};
+use tidewater_types::query::{self, Answer, QueryError};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
@@ -53,6 +56,12 @@ struct Choice {
     symbol: String,
 }
 
+#[derive(Deserialize)]
+struct Message {
+    sender: SenderId,
+    key: Key,
+}
+
 impl Dashboard {
     /// Without a `port` it takes the one that it had last time if that is free, and otherwise any.
     pub async fn bind(cluster: ClusterFile, port: Option<u16>) -> Result<Self> {
@@ -81,7 +90,7 @@ impl Dashboard {
     }
 
     pub async fn serve(self) -> Result<()> {
-        let mut routes = Router::new().route("/overview", get(overview)).route("/market", get(market));
+        let mut routes = Router::new().route("/overview", get(overview)).route("/market", get(market)).route("/certificate", get(certificate));
         for (path, kind, text) in FILES {
             routes = routes.route(path, get(([(header::CONTENT_TYPE, kind)], text)));
         }
@@ -121,21 +130,38 @@ async fn overview(State(venue): State<Arc<Venue>>) -> Json<Overview> {
 }
 
 async fn market(State(venue): State<Arc<Venue>>, Query(choice): Query<Choice>) -> Response {
-    let read = async {
-        let mut session = venue.reader.lock().await;
-        // A session that was logged out is dropped, so that a new key is picked up.
-        let reader = match session.take() {
-            Some(reader) => reader,
-            None => reader::log_in(&venue.cluster).await?,
+    let (tapes, symbol) = (&venue.tapes, &choice.symbol);
+    venue.read(|reader| async move { market::read(&reader, tapes, symbol).await }).await
+}
+
+async fn certificate(State(venue): State<Arc<Venue>>, Query(message): Query<Message>) -> Response {
+    let query = PastQuery::Certificate { sender: Some(message.sender), key: message.key.0 };
+    venue.read(|reader| async move { match reader.query(query::Query::Past(query)).await? {
+        Answer::Past(PastAnswer::Certificate(certificate)) => Ok(KeyCertificate::from(&certificate)),
+        _ => Err(Error::WrongAnswer.into()),
+    }}).await
+}
+
+impl Venue {
+    async fn read<T: Serialize, F: Future<Output = Result<T>>>(&self, read: impl FnOnce(Sender) -> F) -> Response {
+        let reading = async {
+            let mut session = self.reader.lock().await;
+            let reader = match session.clone() {
+                Some(reader) => reader,
+                None => session.insert(reader::log_in(&self.cluster).await?).clone(),
+            };
+            drop(session);
+            read(reader).await
         };
-        let panel = market::read(&reader, &venue.tapes, &choice.symbol).await;
-        let is_logged_out =
-            |error: &anyhow::Error| matches!(error.downcast_ref(), Some(Error::Query(QueryError::Forbidden)));
-        *session = (!panel.as_ref().is_err_and(is_logged_out)).then_some(reader);
-        panel
-    };
-    match read.await {
-        Ok(panel) => Json(panel).into_response(),
-        Err(error) => (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")).into_response(),
+        match reading.await {
+            Ok(answer) => Json(answer).into_response(),
+            Err(error) => {
+                // The key was replaced, so the next request reads its file again.
+                if let Some(Error::Query(QueryError::Forbidden)) = error.downcast_ref() {
+                    *self.reader.lock().await = None;
+                }
+                (StatusCode::SERVICE_UNAVAILABLE, format!("{error:#}")).into_response()
+            }
+        }
     }
 }

@@ -14,13 +14,10 @@ use tidewater_types::query::QueryError;
 use tidewater_types::{Action, Effect, Entry, Epoch, Fate, Height, Key, Outcome, SenderId, UnixMillis};
 
 use crate::commands::table::print_while_read;
+use crate::commands::trade::history::utc;
 use crate::commands::trade::session::{Session, explain};
 
 const BLOCKS_AT_ONCE: usize = 8;
-
-pub(super) fn utc(time: UnixMillis) -> String {
-    Timestamp::from_millisecond(time as i64).map_or(time.to_string(), |time| format!("{time:.3}"))
-}
 
 pub async fn log(session: &Session, since: Option<Timestamp>, until: Option<Timestamp>) -> Result<()> {
     let millis = |time: Timestamp| time.as_millisecond().max(0) as UnixMillis;

@@ -7,16 +7,20 @@ use anyhow::Result;
 use futures_util::TryStreamExt;
 use serde::Serialize;
 use serde_json::json;
+use tidewater_client::Error;
 use tidewater_cluster::status;
-use tidewater_json as json;
+use tidewater_json::{self as json, KeyCertificate};
 use tidewater_node::ThrottleQuery;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, Record};
+use tidewater_types::query::past::{PastAnswer, PastQuery};
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::Catalog;
 use tidewater_types::{Action, Class, HolderId, Key, Outcome, SenderId, UnixMillis};
 
-use super::past::{self, Ran, utc};
+use super::past::{self, Ran};
 use crate::commands::table::{facts, print};
+use crate::commands::trade::history::utc;
 use crate::commands::trade::session::{Session, explain};
 
 /// Fills are looked for from this long before a cancel was made.
@@ -40,6 +44,8 @@ enum End {
         sender: SenderId,
         holder: Option<HolderId>,
         action: Option<json::Action>,
+        /// `None` for a block from before the venue kept stamps and certificates.
+        arrival: Option<Box<KeyCertificate>>,
         sealed: String,
         /// Whether its holder was throttled at about that time. `None` if the workers cannot tell.
         throttled: Option<Vec<(Class, u32)>>,
@@ -95,12 +101,20 @@ async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalo
         Some(AdminAnswer::Sender(view)) => Some(view.identity.holder),
         _ => None,
     };
+    let query = PastQuery::Certificate { sender: Some(entry.sender), key: entry.key };
+    let arrival = match session.sender.query(Query::Past(query)).await {
+        Ok(Answer::Past(PastAnswer::Certificate(certificate))) => Some(Box::new(KeyCertificate::from(&certificate))),
+        Ok(_) | Err(Error::Query(_)) => None,
+        Err(error) => return Err(error.into()),
+    };
+    let arrived_ms = arrival.as_ref().map_or(header.time, |it| it.stamp_ms);
     Ok(End::Ran {
+        arrival,
         sender: entry.sender,
         holder,
         action: json::Action::describe(&entry.action, catalog).ok(),
         sealed: utc(header.time),
-        throttled: holder.and_then(|holder| throttled(session, holder, header.time)),
+        throttled: holder.and_then(|holder| throttled(session, holder, arrived_ms)),
         outcome: json::Outcome::describe(Outcome { height: header.height, effect: *effect }, catalog)?,
     })
 }
@@ -122,11 +136,16 @@ fn throttled(session: &Session, holder: HolderId, at_ms: UnixMillis) -> Option<V
 fn show(Story { key, made, end }: &Story) -> Result<()> {
     let (key, made) = (key.0, format!("{made}, by its sender's clock"));
     match end {
-        End::Ran { sender, holder, action, sealed, throttled, outcome } => facts(&[
+        End::Ran { sender, holder, action, arrival, sealed, throttled, outcome } => facts(&[
             ("key", &key),
             ("action", &json!(action)),
             ("sender", &format!("{sender}, of holder {}", json!(holder))),
             ("made", &made),
+            ("arrived", &arrival.as_ref().map_or("not kept".into(), |it| format!("{} at gateway {}", utc(it.stamp_ms), it.gateway))),
+            ("certificate", &arrival.as_ref().map_or("not kept".into(), |it| {
+                let (batch, it) = (it.batch, &it.certificate);
+                format!("batch {batch} of {}'s lane {}, on the disks of replicas {:?}", it.worker, it.lane, it.replicas)
+            })),
             ("block", &format!("{}, sealed {sealed}", outcome.height)),
             (
                 "throttled",

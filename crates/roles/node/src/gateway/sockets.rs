@@ -244,6 +244,7 @@ impl Sockets {
 
     pub fn send(&mut self, now: Now, id: ConnectionId, reply: &Reply) {
         let Some(client) = self.clients.get_mut(&id) else { return };
+        tidewater_api::login_log::note_reply(reply, || client.stream.peer_address());
         let before_bytes = client.stream.backlog_bytes();
         append_frame(client.stream.outbound(), reply);
         client.largest_bytes = client.largest_bytes.max(client.stream.backlog_bytes() - before_bytes);
