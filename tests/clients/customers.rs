@@ -44,7 +44,9 @@ async fn keys_are_replaced_and_retired_on_open_sessions_too() {
     let logged = |message: &str, name: &str| {
         let key = hex::encode(keys::public(&venue.key(name)).0);
         let text = fs::read_to_string(&log).unwrap();
-        text.lines().filter(|line| [message, &key, "\"address\":\"127.0.0.1:"].iter().all(|it| line.contains(it))).count()
+        text.lines()
+            .filter(|line| [message, &key, "\"address\":\"127.0.0.1:"].iter().all(|it| line.contains(it)))
+            .count()
     };
     Http::login(&venue, "bob").await;
     let mut socket = WebSocket::login(&venue, "bob").await;
@@ -128,7 +130,11 @@ async fn the_operator_sees_and_stops_a_customers_orders() {
     for said in [&cancelled, &placed, &taken] {
         assert_says(&trace, key_of(said));
     }
-    assert_eq!(["at gateway 0", "on the disks of replicas"].map(|words| trace.matches(words).count()), [3, 3], "{trace}");
+    assert_eq!(
+        ["at gateway 0", "on the disks of replicas"].map(|words| trace.matches(words).count()),
+        [3, 3],
+        "{trace}"
+    );
     ok("operator pay-fees 1 --reference january");
 
     ok("place buy 0.1 BTC-PERP 49000");
@@ -141,13 +147,18 @@ async fn the_operator_sees_and_stops_a_customers_orders() {
     ok("operator restrict alice 0");
     eventually("the limit reaches the worker", async || ok("share").contains("make    0\n")).await;
     let mut socket = WebSocket::login(&venue, "alice").await;
+    // The cancel is made before the throttle, and arrives after it.
+    let cancel = fresh_key();
     let (sender, key) = (socket.sender.clone(), fresh_key().to_string());
     let submit =
         json!({ "type": "submit", "id": 1, "sender": sender, "key": key, "action": crate::bid("49000") });
     assert_eq!(socket.call(submit).await["verdict"]["error"]["code"], "throttled");
-    let cancelled = ok(&format!("cancel {}", key_of(&resting)));
+    let cancelled = ok(&format!("cancel {} --key {cancel}", key_of(&resting)));
     eventually("the trace tells of the throttle", async || {
-        ok(&format!("operator trace {}", key_of(&cancelled))).contains("throttled  yes: 1 a second in take")
+        let trace = ok(&format!("operator trace {} --json", key_of(&cancelled)));
+        let throttled = serde_json::from_str::<Value>(&trace).unwrap()[0]["throttled"].take();
+        assert!(throttled.is_null() || throttled == json!([["take", 1]]), "{trace}");
+        !throttled.is_null()
     })
     .await;
     ok("operator restrict alice --off");

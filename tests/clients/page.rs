@@ -36,7 +36,9 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     browser.await_text("#book", "0.2\t49990");
     browser.await_text("#trades", "sells\t49990\t0.1");
     let key = key_of(&placed);
-    browser.run(&format!("const it = document.forms[0]; it.sender.value = 2; it.key.value = '{key}'; it.requestSubmit()"));
+    browser.run(&format!(
+        "const it = document.forms[0]; it.sender.value = 2; it.key.value = '{key}'; it.requestSubmit()"
+    ));
     browser.await_text("#certificate", "of sender 2 reached gateway 0");
     assert_says(ok("whoami --as reader"), "4294967295");
 

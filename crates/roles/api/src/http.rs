@@ -100,13 +100,18 @@ struct Token {
     (status = 200, description = "It is good at this gateway only", body = Token),
     (status = "default", description = "The request did nothing", body = Failure),
 ))]
-async fn login(State(api): State<Arc<Api>>, axum::Extension(address): axum::Extension<std::net::SocketAddr>, Body(login): Body<Login>) -> Result<Json<Token>, Failure> {
+async fn login(
+    State(api): State<Arc<Api>>,
+    axum::Extension(address): axum::Extension<std::net::SocketAddr>,
+    Body(login): Body<Login>,
+) -> Result<Json<Token>, Failure> {
     let public_key = PublicKey(login.public_key.0);
     let note = |result: Result<_, &str>| crate::login_log::note(public_key, result, || Some(address));
     let token = (api.notary.token(public_key, &login.challenge.0, &login.signature.0))
         .inspect_err(|why| note(Err(why)))
         .map_err(|why| Failure::new(ProblemCode::NotLoggedIn, why))?;
-    let identity = Session::open(&api.bridge, public_key).await.inspect_err(|why| note(Err(&why.message)))?.identity;
+    let identity =
+        Session::open(&api.bridge, public_key).await.inspect_err(|why| note(Err(&why.message)))?.identity;
     note(Ok(identity.sender));
     let expires_in_s = limits::TOKEN_LIFETIME.as_secs();
     Ok(Json(Token { token, expires_in_s, sender: identity.sender.0, holder: identity.holder.0 }))

@@ -59,11 +59,17 @@ fn write(Line { address, public_key, result, skipped }: Line) {
 }
 
 /// `address` is called only if a line is written.
-pub fn note(public_key: PublicKey, result: Result<SenderId, &str>, address: impl FnOnce() -> Option<SocketAddr>) {
+pub fn note(
+    public_key: PublicKey,
+    result: Result<SenderId, &str>,
+    address: impl FnOnce() -> Option<SocketAddr>,
+) {
     let kind = result.map_or(0, |sender| 1 + usize::from(sender.is_privileged()));
     let room = BUDGETS[kind].lock().expect("no holder of this lock panics").take(Instant::now());
     if let Some(skipped) = room {
-        LINES.try_send(Line { address: address(), public_key, result: result.map_err(str::to_owned), skipped }).ok();
+        LINES
+            .try_send(Line { address: address(), public_key, result: result.map_err(str::to_owned), skipped })
+            .ok();
     }
 }
 

@@ -3,6 +3,7 @@
 //! One task does both directions, so a client that does not read is not read either: it cannot pile
 //! up answers.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 
 use axum::Extension;
@@ -50,6 +51,7 @@ pub struct Framing {
 pub async fn upgrade(
     State(api): State<Arc<Api>>,
     Extension(place): Extension<Arc<Place>>,
+    Extension(address): Extension<SocketAddr>,
     Params((), framing): Params<(), Framing>,
     upgrade: Result<WebSocketUpgrade, WebSocketUpgradeRejection>,
 ) -> Result<Response, Failure> {
@@ -69,6 +71,7 @@ pub async fn upgrade(
             requests,
             feeds,
             place: place.clone(),
+            address,
             asker: None,
             height: Height(0),
         };
@@ -87,6 +90,7 @@ struct Link {
     requests: Requests,
     feeds: Feeds,
     place: Arc<Place>,
+    address: SocketAddr,
     /// Some sender that has logged in here.
     asker: Option<PublicKey>,
     /// The newest published block that the gateway has mentioned.
@@ -203,6 +207,7 @@ impl Link {
     }
 
     async fn pass_reply(&mut self, mut reply: Reply) -> Flow {
+        crate::login_log::note_reply(&reply, || Some(self.address));
         match &mut reply {
             Reply::Goodbye { reason } => return Err(std::mem::take(reason)),
             Reply::LoggedIn { public_key, identity } => {

@@ -37,7 +37,12 @@ pub fn throttles(cluster: &ClusterFile, query: ThrottleQuery, patience: Duration
     let shard = query.holder.shard(cluster.shards);
     let workers: Vec<_> =
         cluster.nodes().filter(|node| matches!(node, NodeId::Worker(_, its) if *its == shard)).collect();
-    ask_all(cluster, &workers, &format!("/throttles?holder={}&at_ms={}", query.holder, query.at_ms), patience)
+    ask_all(
+        cluster,
+        &workers,
+        &format!("/throttles?holder={}&from_ms={}&to_ms={}", query.holder, query.from_ms, query.to_ms),
+        patience,
+    )
 }
 
 /// It has a thread of its own, since a caller may be inside another runtime.

@@ -90,7 +90,10 @@ impl Dashboard {
     }
 
     pub async fn serve(self) -> Result<()> {
-        let mut routes = Router::new().route("/overview", get(overview)).route("/market", get(market)).route("/certificate", get(certificate));
+        let mut routes = Router::new()
+            .route("/overview", get(overview))
+            .route("/market", get(market))
+            .route("/certificate", get(certificate));
         for (path, kind, text) in FILES {
             routes = routes.route(path, get(([(header::CONTENT_TYPE, kind)], text)));
         }
@@ -136,14 +139,21 @@ async fn market(State(venue): State<Arc<Venue>>, Query(choice): Query<Choice>) -
 
 async fn certificate(State(venue): State<Arc<Venue>>, Query(message): Query<Message>) -> Response {
     let query = PastQuery::Certificate { sender: Some(message.sender), key: message.key.0 };
-    venue.read(|reader| async move { match reader.query(query::Query::Past(query)).await? {
-        Answer::Past(PastAnswer::Certificate(certificate)) => Ok(KeyCertificate::from(&certificate)),
-        _ => Err(Error::WrongAnswer.into()),
-    }}).await
+    venue
+        .read(|reader| async move {
+            match reader.query(query::Query::Past(query)).await? {
+                Answer::Past(PastAnswer::Certificate(certificate)) => Ok(KeyCertificate::from(&certificate)),
+                _ => Err(Error::WrongAnswer.into()),
+            }
+        })
+        .await
 }
 
 impl Venue {
-    async fn read<T: Serialize, F: Future<Output = Result<T>>>(&self, read: impl FnOnce(Sender) -> F) -> Response {
+    async fn read<T: Serialize, F: Future<Output = Result<T>>>(
+        &self,
+        read: impl FnOnce(Sender) -> F,
+    ) -> Response {
         let reading = async {
             let mut session = self.reader.lock().await;
             let reader = match session.clone() {

@@ -15,10 +15,11 @@ const DELAY_MS: UnixMillis = 2_500;
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ThrottleQuery {
     pub holder: HolderId,
-    pub at_ms: UnixMillis,
+    pub from_ms: UnixMillis,
+    pub to_ms: UnixMillis,
 }
 
-/// What one worker knows of a holder within a second or two of some time.
+/// What one worker knows of a holder in a span of time, give or take 2 s.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Throttles {
     /// The most copies that it refused in a second, for each class in which it refused any.
@@ -60,9 +61,9 @@ impl ThrottleLog {
     pub(crate) fn find(
         &self,
         now_ms: UnixMillis,
-        ThrottleQuery { holder, at_ms }: ThrottleQuery,
+        ThrottleQuery { holder, from_ms, to_ms }: ThrottleQuery,
     ) -> Throttles {
-        let times = at_ms..at_ms.saturating_add(DELAY_MS);
+        let times = from_ms..to_ms.saturating_add(DELAY_MS);
         let (mut most, mut complete) = ([0; 4], self.since_ms <= times.start && times.end <= now_ms);
         for (_, entry) in self.entries.iter().filter(|(at_ms, _)| times.contains(at_ms)) {
             match *entry {
@@ -93,7 +94,9 @@ mod tests {
         let mut log = ThrottleLog::new(10_000);
         log.note(21_500, Some(&Status { holders: vec![load], ..Status::default() }));
         log.note(31_000, None);
-        let find = |holder, at_ms| log.find(40_000, ThrottleQuery { holder: HolderId(holder), at_ms });
+        let find = |holder, at_ms| {
+            log.find(40_000, ThrottleQuery { holder: HolderId(holder), from_ms: at_ms, to_ms: at_ms })
+        };
         assert_eq!(find(7, 20_000), Throttles { refused_per_s: vec![(class, 4)], complete: true });
         for (holder, at_ms, complete) in
             [(8, 20_000, true), (7, 15_000, true), (7, 9_000, false), (7, 30_000, false), (7, 39_000, false)]

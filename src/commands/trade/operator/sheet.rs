@@ -154,7 +154,9 @@ fn amount(text: &str, delimiter: u8) -> Result<Money> {
             )
         }
         (Some(money), _) | (_, Some(money)) => Ok(money),
-        (None, None) => bail!("{text:.80?} is not an amount such as 2500.50, with at most 6 decimals"),
+        (None, None) => {
+            bail!("{text:.80?} is not an amount such as 2500.50, with at most 6 decimals and no exponent")
+        }
     }
 }
 

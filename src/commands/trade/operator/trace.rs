@@ -16,7 +16,7 @@ use tidewater_types::block::{Block, Record};
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::Catalog;
-use tidewater_types::{Action, Class, HolderId, Key, Outcome, SenderId, UnixMillis};
+use tidewater_types::{Action, Class, HolderId, Key, Outcome, SenderId};
 
 use super::past::{self, Ran};
 use crate::commands::table::{facts, print};
@@ -47,7 +47,7 @@ enum End {
         /// `None` for a block from before the venue kept stamps and certificates.
         arrival: Option<Box<KeyCertificate>>,
         sealed: String,
-        /// Whether its holder was throttled at about that time. `None` if the workers cannot tell.
+        /// Whether its holder was throttled between its making and its arrival. `None` if the workers cannot tell.
         throttled: Option<Vec<(Class, u32)>>,
         outcome: json::Outcome,
     },
@@ -103,26 +103,30 @@ async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalo
     };
     let query = PastQuery::Certificate { sender: Some(entry.sender), key: entry.key };
     let arrival = match session.sender.query(Query::Past(query)).await {
-        Ok(Answer::Past(PastAnswer::Certificate(certificate))) => Some(Box::new(KeyCertificate::from(&certificate))),
+        Ok(Answer::Past(PastAnswer::Certificate(certificate))) => {
+            Some(Box::new(KeyCertificate::from(&certificate)))
+        }
         Ok(_) | Err(Error::Query(_)) => None,
         Err(error) => return Err(error.into()),
     };
-    let arrived_ms = arrival.as_ref().map_or(header.time, |it| it.stamp_ms);
+    // Earlier copies of the key may have been throttled.
+    let to_ms = arrival.as_ref().map_or(header.time, |it| it.stamp_ms);
+    let from_ms = entry.key.created().min(to_ms);
     Ok(End::Ran {
         arrival,
         sender: entry.sender,
         holder,
         action: json::Action::describe(&entry.action, catalog).ok(),
         sealed: utc(header.time),
-        throttled: holder.and_then(|holder| throttled(session, holder, arrived_ms)),
+        throttled: holder.and_then(|holder| throttled(session, ThrottleQuery { holder, from_ms, to_ms })),
         outcome: json::Outcome::describe(Outcome { height: header.height, effect: *effect }, catalog)?,
     })
 }
 
 /// The copies a second that workers refused the holder, by class.
-fn throttled(session: &Session, holder: HolderId, at_ms: UnixMillis) -> Option<Vec<(Class, u32)>> {
+fn throttled(session: &Session, query: ThrottleQuery) -> Option<Vec<(Class, u32)>> {
     let (mut refused, mut complete) = (BTreeMap::new(), true);
-    for answer in status::throttles(&session.cluster, ThrottleQuery { holder, at_ms }, PATIENCE) {
+    for answer in status::throttles(&session.cluster, query, PATIENCE) {
         let answer = answer.unwrap_or_default();
         complete &= answer.complete;
         answer
@@ -141,11 +145,22 @@ fn show(Story { key, made, end }: &Story) -> Result<()> {
             ("action", &json!(action)),
             ("sender", &format!("{sender}, of holder {}", json!(holder))),
             ("made", &made),
-            ("arrived", &arrival.as_ref().map_or("not kept".into(), |it| format!("{} at gateway {}", utc(it.stamp_ms), it.gateway))),
-            ("certificate", &arrival.as_ref().map_or("not kept".into(), |it| {
-                let (batch, it) = (it.batch, &it.certificate);
-                format!("batch {batch} of {}'s lane {}, on the disks of replicas {:?}", it.worker, it.lane, it.replicas)
-            })),
+            (
+                "arrived",
+                &arrival.as_ref().map_or("not kept".into(), |it| {
+                    format!("{} at gateway {}", utc(it.stamp_ms), it.gateway)
+                }),
+            ),
+            (
+                "certificate",
+                &arrival.as_ref().map_or("not kept".into(), |it| {
+                    let (batch, it) = (it.batch, &it.certificate);
+                    format!(
+                        "batch {batch} of {}'s lane {}, on the disks of replicas {:?}",
+                        it.worker, it.lane, it.replicas
+                    )
+                }),
+            ),
             ("block", &format!("{}, sealed {sealed}", outcome.height)),
             (
                 "throttled",
