@@ -1,16 +1,18 @@
 //! The machine that joins the parts.
 
+mod machine;
+
 use std::collections::VecDeque;
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Piece, Store};
+use tidewater_archive::Store;
 use tidewater_past::{Index, Memory};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
-use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Message, Repair, Replay, ToExecutor, ToGateway};
-use tidewater_types::query::{Query, QueryError};
+use tidewater_types::machine::{Halt, Outbox};
+use tidewater_types::peer::{Replay, ToExecutor, ToGateway};
+use tidewater_types::query::QueryError;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
@@ -18,10 +20,10 @@ use crate::Retention;
 use crate::feed::{Context, Feed, Links};
 use crate::follower::FollowerFeed;
 use crate::history::{Backlog, History, Sealed};
-use crate::repair::{self, Mirror, Repairs};
+use crate::repair::{Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
-use crate::serve::{Desk, Heartbeats, Loaded, Notices, Question, Reader, Requests, Streams};
+use crate::serve::{Desk, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
 use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
 use crate::space::SpaceWatch;
 use crate::surge::Surge;
@@ -30,8 +32,6 @@ use crate::surge::Surge;
 const PACES_PER_TICK: u64 = 5;
 /// A poll stops after this many entries, about a millisecond's work, so that what it has to say goes out.
 const ENTRIES_PER_POLL: usize = 2_048;
-/// A follower that is further behind starts from a snapshot, and then fetches the pieces that it lacks.
-const MOST_BLOCKS_TO_REPLAY: u64 = 4_096;
 /// The status shows the state hashes of a few round heights, so that those of different nodes overlap.
 const SHOWN_HASHES: usize = 8;
 const SHOWN_EVERY_BLOCKS: u64 = 16;
@@ -303,149 +303,5 @@ impl Executor {
         let lender_us = self.lender.poll(&self.snapshots, disk, context);
         let tick_us = now_us + PACES_PER_TICK * self.layout.pace_us;
         tick_us.min(requests_us).min(blocks_us).min(replays_us).min(lender_us).min(desk_us)
-    }
-}
-
-impl Machine for Executor {
-    fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
-        let Message::Executor(message) = message else { return };
-        let context = &mut Context { now_us: now.mono_us, links: &self.links, out };
-        match message {
-            ToExecutor::Attach(attached) => {
-                if let NodeId::Gateway(gateway) = from {
-                    self.notices.attach(gateway, attached);
-                }
-            }
-            ToExecutor::Shadow(shadowing) => {
-                if let NodeId::Gateway(gateway) = from {
-                    self.notices.shadow(gateway, shadowing);
-                }
-            }
-            ToExecutor::StoreSnapshot { base } => self.snapshots.cover(base),
-            ToExecutor::Identify(keys) => self.requests.identify(from, keys),
-            ToExecutor::Recheck(keys) => crate::logouts::recheck(&self.runner.engine, from, keys, out),
-            ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
-            ToExecutor::Probe { sender, key } => out.send(from, self.runner.probe(sender, key)),
-            ToExecutor::Query { id, asker, query } => {
-                let is_audit = query == Query::Audit && asker.sender.reads_all() && self.feed.is_caught_up();
-                let question = Question { gateway: from, id, asker, query };
-                if is_audit {
-                    self.desk.audit(&mut self.runner.engine, question, out);
-                } else {
-                    self.requests.queries.push(now.mono_us, question, out);
-                }
-            }
-            ToExecutor::StreamBlocks(height) => self.block_streams.set(from, height),
-            ToExecutor::StreamReplays(height) => {
-                // A follower acknowledges nothing from an upstream that it has left.
-                self.replay_streams.forget(from);
-                let oldest = self.runner.anchor.height.number().saturating_sub(MOST_BLOCKS_TO_REPLAY);
-                if height.is_some_and(|height| height.number() < oldest) {
-                    context.out.send(from, ToExecutor::ReplaysEnded);
-                } else {
-                    self.replay_streams.set(from, height);
-                }
-            }
-            ToExecutor::ResumeReplays(height) => {
-                self.replay_streams.forget(from);
-                self.replay_streams.set(from, Some(height));
-            }
-            ToExecutor::BlocksTaken(height) => {
-                self.block_streams.acknowledge(from, height);
-                self.replay_streams.acknowledge(from, height);
-            }
-            ToExecutor::NeedState { covering } => {
-                self.lender.offer(&mut self.snapshots, from, covering, self.runner.anchor.height, context);
-            }
-            ToExecutor::ReadState { index, offset } => self.lender.read(from, index, offset),
-            ToExecutor::StateOffer(_) | ToExecutor::StateChunk { .. } => {
-                let download = self.download.as_mut();
-                if let Some(file) =
-                    download.and_then(|download| download.handle_message(from, message, now.mono_us))
-                {
-                    self.install(file, from, now.mono_us, out);
-                }
-            }
-            ToExecutor::Repair(Repair::Need(gaps)) => {
-                out.send(from, ToExecutor::Repair(repair::offer(self.history.catalog(), &gaps)));
-            }
-            ToExecutor::Repair(Repair::Read { piece, offset }) => {
-                if let Some(piece) = Piece::parse(&piece) {
-                    self.desk.lend(from, piece, offset);
-                }
-            }
-            ToExecutor::Repair(reply) => {
-                self.repairs.handle_message(from, reply, &mut self.history, now.mono_us)
-            }
-            _ => self.feed.handle_message(from, message, context),
-        }
-    }
-
-    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
-        self.heartbeats.link(peer, up);
-        if up {
-            self.links.insert(peer);
-            if let NodeId::Follower(_) = peer {
-                self.history.replays.expect_readers();
-            }
-        } else {
-            self.links.remove(&peer);
-            self.requests.forget(peer);
-            self.desk.forget(peer);
-            self.block_streams.forget(peer);
-            self.replay_streams.forget(peer);
-            if let NodeId::Gateway(gateway) = peer {
-                self.notices.attach(gateway, false);
-                self.notices.shadow(gateway, false);
-            }
-        }
-        self.feed.handle_link(peer, up, &mut Context { now_us: now.mono_us, links: &self.links, out });
-    }
-
-    fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
-        let now_us = now.mono_us;
-        if !std::mem::replace(&mut self.dialled, true) {
-            self.feed.dials().into_iter().for_each(|peer| out.dial(peer));
-            // With the genesis on disk, `verify` needs nothing but the folder.
-            if self.snapshots.is_empty() {
-                self.take_snapshot(now_us);
-            }
-        }
-        let more = !self.history.writer.is_backed_up() && self.execute(now_us, out)?;
-        let again_us = self.keep_up(now_us, out)?.min(self.serve(now_us, out));
-        Ok(if more { now_us } else { again_us })
-    }
-
-    fn status(&self, _now: Now) -> Status {
-        let mut status = Status::default();
-        crate::trading_metrics::report(&self.runner.engine, &mut status);
-        self.feed.describe(&mut status);
-        self.history.describe(self.runner.anchor.height.number(), &mut status);
-        self.repairs.describe(&mut status);
-        self.space.describe(&mut status);
-        self.desk.describe(self.runner.anchor.height, &mut status);
-        if let Some(download) = &self.download {
-            status.waiting_for = Some(download.describe());
-        }
-        status.hashes =
-            self.shown.iter().rev().map(|header| (header.height, header.state.to_string())).collect();
-        for (kind, rows) in ["stakes", "positions"].into_iter().zip(self.runner.engine.derived_rows()) {
-            status.add("engine_rows", &[("kind", kind)], rows as f64);
-        }
-        let snapshot = self.snapshots.newest();
-        for (name, value) in [
-            ("height", self.runner.anchor.height.0),
-            ("anchor", self.runner.anchor.id.index),
-            ("serving", self.feed.is_caught_up().into()),
-            ("executed_total", self.executed),
-            ("duplicates_total", self.duplicates),
-            ("resting_orders", self.runner.engine.resting_orders() as u64),
-            ("queries_total", self.requests.queries.answered),
-            ("snapshot_height", snapshot.map_or(0, |(name, _)| name.height.0)),
-            ("snapshot_bytes", snapshot.map_or(0, |(_, length)| length)),
-        ] {
-            status.add(name, &[], value as f64);
-        }
-        status
     }
 }
