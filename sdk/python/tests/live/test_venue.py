@@ -115,6 +115,25 @@ async def test_an_agent_rests_more_than_a_page_of_orders_and_is_revoked(
     assert await effect(owner, tw.Revoke(account, agent.id)) == outcomes.Swept(3000)
 
 
+async def test_a_customer_is_enrolled_and_outlives_its_retired_key(client: tw.Client, login: Login) -> None:
+    operator, key, minted = await login("operator"), tw.SigningKey.generate(), tw.SigningKey.generate()
+    enrol = actions.Admin("enrol", public_key=key.public_key, weight=1, deposit=D("1E+3"), reference="py")
+    opened = await effect(operator, enrol)
+    assert isinstance(opened, outcomes.Opened)
+    owner = await client.login(key)
+    lift = actions.Admin("restrict", holder=owner.id, per_second=None)
+    assert await effect(operator, lift) == outcomes.Done()
+
+    await owner.execute(minted.mint(owner.id))
+    agent = await client.login(minted)
+    assert await effect(owner, actions.RetireKey(agent.id)) == outcomes.Swept(0)
+    with pytest.raises(tw.QueryFailed):
+        async with asyncio.timeout(60):
+            while True:
+                await agent.policy()
+    assert (await owner.account(opened.account)).balance == 1000
+
+
 async def test_the_operator_and_the_oracle(client: tw.Client, login: Login) -> None:
     operator = await login("operator")
     (trader, account), market = await new_trader(client, operator), await new_market(operator)
