@@ -4,11 +4,11 @@ from decimal import Decimal
 from tidewater import Amend, CancelMany, Order, Place, Protect, Quote, Sender, outcomes
 from tidewater.actions import Ladder, OrderName, Protection, Slot
 
-MARKET, ACCOUNT, SIZE = "BTC-PERP", 2, Decimal("0.002")
+MARKET, ACCOUNT, SIZE = "BTC-PERP", 1, Decimal("0.002")
 
 
 async def test_a_maker_quotes_amends_and_cancels_many(login: Callable[[str], Awaitable[Sender]]) -> None:
-    maker = await login("maker")
+    maker = await login("bob")
     protected = await maker.execute(Protect(Protection(Decimal(10**9), 1000)))
     assert protected.effect == outcomes.Done()
     ladder = Ladder(ACCOUNT, MARKET, [Slot(Decimal(40_000 - n), SIZE) for n in range(3)], [])
