@@ -4,6 +4,8 @@
 //! for each of those steps, a few messages apart, so its misses overlap with the work of others. The
 //! state changes between stages, so a slot is only ever a guess. Nothing here changes any result.
 
+use std::ops::Range;
+
 use tidewater_types::batch::Routed;
 use tidewater_types::{Action, Entry, Key, Order, SenderId, TimeInForce};
 
@@ -26,6 +28,13 @@ const LISTED_AHEAD: usize = 16;
 /// What one stage leaves for the next: mostly hashes at first, and then slots.
 type Notes = [u32; 7];
 
+/// The places of the items that reach `stage` at this step.
+#[inline(always)]
+fn group<T>(items: &[T], step: usize, stage: usize) -> Range<usize> {
+    let end = |steps: usize| items.len().min(steps.saturating_sub(stage) * GAP);
+    end(step)..end(step + 1)
+}
+
 pub trait Prefetch {
     fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes);
 }
@@ -35,23 +44,21 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn pipeline<T: Prefetch>(&mut self, items: &[T], mut run: impl FnMut(&mut Self, usize, &T)) {
         let mut notes = [[NONE; 7]; STAGES * GAP];
-        let gap = GAP.min(items.len());
-        for step in 0..items.len() + STAGES * gap {
+        for step in 0..items.len().div_ceil(GAP) + STAGES {
             self.stage::<0, T>(items, step, &mut notes);
-            self.stage::<1, T>(items, step.wrapping_sub(gap), &mut notes);
-            self.stage::<2, T>(items, step.wrapping_sub(2 * gap), &mut notes);
-            self.stage::<3, T>(items, step.wrapping_sub(3 * gap), &mut notes);
-            let at = step.wrapping_sub(STAGES * gap);
-            if let Some(item) = items.get(at) {
-                run(self, at, item);
+            self.stage::<1, T>(items, step, &mut notes);
+            self.stage::<2, T>(items, step, &mut notes);
+            self.stage::<3, T>(items, step, &mut notes);
+            for at in group(items, step, STAGES) {
+                run(self, at, &items[at]);
             }
         }
     }
 
     #[inline(always)]
-    fn stage<const N: usize, T: Prefetch>(&self, items: &[T], at: usize, notes: &mut [Notes; STAGES * GAP]) {
-        if let Some(item) = items.get(at) {
-            item.prefetch(self, N, &mut notes[at % notes.len()]);
+    fn stage<const N: usize, T: Prefetch>(&self, items: &[T], step: usize, notes: &mut [Notes; STAGES * GAP]) {
+        for at in group(items, step, N) {
+            items[at].prefetch(self, N, &mut notes[at % notes.len()]);
         }
     }
 

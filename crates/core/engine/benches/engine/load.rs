@@ -62,7 +62,7 @@ fn public_key(number: u32) -> PublicKey {
 /// A copy of the engine's code of its own, so that a profile shows cancels apart.
 #[inline(never)]
 fn apply_cancels(engine: &mut Engine, batch: &[Routed]) {
-    engine.apply(batch, &mut |gateway, notice| _ = black_box((gateway, notice)));
+    engine.apply(batch, &mut |gateway, notice| _ = black_box((gateway, notice, "cancel")));
 }
 
 impl Load {

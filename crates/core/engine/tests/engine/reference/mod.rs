@@ -161,7 +161,12 @@ impl Reference {
                     self.exchange.records.push(Record::Duplicate { sender, key });
                     self.echoes.push((*gateway, name));
                 }
-                Fate::Unseen if step(&entry.action) == 0 => self.run(routed),
+                Fate::Unseen if step(&entry.action) == 0 => {
+                    if let Action::Quote(_) = entry.action {
+                        self.exchange.arrivals.note(routed, self.exchange.now);
+                    }
+                    self.run(routed);
+                }
                 Fate::Unseen => {
                     self.fates.insert(name, Fate::Committed { content: entry.action.fingerprint() });
                     if matches!(step(&entry.action), 3 | 4) {
