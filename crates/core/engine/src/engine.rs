@@ -220,7 +220,7 @@ impl Engine {
 
     pub(crate) fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut queue = mem::take(&mut self.block.queues[phase as usize]);
-        self.pipeline(&queue, |engine, _, (entry, claim)| {
+        self.pipeline(&queue, |engine, _, (entry, claim), _| {
             let fate = engine.run(entry, *claim);
             notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
             engine.block.body.catch_up();

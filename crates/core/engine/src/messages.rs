@@ -14,6 +14,8 @@ use crate::engine::Verdict;
 use crate::open_block::{Claim, Phase, may_be_mended};
 use crate::order::{Resting, order_id};
 use crate::placement::name_of;
+use crate::prefetch::sighting;
+use crate::store::Sighting;
 
 /// The most entries that go through the pipeline together.
 const CHUNK: usize = 1024;
@@ -38,8 +40,8 @@ impl Engine {
             self.pipeline(
                 entries,
                 #[inline(always)]
-                |engine, at, routed @ Routed { gateway, entry, .. }| {
-                    engine.commit(routed, contents[at], |fate| {
+                |engine, at, routed @ Routed { gateway, entry, .. }, notes| {
+                    engine.commit(routed, contents[at], sighting(notes), |fate| {
                         notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
                     });
                 },
@@ -50,7 +52,13 @@ impl Engine {
 
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
-    fn commit(&mut self, routed: &Routed, content: Fingerprint, mut tell: impl FnMut(Fate)) {
+    fn commit(
+        &mut self,
+        routed: &Routed,
+        content: Fingerprint,
+        sighting: Sighting,
+        mut tell: impl FnMut(Fate),
+    ) {
         let Routed { gateway, stamp, ref entry } = *routed;
         if self.totals.times.is_spent(entry.key) {
             return tell(self.skip(routed, content));
@@ -65,14 +73,14 @@ impl Engine {
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
         if let Action::Cancel { order } = entry.action
-            && let Some(order) = self.take_alive(order_id(entry.sender, order))
+            && let Some(order) = self.take_alive(order_id(entry.sender, order), sighting)
         {
             return tell(self.conclude(entry, claim, Some(order.account), cancelled(&order)));
         }
         if let Some(order) = entry.action.order() {
             claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
             if let Some(old) = entry.action.predecessor() {
-                self.succeed(entry, order, old, &mut claim);
+                self.succeed(entry, order, old, sighting, &mut claim);
             }
             let phase = Phase::of_order(order);
             if phase == Phase::Makes && self.senders.check(entry.sender).is_ok() {

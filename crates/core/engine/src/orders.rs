@@ -5,7 +5,7 @@ use tidewater_types::{AccountId, MarketId, SenderId, Size};
 
 use crate::Engine;
 use crate::order::{OrderId, Resting};
-use crate::store::{Keyed, Slot};
+use crate::store::{Keyed, Sighting, Slot};
 
 impl Engine {
     /// The stake with these names, which must all exist. An empty one may have lost its position.
@@ -32,8 +32,8 @@ impl Engine {
 
     /// Takes the order with this id off the books. `None` if it was not there.
     #[inline(always)]
-    fn unrest(&mut self, id: OrderId) -> Option<Resting> {
-        let slot = self.orders.unlist(id)?;
+    fn unrest(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
+        let slot = self.orders.unlist(id, sighting)?;
         let order = self.orders[slot];
         if self.books.remove(&order) {
             self.notes.take(order.name());
@@ -47,8 +47,8 @@ impl Engine {
 
     /// Likewise, but `None` also if it was dead.
     #[inline(always)]
-    pub(crate) fn take_alive(&mut self, id: OrderId) -> Option<Resting> {
-        let order = self.unrest(id)?;
+    pub(crate) fn take_alive(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
+        let order = self.unrest(id, sighting)?;
         if self.sweeps.any() && self.bury(&{ order }) { None } else { Some(order) }
     }
 
@@ -56,7 +56,7 @@ impl Engine {
     pub(crate) fn reduce(&mut self, slot: Slot, by: Size) {
         let order = self.orders[slot];
         if by == order.remaining {
-            self.unrest(order.id());
+            self.unrest(order.id(), Sighting { slot, ..self.orders.sight(order.id()) });
         } else {
             self.shrink(slot, by);
             self.annotate(&order, |note| note.add_fill(by));
@@ -77,7 +77,7 @@ impl Engine {
     /// Takes the order with this id off the books and records why. False if it was not there, or dead.
     #[inline]
     pub(crate) fn remove(&mut self, id: OrderId, cause: Removal) -> bool {
-        let Some(order) = self.take_alive(id) else { return false };
+        let Some(order) = self.take_alive(id, self.orders.sight(id)) else { return false };
         self.block.removed(&order, cause);
         true
     }

@@ -11,7 +11,7 @@ use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::notes::Note;
 use crate::open_block::Claim;
 use crate::order::{Resting, order_id};
-use crate::store::Slot;
+use crate::store::{Sighting, Slot};
 
 pub fn name_of(entry: &Entry) -> OrderRef {
     OrderRef { sender: entry.sender, key: entry.key }
@@ -32,12 +32,19 @@ impl Engine {
     /// The new order may run only if the old one was seen to end, after all before it. So at most one order of a
     /// chain is ever live, whichever links are lost or late.
     #[inline(always)]
-    pub(crate) fn succeed(&mut self, entry: &Entry, order: &Order, old: Predecessor, claim: &mut Claim) {
+    pub(crate) fn succeed(
+        &mut self,
+        entry: &Entry,
+        order: &Order,
+        old: Predecessor,
+        sighting: Sighting,
+        claim: &mut Claim,
+    ) {
         let (name, cause) = (name_of(entry), Removal::Replaced { by: entry.key });
         if let Predecessor::Amend(key) = old {
             claim.filled = self.filled_by(name.sender, key);
         }
-        let ended = match self.take_alive(order_id(name.sender, old.key())) {
+        let ended = match self.take_alive(order_id(name.sender, old.key()), sighting) {
             Some(old) => {
                 self.block.removed(&old, cause);
                 Ok(Some(old))

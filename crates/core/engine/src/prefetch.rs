@@ -13,7 +13,7 @@ use crate::Engine;
 use crate::book::level_id;
 use crate::open_block::Claim;
 use crate::order::{Resting, order_id};
-use crate::store::{Keyed, NONE, Slab, Slot, some};
+use crate::store::{Keyed, NONE, Sighting, Slab, Slot, some};
 
 const STAGES: usize = 4;
 /// Messages from one stage to the next.
@@ -26,7 +26,9 @@ const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
 const LISTED_AHEAD: usize = 16;
 
 /// What one stage leaves for the next: mostly hashes at first, and then slots.
-type Notes = [u32; 7];
+pub type Notes = [u32; 8];
+/// Enough for the groups in all stages and the one that runs, and a power of two.
+const NOTES: usize = ((STAGES + 1) * GAP).next_power_of_two();
 
 /// The places of the items that reach `stage` at this step.
 #[inline(always)]
@@ -35,28 +37,38 @@ fn group<T>(items: &[T], step: usize, stage: usize) -> Range<usize> {
     end(step)..end(step + 1)
 }
 
+/// Where the order that a cancel or a replace names was found, and the hash of its id.
+#[inline(always)]
+pub fn sighting(&[slot, .., hash]: &Notes) -> Sighting {
+    Sighting { slot, hash }
+}
+
 pub trait Prefetch {
     fn prefetch(&self, engine: &Engine, stage: usize, notes: &mut Notes);
 }
 
 impl Engine {
-    /// Calls `run` with each item and its place, in turn.
+    /// Calls `run` with each item, its place and its notes, in turn.
     #[inline(always)]
-    pub(crate) fn pipeline<T: Prefetch>(&mut self, items: &[T], mut run: impl FnMut(&mut Self, usize, &T)) {
-        let mut notes = [[NONE; 7]; STAGES * GAP];
+    pub(crate) fn pipeline<T: Prefetch>(
+        &mut self,
+        items: &[T],
+        mut run: impl FnMut(&mut Self, usize, &T, &Notes),
+    ) {
+        let mut notes = [[NONE; 8]; NOTES];
         for step in 0..items.len().div_ceil(GAP) + STAGES {
             self.stage::<0, T>(items, step, &mut notes);
             self.stage::<1, T>(items, step, &mut notes);
             self.stage::<2, T>(items, step, &mut notes);
             self.stage::<3, T>(items, step, &mut notes);
             for at in group(items, step, STAGES) {
-                run(self, at, &items[at]);
+                run(self, at, &items[at], &notes[at % NOTES]);
             }
         }
     }
 
     #[inline(always)]
-    fn stage<const N: usize, T: Prefetch>(&self, items: &[T], step: usize, notes: &mut [Notes; STAGES * GAP]) {
+    fn stage<const N: usize, T: Prefetch>(&self, items: &[T], step: usize, notes: &mut [Notes; NOTES]) {
         for at in group(items, step, N) {
             items[at].prefetch(self, N, &mut notes[at % notes.len()]);
         }
@@ -103,10 +115,10 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn prefetch_cancel(&self, sender: SenderId, old: Key, stage: usize, [order, ..]: &mut Notes) {
+    fn prefetch_cancel(&self, sender: SenderId, old: Key, stage: usize, [order, .., hash]: &mut Notes) {
         match stage {
-            0 => *order = look_up(&self.orders, order_id(sender, old)),
-            1 => *order = guess(&self.orders, *order),
+            0 => *hash = look_up(&self.orders, order_id(sender, old)),
+            1 => *order = guess(&self.orders, *hash),
             2 => {
                 if let Some(resting) = self.orders.get(*order).filter(|order| !order.is_spent()) {
                     return self.prefetch_removal(resting);
@@ -126,7 +138,7 @@ impl Engine {
         entry: &Entry,
         order: &Order,
         stage: usize,
-        [replaced, stake, level, spent, stale, is_new, _]: &mut Notes,
+        [replaced, stake, level, spent, stale, is_new, ..]: &mut Notes,
     ) {
         if stage == 1 {
             *stale = self.ledger.is_stale(&self.markets, order.account).into();
@@ -240,7 +252,7 @@ impl Prefetch for Routed {
             engine.prefetch_cancel(sender, old.key(), stage, notes);
         }
         let Some(order) = action.order() else { return };
-        let [.., is_known] = notes;
+        let [.., is_known, _] = notes;
         if stage < 2 {
             // Its cancel has most likely overtaken it, so it will not rest.
             *is_known = (stage == 1 && engine.keys.prefetch_row(sender, key)).into();

@@ -225,7 +225,7 @@ impl Saved {
         by_priority.sort_unstable();
         for run in by_priority.chunks(RESTORED_AT_ONCE) {
             let orders: Vec<Resting> = run.iter().map(|&(_, place)| self.orders[place]).collect();
-            engine.pipeline(&orders, |engine, _, &order| {
+            engine.pipeline(&orders, |engine, _, &order, _| {
                 let stake = engine.stake(order.account, order.sender, order.market);
                 engine.rest(Resting { stake, ..order });
             });

@@ -225,7 +225,7 @@ impl Engine {
     /// Returns how many were alive.
     fn remove_rows(&mut self, slots: &[Slot], cause: Removal) -> usize {
         let mut removed = 0;
-        self.pipeline(slots, |engine, _, &slot| {
+        self.pipeline(slots, |engine, _, &slot, _| {
             if engine.orders.get(slot).is_some_and(|order| !order.is_spent()) {
                 removed += usize::from(engine.remove(engine.orders[slot].id(), cause));
             }

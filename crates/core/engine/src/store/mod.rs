@@ -7,7 +7,7 @@ mod table;
 
 pub use heap::{Heap, Places};
 pub use pages::{Frozen, Pages};
-pub use table::{FrozenTable, Keyed, Row, Slab, Sum, Table};
+pub use table::{FrozenTable, Keyed, Row, Sighting, Slab, Sum, Table};
 pub use tidewater_types::cache::prefetch;
 
 /// A row's place in its container. It differs between replicas, so it never decides anything.

@@ -9,7 +9,7 @@ use tidewater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::index::Index;
-use super::{Frozen, Pages, Slot};
+use super::{Frozen, NONE, Pages, Slot};
 
 pub trait Keyed: Clone {
     type Id: Copy + Eq + Hash;
@@ -58,6 +58,13 @@ impl Sum {
     pub fn subtract(&mut self, other: Self) {
         self.0 = self.0.wrapping_sub(other.0);
     }
+}
+
+/// The hash of an id, and a guess at its slot.
+#[derive(Clone, Copy)]
+pub struct Sighting {
+    pub slot: Slot,
+    pub hash: u32,
 }
 
 /// While nothing has been removed, slots count up from 0.
@@ -221,13 +228,20 @@ impl<T: Row> Table<T> {
     /// Takes the row with this id out of the state, but leaves it in its slot until [`release`](Self::release).
     /// The caller must make it blank, so that no snapshot stores it.
     #[inline(always)]
-    pub fn unlist(&mut self, id: T::Id) -> Option<Slot> {
-        let Slab { rows, index, len, .. } = &mut self.slab;
-        let slot =
-            index.take(index.hash(id), |slot| rows[slot].as_ref().is_some_and(|row| row.id() == id))?;
-        *len -= 1;
+    pub fn unlist(&mut self, id: T::Id, Sighting { slot, hash }: Sighting) -> Option<Slot> {
+        // With a good guess, nothing that follows waits for the index.
+        let is_there = self.get(slot).is_some_and(|row| row.id() == id && !row.is_blank());
+        let slot = if is_there { slot } else { self.slab.index.find(hash, |slot| self[slot].id() == id)? };
+        self.slab.index.take(hash, |held| held == slot).expect("every row is in its index");
+        self.slab.len -= 1;
         self.sum.subtract(self.slab[slot].sum());
         Some(slot)
+    }
+
+    /// For an id that has not been looked for yet.
+    #[inline(always)]
+    pub fn sight(&self, id: T::Id) -> Sighting {
+        Sighting { slot: NONE, hash: self.hash(id) }
     }
 
     /// Frees the slot of a row that was unlisted.
