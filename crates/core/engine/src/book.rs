@@ -153,8 +153,9 @@ impl Books {
     #[inline(always)]
     pub fn remove(&mut self, order: &Resting) -> bool {
         let (at, seat) = order.seat();
-        let has_notes = self.slab[at].has_notes;
+        let mut has_notes = false;
         self.change(at, |level, queues| {
+            has_notes = level.has_notes;
             level.lots -= u64::from(order.remaining.0);
             queues.leave(&mut level.orders, seat);
         });

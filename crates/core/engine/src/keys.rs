@@ -145,12 +145,7 @@ impl Keys {
         now: UnixMillis,
         height: Height,
     ) -> Option<(Ticket, bool)> {
-        if key.deadline() < now {
-            return None;
-        }
-        let (number, name) = (bucket_number(key), Name::new(sender, key));
-        let place = self.place(number).unwrap_or_else(|place| self.open(place, number, height));
-        let bucket = &mut self.buckets[place];
+        let (bucket, name) = (self.bucket_for(key, now, height)?, Name::new(sender, key));
         let (slot, is_cancelled) = match bucket.find(name) {
             Err(vacancy) => (bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content)), false),
             Ok(slot) if bucket.rows[slot].stage() == Stage::Awaited => {
@@ -159,7 +154,36 @@ impl Keys {
             }
             Ok(_) => return None,
         };
-        Some((Ticket { bucket: number, slot }, is_cancelled))
+        Some((Ticket { bucket: bucket.number, slot }, is_cancelled))
+    }
+
+    /// Claims a key and settles it, in one step. False, with nothing done, if it is known or its deadline has passed.
+    #[inline(always)]
+    pub fn add(
+        &mut self,
+        sender: SenderId,
+        key: Key,
+        content: Fingerprint,
+        now: UnixMillis,
+        outcome: Outcome,
+    ) -> bool {
+        let Some(bucket) = self.bucket_for(key, now, outcome.height) else { return false };
+        let name = Name::new(sender, key);
+        let Err(vacancy) = bucket.find(name) else { return false };
+        let blocks = outcome.height.since(bucket.first_height);
+        bucket.push(vacancy, KeyRow::new(name, Stage::Queued, content).ran(blocks, outcome.effect));
+        true
+    }
+
+    /// `None` if the key's deadline has passed.
+    #[inline(always)]
+    fn bucket_for(&mut self, key: Key, now: UnixMillis, height: Height) -> Option<&mut Bucket> {
+        if key.deadline() < now {
+            return None;
+        }
+        let number = bucket_number(key);
+        let place = self.place(number).unwrap_or_else(|place| self.open(place, number, height));
+        Some(&mut self.buckets[place])
     }
 
     #[inline(always)]

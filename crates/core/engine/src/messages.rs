@@ -63,6 +63,19 @@ impl Engine {
         if self.totals.times.is_spent(entry.key) {
             return tell(self.skip(routed, content));
         }
+        // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
+        if let Action::Cancel { order } = entry.action
+            && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), sighting)
+            && !self.sweeps.is_dead(order)
+            && entry.sender != SenderId::OPERATOR
+            && let (account, outcome) =
+                (order.account, Outcome { height: self.open_height(), effect: cancelled(order) })
+            && self.keys.add(entry.sender, entry.key, content, self.now, outcome)
+        {
+            self.unrest(found);
+            self.block.ran(entry, Some(account), outcome.effect);
+            return tell(Fate::Ran { content, outcome });
+        }
         let Some((ticket, is_cancelled)) =
             self.keys.claim(entry.sender, entry.key, content, self.now, self.open_height())
         else {
@@ -72,11 +85,6 @@ impl Engine {
             self.note_activity();
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
-        if let Action::Cancel { order } = entry.action
-            && let Some(order) = self.take_alive(order_id(entry.sender, order), sighting)
-        {
-            return tell(self.conclude(entry, claim, Some(order.account), cancelled(&order)));
-        }
         if let Some(order) = entry.action.order() {
             claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
             if let Some(old) = entry.action.predecessor() {
@@ -163,7 +171,12 @@ impl Engine {
             {
                 (None, Err(Rejection::DisksFull))
             }
-            // `commit` has found that the order is not resting.
+            Action::Cancel { order }
+                if let id = order_id(sender, order)
+                    && let Some(order) = self.take_alive(id, self.orders.sight(id)) =>
+            {
+                (Some(order.account), Ok(cancelled(&order)))
+            }
             Action::Cancel { order } => match self.cancel_absent(name_of(entry), order, Removal::Cancelled) {
                 Ok(Some(order)) => (Some(order.account), Ok(cancelled(&order))),
                 early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),

@@ -30,25 +30,27 @@ impl Engine {
         slot
     }
 
-    /// Takes the order with this id off the books. `None` if it was not there.
+    /// Takes an order that was just located off the books.
     #[inline(always)]
-    fn unrest(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
-        let slot = self.orders.unlist(id, sighting)?;
-        let order = self.orders[slot];
-        if self.books.remove(&order) {
+    pub(crate) fn unrest(&mut self, found: Sighting) {
+        let order = self.orders.unlist(found);
+        if self.books.remove(order) {
             self.notes.take(order.name());
         }
         if order.reduce_only {
-            self.closers.reduce(&order, order.remaining);
+            self.closers.reduce(order, order.remaining);
         }
-        self.spend(slot);
-        Some(order)
+        let account = order.account;
+        if self.piles.spend(order, found.slot) {
+            self.reclaim(account);
+        }
     }
 
-    /// Likewise, but `None` also if it was dead.
+    /// Takes the order with this id off the books. `None` if it was not there, or dead.
     #[inline(always)]
     pub(crate) fn take_alive(&mut self, id: OrderId, sighting: Sighting) -> Option<Resting> {
-        let order = self.unrest(id, sighting)?;
+        let (found, &order) = self.orders.locate(id, sighting)?;
+        self.unrest(found);
         if self.sweeps.any() && self.bury(&{ order }) { None } else { Some(order) }
     }
 
@@ -56,7 +58,7 @@ impl Engine {
     pub(crate) fn reduce(&mut self, slot: Slot, by: Size) {
         let order = self.orders[slot];
         if by == order.remaining {
-            self.unrest(order.id(), Sighting { slot, ..self.orders.sight(order.id()) });
+            self.unrest(Sighting { slot, ..self.orders.sight(order.id()) });
         } else {
             self.shrink(slot, by);
             self.annotate(&order, |note| note.add_fill(by));

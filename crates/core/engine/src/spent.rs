@@ -71,6 +71,16 @@ impl Piles {
         self.sent[order.sender.0] += 1;
     }
 
+    /// Puts a row that has just left the book on its account's pile. Says whether that must now reclaim one.
+    #[inline(always)]
+    pub fn spend(&mut self, order: &mut Resting, slot: Slot) -> bool {
+        self.sent[order.sender.0] -= 1;
+        let pile = &mut self.piles[order.account.0];
+        order.spend(pile.top);
+        *pile = Pile { open_orders: pile.open_orders - 1, spent: pile.spent + 1, top: slot };
+        pile.spent > MAX_SPENT_PER_ACCOUNT
+    }
+
     /// The row that the account's next order will reclaim. `None` also if there is no such account.
     #[inline(always)]
     pub fn top(&self, account: AccountId) -> Option<Slot> {
@@ -85,20 +95,6 @@ impl Piles {
 }
 
 impl Engine {
-    /// Puts a row that has just left the book on its account's pile.
-    #[inline(always)]
-    pub(crate) fn spend(&mut self, slot: Slot) {
-        let order = self.orders.derived_mut(slot);
-        let account = order.account;
-        self.piles.sent[order.sender.0] -= 1;
-        let pile = &mut self.piles.piles[account.0];
-        order.spend(pile.top);
-        *pile = Pile { open_orders: pile.open_orders - 1, spent: pile.spent + 1, top: slot };
-        if pile.spent > MAX_SPENT_PER_ACCOUNT {
-            self.reclaim(account);
-        }
-    }
-
     /// Frees the account's newest spent row. False if it has none.
     #[inline]
     pub(crate) fn reclaim(&mut self, account: AccountId) -> bool {

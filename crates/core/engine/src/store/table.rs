@@ -225,17 +225,29 @@ impl<T: Row> Table<T> {
         self.find(id).map(|slot| self.remove(slot))
     }
 
-    /// Takes the row with this id out of the state, but leaves it in its slot until [`release`](Self::release).
-    /// The caller must make it blank, so that no snapshot stores it.
+    /// The slot of the row with this id. With a good guess, nothing that follows waits for the index.
     #[inline(always)]
-    pub fn unlist(&mut self, id: T::Id, Sighting { slot, hash }: Sighting) -> Option<Slot> {
-        // With a good guess, nothing that follows waits for the index.
-        let is_there = self.get(slot).is_some_and(|row| row.id() == id && !row.is_blank());
-        let slot = if is_there { slot } else { self.slab.index.find(hash, |slot| self[slot].id() == id)? };
-        self.slab.index.take(hash, |held| held == slot).expect("every row is in its index");
-        self.slab.len -= 1;
-        self.sum.subtract(self.slab[slot].sum());
-        Some(slot)
+    pub fn locate(&self, id: T::Id, Sighting { slot, hash }: Sighting) -> Option<(Sighting, &T)> {
+        let guessed = self.get(slot).filter(|row| row.id() == id && !row.is_blank()).map(|row| (slot, row));
+        let (slot, row) = guessed.or_else(|| self.search(id, hash))?;
+        Some((Sighting { slot, hash }, row))
+    }
+
+    #[inline(never)]
+    fn search(&self, id: T::Id, hash: u32) -> Option<(Slot, &T)> {
+        self.slab.index.find(hash, |slot| self[slot].id() == id).map(|slot| (slot, &self[slot]))
+    }
+
+    /// Takes a row that was just located out of the state, but leaves it in its slot until
+    /// [`release`](Self::release). The caller must make it blank, so that no snapshot stores it.
+    #[inline(always)]
+    pub fn unlist(&mut self, Sighting { slot, hash }: Sighting) -> &mut T {
+        let Self { slab: Slab { rows, index, len, .. }, sum } = self;
+        index.take(hash, |held| held == slot).expect("every row is in its index");
+        *len -= 1;
+        let row = rows[slot].as_mut().expect("the slot holds a row");
+        sum.subtract(row.sum());
+        row
     }
 
     /// For an id that has not been looked for yet.
