@@ -5,6 +5,7 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::orders::LimitedGrant;
 use tidewater_types::peer::Notice;
+use tidewater_types::quick::fingerprint_all;
 use tidewater_types::{
     AccountId, Action, Class, Effect, Entry, Fate, GatewayId, Outcome, Rejection, SenderId, Size,
 };
@@ -34,9 +35,7 @@ impl Engine {
             // Hashing reads back what it has just written. Among the messages' own writes, which miss
             // the cache, that would wait for all of them.
             let mut contents = [Fingerprint::default(); CHUNK];
-            for (content, Routed { entry, .. }) in contents.iter_mut().zip(entries) {
-                *content = entry.action.fingerprint();
-            }
+            fingerprint_all(entries, &mut contents);
             self.pipeline(
                 entries,
                 #[inline(always)]

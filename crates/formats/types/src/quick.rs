@@ -8,7 +8,7 @@ use std::io;
 use borsh::BorshDeserialize;
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::action::SelfTrade;
+use crate::action::{Fingerprint, SelfTrade};
 use crate::balance::{BalanceChange, Cause};
 use crate::batch::Routed;
 use crate::block::{Fill, OrderRef, Party, Removal};
@@ -20,6 +20,9 @@ use crate::{
 
 const KEY_AT: usize = size_of::<GatewayId>() + size_of::<Stamp>() + size_of::<SenderId>();
 const ORDER_BYTES: usize = 18;
+const PLACE_BYTES: usize = 1 + ORDER_BYTES;
+const CANCEL_BYTES: usize = 1 + size_of::<Key>();
+const REPLACE_BYTES: usize = CANCEL_BYTES + ORDER_BYTES;
 /// The first byte of a [`Record::Ran`](crate::block::Record::Ran).
 pub const RAN_TAG: u8 = 0;
 const PLACED_TAG: u8 = 0;
@@ -40,9 +43,9 @@ impl Routed {
     pub fn split_off<'a>(bytes: &mut &'a [u8]) -> Option<(Key, &'a [u8])> {
         let (key, action) = bytes.get(KEY_AT..)?.split_first_chunk()?;
         let action_bytes = match *action.first()? {
-            PLACE_TAG => 1 + ORDER_BYTES,
-            CANCEL_TAG => 1 + key.len(),
-            REPLACE_TAG => 1 + key.len() + ORDER_BYTES,
+            PLACE_TAG => PLACE_BYTES,
+            CANCEL_TAG => CANCEL_BYTES,
+            REPLACE_TAG => REPLACE_BYTES,
             _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
         };
         Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + action_bytes)?))
@@ -99,6 +102,34 @@ fn take_order(bytes: &mut &[u8]) -> Option<Order> {
         price: Price(u32::from_le_bytes(take(bytes)?)),
         size: Size(u32::from_le_bytes(take(bytes)?)),
     })
+}
+
+/// Actions that are encoded before the first of them is hashed.
+const HASHED_TOGETHER: usize = 16;
+
+/// Gives each entry its fingerprint. A hash that reads back small fields which were just written must wait for
+/// them to reach the cache, so several are written before any is read.
+pub fn fingerprint_all(entries: &[Routed], fingerprints: &mut [Fingerprint]) {
+    let mut encoded = [([0; MOST_BYTES], None); HASHED_TOGETHER];
+    for (entries, fingerprints) in
+        entries.chunks(HASHED_TOGETHER).zip(fingerprints.chunks_mut(HASHED_TOGETHER))
+    {
+        for ((bytes, len), Routed { entry, .. }) in encoded.iter_mut().zip(entries) {
+            *len = Cursor::new(bytes).action(&entry.action, |cursor| cursor.len);
+        }
+        for ((fingerprint, (bytes, len)), Routed { entry, .. }) in
+            fingerprints.iter_mut().zip(&encoded).zip(entries)
+        {
+            // The hash is compiled for each length.
+
+            *fingerprint = match *len {
+                Some(CANCEL_BYTES) => Fingerprint(xxh3_64(&bytes[..CANCEL_BYTES]) as u32),
+                Some(PLACE_BYTES) => Fingerprint(xxh3_64(&bytes[..PLACE_BYTES]) as u32),
+                Some(REPLACE_BYTES) => Fingerprint(xxh3_64(&bytes[..REPLACE_BYTES]) as u32),
+                _ => entry.action.fingerprint(),
+            };
+        }
+    }
 }
 
 /// The most that a [`Cursor`] is asked to hold.
