@@ -33,10 +33,10 @@ impl Engine {
         sender: SenderId,
         account: AccountId,
         market: MarketId,
+        guess: Slot,
     ) -> Result<Slot, Rejection> {
         let version = Some(self.grants.version());
-        if let Some(slot) = self.stakes.slab.find((account, sender, market))
-            && let stake = &self.stakes.slab[slot]
+        if let Some((slot, stake)) = self.stakes.slab.find_near((account, sender, market), guess)
             && stake.authorised_at == version
             && self.ledger.positions.get(stake.position).is_some_and(|held| held.id() == (account, market))
         {

@@ -135,9 +135,9 @@ impl Books {
 
     /// Puts the order last at its price.
     #[inline(always)]
-    pub fn add(&mut self, order: &mut Resting, slot: Slot) {
+    pub fn add(&mut self, order: &mut Resting, slot: Slot, guess: Slot) {
         let id = level_id(order.market, order.side, order.price);
-        let at = self.slab.find(id).unwrap_or_else(|| self.open(id));
+        let at = self.slab.find_near(id, guess).map(|(at, _)| at).unwrap_or_else(|| self.open(id));
         self.change(at, |level, queues| {
             level.lots += u64::from(order.remaining.0);
             if order.priority < level.newest {

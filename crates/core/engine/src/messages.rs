@@ -15,8 +15,7 @@ use crate::engine::Verdict;
 use crate::open_block::{Claim, Phase, may_be_mended};
 use crate::order::{Resting, order_id};
 use crate::placement::name_of;
-use crate::prefetch::sighting;
-use crate::store::Sighting;
+use crate::prefetch::{Guesses, Notes, sighting};
 
 /// The most entries that go through the pipeline together.
 const CHUNK: usize = 1024;
@@ -40,7 +39,7 @@ impl Engine {
                 entries,
                 #[inline(always)]
                 |engine, at, routed @ Routed { gateway, entry, .. }, notes| {
-                    engine.commit(routed, contents[at], sighting(notes), |fate| {
+                    engine.commit(routed, contents[at], notes, |fate| {
                         notify(*gateway, Notice { sender: entry.sender, key: entry.key, fate })
                     });
                 },
@@ -51,20 +50,14 @@ impl Engine {
 
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
-    fn commit(
-        &mut self,
-        routed: &Routed,
-        content: Fingerprint,
-        sighting: Sighting,
-        mut tell: impl FnMut(Fate),
-    ) {
+    fn commit(&mut self, routed: &Routed, content: Fingerprint, notes: &Notes, mut tell: impl FnMut(Fate)) {
         let Routed { gateway, stamp, ref entry } = *routed;
         if self.totals.times.is_spent(entry.key) {
             return tell(self.skip(routed, content));
         }
         // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
         if let Action::Cancel { order } = entry.action
-            && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), sighting)
+            && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), sighting(notes))
             && !self.sweeps.is_dead(order)
             && entry.sender != SenderId::OPERATOR
             && let (account, outcome) =
@@ -85,9 +78,10 @@ impl Engine {
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
         if let Some(order) = entry.action.order() {
+            claim.guesses = Guesses::of(notes);
             claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
             if let Some(old) = entry.action.predecessor() {
-                self.succeed(entry, order, old, sighting, &mut claim);
+                self.succeed(entry, order, old, sighting(notes), &mut claim);
             }
             let phase = Phase::of_order(order);
             if phase == Phase::Makes && self.senders.check(entry.sender).is_ok() {

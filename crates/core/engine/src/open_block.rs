@@ -9,6 +9,7 @@ use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Reject
 use crate::body::Body;
 use crate::keys::Ticket;
 use crate::order::Resting;
+use crate::prefetch::Guesses;
 use crate::store::prefetch_beyond;
 use crate::ticks::Priority;
 
@@ -90,6 +91,7 @@ pub struct Claim {
     pub priority: Priority,
     /// What the orders that it amends have filled.
     pub filled: Size,
+    pub guesses: Guesses,
     /// It was committed in an earlier block.
     pub has_waited: bool,
     /// How the cancel half of a replace failed, or that it has waited too long.
@@ -107,6 +109,7 @@ impl Claim {
             ticket,
             priority: Priority::default(),
             filled: Size(0),
+            guesses: Guesses::NONE,
             has_waited: false,
             veto: None,
             is_doomed,

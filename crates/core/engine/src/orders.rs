@@ -16,10 +16,11 @@ impl Engine {
         stake
     }
 
+    /// `level` is a guess.
     #[inline]
-    pub(crate) fn rest(&mut self, order: Resting) -> Slot {
+    pub(crate) fn rest(&mut self, order: Resting, level: Slot) -> Slot {
         let slot = self.orders.insert(order);
-        self.books.add(self.orders.derived_mut(slot), slot);
+        self.books.add(self.orders.derived_mut(slot), slot, level);
         self.stakes.add(&mut self.orders, slot);
         self.piles.count_new_order(&order);
         self.note_hoards(&order);

@@ -8,6 +8,7 @@ use crate::account::closable;
 use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, has_room_for_order};
 use crate::matching::{Taker, reaches};
 use crate::order::Resting;
+use crate::prefetch::Guesses;
 use crate::stakes::Stake;
 use crate::store::Slot;
 use crate::ticks::Priority;
@@ -17,13 +18,13 @@ fn may_rest(order: &Order) -> bool {
 }
 
 impl Engine {
-    /// `inherited` is how much of its size the orders that it amends have filled.
+    /// The stake must be right. `inherited` is how much of its size the orders that it amends have filled.
     #[inline]
     pub(crate) fn place(
         &mut self,
         name @ OrderRef { sender, key }: OrderRef,
         order: &Order,
-        stake: Slot,
+        Guesses { stake, level }: Guesses,
         priority: Priority,
         inherited: Size,
     ) -> Result<Effect, Rejection> {
@@ -102,7 +103,7 @@ impl Engine {
             }
         }
         if rest.remaining.0 > 0 {
-            let slot = self.rest(rest);
+            let slot = self.rest(rest, level);
             if let filled @ 1.. = inherited.0 + filled {
                 self.annotate(&{ self.orders[slot] }, |note| note.add_fill(Size(filled)));
             }

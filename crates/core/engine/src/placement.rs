@@ -11,6 +11,7 @@ use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::notes::Note;
 use crate::open_block::Claim;
 use crate::order::{Resting, order_id};
+use crate::prefetch::Guesses;
 use crate::store::{Sighting, Slot};
 
 pub fn name_of(entry: &Entry) -> OrderRef {
@@ -113,7 +114,7 @@ impl Engine {
         is_cancelled: bool,
     ) -> Result<Effect, Rejection> {
         let stake = self.check_standing(entry, order, claim, is_cancelled)?;
-        self.place(name_of(entry), order, stake, claim.priority, claim.filled)
+        self.place(name_of(entry), order, Guesses { stake, ..claim.guesses }, claim.priority, claim.filled)
     }
 
     /// The order's stake, if its sender may trade there and nothing has stopped it.
@@ -125,7 +126,7 @@ impl Engine {
         claim: Claim,
         is_cancelled: bool,
     ) -> Result<Slot, Rejection> {
-        let stake = self.authorise(entry.sender, order.account, order.market)?;
+        let stake = self.authorise(entry.sender, order.account, order.market, claim.guesses.stake)?;
         claim.veto.map_or(Ok(()), Err)?;
         self.check_uncancelled(entry, (order.account, order.market), is_cancelled)?;
         if order.time_in_force == TimeInForce::PostOnly {

@@ -1,8 +1,8 @@
 //! Loads what the coming messages will touch, while earlier ones run.
 //!
 //! A message touches several cache lines, each found through the one before. It passes through one stage
-//! for each of those steps, a few messages apart, so its misses overlap with the work of others. The
-//! state changes between stages, so a slot is only ever a guess. Nothing here changes any result.
+//! for each of those steps, in a group whose misses overlap with one another and with the work of other
+//! groups. The state changes between stages, so a slot is only ever a guess. Nothing here changes any result.
 
 use std::ops::Range;
 
@@ -16,7 +16,7 @@ use crate::order::{Resting, order_id};
 use crate::store::{Keyed, NONE, Sighting, Slab, Slot, some};
 
 const STAGES: usize = 4;
-/// Messages from one stage to the next.
+/// The messages in a group.
 const GAP: usize = 8;
 
 /// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
@@ -41,6 +41,22 @@ fn group<T>(items: &[T], step: usize, stage: usize) -> Range<usize> {
 #[inline(always)]
 pub fn sighting(&[slot, .., hash]: &Notes) -> Sighting {
     Sighting { slot, hash }
+}
+
+/// Where an order's stake and level were found.
+#[derive(Clone, Copy)]
+pub struct Guesses {
+    pub stake: Slot,
+    pub level: Slot,
+}
+
+impl Guesses {
+    pub const NONE: Self = Self { stake: NONE, level: NONE };
+
+    #[inline(always)]
+    pub fn of(&[_, stake, level, ..]: &Notes) -> Self {
+        Self { stake, level }
+    }
 }
 
 pub trait Prefetch {

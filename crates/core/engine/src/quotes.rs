@@ -12,7 +12,8 @@ use crate::fences::Scope;
 use crate::open_block::Claim;
 use crate::operate::in_range;
 use crate::order::{Resting, order_id};
-use crate::store::{Keyed, Slot};
+use crate::prefetch::Guesses;
+use crate::store::{Keyed, NONE, Slot};
 
 impl Engine {
     /// A message that may not place its quotes still pulls the old ones.
@@ -24,7 +25,7 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         let (&Entry { sender, key, .. }, &Ladder { account, market, .. }) = (entry, ladder);
         in_range(!ladder.is_too_long())?;
-        let stake = self.authorise(sender, account, market)?;
+        let stake = self.authorise(sender, account, market, NONE)?;
         if self.ladders.stops(sender, account, market, key) {
             return Err(Rejection::Superseded);
         }
@@ -66,7 +67,7 @@ impl Engine {
             // A sender could search for two keys that give one name.
             let rejection = match self.orders.find(order_id(sender, name.key)) {
                 Some(_) => Some(Rejection::AlreadyExists),
-                None => self.place(name, &order, stake, priority, Size(0)).err(),
+                None => self.place(name, &order, Guesses { stake, level: NONE }, priority, Size(0)).err(),
             };
             resting[side as usize] |= u32::from(rejection.is_none()) << slot.number;
             self.block.record(&Record::Quoted(Quoted { name, order, rejection }));

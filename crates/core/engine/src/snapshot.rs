@@ -23,6 +23,7 @@ use crate::keys::{FrozenBucket, Keys};
 use crate::ledger::Ledger;
 use crate::market::{Market, Markets};
 use crate::order::Resting;
+use crate::prefetch::Guesses;
 use crate::registry::{Fact, Registry};
 use crate::senders::{Sender, Senders};
 use crate::store::{FrozenTable, Row, Sum, Table};
@@ -225,9 +226,9 @@ impl Saved {
         by_priority.sort_unstable();
         for run in by_priority.chunks(RESTORED_AT_ONCE) {
             let orders: Vec<Resting> = run.iter().map(|&(_, place)| self.orders[place]).collect();
-            engine.pipeline(&orders, |engine, _, &order, _| {
+            engine.pipeline(&orders, |engine, _, &order, notes| {
                 let stake = engine.stake(order.account, order.sender, order.market);
-                engine.rest(Resting { stake, ..order });
+                engine.rest(Resting { stake, ..order }, Guesses::of(notes).level);
             });
         }
         engine.books.take_changes().for_each(drop);

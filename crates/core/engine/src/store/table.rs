@@ -106,6 +106,18 @@ impl<T: Keyed> Slab<T> {
         self.index.find(self.hash(id), |slot| self[slot].id() == id)
     }
 
+    /// With a good guess it needs no hash, and nothing that follows waits for the index.
+    #[inline(always)]
+    pub fn find_near(&self, id: T::Id, guess: Slot) -> Option<(Slot, &T)> {
+        let guessed = self.get(guess).filter(|row| row.id() == id).map(|row| (guess, row));
+        guessed.or_else(|| self.search(id))
+    }
+
+    #[inline(never)]
+    fn search(&self, id: T::Id) -> Option<(Slot, &T)> {
+        self.find(id).map(|slot| (slot, &self[slot]))
+    }
+
     pub fn by_id(&self, id: T::Id) -> Option<&T> {
         self.find(id).map(|slot| &self[slot])
     }
@@ -229,13 +241,8 @@ impl<T: Row> Table<T> {
     #[inline(always)]
     pub fn locate(&self, id: T::Id, Sighting { slot, hash }: Sighting) -> Option<(Sighting, &T)> {
         let guessed = self.get(slot).filter(|row| row.id() == id && !row.is_blank()).map(|row| (slot, row));
-        let (slot, row) = guessed.or_else(|| self.search(id, hash))?;
+        let (slot, row) = guessed.or_else(|| self.search(id))?;
         Some((Sighting { slot, hash }, row))
-    }
-
-    #[inline(never)]
-    fn search(&self, id: T::Id, hash: u32) -> Option<(Slot, &T)> {
-        self.slab.index.find(hash, |slot| self[slot].id() == id).map(|slot| (slot, &self[slot]))
     }
 
     /// Takes a row that was just located out of the state, but leaves it in its slot until
