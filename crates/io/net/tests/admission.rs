@@ -101,7 +101,8 @@ fn nodes_of_different_epochs_hear_of_each_other_and_do_not_link() {
 #[test]
 fn peers_with_other_settings_are_counted() {
     let venue = Venue::new(false);
-    let (mut a, mut b) = (venue.start(A), End::new(&ClusterFile { pace_us: 2_000, ..venue.file.clone() }, B));
+    let (mut a, mut b) =
+        (venue.start(A), End::new(&ClusterFile { pace_us: 2 * venue.file.pace_us, ..venue.file.clone() }, B));
     link((&mut b, B), (&mut a, A));
     assert_eq!((a.net.peers_with_other_settings(), b.net.peers_with_other_settings()), (1, 1));
 }
