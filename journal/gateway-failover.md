@@ -3,7 +3,7 @@
 **Problem.** A gateway must leave a failed worker or executor within 250 ms, with no help from the client.
 But on a machine that is short of CPU every node looks failed now and then, and each remedy adds load.
 
-**Design.** Warm links go to three replicas: home, one neighbour and one in another region. More are dialled
+**First design.** Warm links go to three replicas: home, one neighbour and one in another region. More are dialled
 one at a time, and only while there is no good spare, so links grow with the gateways alone. A node is left
 when its link drops, after 80 ms of silence, or when it says that it is unfit. Traffic goes home after a
 second of good health, and its marks go first.
@@ -26,6 +26,28 @@ A long gap between two of its own turns is not held against its peers, so a paus
 **Still open.** In that starved `signal-burst`, gateways left slow workers at the peak and sent 188,000
 copies again; 4% of block entries were duplicates. A gateway cannot tell a starved worker from a frozen one
 in 80 ms.
+
+## Judging by progress
+
+**Problem.** The design above believed what peers said. With three replicas cut from the rest, a gateway whose three warm
+executors were those three answered `unavailable` for as long as the cut lasted. A node that limps sends heartbeats on time.
+
+The options were weighed by argument and in the gateway's own tests. None was timed.
+
+| option | why not, or why |
+|---|---|
+| Resend all cancels after 40 ms without a commit | A takeover or a burst looks the same, and every gateway would double its load just then. Kept only within a budget |
+| Ping the worker | It finds a frozen worker, but not one that is cut from its peers |
+| **Ask the executors whether the venue has gone on without the oldest copy** | Exact, and free while all is well. An idle venue does not go on, which the budgeted second copies cover |
+| Try a suspect or barred worker with a few cancels of its own | Built first. A cancel that is sent only to a sick worker can break the three-block promise long after the fault began |
+| **Try it with second copies, and time both reports** | No client waits for it. It costs a few duplicates, and needs cancels |
+| **Four warm replicas** | Any quorum includes one. Spare executors now report once a block in place of every five paces |
+
+For clients, a second copy at twice the usual wait is the retry storm when the venue is what is slow, since every quiet
+client has saved up its few percent. So a client starts with no savings, and pings decide whether its gateway has failed.
+
+The longest recent gap between blocks was first taken as the measure of slowness. One outage then made the next be
+reported late, which the property test found. The second longest of eight is used.
 
 ## Feeds
 

@@ -48,7 +48,7 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     }
     let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
     let Err(error) = tidewater_node::run(&cluster, args.name.0, options) else {
-        return Ok(ExitCode::FAILURE);
+        return Ok(ExitCode::SUCCESS);
     };
     tracing::error!("{error:#}");
     Ok(if tidewater_node::needs_a_person(&error) {

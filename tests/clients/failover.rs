@@ -5,13 +5,14 @@
 mod market_maker;
 
 use clap::Parser;
+use serde_json::json;
 use tidewater_client::Sender;
 use tidewater_cluster::Target;
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::{Action, Effect, Money, ReplicaId, Side, Size, TimeInForce};
+use tidewater_types::{Action, Effect, GatewayId, Money, NodeId, ReplicaId, Side, Size, TimeInForce};
 
 use crate::eventually;
-use crate::support::{ALICE, BOB, MARK, Venue, order};
+use crate::support::{ALICE, BOB, Http, MARK, Venue, order};
 
 /// Has bob trade with alice's market maker, before and after the death of each of the first two gateways.
 /// Returns her position in lots.
@@ -103,4 +104,24 @@ async fn every_fate_is_true_and_a_stream_has_no_gap_as_gateways_are_killed_and_f
         assert_eq!((height.0, parent.unwrap_or(header.parent)), (expected, header.parent));
         parent = Some(header.digest());
     }
+}
+
+#[tokio::test]
+async fn a_gateway_that_is_told_to_stop_answers_every_request_first() {
+    let venue = Venue::start().await;
+    let (mut http, alice) = (Http::login(&venue, "alice").await, venue.login("alice", 0).await);
+    let gateway = NodeId::Gateway(GatewayId(0));
+    venue.cluster.terminate(Target::Gateway(ReplicaId(0))).unwrap();
+    loop {
+        let message = json!({"key": alice.client().fresh_key().to_string(), "action": {"type": "dead_man", "at_ms": null}});
+        let response = http.send("POST", "/v1/actions", message.to_string()).await;
+        assert_eq!(response.status(), 200, "{response:?}");
+        if response.headers().get("connection").is_some_and(|it| it == "close") {
+            break;
+        }
+    }
+    eventually("the gateway to exit", async || !venue.cluster.exited().is_empty()).await;
+    let ended = venue.cluster.exited();
+    assert!(ended[0].0 == gateway && ended[0].1.contains("exit status: 0"), "{ended:?}");
+    assert_eq!(alice.execute(Action::DeadMan { at: None }).await.unwrap().effect, Effect::Done);
 }

@@ -52,11 +52,6 @@ impl Lateness {
         self.peers[from.index()].remember(now_us, late_us);
     }
 
-    /// Whether most of the shard's workers are short of CPU.
-    pub fn is_common(&self, now_us: Micros) -> bool {
-        self.quorum_us(now_us) > self.target_us / 2
-    }
-
     /// The backlog that is as bad.
     pub fn as_backlog_us(&self, now_us: Micros) -> Micros {
         let late_us = self.quorum_us(now_us).max(self.own_us() / ALONE);

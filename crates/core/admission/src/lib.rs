@@ -113,11 +113,6 @@ impl Admission {
         self.lateness.note_turn(now_us, late_us);
     }
 
-    /// Whether most of this shard's workers are late, so that moving work between them would only add to it.
-    pub fn is_shard_full(&self, now_us: Micros) -> bool {
-        self.lateness.is_common(now_us)
-    }
-
     /// How late the worker's recent turns were.
     pub fn late_us(&self) -> Micros {
         self.lateness.own_us()

@@ -51,6 +51,14 @@ pub struct Copies {
     pub tally: Tally,
 }
 
+/// Where news of a key came from.
+#[derive(Clone, Copy)]
+pub struct Word {
+    pub node: NodeId,
+    /// A copy from this gateway was committed. A look-up may find one that went through another.
+    pub of_own_copy: bool,
+}
+
 /// What the rest of the gateway lends to [`Copies`].
 pub struct Context<'a> {
     pub now: Now,
@@ -219,8 +227,13 @@ impl Copies {
         cx: &mut Context,
     ) {
         match notice.fate {
-            Fate::Ran { .. } | Fate::Committed { .. } => self.settle(from, notice, cx),
+            Fate::Ran { .. } | Fate::Committed { .. } => {
+                self.settle(Word { node: from, of_own_copy: false }, notice, cx);
+            }
             Fate::Unseen => {
+                // While anchors are slow to commit, batches are slow to enter them.
+                let age_ms = cx.venue.clock(cx.now).unwrap_or(0).saturating_sub(time);
+                let time = time.saturating_sub(2 * age_ms.saturating_sub(cx.venue.patience_us / 2000));
                 for ticket in self.pending.of_key(notice.sender, notice.key).collect::<Vec<_>>() {
                     if let Some(&mut Copy { stage: Stage::Sent(worker), holder, .. }) =
                         self.pending.get(ticket)
@@ -233,7 +246,7 @@ impl Copies {
         }
     }
 
-    pub fn noticed(&mut self, from: NodeId, notices: &[Notice], cx: &mut Context) {
+    pub fn noticed(&mut self, from: Word, notices: &[Notice], cx: &mut Context) {
         for group in notices.chunks(PREFETCHED_NOTICES) {
             group.iter().for_each(|notice| self.pending.prefetch(notice.sender, notice.key));
             group.iter().for_each(|&notice| self.settle(from, notice, cx));
@@ -241,14 +254,17 @@ impl Copies {
     }
 
     /// Settles the copies of one key.
-    fn settle(&mut self, from: NodeId, Notice { sender, key, fate }: Notice, cx: &mut Context) {
+    fn settle(&mut self, from: Word, Notice { sender, key, fate }: Notice, cx: &mut Context) {
         let mut tickets = mem::take(&mut self.same_key);
         tickets.extend(self.pending.of_key(sender, key));
         tickets.sort_unstable();
         let mut share_used = false;
         for ticket in tickets.drain(..) {
             let copy = self.pending.get(ticket).expect("just found");
-            if copy.stage != Stage::Acked && matches!(fate, Fate::Ran { .. } | Fate::Committed { .. }) {
+            if from.of_own_copy
+                && copy.stage != Stage::Acked
+                && matches!(fate, Fate::Ran { .. } | Fate::Committed { .. })
+            {
                 cx.routes.workers_of(copy.holder).delivered(cx.now.mono_us, copy);
             }
             let verdict = match fate {
@@ -269,7 +285,7 @@ impl Copies {
                     continue;
                 }
             };
-            self.finish_from(Some(from), ticket, verdict, cx);
+            self.finish_from(Some(from.node), ticket, verdict, cx);
         }
         self.same_key = tickets;
     }

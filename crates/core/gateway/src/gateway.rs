@@ -20,7 +20,7 @@ use tidewater_types::{
 use crate::copies::{Context, Copies};
 use crate::feeds::{self, Feeds};
 use crate::jobs::{Claim, Finding, Purpose};
-use crate::limits::QUIET_PENDING;
+use crate::limits::{MAX_CONNECTIONS, QUIET_PENDING};
 use crate::logins::{self, Logins};
 use crate::marks::Marks;
 use crate::pending::Pending;
@@ -30,6 +30,11 @@ use crate::sessions::Sessions;
 use crate::signatures::Signatures;
 use crate::venue::Venue;
 use crate::{ConnectionId, Done, Job};
+
+/// A full gateway's clients are sent away over this time, so that they do not all reach the others at once.
+const DRAIN_US: Micros = 800_000;
+const DRAIN_STEP_US: Micros = 10_000;
+const DRAINED_PER_STEP: usize = MAX_CONNECTIONS / (DRAIN_US / DRAIN_STEP_US) as usize;
 
 pub struct Gateway {
     id: GatewayId,
@@ -49,6 +54,8 @@ pub struct Gateway {
     feeds: Feeds,
     jobs: Vec<Job>,
     moves_total: u64,
+    /// When it began to drain, and when more clients are next sent away.
+    draining: Option<(Micros, Micros)>,
 }
 
 impl Gateway {
@@ -80,6 +87,7 @@ impl Gateway {
             feeds: Feeds::default(),
             jobs: Vec::new(),
             moves_total: 0,
+            draining: None,
         }
     }
 
@@ -104,6 +112,18 @@ impl Gateway {
     /// Sends a quarter of the connections away, for a driver that cannot keep up with them all.
     pub fn shed_connections(&mut self) {
         self.sessions.shed();
+    }
+
+    /// Stops being ready, and sends a few clients elsewhere. Call it in every turn from then on. Says whether
+    /// no copy and no query is waiting.
+    pub fn drain(&mut self, now_us: Micros) -> bool {
+        let (began_us, next_us) = self.draining.get_or_insert((now_us, now_us));
+        if now_us >= *next_us {
+            *next_us = now_us + DRAIN_STEP_US;
+            // A client that always has copies waiting goes at the end, and looks them up elsewhere.
+            self.sessions.send_away(DRAINED_PER_STEP, now_us >= *began_us + DRAIN_US);
+        }
+        self.copies.len() == 0 && self.queries.len() == 0
     }
 
     /// Handles every whole frame in `bytes`, and returns how many bytes it used.
@@ -144,6 +164,7 @@ impl Gateway {
                 copies.submit(connection, id, entry, &mut cx);
             }
             Request::Login { version: PROTOCOL_VERSION, public_key, signature } => {
+                session.can_move = true;
                 let message = login_message(&session.challenge, self.certificate);
                 if logins::begin(connection, public_key, &mut self.sessions) {
                     let claim = Claim { connection, purpose: Purpose::Login, public_key, message, signature };

@@ -39,6 +39,8 @@ pub struct Session {
     pub congested: bool,
     /// The client reads more than the base protocol.
     pub extended: bool,
+    /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
+    pub can_move: bool,
     pub seen: Seen,
     pub heard_us: Micros,
     check_at_us: Micros,
@@ -82,6 +84,7 @@ impl Sessions {
             opened_us: now_us,
             congested: false,
             extended: false,
+            can_move: false,
             seen: Seen::default(),
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
@@ -200,6 +203,14 @@ impl Sessions {
         ranked.sort_unstable();
         for &Reverse((_, _, id)) in &ranked[..ranked.len() / 4] {
             self.dismiss(id, "busy: this gateway has more connections than it can serve");
+        }
+    }
+
+    /// Sends away up to `most` clients that can move, and unless `hurried` only those with no copy waiting.
+    pub fn send_away(&mut self, most: usize, hurried: bool) {
+        let ready = self.open.iter().filter(|(_, it)| it.can_move && (hurried || it.pending == 0));
+        for id in ready.map(|(&id, _)| id).take(most).collect::<Vec<_>>() {
+            self.dismiss(id, "unavailable: this gateway is stopping");
         }
     }
 

@@ -29,8 +29,6 @@ pub struct Venue {
     starved_us: Micros,
     /// The gaps between the last few blocks, newest first.
     gaps_us: [Micros; 8],
-    /// The quickest answer of any executor since the last block.
-    round_trip_us: Option<Micros>,
     /// How long a copy may take to be committed while all is well.
     pub patience_us: Micros,
 }
@@ -47,7 +45,6 @@ impl Venue {
             least_outage_us: timers.unavailable_us,
             starved_us: timers.starved_us,
             gaps_us: [0; _],
-            round_trip_us: None,
             patience_us: timers.copy_check_us,
         }
     }
@@ -64,22 +61,18 @@ impl Venue {
             let gap_us = now.mono_us.saturating_sub(self.published_at_us).min(self.outage_us);
             self.gaps_us.rotate_right(1);
             self.gaps_us[0] = if self.published > Height(0) { gap_us } else { 0 };
-            self.round_trip_us = None;
             (self.published, self.published_at_us) = (height, now.mono_us);
         }
         new
     }
 
-    pub fn hear_round_trip(&mut self, took_us: Micros) {
-        self.round_trip_us = Some(self.round_trip_us.map_or(took_us, |us| us.min(took_us)));
-    }
-
-    /// Sets [`Self::outage_us`], given how long a worker gets to have a copy committed.
-    pub fn review(&mut self, worker_patience_us: Micros) {
+    /// Sets [`Self::outage_us`], given how long a worker gets to have a copy committed, and an executor
+    /// takes to answer.
+    pub fn review(&mut self, worker_patience_us: Micros, round_trip_us: Micros) {
         // One long gap is an outage. Two, so close together, are how the venue now runs.
         let mut gaps_us = self.gaps_us;
         let gap_us = *gaps_us.select_nth_unstable(self.gaps_us.len() - 2).1;
-        let links_us = self.least_outage_us + ROUND_TRIPS_PER_BLOCK * self.round_trip_us.unwrap_or(0);
+        let links_us = self.least_outage_us + ROUND_TRIPS_PER_BLOCK * round_trip_us;
         let measured_us = links_us.max(gap_us * 5 / 2).max(2 * worker_patience_us);
         self.outage_us = measured_us.min(LONGEST_WAIT_US).max(self.least_outage_us);
     }

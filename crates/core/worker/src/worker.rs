@@ -72,9 +72,8 @@ pub struct Worker {
     /// When the last poll asked for the next.
     poll_due_us: Micros,
     /// Every gateway hears from three workers of each shard, so these are a large venue's commonest packets.
-    health_every_us: Micros,
-    /// When gateways are next told of this worker's health, and what they were last told.
-    health_told: (Micros, bool),
+    /// Whether it takes messages, as every linked gateway has been told.
+    health_told: Option<bool>,
     dialled: bool,
     /// How long its first links may take, and when that ends.
     linking_us: Micros,
@@ -117,8 +116,7 @@ impl Worker {
             usage_due_us: 0,
             heartbeat_due_us: 0,
             poll_due_us: Micros::MAX,
-            health_every_us: 10 * layout.pace_us,
-            health_told: (0, false),
+            health_told: None,
             dialled: false,
             linking_us: LINKING_US + 4 * layout.longest_round_trip_us(),
             linked_by_us: Micros::MAX,
@@ -197,6 +195,8 @@ impl Worker {
 
     fn submit(&mut self, now: Now, gateway: GatewayId, copies: &[Submission], out: &mut Outbox) {
         let unavailable = matches!(self.condition(now.mono_us), Condition::Unavailable(_));
+        // A gateway takes that refusal as word of ill health, so it must hear of the recovery.
+        self.health_told.take_if(|healthy| *healthy && unavailable);
         let mut decline = |copy| {
             if unavailable {
                 Some(Decline::Unavailable)
@@ -356,14 +356,9 @@ impl Worker {
     }
 
     fn tell_health(&mut self, now_us: Micros, out: &mut Outbox) {
-        let healthy = match self.condition(now_us) {
-            Condition::Healthy => true,
-            // A gateway that left would send all that waits here to another worker, which is as full.
-            Condition::Slow(_) => self.intake.admission.is_shard_full(now_us),
-            Condition::Unavailable(_) => false,
-        };
-        if now_us >= self.health_told.0 || healthy != self.health_told.1 {
-            self.health_told = (now_us + self.health_every_us, healthy);
+        // Whether it is slow is for gateways to judge, who can compare it with the others.
+        let healthy = !matches!(self.condition(now_us), Condition::Unavailable(_));
+        if self.health_told.replace(healthy) != Some(healthy) {
             out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::Health { healthy });
         }
     }
@@ -394,7 +389,7 @@ impl Machine for Worker {
         }
     }
 
-    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, _out: &mut Outbox) {
+    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
         match peer {
             NodeId::Primary(_) => {
                 self.health.lose_primary();
@@ -402,7 +397,10 @@ impl Machine for Worker {
                 self.heartbeat_due_us = 0;
             }
             NodeId::Worker(replica, _) => self.repair.set_link(replica, up),
-            NodeId::Gateway(gateway) if up => _ = self.gateways.insert(gateway),
+            NodeId::Gateway(gateway) if up => {
+                self.gateways.insert(gateway);
+                out.send(peer, ToGateway::Health { healthy: self.health_told == Some(true) });
+            }
             NodeId::Gateway(gateway) => {
                 self.gateways.remove(&gateway);
                 self.intake.arrivals.note(now.mono_us, gateway, None);

@@ -5,6 +5,7 @@
 
 mod auth;
 mod bulletins;
+mod closing;
 mod directory;
 mod extract;
 mod failure;
@@ -29,6 +30,7 @@ use tidewater_types::client::CertificateHash;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::Receiver;
 
+use closing::Closing;
 pub use listener::Caller;
 
 /// What all requests share.
@@ -41,7 +43,21 @@ struct Api {
 
 /// The API's threads. Dropping it stops them.
 #[must_use]
-pub struct Server(Option<Runtime>);
+pub struct Server(Option<Runtime>, Closing);
+
+impl Server {
+    /// Ends each HTTP connection with its next response.
+    pub fn stop_keeping_alive(&self) {
+        self.1.last_responses.cancel();
+    }
+
+    /// Closes the HTTP connections that wait for a request, and says whether all have ended.
+    pub fn close_idle(&self) -> bool {
+        self.1.no_requests.cancel();
+        // This one and the listener's.
+        Arc::strong_count(&self.1.open) <= 2
+    }
+}
 
 impl Drop for Server {
     fn drop(&mut self) {
@@ -73,6 +89,7 @@ pub fn serve(
         bridge,
         notary: auth::Notary::new(certificates),
     };
-    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api))));
-    Ok(Server(Some(runtime)))
+    let closing = Closing::default();
+    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api)), closing.clone()));
+    Ok(Server(Some(runtime), closing))
 }

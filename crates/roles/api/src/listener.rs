@@ -1,9 +1,11 @@
 //! Takes connections in, and makes sure that none can hold its place for ever without using it.
 
+use std::convert::Infallible;
 use std::pin::pin;
 use std::sync::Arc;
 
 use axum::Router;
+use hyper::header::{CONNECTION, HeaderValue};
 use hyper::server::conn::http1;
 use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
@@ -13,6 +15,7 @@ use tokio::sync::mpsc::Receiver;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 
+use crate::closing::Closing;
 use crate::limits;
 use crate::linger::Lingering;
 use crate::places::{Place, Places};
@@ -31,11 +34,16 @@ pub struct Caller {
     pub received: Vec<u8>,
 }
 
-pub async fn accept(mut callers: Receiver<Caller>, tls: Arc<rustls::ServerConfig>, router: Router) {
+pub async fn accept(
+    mut callers: Receiver<Caller>,
+    tls: Arc<rustls::ServerConfig>,
+    router: Router,
+    closing: Closing,
+) {
     let (mut places, acceptor) = (Places::new(limits::CONNECTIONS), TlsAcceptor::from(tls));
     while let Some(caller) = callers.recv().await {
         let place = places.take().await;
-        let serving = serve(caller, acceptor.clone(), router.clone(), place.clone());
+        let serving = serve(caller, acceptor.clone(), router.clone(), place.clone(), closing.clone());
         tokio::spawn(async move {
             if let Some(Err(error)) = place.while_held(serving).await {
                 tracing::debug!(%error, "an API connection failed");
@@ -49,6 +57,7 @@ async fn serve(
     acceptor: TlsAcceptor,
     router: Router,
     place: Arc<Place>,
+    closing: Closing,
 ) -> Result<(), axum::BoxError> {
     let address = socket.peer_addr()?;
     tls.set_buffer_limit(Some(TLS_BUFFER_BYTES));
@@ -58,7 +67,14 @@ async fn serve(
         request.extensions_mut().insert(place.clone());
         request.extensions_mut().insert(address);
         request.extensions_mut().insert(spare.clone());
-        router.call(request)
+        let (response, closing) = (router.call(request), closing.last_responses.clone());
+        async move {
+            let mut response = response.await?;
+            if closing.is_cancelled() {
+                response.headers_mut().entry(CONNECTION).or_insert(HeaderValue::from_static("close"));
+            }
+            Ok::<_, Infallible>(response)
+        }
     });
     let connection = http1::Builder::new()
         .timer(TokioTimer::new())
@@ -67,7 +83,8 @@ async fn serve(
         .serve_connection(TokioIo::new(Lingering::new(received, stream, place.clone())), service)
         .with_upgrades();
     let mut connection = pin!(connection);
-    if let Ok(ended) = timeout(limits::HTTP_LIFETIME, &mut connection).await {
+    let serving = closing.no_requests.run_until_cancelled(&mut connection);
+    if let Ok(Some(ended)) = timeout(limits::HTTP_LIFETIME, serving).await {
         return Ok(ended?);
     }
     connection.as_mut().graceful_shutdown();

@@ -179,6 +179,11 @@ impl LocalCluster {
         nodes.try_for_each(|node| disks::save(&self.file.folder, node))
     }
 
+    /// Asks the target to stop, as a service manager does.
+    pub fn terminate(&self, target: Target) -> Result<()> {
+        self.signal(target, Signal::SIGTERM)
+    }
+
     pub fn pause(&self, target: Target) -> Result<()> {
         self.signal(target, Signal::SIGSTOP)
     }

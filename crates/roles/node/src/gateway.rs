@@ -4,6 +4,7 @@
 
 mod bridged;
 mod doorman;
+mod drain;
 mod houses;
 mod pool;
 mod pressure;
@@ -18,6 +19,7 @@ use tidewater_net::{listen, mono_us};
 use tidewater_types::{GatewayId, Micros};
 
 use self::bridged::Bridged;
+use self::drain::Drain;
 use self::pool::Pool;
 use self::public_certificate::PublicCertificate;
 use self::sockets::Sockets;
@@ -39,15 +41,16 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
     let listen = |address| listen(cluster.listen_address(address, !config.is_private())?);
     let wake = driver.net.waker();
     let mut sockets = Sockets::open(listen(&config.clients)?, tls.clone(), wake.clone())?;
+    let mut drain = Drain::on_sigterm(wake.clone())?;
     let pool = Pool::spawn(&wake)?;
     let (bridge, port) = tidewater_bridge::new(move || wake());
     let mut bridged = Bridged::new(port);
     let (arrivals, callers) = tokio::sync::mpsc::channel(houses::MAX_ARRIVALS);
-    let house = houses::Json { arrivals, behind: sockets.behind() };
+    let house = houses::Json { arrivals, closed: drain.closed.clone(), behind: sockets.behind() };
     let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id);
     let shown = Box::new(move || [vec![certificate], public.hashes()].concat());
     doorman::spawn(listen(&config.http)?, tls.clone(), house)?;
-    let _api = tidewater_api::serve(callers, tls, shown, bridge)?;
+    let api = tidewater_api::serve(callers, tls, shown, bridge)?;
 
     let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);
     loop {
@@ -68,6 +71,7 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
         gateway.set_input_read(caught_up_us.max(read_at_us.saturating_sub(MAX_MARK_DELAY_US)), busy);
         pool.finished().for_each(|done| gateway.handle_done(now, done));
 
+        let is_drained = drain.poll(now.mono_us, &mut gateway, &api);
         deadline_us = driver.settle(&mut gateway)?;
 
         gateway.jobs().for_each(|job| pool.start(job));
@@ -80,6 +84,9 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
         bridged.review(now, &mut gateway);
         if sockets.write(now, &mut gateway) || unread || unbridged {
             deadline_us = 0;
+        }
+        if is_drained && !sockets.has_quiet_output() {
+            return Ok(());
         }
     }
 }

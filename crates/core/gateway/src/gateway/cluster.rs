@@ -8,6 +8,7 @@ use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
 use super::Gateway;
+use crate::copies::Word;
 use crate::pending::Ticket;
 use crate::queries::Waiter;
 
@@ -32,7 +33,7 @@ impl Gateway {
         }
     }
 
-    fn notices(&mut self, now: Now, from: NodeId, notices: Vec<Notice>) {
+    fn notices(&mut self, now: Now, from: Word, notices: Vec<Notice>) {
         let (copies, mut cx) = self.copies(now);
         copies.noticed(from, &notices, &mut cx);
     }
@@ -57,7 +58,7 @@ impl Gateway {
 
     fn review_routes(&mut self, now: Now, out: &mut Outbox) {
         let patience_us = self.routes.workers.iter().map(|workers| workers.wait.patience_us()).max();
-        self.venue.review(patience_us.unwrap_or(0));
+        self.venue.review(patience_us.unwrap_or(0), self.routes.executors.round_trip_us(now.mono_us));
         let (now_us, published, starved) = (now.mono_us, self.venue.published(), self.venue.is_starved(now));
         for shard in 0..self.routes.workers.len() {
             let (pending, executors) = (&mut self.copies.pending, &mut self.routes.executors);
@@ -136,12 +137,11 @@ impl Machine for Gateway {
                         workers.trials.reported(now.mono_us, notices.iter().map(|it| (it.sender, it.key)));
                     }
                 }
-                self.notices(now, from, notices);
+                self.notices(now, Word { node: from, of_own_copy: true }, notices);
             }
             ToGateway::Probed { notice, time } => {
                 self.progressed(now, from, None, time);
-                if let Some((rank, took_us)) = self.routes.executors.answered_probe(now.mono_us, from) {
-                    self.venue.hear_round_trip(took_us);
+                if let Some(rank) = self.routes.executors.answered_probe(now.mono_us, from) {
                     let (copies, mut cx) = self.copies(now);
                     copies.probed(from, rank, notice, time, &mut cx);
                 }
@@ -154,7 +154,7 @@ impl Machine for Gateway {
                         out.send(archive, ToExecutor::LookUp(keys));
                     }
                 }
-                self.notices(now, from, notices);
+                self.notices(now, Word { node: from, of_own_copy: false }, notices);
             }
             ToGateway::Identified { time, keys } => {
                 self.marks.logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
@@ -221,7 +221,9 @@ impl Machine for Gateway {
 
     fn status(&self, now: Now) -> Status {
         let workers = self.routes.workers.iter().map(|peers| peers.current());
-        let waiting_for = if self.routes.executor().is_none() {
+        let waiting_for = if self.draining.is_some() {
+            Some("its clients to leave, since it is stopping".to_owned())
+        } else if self.routes.executor().is_none() {
             Some("an executor that is caught up".to_owned())
         } else if !self.venue.is_live(now) {
             Some("a new block, which takes a quorum".to_owned())

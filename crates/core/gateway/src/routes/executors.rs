@@ -1,7 +1,9 @@
 //! Judges executors, or a follower. Each reports every block, so they race, and the spares show what the
 //! one in use should deliver.
 
-use tidewater_types::failover::{LIMP_US, Race, UsualWait, outdoes};
+use std::collections::VecDeque;
+
+use tidewater_types::failover::{LIMP_US, LONGEST_WAIT_US, Race, UsualWait, outdoes};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToExecutor;
 use tidewater_types::timers::Timers;
@@ -9,7 +11,10 @@ use tidewater_types::{Height, Key, Micros, NodeId, SenderId, UnixMillis};
 
 use super::peers::{Change, Peers};
 
-#[derive(Clone, Copy)]
+/// Probes that one executor may owe answers to.
+const MOST_PROBES: usize = 16;
+
+#[derive(Clone)]
 struct Standing {
     height: Height,
     /// The time of the newest anchor that it is known to have run.
@@ -17,8 +22,10 @@ struct Standing {
     /// How long after the first executor it usually has a block.
     lag: UsualWait,
     outdone_since_us: Option<Micros>,
-    /// When it was sent a probe that it has not answered.
-    probed_us: Option<Micros>,
+    /// When it was sent each probe that it has not answered.
+    probed_us: VecDeque<Micros>,
+    /// How long its last answer took, and when that came.
+    round_trip: Option<(Micros, Micros)>,
     /// Since when another has answered a probe that was sent no earlier.
     outrun_since_us: Option<Micros>,
     stalled: bool,
@@ -39,7 +46,8 @@ impl Standing {
             time: 0,
             lag: UsualWait::new(0, patience_us),
             outdone_since_us: None,
-            probed_us: None,
+            probed_us: VecDeque::new(),
+            round_trip: None,
             outrun_since_us: None,
             stalled: false,
         }
@@ -105,25 +113,35 @@ impl Executors {
         self.peers.link_down(node);
     }
 
-    /// Asks each executor that owes no answer what has become of a key.
+    /// Asks the executors what has become of a key.
     pub fn probe(&mut self, now_us: Micros, sender: SenderId, key: Key, out: &mut Outbox) {
         for (rank, standing) in self.standings.iter_mut().enumerate() {
-            if self.peers.is_fit(rank) && standing.probed_us.is_none() {
-                standing.probed_us = Some(now_us);
+            if self.peers.is_fit(rank) && standing.probed_us.len() < MOST_PROBES {
+                standing.probed_us.push_back(now_us);
                 out.send(self.peers.node(rank), ToExecutor::Probe { sender, key });
             }
         }
     }
 
-    /// Returns the executor's rank, and how long it took to answer.
-    pub fn answered_probe(&mut self, now_us: Micros, node: NodeId) -> Option<(usize, Micros)> {
+    /// Returns the executor's rank.
+    pub fn answered_probe(&mut self, now_us: Micros, node: NodeId) -> Option<usize> {
         let rank = self.peers.rank(node)?;
-        let probed_us = self.standings[rank].probed_us.take()?;
+        let probed_us = self.standings[rank].probed_us.pop_front()?;
+        self.standings[rank].round_trip = Some((now_us - probed_us, now_us));
         self.standings[rank].outrun_since_us = None;
-        for other in self.standings.iter_mut().filter(|it| it.probed_us.is_some_and(|us| us <= probed_us)) {
+        for other in
+            self.standings.iter_mut().filter(|it| it.probed_us.front().is_some_and(|&us| us <= probed_us))
+        {
             other.outrun_since_us.get_or_insert(now_us);
         }
-        Some((rank, now_us - probed_us))
+        Some(rank)
+    }
+
+    /// How long even the quickest has lately taken to answer a probe.
+    pub fn round_trip_us(&self, now_us: Micros) -> Micros {
+        let recent =
+            self.standings.iter().filter_map(|it| it.round_trip).filter(|it| now_us < it.1 + LONGEST_WAIT_US);
+        recent.map(|(took_us, _)| took_us).min().unwrap_or(0)
     }
 
     /// This process did not run for a while, so the delay was its own.
@@ -145,7 +163,10 @@ impl Executors {
                 *standing = Standing { height: standing.height, ..Standing::new(self.patience_us) };
             }
             let outrun_us = standing.outrun_since_us.map_or(0, |since_us| now_us.saturating_sub(since_us));
-            let behind_us = self.race.lag_us(now_us, standing.height).max(outrun_us);
+            // A leader that is cut off may have one block more than the rest, and is no better for it.
+            let is_left_behind = self.race.lag_us(now_us + 1, Height(standing.height.0 + 1)) > 0;
+            let lag_us = if is_left_behind { self.race.lag_us(now_us, standing.height) } else { 0 };
+            let behind_us = lag_us.max(outrun_us);
             standing.stalled = fit && behind_us >= self.patience_us.max(2 * best_us);
             let outdone = outdoes(best_us, standing.lag.usual_us());
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));

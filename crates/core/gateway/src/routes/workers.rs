@@ -194,6 +194,9 @@ impl Workers {
             self.wait.back_off();
             return self.fail(now_us, rank);
         }
+        if now_us >= silent_at_us && executors.is_behind(rank) {
+            return self.fail(now_us, rank);
+        }
         // The answers should be here by the time that the worker counts as silent.
         let probe_at_us = self.probe_at_us.max(silent_at_us - patience_us / 4);
         if now_us >= probe_at_us {

@@ -209,3 +209,15 @@ fn a_login_that_waited_out_an_outage_is_answered_as_soon_as_an_executor_serves()
     rig.run_ms(20);
     assert!(matches!(rig.take_replies()[..], [Reply::LoggedIn { .. }]));
 }
+
+#[test]
+fn a_draining_gateway_is_not_ready_and_sends_a_client_away_once_its_copies_are_answered() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_cancel(1);
+    assert!(!rig.gateway.drain(rig.now.mono_us) && rig.gateway.status(rig.now).waiting_for.is_some());
+    rig.run_ms(10);
+    rig.notify(&entry, ran(&entry));
+    assert!(rig.gateway.drain(rig.now.mono_us));
+    rig.settle();
+    assert!(matches!(rig.take_replies()[..], [Reply::Copy { .. }, Reply::Goodbye { .. }]));
+}

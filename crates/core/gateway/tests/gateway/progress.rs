@@ -224,3 +224,14 @@ fn an_audit_goes_to_a_spare_executor_and_is_not_passed_on_while_that_is_linked()
     rig.run_ms(1);
     assert_eq!(rig.queried[1..], [(executor(3), Query::Audit)]);
 }
+
+#[test]
+fn a_worker_gets_no_credit_for_a_key_that_ran_through_another_gateway() {
+    let (mut rig, mut traffic) = calm();
+    for _ in 0..10 {
+        let entry = rig.submit_cancel(0);
+        rig.fates.insert((ALICE, entry.key), ran(&entry));
+        traffic.run(&mut rig, 7, |_, _| None);
+    }
+    assert!(rig.marks[&worker(1)].is_some());
+}

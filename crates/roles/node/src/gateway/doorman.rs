@@ -38,6 +38,10 @@ const LISTENER: Token = Token(0);
 /// Where a doorman's clients go.
 pub trait House: Send + 'static {
     fn has_room(&self) -> bool;
+    /// Whether the port is to be closed. Handshakes under way go on.
+    fn is_closed(&self) -> bool {
+        false
+    }
     /// Takes a connection whose handshake is done, also if there is no room.
     fn receive(&self, stream: TlsStream) -> io::Result<()>;
 }
@@ -46,7 +50,8 @@ pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, house: impl Hous
     let poller = Poller::new()?;
     poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
     let (handshakes, callers, waiting) = Default::default();
-    let doorman = Doorman { poller, listener, tls, house, handshakes, callers, waiting, accepted: 0 };
+    let doorman =
+        Doorman { poller, listener: Some(listener), tls, house, handshakes, callers, waiting, accepted: 0 };
     thread::Builder::new().name("gateway-door".to_owned()).spawn(|| doorman.run()).map(drop)
 }
 
@@ -69,7 +74,7 @@ struct Handshake {
 
 struct Doorman<H> {
     poller: Poller,
-    listener: TcpListener,
+    listener: Option<TcpListener>,
     tls: Arc<ServerConfig>,
     house: H,
     /// Oldest first.
@@ -94,6 +99,7 @@ impl<H: House> Doorman<H> {
                 self.close(token);
             }
             let more = (0..ACCEPTS_PER_TURN).all(|_| self.accept(now_us));
+            self.listener.take_if(|_| !more && self.house.is_closed());
             let deadline_us = match self.waiting.is_empty() {
                 _ if more => 0,
                 true => now_us + TICK_US,
@@ -125,10 +131,10 @@ impl<H: House> Doorman<H> {
 
     /// Says whether another caller may be waiting.
     fn accept(&mut self, now_us: Micros) -> bool {
-        if self.waiting.len() >= MAX_WAITING {
+        let Some(listener) = self.listener.as_ref().filter(|_| self.waiting.len() < MAX_WAITING) else {
             return false;
-        }
-        let accepted = self.listener.accept().and_then(|(socket, address)| {
+        };
+        let accepted = listener.accept().and_then(|(socket, address)| {
             self.accepted += 1;
             let (token, mut stream) = (Token(self.accepted), TlsStream::accept(socket, self.tls.clone())?);
             self.poller.registry().register(&mut stream, token, Interest::READABLE | Interest::WRITABLE)?;

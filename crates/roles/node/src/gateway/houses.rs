@@ -8,6 +8,7 @@ use tidewater_net::{TlsStream, Wake};
 use tokio::sync::mpsc::Sender;
 
 use super::doorman::House;
+use super::drain::Flag;
 use super::pressure::Behind;
 
 /// Handshakes that were under way when the room ran out still arrive, so each queue is longer than that.
@@ -22,6 +23,7 @@ pub struct Binary {
 
 pub struct Json {
     pub arrivals: Sender<Caller>,
+    pub closed: Flag,
     pub behind: Behind,
 }
 
@@ -42,6 +44,10 @@ impl House for Binary {
 }
 
 impl House for Json {
+    fn is_closed(&self) -> bool {
+        self.closed.is_set()
+    }
+
     fn has_room(&self) -> bool {
         MAX_ARRIVALS - self.arrivals.capacity() < ROOM && !self.behind.get()
     }

@@ -1,0 +1,72 @@
+//! Stops a gateway on SIGTERM without failing what is in flight.
+//!
+//! At once it stops being ready, sends its clients elsewhere as their messages finish, and closes each HTTP
+//! connection after its next response. It serves newcomers a little longer, until a load balancer has
+//! noticed. Then it closes its HTTP port, and exits when the last request is answered.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::{io, thread};
+
+use tidewater_api::Server;
+use tidewater_gateway::Gateway;
+use tidewater_net::Wake;
+use tidewater_types::Micros;
+use tokio::signal::unix::{SignalKind, signal};
+
+const OPEN_US: Micros = 1_000_000;
+/// A caller that was accepted just before the port closed has sent its request by then.
+const LAST_REQUEST_US: Micros = OPEN_US + 300_000;
+const LONGEST_US: Micros = 8_000_000;
+
+#[derive(Clone, Default)]
+pub struct Flag(Arc<AtomicBool>);
+
+impl Flag {
+    pub fn is_set(&self) -> bool {
+        self.0.load(Relaxed)
+    }
+
+    fn set(&self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
+pub struct Drain {
+    asked: Flag,
+    /// Tells the JSON API's doorman to close its port.
+    pub closed: Flag,
+    began_us: Option<Micros>,
+}
+
+impl Drain {
+    pub fn on_sigterm(wake: Wake) -> io::Result<Self> {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
+        let mut terminate = runtime.block_on(async { signal(SignalKind::terminate()) })?;
+        let drain = Self { asked: Flag::default(), closed: Flag::default(), began_us: None };
+        let asked = drain.asked.clone();
+        thread::Builder::new().name("gateway-drain".to_owned()).spawn(move || {
+            runtime.block_on(terminate.recv());
+            asked.set();
+            wake();
+        })?;
+        Ok(drain)
+    }
+
+    /// Says whether it is time to exit.
+    pub fn poll(&mut self, now_us: Micros, gateway: &mut Gateway, api: &Server) -> bool {
+        if !self.asked.is_set() {
+            return false;
+        }
+        let began_us = *self.began_us.get_or_insert_with(|| {
+            tracing::info!("draining");
+            api.stop_keeping_alive();
+            now_us
+        });
+        let is_idle = gateway.drain(now_us);
+        if now_us >= began_us + OPEN_US {
+            self.closed.set();
+        }
+        now_us >= began_us + LAST_REQUEST_US && api.close_idle() && is_idle || now_us >= began_us + LONGEST_US
+    }
+}
