@@ -77,12 +77,7 @@ impl Overlap {
         self.lanes.retain(|&lane, _| cut.tip(lane).is_some());
         self.set_limits(now_us, view, linked, &mut cut);
 
-        // Gateways leave an executor that is far behind, so one sick replica need not slow the venue.
-        let others = view.peers.active(now_us).map(|it| Micros::from(it.gossip.backlog_us));
-        let mut backlogs_us: Vec<Micros> = others.chain([view.backlog_us]).collect();
-        backlogs_us.sort_unstable();
-        backlogs_us.pop_if(|backlog_us| *backlog_us > view.timers.lane_patience_us);
-        self.pacer.refill(now_us, backlogs_us.pop().unwrap_or(0), self.is_holding);
+        self.pacer.refill(now_us, view.quorum_backlog_us(now_us), self.is_holding);
 
         // Light cancels sort first, and are never held back.
         while let Some(((kind, _), lane)) = (self.lanes.iter_mut())

@@ -16,6 +16,9 @@ const ADAPT_US: f64 = 400_000.0;
 /// was named in about the last second, whatever the executors say.
 const HEADROOM: f64 = 1.5;
 const USUAL_US: f64 = 1_000_000.0;
+/// The wait at the executors to aim for. News of it takes a round trip to act, so a shorter one is mostly noise,
+/// and leaves them idle while heavy cancels wait (`journal/pacing-heavy-cancels.md`).
+const TARGET_US: f64 = 20_000.0;
 
 pub struct Pacer {
     rate: f64,
@@ -24,20 +27,11 @@ pub struct Pacer {
     credit_bytes: f64,
     refilled_us: Micros,
     pace_us: Micros,
-    /// The wait at the executors to aim for.
-    target_us: Micros,
 }
 
 impl Pacer {
     pub fn new(now_us: Micros, pace_us: Micros) -> Self {
-        Self {
-            rate: FIRST_RATE,
-            usual_rate: 0.0,
-            credit_bytes: 0.0,
-            refilled_us: now_us,
-            pace_us,
-            target_us: 3_000 + pace_us,
-        }
+        Self { rate: FIRST_RATE, usual_rate: 0.0, credit_bytes: 0.0, refilled_us: now_us, pace_us }
     }
 
     /// `backlog_us` is how long commits wait at the executors, and `holding` says that batches were
@@ -45,12 +39,12 @@ impl Pacer {
     pub fn refill(&mut self, now_us: Micros, backlog_us: Micros, holding: bool) {
         let elapsed_us =
             (now_us - std::mem::replace(&mut self.refilled_us, now_us)).min(4 * self.pace_us) as f64;
-        let excess = (backlog_us as f64 / self.target_us as f64 - 1.0).min(1.0);
+        let excess = (backlog_us as f64 / TARGET_US - 1.0).min(1.0);
         if holding {
             self.rate = (self.rate * (1.0 - excess * elapsed_us / ADAPT_US)).clamp(LEAST_RATE, MOST_RATE);
         }
         // Ease off at once as well, so that a queue which has already formed drains.
-        let rate = self.rate * (self.target_us as f64 / backlog_us.max(1) as f64).sqrt().clamp(0.4, 1.0);
+        let rate = self.rate * (TARGET_US / backlog_us.max(1) as f64).sqrt().clamp(0.4, 1.0);
         let rate = rate.max(HEADROOM * self.usual_rate);
         self.usual_rate *= (-elapsed_us / USUAL_US).exp();
         let most_bytes = rate * 2.0 * self.pace_us as f64;
@@ -79,7 +73,7 @@ mod tests {
         let (start_us, mut held) = (pacer.refilled_us, 0);
         for turn in 1..=span_us / PACE_US {
             held += rate * PACE_US;
-            pacer.refill(start_us + turn * PACE_US, 40_000, true);
+            pacer.refill(start_us + turn * PACE_US, 8 * TARGET_US as Micros, true);
             while held > 0 && (pacer.has_credit() || held > rate * 100_000) {
                 pacer.spend(1_000);
                 held -= 1_000;

@@ -15,7 +15,7 @@ use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
 use tidewater_types::planted::Bug;
 use tidewater_types::seal::Rules;
 use tidewater_types::venue::Layout;
-use tidewater_types::{Height, Incarnation, Micros, NodeId, QUORUM, ReplicaId, Shard};
+use tidewater_types::{Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
 
 use crate::catch_up::{self, CatchUp};
 use crate::chain::Chain;
@@ -327,9 +327,6 @@ impl Primary {
 
     fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
         let view = &self.view;
-        let others = view.peers.active(now_us).map(|it| u64::from(it.gossip.backlog_us));
-        let mut backlogs_us: Vec<Micros> = others.chain([view.backlog_us]).collect();
-        backlogs_us.sort_unstable();
         let lanes = view.holdings.lanes(&view.chain, &view.peers);
         for shard in (0..view.layout.shards).map(Shard) {
             let progress = Progress {
@@ -340,7 +337,7 @@ impl Primary {
                 idle_us: self.waited_us(now_us),
                 round_trip_us: view.timers.round_trip_us,
                 leading: matches!(self.role, Role::Leading(_)),
-                backlog_us: backlogs_us.get(QUORUM - 1).copied().unwrap_or(0),
+                backlog_us: view.quorum_backlog_us(now_us),
                 active: view.standing == Standing::Active,
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
             };

@@ -1,5 +1,8 @@
 //! All that one replica knows. The election and the leader read it; the primary changes it.
 
+use std::cmp::Reverse;
+
+use tidewater_dag::quorum_reaches;
 use tidewater_types::dag::Standing;
 use tidewater_types::planted::Bug;
 use tidewater_types::timers::Timers;
@@ -63,6 +66,14 @@ impl View {
         let unsynced = (self.chain.term(), self.chain.accepted().id);
         let (term, vote) = if Bug::VoteBeforeSync.is_planted() { unsynced } else { self.chain.synced() };
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
+    }
+
+    /// How far execution trails commits on the fourth fastest replica. Gateways leave an executor that is far
+    /// behind, so a few slow ones need not slow the venue.
+    pub fn quorum_backlog_us(&self, now_us: Micros) -> Micros {
+        let others = self.peers.active(now_us).map(|it| Micros::from(it.gossip.backlog_us));
+        quorum_reaches(others.chain([self.backlog_us]).map(Reverse))
+            .map_or(0, |Reverse(backlog_us)| backlog_us)
     }
 
     /// The commit rule: the newest anchor of the leader's chain that the vertices show to be committed.
