@@ -10,7 +10,7 @@ const MAX_LAG_US: Micros = 10_000_000;
 /// The lag is forgotten at one part in this many of the time that passes, more than any clock drifts.
 const FORGET_ONE_IN: Micros = 1_000;
 
-/// A block takes about this many round trips to a replica, when those are what is slow.
+/// A block takes about this many round trips or commits, when those are what is slow.
 const ROUND_TRIPS_PER_BLOCK: Micros = 6;
 
 pub struct Venue {
@@ -22,6 +22,8 @@ pub struct Venue {
     /// How old `time` was when it came. Executors that fall behind must not slow the clock down, or
     /// honest keys would seem to come from the future.
     lag_us: Micros,
+    /// What `lag_us` was before commits began to take longer, and when it last was that low.
+    calm_lag: (Micros, Micros),
     /// How long copies are held with no sign of progress. It outlasts a change of leader, and grows while
     /// blocks, commits or the links to all replicas are slow.
     pub outage_us: Micros,
@@ -41,6 +43,7 @@ impl Venue {
             time: 0,
             time_at_us: 0,
             lag_us: 0,
+            calm_lag: (0, 0),
             outage_us: timers.unavailable_us,
             least_outage_us: timers.unavailable_us,
             starved_us: timers.starved_us,
@@ -72,7 +75,8 @@ impl Venue {
         // One long gap is an outage. Two, so close together, are how the venue now runs.
         let mut gaps_us = self.gaps_us;
         let gap_us = *gaps_us.select_nth_unstable(self.gaps_us.len() - 2).1;
-        let links_us = self.least_outage_us + ROUND_TRIPS_PER_BLOCK * round_trip_us;
+        let slower_us = (self.lag_us - self.calm_lag.0).saturating_sub(self.patience_us);
+        let links_us = self.least_outage_us + ROUND_TRIPS_PER_BLOCK * round_trip_us.max(slower_us);
         let measured_us = links_us.max(gap_us * 5 / 2).max(2 * worker_patience_us);
         self.outage_us = measured_us.min(LONGEST_WAIT_US).max(self.least_outage_us);
     }
@@ -89,6 +93,13 @@ impl Venue {
                 (time - self.time).saturating_mul(1000).saturating_add(elapsed_us.div_ceil(FORGET_ONE_IN));
             self.lag_us = (self.lag_us + elapsed_us).saturating_sub(gained_us).min(MAX_LAG_US);
             (self.time, self.time_at_us) = (time, now.mono_us);
+            // After a while the gaps between blocks show the slowness, and a lag that stays may be the clock's.
+            let (calm_us, calm_at_us) = self.calm_lag;
+            if self.lag_us <= calm_us || now.mono_us >= calm_at_us + LONGEST_WAIT_US {
+                self.calm_lag = (self.lag_us, now.mono_us);
+            } else if self.lag_us <= calm_us + self.patience_us {
+                self.calm_lag.1 = now.mono_us;
+            }
         }
     }
 

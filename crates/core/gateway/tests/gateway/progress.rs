@@ -235,3 +235,14 @@ fn a_worker_gets_no_credit_for_a_key_that_ran_through_another_gateway() {
     }
     assert!(rig.marks[&worker(1)].is_some());
 }
+
+#[test]
+fn a_gateway_waits_for_a_late_block_while_commits_come_late_too() {
+    let mut rig = Rig::new();
+    (rig.sealing, rig.clock_stands) = (false, true);
+    rig.run_ms(600);
+    rig.clock_stands = false;
+    rig.run_ms(1_000);
+    rig.submit_cancel(1);
+    assert_eq!(rig.verdicts(), []);
+}

@@ -102,8 +102,9 @@ proptest! {
         let mut may_run: BTreeMap<Key, BTreeSet<u64>> = BTreeMap::new();
         let mut batched: Vec<Entry> = Vec::new();
         let mut sent_us = Vec::new();
-        // Slowness is two long gaps between blocks, or several copies that ran late.
+        // Slowness is two long gaps between blocks, several copies that ran late, or commits that trail.
         let (mut pauses, mut late_runs) = (0, 0);
+        let mut has_trailed = false;
         let (mut height, mut published_us) = (Height(0), rig.now.mono_us);
         for step in steps.into_iter().chain([Step::Wait(PROMPT_US / 1000), Step::Wait(8_500)]) {
             match step {
@@ -142,6 +143,7 @@ proptest! {
                 Step::Wait(span_ms) => {
                     for _ in 0..span_ms {
                         rig.run_ms(1);
+                        has_trailed |= rig.backlog_ms > 100 && !rig.clock_stands;
                         if rig.gateway.published() > height {
                             pauses += u32::from(rig.now.mono_us > published_us + 500_000);
                             (height, published_us) = (rig.gateway.published(), rig.now.mono_us);
@@ -151,7 +153,7 @@ proptest! {
                 Step::Retry(_) | Step::Work(..) | Step::Run(_) => {}
             }
             sent_us.resize(copies.len(), rig.now.mono_us);
-            let prompt_us = if pauses >= 2 || late_runs >= 3 { SLOWEST_US } else { PROMPT_US };
+            let prompt_us = if pauses >= 2 || late_runs >= 3 || has_trailed { SLOWEST_US } else { PROMPT_US };
             for id in 0..sent_us.partition_point(|sent_us| sent_us + prompt_us <= rig.now.mono_us) as u32 {
                 let answers = |reply: &Reply| matches!(*reply, Reply::Copy { id: its, .. } if its == id);
                 prop_assert!(rig.replies.iter().any(|(_, reply)| answers(reply)), "copy {id} met silence");
