@@ -20,6 +20,10 @@ Only the last was built. The sealing anchor keeps the time of the one before. Wi
 that waited in the open block would have run after the outage, and the new engine would have seen no gap and
 skipped its reopening.
 
+That old time caused a fault of its own. A primary that caught up on the sealing anchor ran the venue's clock on from
+it, and a running clock follows no leap. In 3 of 12 starts the venue stayed 50 minutes behind. A primary now catches
+up only on an anchor of today's rules, and 27 starts in a row had the right time.
+
 Snapshots are not converted. One of version 1 is still what a wiped replica downloads while the old rules run,
 and what `verify` starts from for the first new blocks.
 
@@ -32,6 +36,11 @@ traffic, and replayed all 8,062 recordings: every header, and so every record an
 Recordings of 2,554 blocks are kept as a test. Raising the interest rate by one millionth fails it.
 
 The price is speed, which has not been measured. It is paid once, for at most a snapshot interval of input.
+
+## Ledgers
+
+We first let an upgraded venue's ledgers begin with its first new change. `history ledger` then added up to the wrong
+balance. The import now writes an `Opening` line for every account.
 
 ## Released clients
 

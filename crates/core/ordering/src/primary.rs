@@ -256,7 +256,9 @@ impl Primary {
         let joined = self.joined.get_or_insert_with(|| committed.clone());
         // Batches below the base have gone into snapshots.
         let target = if joined.id.index < view.chain.base().id.index { view.chain.base() } else { joined };
+        // The anchor that ends the old rules has the time of the stop, which the clock must not run on from.
         if view.standing != Standing::Active
+            && committed.rules == Rules::CURRENT
             && view.chain.synced().1 >= target.id
             && (view.holdings.missing(target) == 0
                 && self.feed.snapshot() >= view.holdings.replay_floor(&view.chain)
