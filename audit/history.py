@@ -105,6 +105,10 @@ class History:
         chain: dict[int, Block] = {}
         while block := seen.get(len(chain) + 1):
             chain[len(chain) + 1] = Block(block.header, decode_run("Record", block.body))
+            for record in chain[len(chain)].records:
+                # A gateway sets this on a throttled ladder, which is still the same message.
+                if record.kind == "Ran" and record.entry.action.kind == "Quote":
+                    record.entry.action.value.cancels_only = False
         return chain
 
     def updates(self, kind: str) -> Iterator[tuple[Exchange, Value]]:
@@ -117,7 +121,14 @@ class History:
         for query in self.queries:
             for reply in query.replies:
                 if reply.answer.kind == kind:
-                    yield query, reply.answer.value
+                    yield query, vars(reply.answer).get("value", reply.answer)
+
+    def past(self, kind: str) -> Iterator[tuple[Exchange, Value]]:
+        return ((query, answer) for query, answer in self.answers("Past") if answer.kind == kind)
+
+    def certificates(self) -> Iterator[tuple[Name, Value]]:
+        for query, answer in self.past("Certificate"):
+            yield (query.request.asker, query.request.query.value.key), answer.value
 
     def fates(self) -> Iterator[tuple[Name, Exchange, Value]]:
         for query, fate in self.answers("Fate"):

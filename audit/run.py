@@ -6,7 +6,9 @@ import itertools
 import subprocess
 import time
 from collections.abc import Coroutine
+from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 from random import Random
 
@@ -14,11 +16,11 @@ from audit.client.keys import DEADLINE_MS, OPERATOR, Signer
 from audit.client.pool import RETRY_S, Pool
 from audit.client.record import Recorder
 from audit.client.wire import variant
-from audit.load import cast, readers
+from audit.load import cast, past, readers
 from audit.load.flood import flood
-from audit.load.hoard import hoard
+from audit.load.hoard import hoard, revoke_hoarder
+from audit.load.makers import Makers
 from audit.load.probes import probe_guards
-from audit.load.traffic import Traffic
 from audit.rig.faults import Faults
 from audit.rig.layout import REPLICAS
 from audit.rig.venue import PATIENCE_S, StuckError, Venue
@@ -51,9 +53,18 @@ def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None
             recorder.write("stuck", why=repr(errors.exceptions[0]))
         finally:
             venue.stop()
-        archive = folder / "nodes" / "follower-0" / "data" / "follower-0"
-        verify = subprocess.run([binary, "verify", archive], capture_output=True, text=True)
-        recorder.write("verified", code=verify.returncode, said=verify.stdout + verify.stderr)
+        with ThreadPoolExecutor() as threads:
+            archives = [
+                *folder.glob("nodes/*/data/executor-*"),
+                *folder.glob("nodes/*/data/follower-*"),
+            ]
+            for note in threads.map(partial(_verify, binary), archives):
+                recorder.write("verified", **note)
+
+
+def _verify(binary: Path, archive: Path) -> dict[str, str | int]:
+    done = subprocess.run([binary, "verify", archive, "--from=1"], capture_output=True, text=True)
+    return {"node": archive.name, "code": done.returncode, "said": done.stdout + done.stderr}
 
 
 class _Run:
@@ -90,6 +101,7 @@ class _Run:
                 stranger = self._cast.stranger, self._stranger_signer
                 await probe_guards(self._stranger, self._recorder, *stranger)
                 await flood(self._traders, self._cast, self._plan.flood_s)
+                await revoke_hoarder(self._traders, self._cast)
             await asyncio.sleep(self._plan.between_faults_s)
             await self._inflict_faults()
             if self._plan.judges_service:
@@ -115,7 +127,7 @@ class _Run:
         self._stranger = self._pool([self._stranger_signer])
         await cast.mint(self._pool(list(self._cast.signers)), self._cast, self._random("mint"))
         self._traders = self._pool(officers + self._cast.signers)
-        self._traffic = Traffic(self._traders, self._cast, self._random("traffic"))
+        self._traffic = Makers(self._traders, self._stranger, self._cast, self._random("traffic"))
         for reader in self._witnesses + readers.roaming(self._traders, self._cast):
             self._spawn(reader.run())
         for gateway in self._traders.gateways:
@@ -137,8 +149,10 @@ class _Run:
             done, _ = await asyncio.wait(self._traffic.plays, timeout=PATIENCE_S / 3)
             await asyncio.gather(*done)
         last_deadline_s = time.time() + DEADLINE_MS / 1000
-        await asyncio.sleep(last_deadline_s - time.time())
-        await self._seal_a_block()
+        await cast.operate(self._officers, variant("Control", variant("Reopen", in_ms=0)))
+        while time.time() < last_deadline_s:
+            await asyncio.gather(self._traffic.repeat_prices(), asyncio.sleep(0.5))
+        height = await self._seal_a_block()
         self._recorder.write("drained")
         sent = self._traffic.sent
         sample = self._random("sample").sample(sent, min(len(sent), 2000))
@@ -146,10 +160,14 @@ class _Run:
             *(self._traders.query(sender, variant("Fate", key=key)) for sender, key, _ in sample),
             *(self._officers.query(OPERATOR, variant("Audit"), g) for g in self._traders.gateways),
         )
+        names = [(sender, key) for sender, key, _ in sample[:500]] + self._traffic.queued
+        await past.reread(self._traders, self._cast, height, names, self._random("past"))
+        self._recorder.write("reread", height=height)
         await self._seal_a_block()
 
-    async def _seal_a_block(self) -> None:
-        """Returns once every gateway has shown a block that was sealed after the call."""
+    async def _seal_a_block(self) -> int:
+        """Gives the height of a block sealed after the call, once every gateway has shown it."""
         outcome = await cast.operate(self._officers, variant("FundInsurance", amount=1))
         while any(witness.height <= outcome.height for witness in self._witnesses):
             await asyncio.sleep(RETRY_S)
+        return int(outcome.height)

@@ -2,7 +2,18 @@
 
 from collections.abc import Callable, Iterator
 
-from audit.checks import chain, money, readers, replay, replies, service, timers
+from audit.checks import (
+    chain,
+    money,
+    past,
+    quoting,
+    readers,
+    replay,
+    replies,
+    service,
+    timers,
+    timing,
+)
 from audit.history import History
 
 Check = Callable[[History], Iterator[str]]
@@ -21,10 +32,21 @@ SAFETY: list[Check] = [
     replay.cancel_missed,
     replay.revocation,
     replay.matching,
+    quoting.sweeps,
+    quoting.ladders,
+    quoting.chains,
+    timing.order_deadline,
+    timing.priority,
+    timing.reopening,
+    past.uncertified,
+    past.forgotten,
+    past.pages,
     money.money,
+    money.ledger,
     money.fees,
     readers.feeds,
     readers.mirror,
+    readers.own_outcomes,
     readers.privacy,
 ]
 SERVICE: list[Check] = [

@@ -4,8 +4,11 @@ from collections.abc import Iterator
 
 from blake3 import blake3
 
-from audit.client.wire import Value, encode
+from audit.checks.actions import may_take
+from audit.client.wire import encode
 from audit.history import History, name_of, show
+
+RUN_FIRST = ("Cancel", "CancelMany", "CancelAll", "Revoke", "Quote")
 
 
 def diverged(history: History) -> Iterator[str]:
@@ -23,8 +26,8 @@ def diverged(history: History) -> Iterator[str]:
             if block.header.time < parent.header.time:
                 yield f"the clock went back at block {height}"
     for note in history.notes:
-        if note.kind == "verified" and note.code != 0:
-            yield f"`tidewater verify` exited {note.code}: {note.said}"
+        if note.kind == "verified" and note.code == 1:
+            yield f"`tidewater verify` found a difference on {note.node}: {note.said}"
 
 
 def clock(history: History) -> Iterator[str]:
@@ -34,22 +37,12 @@ def clock(history: History) -> Iterator[str]:
             yield f"block {reply.height} is dated {ahead_ms:.0f} ms after it was read"
 
 
-def may_take(action: Value) -> bool:
-    order = order_of(action)
-    return order is not None and order.time_in_force.kind != "PostOnly"
-
-
-def order_of(action: Value) -> Value | None:
-    field = {"Place": "value", "Replace": "order"}.get(action.kind)
-    return getattr(action, field) if field else None
-
-
 def block_order(history: History) -> Iterator[str]:
     for height, block in history.blocks.items():
         taken = False
         for record in block.records:
             ran = record.kind == "Ran"
-            if taken and ran and record.entry.action.kind in ("Cancel", "CancelAll", "Revoke"):
+            if taken and ran and record.entry.action.kind in RUN_FIRST:
                 yield f"in block {height}, {show(name_of(record.entry))} follows a take"
             if taken and record.kind == "Removed" and record.cause.kind == "Replaced":
                 yield f"in block {height}, a replace cancels {show(name_of(record.order))} too late"

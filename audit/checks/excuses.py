@@ -14,10 +14,6 @@ class Fault:
     recovered_s: float
 
     @property
-    def touches_a_primary(self) -> bool:
-        return any(name.startswith("primary") for name in self.nodes)
-
-    @property
     def leaves_a_quorum(self) -> bool:
         parts = (name.split("-") for name in self.nodes)
         return len({part[1] for part in parts if part[0] in ("primary", "worker")}) <= 3

@@ -81,14 +81,47 @@ class _Books:
 
 def money(history: History) -> Iterator[str]:
     audits = defaultdict(list)
-    for _, audit in history.answers("Audit"):
+    drained_s = min(history.times("drained"), default=float("inf"))
+    for query, audit in history.answers("Audit"):
         audits[audit.height].append(audit)
+        if query.request.at_s > drained_s:
+            yield from _negative_equity(audit)
     books = _Books()
     for height, block in history.blocks.items():
         for record in block.records:
             books.follow(record)
         for audit in audits[height]:
             yield from (f"at block {height}, {how}" for how in books.compare(audit))
+
+
+def ledger(history: History) -> Iterator[str]:
+    balances: Counter[int] = Counter()
+    withdrawals = 0
+    for height, block in history.blocks.items():
+        for place, record in enumerate(block.records):
+            if record.kind == "Balance":
+                change = record.value
+                balances[change.account] += change.amount
+                withdrawals += change.cause.kind == "Withdrawal"
+                number = vars(change.cause).get("number", withdrawals)
+                if (change.balance, number) != (balances[change.account], withdrawals):
+                    yield f"in block {height}, {change} does not follow from those before it"
+            elif record.kind == "Fill":
+                changes = [r.value for r in block.records[place + 1 :][:2] if r.kind == "Balance"]
+                booked = [(c.account, vars(c.cause).get("profit", 0) - c.amount) for c in changes]
+                if booked != [(p.account, p.fee) for p in (record.value.maker, record.value.taker)]:
+                    yield f"in block {height}, {record.value} is followed by {changes}"
+
+
+def _negative_equity(audit: Value) -> Iterator[str]:
+    lot_values = {
+        market.id: market.mark * market.spec.tick_micros * market.spec.lot_micros // 10**6
+        for market in audit.markets
+    }
+    for account, (balance, positions) in enumerate(audit.accounts):
+        equity = balance + sum(it.size * lot_values[it.market] - it.cost for it in positions)
+        if equity < 0:
+            yield f"after the drain, at block {audit.height}, account {account} has {equity}"
 
 
 def fees(history: History) -> Iterator[str]:

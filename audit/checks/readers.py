@@ -4,20 +4,24 @@ from collections import Counter
 from collections.abc import Iterator
 from typing import Any
 
-from audit.checks.chain import may_take, order_of
+from audit.checks.actions import may_take, order_of
 from audit.checks.replay import Replay
 from audit.client.keys import OPERATOR
 from audit.client.wire import Value, variant
-from audit.history import Block, Exchange, History, show
+from audit.history import Block, Exchange, History, name_of, show
 from audit.load.cast import MARKETS
 
 HIDDEN = Value(account=0xFFFFFFFF, order=None, fee=0)
 QUIET_BLOCKS = 128
+OPERATOR_ONLY = ("Block", "Blocks", "Audit", "Withdrawals", "Certificates")
 
 
-def _as_shown(record: Value, account: int) -> Value | None:
-    if record.kind == "Balance":
-        return record if record.value.account == account else None
+def _as_shown(record: Value, account: int, asker: int) -> Value | None:
+    if record.kind == "Sweep" and record.value.account is None:
+        return record if record.value.sender == asker else None
+    if record.kind in ("Balance", "Sweep", "Quoted"):
+        subject = record.value.order if record.kind == "Quoted" else record.value
+        return record if subject.account == account else None
     if record.kind != "Fill":
         return record if vars(record).get("account") == account else None
     fill = Value(**vars(record.value))
@@ -27,9 +31,9 @@ def _as_shown(record: Value, account: int) -> Value | None:
     return None if fill.maker == fill.taker == HIDDEN else Value(kind="Fill", value=fill)
 
 
-def _due(topic: Value, block: Block) -> list[Any]:
+def _due(topic: Value, block: Block, asker: int = OPERATOR) -> list[Any]:
     if topic.kind == "Account":
-        return [shown for r in block.records if (shown := _as_shown(r, topic.value))]
+        return [shown for r in block.records if (shown := _as_shown(r, topic.value, asker))]
     if topic.kind == "Book":
         levels = (r for r in block.records if r.kind == "Level" and r.market == topic.value)
         return [(level.side, level.price, level.size) for level in levels]
@@ -62,6 +66,8 @@ def _quotes(block: Block, market: int) -> Counter[tuple[str, int]]:
     for action in (record.entry.action for record in block.records if record.kind == "Ran"):
         if (order := order_of(action)) and order.market == market and not may_take(action):
             sizes[order.side.kind, order.price] += order.size
+    for order in (record.value.order for record in block.records if record.kind == "Quoted"):
+        sizes[order.side.kind, order.price] += order.size * (order.market == market)
     return sizes
 
 
@@ -87,7 +93,7 @@ def mirror(history: History) -> Iterator[str]:
 
 
 def _feed(history: History, feed: Exchange) -> Iterator[str]:
-    topic, cursor = feed.request.topic, vars(feed.request)["from"]
+    topic, asker, cursor = feed.request.topic, feed.request.asker, vars(feed.request)["from"]
     for index, reply in enumerate(feed.replies):
         ended = reply.kind == "FeedEnded"
         height = reply.next if ended else reply.height
@@ -96,11 +102,11 @@ def _feed(history: History, feed: Exchange) -> Iterator[str]:
         if height and not cursor <= height <= cursor + most:
             yield f"went to block {height} from cursor {cursor}"
         if topic.kind != "Blocks" and height in history.blocks:
-            if any(_due(topic, history.blocks[skipped]) for skipped in range(cursor, height)):
+            if any(_due(topic, history.blocks[h], asker) for h in range(cursor, height)):
                 yield f"skipped something in blocks {cursor} to {height - 1}"
             if ended:
                 return
-            due = _due(topic, history.blocks[height])
+            due = _due(topic, history.blocks[height], asker)
             if reply.update.kind != "BookSnapshot" and reply.update.value != due:
                 extra = [item for item in reply.update.value if item not in due]
                 missing = [item for item in due if item not in reply.update.value]
@@ -114,15 +120,30 @@ def feeds(history: History) -> Iterator[str]:
         yield from (f"{where} {how}" for how in _feed(history, feed))
 
 
+def own_outcomes(history: History) -> Iterator[str]:
+    """A list of open orders has none that its connection had been told was cancelled."""
+    told_s = {
+        (id(copy.session), copy.name[0], copy.request.entry.action.order): copy.replies[-1].at_s
+        for copy in history.copies
+        if copy.verdict.kind == "Outcome" and copy.verdict.outcome.effect.kind == "Cancelled"
+    }
+    for query, answer in history.answers("OpenOrders"):
+        for name in (name_of(listed.order) for listed in answer.orders):
+            if told_s.get((id(query.session), *name), float("inf")) < query.request.at_s:
+                yield f"{show(name)} was listed at gateway {query.session.gateway} after its cancel"
+
+
 def privacy(history: History) -> Iterator[str]:
     replay = Replay(history)
+    yield from replay.broken("privacy")
 
     def may_read(exchange: Exchange, subject: Value, reply: Value) -> bool:
         asker = exchange.request.asker
         if asker not in exchange.session.senders:
             return False
-        if subject.kind not in ("Account", "OpenOrders", "Fills"):
-            return asker == OPERATOR or subject.kind not in ("Block", "Blocks", "Audit")
+        subject = subject.value if subject.kind == "Past" else subject
+        if subject.kind not in ("Account", "OpenOrders", "Fills", "Ledger"):
+            return asker == OPERATOR or subject.kind not in OPERATOR_ONLY
         account = subject.value if "value" in vars(subject) else subject.account
         if asker in (OPERATOR, replay.owners.get(account)):
             return True

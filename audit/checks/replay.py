@@ -5,11 +5,11 @@ It decides nothing by itself: it follows each record, and objects if the rules f
 
 from collections import defaultdict
 from collections.abc import Iterator
-from dataclasses import dataclass
 from math import inf
 
-from audit.checks.chain import order_of
-from audit.client.keys import created_ms
+from audit.checks.actions import is_amendment, order_of, predecessor_of, rejection_of
+from audit.checks.model import ANY_KEY, Cancels, Grant, Resting, Scope
+from audit.client.keys import OPERATOR, created_ms
 from audit.client.wire import Value
 from audit.history import History, Name, name_of, show
 
@@ -19,42 +19,6 @@ Finding = tuple[str, str]
 BEFORE_CANCEL_HALF = ("NotAuthorised", "UnknownAccount", "UnknownMarket", "OrderGone", "OutOfRange")
 HEAD_START_S = 0.25
 """Blocks show no stamps. An order is surely ahead of one that was sent this long after its ack."""
-
-
-@dataclass
-class _Resting:
-    account: int
-    market: int
-    side: str
-    price: int
-    size: int
-    queued_s: tuple[float, float]
-    """It got its place in the queue between these times."""
-    is_cut: bool = False
-
-
-@dataclass
-class _Sweep:
-    """What a cancel-all covers. `None` is any."""
-
-    below: bytes
-    sender: int | None
-    account: int | None
-    market: int | None
-
-    def covers(self, name: Name, account: int, market: int) -> bool:
-        return (
-            name[1] < self.below
-            and self.sender in (None, name[0])
-            and self.account in (None, account)
-            and self.market in (None, market)
-        )
-
-
-@dataclass
-class _Grant:
-    markets: list[int]
-    expires: int | None
 
 
 def _is_past(time: int | None, now: int) -> bool:
@@ -67,16 +31,23 @@ class Replay:
         self.owners: dict[int, int] = {}
         self.readable: dict[int, set[tuple[int, int]]] = {}
         """By height, the accounts and agents with a grant as that block ends."""
-        self._book: dict[Name, _Resting] = {}
-        self._uncleared: dict[Name, _Resting] = {}
+        self.killed: dict[int, list[Name]] = defaultdict(list)
+        """By height, the orders that one record stood for."""
+        self._book: dict[Name, Resting] = {}
+        self._uncleared: dict[Name, Resting] = {}
         """Killed by a large sweep, and still in the levels."""
-        self._replaced: dict[bytes, _Resting] = {}
+        self._replaced: dict[bytes, Resting] = {}
         self._ended_early: set[Name] = set()
         self._history, self._time = history, 0
         self._levels: dict[tuple[int, str, int], int] = {}
-        self._dead: set[Name] = set()
-        self._sweeps: list[_Sweep] = []
-        self._grants: dict[tuple[int, int], _Grant] = {}
+        self._cancels = Cancels(self.owners)
+        self._pulled: list[tuple[Name, Resting]] = []
+        self._quoted: list[Name] = []
+        """What the message whose `Ran` is to come has cancelled, and quoted."""
+        self._filled: dict[Name, int] = defaultdict(int)
+        """With all that the orders that it amended had filled."""
+        self._sweeps: list[Scope] = []
+        self._grants: dict[tuple[int, int], Grant] = {}
         self._dead_men: dict[int, int | None] = {}
         self._halted: set[int] = set()
         self._swept = 0
@@ -109,20 +80,31 @@ class Replay:
             self._sweep(record.value)
         elif record.kind == "Level":
             self._levels[record.market, record.side.kind, record.price] = record.size
+        elif record.kind == "Quoted":
+            self._quote(record.value)
         elif record.kind == "Ran":
-            name, action, effect = name_of(record.entry), record.entry.action, record.effect
-            if order := order_of(action):
-                self._order(name, action, order, effect)
-            elif action.kind == "Cancel":
-                self._cancel((name[0], action.order), effect)
-            elif effect.kind != "Rejected":
-                self._other(name, action, effect)
-            if effect.kind == "Swept" and effect.orders != self._swept:
-                self._object("matching", name, f"removed {self._swept} orders, and got {effect}")
-            self._swept = 0
+            self._ran(name_of(record.entry), record.entry.action, record.effect)
+
+    def _ran(self, name: Name, action: Value, effect: Value) -> None:
+        if order := order_of(action):
+            self._order(name, action, order, effect)
+        elif action.kind == "Cancel":
+            self._cancel(name[0], action.order, effect)
+        elif self._quoted:
+            self._ladder(name, action.value)
+        elif effect.kind != "Rejected":
+            self._other(name, action, effect)
+        if effect.kind == "Swept" and effect.orders != self._swept:
+            self._object("matching", name, f"removed {self._swept} orders, and got {effect}")
+        for pulled, resting in self._pulled:
+            if name[0] not in self._cancels.entitled(pulled, resting.account):
+                self._object("privacy", pulled, f"was cancelled by {name[0]}")
+        self._swept, self._pulled, self._quoted = 0, [], []
 
     def _removed(self, name: Name, size: int, cause: Value) -> None:
-        self._swept += cause.kind in ("CancelAll", "Revoked") and name in self._book
+        if cause.kind in ("CancelAll", "Revoked", "Cancelled") and name in self._book:
+            self._swept += 1
+            self._pulled.append((name, self._book[name]))
         resting = self._book.pop(name, None) or self._uncleared.pop(name, None)
         if resting and cause.kind == "Replaced":
             self._replaced[cause.by] = resting
@@ -130,10 +112,11 @@ class Replay:
             self._object("matching", name, f"lost {size} lots, but was {resting}")
 
     def _sweep(self, record: Value) -> None:
-        scope = _Sweep(b"\xff", record.sender, record.account, record.market)
+        scope = Scope(ANY_KEY, record.sender, record.account, record.market)
         for name, resting in list(self._book.items()):
             if scope.covers(name, resting.account, resting.market):
                 self._uncleared[name] = self._book.pop(name)
+                self.killed[self._height].append(name)
                 self._swept += record.cause.kind in ("CancelAll", "Revoked")
 
     def _may_trade(self, sender: int, account: int, market: int, now: int) -> bool:
@@ -148,14 +131,10 @@ class Replay:
         at = self._dead_men.get(name[0])
         return at is not None and at < now and created_ms(name[1]) < at
 
-    def _queued_s(self, name: Name, order: Value) -> tuple[float, float]:
+    def _queued_s(self, name: Name, order: Value, size: int) -> tuple[float, float]:
         old = self._replaced.pop(name[1], None)
         terms = order.account, order.market, order.side.kind, order.price
-        if (
-            old
-            and (old.account, old.market, old.side, old.price) == terms
-            and order.size < old.size
-        ):
+        if old and (old.account, old.market, old.side, old.price) == terms and size < old.size:
             return old.queued_s
         copies = self._history.copies_of.get(name, [])
         replies = (reply for copy in copies for reply in copy.replies)
@@ -163,9 +142,11 @@ class Replay:
         return min((copy.request.at_s for copy in copies), default=-inf), min(acks, default=inf)
 
     def _order(self, name: Name, action: Value, order: Value, effect: Value) -> None:
-        rejection = effect.value.kind if effect.kind == "Rejected" else None
-        if action.kind == "Replace" and rejection not in BEFORE_CANCEL_HALF:
-            self._kill((name[0], action.old))
+        rejection, old = rejection_of(effect), predecessor_of(action)
+        if old and rejection not in BEFORE_CANCEL_HALF:
+            self._kill(name[0], name[0], old)
+        inherited = self._filled[name[0], old] if old and is_amendment(action) else 0
+        size = order.size - inherited
         pair = order.account, name[0]
         # A post-only order may have rested at any time in its block.
         is_early = order.time_in_force.kind == "PostOnly" and not rejection
@@ -186,30 +167,27 @@ class Replay:
             return
         if not allowed or pair in self._fresh:
             self._object("revocation", name, f"traded account {order.account} with no grant")
-        if (
-            name in self._dead
-            or self._is_switched_off(name, now)
-            or any(sweep.covers(name, order.account, order.market) for sweep in self._sweeps)
-        ):
+        self._filled[name] = inherited + filled
+        if self._is_stopped(name, order.account, order.market, now):
             self._object("cancel_missed", name, "was placed after it was cancelled")
         kind = order.time_in_force.kind
         if (
-            filled + effect.resting > order.size
+            filled + effect.resting > max(size, 0)
             or effect.market != order.market
             or (filled and kind == "PostOnly")
-            or (kind == "FillOrKill" and filled < order.size and not order.reduce_only)
+            or (kind == "FillOrKill" and filled < size and not order.reduce_only)
             or (effect.resting and self._meets(order))
             or (effect.resting and kind not in ("PostOnly", "GoodTillCancelled"))
         ):
             self._object("matching", name, f"is {order}, and got {effect}")
         if effect.resting:
-            self._book[name] = _Resting(
+            self._book[name] = Resting(
                 order.account,
                 order.market,
                 order.side.kind,
                 order.price,
                 effect.resting,
-                self._queued_s(name, order),
+                self._queued_s(name, order, size),
             )
 
     def _meets(self, order: Value) -> bool:
@@ -221,42 +199,73 @@ class Replay:
             for resting in self._book.values()
         )
 
-    def _kill(self, name: Name) -> None:
-        self._dead.add(name)
-        if name in self._book:
-            self._object("cancel_missed", name, "still rests after its cancel")
+    def _is_stopped(self, name: Name, account: int, market: int, now: int) -> bool:
+        return (
+            self._cancels.covers(name, account)
+            or self._is_switched_off(name, now)
+            or any(sweep.covers(name, account, market) for sweep in self._sweeps)
+        )
 
-    def _cancel(self, target: Name, effect: Value) -> None:
+    def _quote(self, record: Value) -> None:
+        name, order = name_of(record.name), record.order
+        if record.rejection:
+            return
+        if self._meets(order) or order.market in self._halted:
+            self._object("matching", name, f"was quoted as {order}, across the book or in a halt")
+        terms = order.account, order.market, order.side.kind, order.price, order.size
+        self._book[name] = Resting(*terms, queued_s=(-inf, inf))
+        self._quoted.append(name)
+
+    def _ladder(self, name: Name, ladder: Value) -> None:
+        """It placed quotes, so it needed all that an order needs."""
+        allowed = self._may_trade(name[0], ladder.account, ladder.market, self._began)
+        if not allowed or (ladder.account, name[0]) in self._fresh:
+            self._object("revocation", name, f"quoted on account {ladder.account} with no grant")
+        if self._is_stopped(name, ladder.account, ladder.market, self._began):
+            self._object("cancel_missed", name, "placed quotes after it was cancelled")
+
+    def _kill(self, canceller: int, sender: int | None, key: bytes) -> None:
+        self._cancels.add(canceller, sender, key)
+        for name, resting in self._book.items():
+            if name[1] == key and self._cancels.covers(name, resting.account):
+                self._object("cancel_missed", name, f"still rests after a cancel by {canceller}")
+
+    def _cancel(self, canceller: int, key: bytes, effect: Value) -> None:
         if effect.kind == "Cancelled":
-            resting = self._book.pop(target, None)
+            others = (resting for name, resting in self._pulled if name[1] == key)
+            resting = self._book.pop((canceller, key), None) or next(others, None)
             due = (resting.market, resting.size) if resting else (None, 0)
             if (effect.market, effect.size) != due:
-                self._object("cancel_missed", target, f"was {resting}, but got {effect}")
-        if effect.kind == "Cancelled" or effect.value.kind == "OrderGone":
-            self._kill(target)
+                self._object("cancel_missed", (canceller, key), f"was {resting}, but got {effect}")
+        if effect.kind == "Cancelled" or rejection_of(effect) == "OrderGone":
+            self._kill(canceller, None, key)
 
     def _other(self, name: Name, action: Value, effect: Value) -> None:
         sender, key = name
         if effect.kind == "Opened":
             self.owners[effect.account] = action.value.owner
         elif action.kind == "CancelAll":
-            whose = action.agent if self.owners.get(action.account) == sender else sender
-            self._sweeps.append(_Sweep(key, whose, action.account, action.market))
+            owners = () if action.account is None else (self.owners[action.account], OPERATOR)
+            whose = action.agent if sender in owners else sender
+            self._sweeps.append(Scope(key, whose, action.account, action.market))
             self._expect_swept(
-                "cancel_missed", _Sweep(b"\xff", whose, action.account, action.market)
+                "cancel_missed", Scope(ANY_KEY, whose, action.account, action.market)
             )
+        elif action.kind == "CancelMany":
+            for named in action.orders:
+                self._kill(sender, named.sender, named.key)
         elif action.kind == "Revoke":
             pair = action.account, action.agent
             self._grants.pop(pair, None)
             self._revoked_by[pair] = max(key, self._revoked_by.get(pair, b""))
-            self._expect_swept("revocation", _Sweep(b"\xff", action.agent, action.account, None))
+            self._expect_swept("revocation", Scope(ANY_KEY, action.agent, action.account, None))
         elif action.kind == "Grant":
             pair = action.account, action.agent
             if key < self._revoked_by.get(pair, b""):
                 self._object("revocation", name, "granted what a later key had revoked")
             if pair not in self._grants:
                 self._fresh.add(pair)
-            self._grants[pair] = _Grant(action.markets, action.expires)
+            self._grants[pair] = Grant(action.markets, action.expires)
         elif action.kind == "DeadMan":
             self._dead_men[sender] = action.at
         elif action.kind == "Operate" and action.value.kind == "Halt":
@@ -274,11 +283,11 @@ class Replay:
                 self._object("revocation", name, "outlived its grant")
         for sender, at in list(self._dead_men.items()):
             if at is not None and at < self._time:
-                self._sweeps.append(sweep := _Sweep(at.to_bytes(6), sender, None, None))
+                self._sweeps.append(sweep := Scope(at.to_bytes(6), sender, None, None))
                 self._expect_swept("cancel_missed", sweep)
                 del self._dead_men[sender]
 
-    def _expect_swept(self, promise: str, sweep: _Sweep) -> None:
+    def _expect_swept(self, promise: str, sweep: Scope) -> None:
         for name, resting in self._book.items():
             if sweep.covers(name, resting.account, resting.market):
                 self._object(promise, name, f"outlived {sweep}")
@@ -289,7 +298,8 @@ class Replay:
         if not fill.maker.order:
             return
         name = name_of(fill.maker.order)
-        if name in self._dead or name in self._uncleared:
+        self._filled[name] += fill.size
+        if self._cancels.covers(name, fill.maker.account) or name in self._uncleared:
             self._object("cancel_missed", name, "filled after it was cancelled")
         if self._is_switched_off(name, self._time):
             self._object("cancel_missed", name, "filled after its dead-man switch was due")

@@ -5,22 +5,24 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from audit.checks.chain import may_take, order_of
+from audit.checks.actions import list_price, may_take, order_of, quotes_of
 from audit.checks.excuses import faults_of, is_excused
 from audit.client.keys import created_ms
 from audit.history import Exchange, History, show
 from audit.load.flood import FULL_CAPACITY
 
 BUDGETS = {"Exit": 0.05, "Cancel": 0.45, "Make": 0.25, "Take": 0.25}
-FIRST_VERDICT_S, AFTER_ACK_S = 2, 6
+FIRST_VERDICT_S, AFTER_ACK_S, LONGEST_GAP_S = 2, 6, 0.25
 
 
 def class_of(copy: Exchange) -> str:
     action = copy.request.entry.action
     if action.kind in ("Revoke", "CancelAll", "DeadMan"):
         return "Exit"
-    if action.kind == "Cancel":
+    if action.kind in ("Cancel", "CancelMany"):
         return "Cancel"
+    if action.kind == "Quote":
+        return "Make" if quotes_of(action.value) else "Cancel"
     return "Make" if order_of(action) and not may_take(action) else "Take"
 
 
@@ -51,7 +53,8 @@ class _Shares:
         ]
         self._sent: dict[tuple[int, str], list[float]] = defaultdict(list)
         for copy in self.copies:
-            self._sent[self.holders[copy.name[0]], class_of(copy)].append(copy.request.at_s)
+            times = [copy.request.at_s] * list_price(copy.request.entry.action)
+            self._sent[self.holders[copy.name[0]], class_of(copy)] += times
 
     def capacity(self, at_s: float) -> int:
         """The least in force within a second either side."""
@@ -112,9 +115,10 @@ def unfair(history: History) -> Iterator[str]:
             from_s = steady_s + tenth / 10
             window = [copy for copy in shares.copies if 0 <= copy.request.at_s - from_s < 2]
             admitted = [copy for copy in window if copy.verdict.kind == "Outcome"]
-            if not 0.9 <= len(admitted) / (2 * capacity) <= 1.1:
+            cost = sum(list_price(copy.request.entry.action) for copy in admitted)
+            if not 0.9 <= cost / (2 * capacity) <= 1.1:
                 when = f"in the 2 s from {from_s - start_s:.1f} s into the flood"
-                yield f"{len(admitted)} were admitted {when}, at a capacity of {capacity}"
+                yield f"{cost} were admitted {when}, at a capacity of {capacity}"
             yield from _split(shares, window, admitted)
 
 
@@ -139,8 +143,11 @@ def stalled(history: History) -> Iterator[str]:
         near = [
             fault for fault in faults if fault.start_s < to_s and from_s < fault.recovered_s + 1
         ]
-        most_s = 1 if any(fault.touches_a_primary for fault in near) else 0.25
-        if to_s - from_s > most_s and from_s > trading_s and all(f.leaves_a_quorum for f in near):
+        if (
+            to_s - from_s > LONGEST_GAP_S
+            and from_s > trading_s
+            and all(f.leaves_a_quorum for f in near)
+        ):
             during = [f"{from_s - f.start_s:.2f} s into {f.what} {f.nodes}" for f in near]
             yield f"block {block.header.height} came after {to_s - from_s:.3f} s, from {during}"
 

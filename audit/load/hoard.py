@@ -8,7 +8,7 @@ from audit.client.wire import Value, variant
 from audit.load.cast import DEPOSITS, PRICE, Cast, operate
 from audit.load.flood import GET_FLAT
 
-LARGE_SWEEP, CLEARED_PER_BLOCK = 1024, 4096
+LARGE_SWEEP, CLEARED_PER_BLOCK = 256, 4096
 AT_ONCE = 100
 
 
@@ -39,11 +39,25 @@ async def _open(pool: Pool, owner: int) -> int:
     return int(opened.effect.account)
 
 
+async def revoke_hoarder(pool: Pool, cast: Cast) -> None:
+    """One record stands for all of an agent's orders, while a take reaches down to their price."""
+    _, (agent,), (owner,) = cast.heavy
+    account = await _open(pool, owner)
+    grant = variant("Grant", account=account, agent=agent, markets=[], expires=None)
+    await pool.perform(owner, grant)
+    await _rest(pool, agent, account, LARGE_SWEEP + AT_ONCE)
+    sale = _bid(0)
+    sale.value.side, sale.value.time_in_force = variant("Sell"), variant("ImmediateOrCancel")
+    sale.value.size = 1000
+    revoke = variant("Revoke", account=account, agent=agent)
+    await asyncio.gather(pool.perform(owner, revoke), pool.settle(cast.owners[0], new_key(), sale))
+
+
 async def hoard(pool: Pool, cast: Cast) -> None:
     (hoarder, *agents), (other,), _ = cast.heavy
     deep, shallow = await _open(pool, hoarder), await _open(pool, other)
 
-    await _rest(pool, other, shallow, LARGE_SWEEP + AT_ONCE)
+    await _rest(pool, other, shallow, 4 * LARGE_SWEEP + AT_ONCE)
     racing = [_bid(shallow)] * 10 + [GET_FLAT] + [_bid(shallow)] * 10
     await asyncio.gather(*(pool.settle(other, new_key(), action) for action in racing))
 

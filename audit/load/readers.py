@@ -9,6 +9,9 @@ from audit.client.pool import RETRY_S, Pool
 from audit.client.wire import Value, variant
 from audit.load.cast import Cast
 
+FIRST = Value(since=None, until=None, after=None, newest_first=False, limit=200)
+"""The first page of all time."""
+
 
 class Reader:
     """Follows a topic. With no gateway it keeps moving, and skips no block that it may read."""
@@ -67,6 +70,9 @@ async def pry(pool: Pool, cast: Cast, random: Random) -> None:
             variant("Fills", account=account, **{"from": 1}),
             variant("Block", height=1),
             variant("Audit"),
+            variant("Past", variant("Ledger", account=account, lines=variant("All"), span=FIRST)),
+            variant("Past", variant("Withdrawals", from_number=1, span=FIRST)),
+            variant("Past", variant("Certificates", height=1)),
         ):
             await pool.query(asker, query)
         for topic in (variant("Blocks"), variant("Account", account)):

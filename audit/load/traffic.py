@@ -11,6 +11,7 @@ from audit.load.cast import MARKETS, PRICE, Cast, operate
 from audit.load.readers import glance
 
 Message = tuple[int, bytes, Value]
+Play = Callable[[], Coroutine[None, None, None]]
 TAKING = ["GoodTillCancelled", "ImmediateOrCancel", "FillOrKill", "Market"]
 
 
@@ -21,8 +22,8 @@ class Traffic:
         self.sent: list[Message] = []
         self.plays: set[asyncio.Task[None]] = set()
 
-    async def run(self, plays_per_s: float) -> None:
-        weights: dict[Callable[[], Coroutine[None, None, None]], float] = {
+    def _weights(self) -> dict[Play, float]:
+        return {
             self._quote: 20,
             self._take: 20,
             self._overtake: 10,
@@ -40,6 +41,9 @@ class Traffic:
             self._price: 3,
             self._halt: 0.3,
         }
+
+    async def run(self, plays_per_s: float) -> None:
+        weights = self._weights()
         while True:
             (play,) = self._random.choices(list(weights), list(weights.values()))
             self.plays.add(task := asyncio.create_task(play()))
@@ -203,5 +207,8 @@ class Traffic:
     async def _price(self) -> None:
         if self._random.random() < 0.15:
             self._mark = PRICE + self._random.randint(-500, 500)
+        await self.repeat_prices()
+
+    async def repeat_prices(self) -> None:
         prices = variant("Prices", [(market, self._mark) for market in MARKETS])
         await self._send((ORACLE, new_key(), prices))

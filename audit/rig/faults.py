@@ -98,7 +98,7 @@ class Faults:
         await self._isolate(self._random.sample(self._venue.of(self._venue.relayed), 2))
 
     async def cut_workers(self) -> None:
-        """One worker of each of two replicas. No primary fails, so blocks get no extra time."""
+        """One worker of each of two replicas."""
         replicas = await self._replicas(2, self._venue.relayed)
         await self._isolate([self._random.choice(self._venue.of([r])[1:]) for r in replicas])
 

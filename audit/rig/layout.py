@@ -56,7 +56,7 @@ def _host_list(pace_us: int) -> Table:
         "pace_us": pace_us,
         "first_port": _free_ports(),
         "round_trips_ms": [[0, 2, 2], [2, 0, 2], [2, 2, 0]],
-        "history": {"snapshot_every_ms": 3000, "replays_on_replicas": True},
+        "history": {"snapshot_every_ms": 3000},
         "replica": [{"region": region, "host": HOST} for region in (0, 0, 0, 1, 1, 2, 2)],
         "gateway": [*gateways, {"home": 0, "host": HOST, "follower": 0}],
         "follower": [{"region": 0, "host": HOST, "archive": True}],

@@ -1,0 +1,48 @@
+"""What an action is made of."""
+
+from audit.client.wire import Value
+
+
+def order_of(action: Value) -> Value | None:
+    if action.kind == "PlaceWith":
+        order: Value = action.value.order
+        return order
+    field = {"Place": "value", "Replace": "order"}.get(action.kind)
+    return getattr(action, field) if field else None
+
+
+def may_take(action: Value) -> bool:
+    order = order_of(action)
+    return order is not None and order.time_in_force.kind != "PostOnly"
+
+
+def predecessor_of(action: Value) -> bytes | None:
+    """The key that it replaces or amends."""
+    after = action.value.after if action.kind == "PlaceWith" else None
+    return after.value if after else vars(action).get("old")
+
+
+def is_amendment(action: Value) -> bool:
+    after = action.value.after if action.kind == "PlaceWith" else None
+    return after is not None and after.kind == "Amend"
+
+
+def quotes_of(ladder: Value) -> list[tuple[str, int, int, int]]:
+    """The side, slot, price and size of each quote that is not empty."""
+    sides = ("Buy", ladder.bids), ("Sell", ladder.asks)
+    return [
+        (side, slot, price, size)
+        for side, quotes in sides
+        for slot, (price, size) in enumerate(quotes)
+        if size
+    ]
+
+
+def list_price(action: Value) -> int:
+    if action.kind == "Quote":
+        return max(1, len(quotes_of(action.value)))
+    return max(1, len(action.orders)) if action.kind == "CancelMany" else 1
+
+
+def rejection_of(effect: Value) -> str | None:
+    return effect.value.kind if effect.kind == "Rejected" else None

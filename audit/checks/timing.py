@@ -1,0 +1,100 @@
+"""When an order may run: by its own deadline, by its arrival, and not just after an outage."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from audit.checks.actions import may_take, order_of, predecessor_of, rejection_of
+from audit.client.keys import DEADLINE_MS, created_ms
+from audit.history import History, Name, name_of, show
+
+TICK_MS = 2
+OUTAGE_MS, LEAST_REOPENING_MS, MOST_REOPENING_MS = 1000, 2000, 60_000
+AFTER_HALT_MS = 2000
+
+
+def order_deadline(history: History) -> Iterator[str]:
+    for name, (height, record) in history.ran.items():
+        action, now = record.entry.action, history.blocks[height].header.time
+        own = action.value.deadline if action.kind == "PlaceWith" else None
+        if record.effect.kind == "Placed" and own is not None:
+            # A post-only order may have run at any time since the seal before.
+            ran = now if may_take(action) else history.blocks[height - 1].header.time
+            if ran > own:
+                yield f"{show(name)} ran in block {height}, {ran - own} ms after its own deadline"
+        due = min(time for time in (own, created_ms(name[1]) + DEADLINE_MS) if time is not None)
+        if rejection_of(record.effect) == "Late" and now < due:
+            yield f"{show(name)} was called late in block {height}, {due - now} ms early"
+
+
+def stamps(history: History) -> dict[Name, tuple[int, int]]:
+    """The least and the most that an order's stamp counts as, where it has only one."""
+    known = {}
+    for name, certified in history.certificates():
+        action = history.ran[name][1].entry.action if name in history.ran else None
+        is_plain = action and order_of(action) and not predecessor_of(action)
+        before = history.blocks.get(certified.certificate.height - 1)
+        if is_plain and before and len(history.copies_of[name]) == 1:
+            known[name] = certified.stamp, max(certified.stamp, before.header.time)
+    return known
+
+
+def served_in_turn(history: History) -> Iterator[tuple[int, Name, Name]]:
+    """Orders with known stamps that came one after the other: in a queue, or as takes."""
+    known = stamps(history)
+    for height, block in history.blocks.items():
+        fills = (r.value for r in block.records if r.kind == "Fill")
+        queued = [
+            ((fill.taker.order, fill.price), name_of(fill.maker.order))
+            for fill in fills
+            if fill.taker.order and fill.maker.order and name_of(fill.maker.order) in known
+        ]
+        for (place, first), (next_place, second) in pairwise(queued):
+            if place == next_place:
+                yield height, first, second
+        takes = [
+            name_of(r.entry)
+            for r in block.records
+            if r.kind == "Ran" and r.effect.kind == "Placed" and may_take(r.entry.action)
+        ]
+        for first, second in pairwise(name for name in takes if name in known):
+            yield height, first, second
+
+
+def priority(history: History) -> Iterator[str]:
+    known = stamps(history)
+    for height, first, second in served_in_turn(history):
+        if (ahead_ms := known[first][0] - known[second][1]) > TICK_MS:
+            yield f"in block {height}, {show(first)} passed {show(second)}, {ahead_ms} ms earlier"
+
+
+def reopening(history: History) -> Iterator[str]:
+    until = 0
+    resumed: dict[int, int] = {}
+    halted: set[int] = set()
+    for before, block in pairwise(history.blocks.values()):
+        height, now = block.header.height, block.header.time
+        if (gap_ms := now - before.header.time) > OUTAGE_MS:
+            until = max(until, now + min(max(gap_ms, LEAST_REOPENING_MS), MOST_REOPENING_MS))
+        for record in block.records:
+            if record.kind == "Fill":
+                fill = record.value
+                if now < until:
+                    yield f"block {height} has a fill, {until - now} ms before the reopening ends"
+                # The resume ran no earlier than the seal before its block.
+                is_early = now < resumed.get(fill.market, 0) + AFTER_HALT_MS
+                if not fill.taker.order and (is_early or fill.market in halted):
+                    yield f"block {height} liquidates in market {fill.market} in or after a halt"
+            elif record.kind == "Ran" and rejection_of(record.effect) == "Reopening":
+                if now >= until or not may_take(record.entry.action):
+                    yield f"in block {height}, {show(name_of(record.entry))} got Reopening"
+            elif record.kind == "Ran" and record.entry.action.kind == "Operate":
+                operation = record.entry.action.value
+                if record.effect.kind == "Rejected":
+                    continue
+                if operation.kind == "Control" and operation.value.kind == "Reopen":
+                    until = now + operation.value.in_ms
+                elif operation.kind == "Halt":
+                    halted.add(operation.market)
+                elif operation.kind == "Resume" and operation.market in halted:
+                    halted.remove(operation.market)
+                    resumed[operation.market] = before.header.time

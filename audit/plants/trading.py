@@ -1,0 +1,230 @@
+"""Plants in what orders and cancels did."""
+
+from audit.checks import (
+    quoting,
+    replay,
+    timing,
+)
+from audit.checks.actions import order_of
+from audit.client.keys import OPERATOR, created_ms, new_key
+from audit.client.wire import Value, variant
+from audit.history import History, name_of
+from audit.plants.tools import breaks, first_fill, first_ran, insert
+
+REOPENING = variant("Rejected", variant("Reopening"))
+
+
+@breaks(replay.cancel_missed)
+def an_order_outruns_its_cancel(history: History) -> None:
+    sender, key = name_of(first_ran(history, "Placed")[1].entry)
+    insert(
+        history, 1, sender, variant("Cancel", order=key), variant("Cancelled", market=None, size=0)
+    )
+
+
+@breaks(replay.cancel_missed)
+def an_order_outruns_a_cancel_all(history: History) -> None:
+    sweep = variant("CancelAll", account=None, market=None, agent=None)
+    insert(
+        history, 1, first_ran(history, "Placed")[1].entry.sender, sweep, variant("Swept", orders=0)
+    )
+
+
+@breaks(replay.revocation)
+def an_agent_trades_after_its_revocation(history: History) -> None:
+    owners = replay.Replay(history).owners
+    height, record = next(
+        (height, record)
+        for height, record in history.records("Ran")
+        if record.effect.kind == "Placed" and owners[record.account] != record.entry.sender
+    )
+    revoke = variant("Revoke", account=record.account, agent=record.entry.sender)
+    insert(history, height, owners[record.account], revoke, variant("Swept", orders=0))
+
+
+@breaks(replay.matching)
+def a_fill_is_off_its_price(history: History) -> None:
+    first_fill(history)[1].price += 1
+
+
+@breaks(replay.matching)
+def an_outcome_names_another_market(history: History) -> None:
+    first_ran(history, "Placed")[1].effect.market += 1
+
+
+@breaks(replay.matching)
+def a_halted_market_takes_an_order(history: History) -> None:
+    height, record = first_ran(history, "Placed")
+    halt = variant("Operate", variant("Halt", market=record.effect.market))
+    insert(history, height, OPERATOR, halt, variant("Done"))
+    # It goes just before the order, or a real resume in the same block would undo it.
+    records = history.blocks[height].records
+    planted = records.pop(0)
+    records.insert(records.index(record), planted)
+
+
+@breaks(replay.cancel_missed)
+def an_order_outlives_a_dead_man_switch(history: History) -> None:
+    height, record = next(
+        (h, r) for h, r in history.records("Ran") if vars(r.effect).get("resting")
+    )
+    at = history.blocks[height].header.time - 1
+    record.entry.key = bytes(16)
+    insert(history, height, record.entry.sender, variant("DeadMan", at=at), variant("Done"))
+    # It goes last, or a real setting in the same block would move the switch.
+    records = history.blocks[height].records
+    records.append(records.pop(0))
+
+
+@breaks(replay.cancel_missed)
+def an_order_fills_while_its_switch_waits(history: History) -> None:
+    height, fill = next(
+        (height, record.value)
+        for height, record in history.records("Fill")
+        if record.value.maker.order
+        and created_ms(record.value.maker.order.key) < history.blocks[height].header.time - 1
+    )
+    sender, at = fill.maker.order.sender, history.blocks[height].header.time - 1
+    # The switch is due only for that one fill, so nothing but the fill can be objected to.
+    records = history.blocks[height].records
+    index = next(i for i, r in enumerate(records) if r.kind == "Fill" and r.value is fill)
+    for offset, time in ((1, None), (0, at)):
+        entry = Value(sender=sender, key=new_key(), action=variant("DeadMan", at=time))
+        records.insert(index + offset, variant("Ran", entry=entry, effect=variant("Done")))
+
+
+@breaks(replay.revocation)
+def a_grant_outlasts_its_expiry(history: History) -> None:
+    for _, record in history.records("Ran"):
+        if record.entry.action.kind == "Grant":
+            record.entry.action.expires = 0
+
+
+@breaks(replay.cancel_missed)
+def an_agents_order_outruns_its_owners_cancel(history: History) -> None:
+    owners = replay.Replay(history).owners
+    height, record = next(
+        (height, record)
+        for height, record in history.records("Ran")
+        if record.effect.kind == "Placed" and owners[record.account] != record.entry.sender
+    )
+    cancel, effect = variant("Cancel", order=record.entry.key), variant("OrderGone")
+    insert(history, height, owners[record.account], cancel, variant("Rejected", effect))
+
+
+@breaks(replay.cancel_missed)
+def a_cancel_all_leaves_an_order_with_a_greater_key(history: History) -> None:
+    height, record = next(
+        (h, r) for h, r in history.records("Ran") if vars(r.effect).get("resting")
+    )
+    sweep = variant("CancelAll", account=None, market=None, agent=None)
+    entry = Value(sender=record.entry.sender, key=bytes(16), action=sweep)
+    records = history.blocks[height].records
+    records.insert(records.index(record) + 1, variant("Ran", entry=entry, effect=variant("Done")))
+
+
+@breaks(replay.cancel_missed)
+def a_cancel_of_many_misses_one(history: History) -> None:
+    height, record = first_ran(history, "Placed")
+    cancel = variant("CancelMany", orders=[record.entry])
+    insert(history, height, OPERATOR, cancel, variant("Swept", orders=0))
+
+
+@breaks(replay.matching)
+def an_amendment_forgets_what_was_filled(history: History) -> None:
+    filled = {
+        name_of(r.value.maker.order) for _, r in history.records("Fill") if r.value.maker.order
+    }
+    _, (sender, key) = min((history.ran[n][0], n) for n in filled if n in history.ran)
+    record = next(
+        record
+        for _, record in reversed(list(history.records("Ran")))
+        if record.entry.sender == sender
+        and record.entry.action.kind == "Place"
+        and vars(record.effect).get("resting") == record.entry.action.value.size
+    )
+    placement = Value(order=record.entry.action.value, after=variant("Amend", key), deadline=None)
+    record.entry.action = variant("PlaceWith", placement)
+
+
+@breaks(quoting.sweeps)
+def a_dead_order_is_never_cleared(history: History) -> None:
+    height, names = next((h, n) for h, n in replay.Replay(history).killed.items() if n)
+    for later in range(height, len(history.blocks) + 1):
+        records = history.blocks[later].records
+        records[:] = [r for r in records if r.kind != "Removed" or name_of(r.order) != names[0]]
+
+
+@breaks(quoting.sweeps)
+def a_sweep_is_never_closed(history: History) -> None:
+    height, record = next((h, r) for h, r in history.records("Sweep") if not r.value.pending)
+    history.blocks[height].records.remove(record)
+
+
+@breaks(quoting.ladders)
+def a_ladder_leaves_a_quote_unreported(history: History) -> None:
+    next(r for _, r in history.records("Ran") if vars(r.effect).get("bids")).effect.bids = 0
+
+
+@breaks(quoting.ladders)
+def an_old_ladder_undoes_a_new_one(history: History) -> None:
+    height, record = first_ran(history, "Quoted")
+    entry = Value(**vars(record.entry) | {"key": bytes(16)})
+    records = history.blocks[height].records
+    records.insert(records.index(record) + 1, variant("Ran", entry=entry, effect=record.effect))
+
+
+@breaks(quoting.chains)
+def two_orders_of_a_chain_rest(history: History) -> None:
+    for block in history.blocks.values():
+        block.records[:] = [
+            r for r in block.records if r.kind != "Removed" or r.cause.kind != "Replaced"
+        ]
+
+
+@breaks(timing.order_deadline)
+def an_order_runs_after_its_own_deadline(history: History) -> None:
+    entry = first_ran(history, "Placed")[1].entry
+    entry.action = variant("PlaceWith", Value(order=order_of(entry.action), after=None, deadline=1))
+
+
+@breaks(timing.order_deadline)
+def an_order_is_called_late_too_soon(history: History) -> None:
+    record = first_ran(history, "Placed")[1]
+    record.entry.key, record.effect = new_key(), variant("Rejected", variant("Late"))
+    del history.ran
+
+
+@breaks(timing.priority)
+def a_later_arrival_is_served_first(history: History) -> None:
+    _, first, second = next(timing.served_in_turn(history))
+    stamp = timing.stamps(history)[second][1] + timing.TICK_MS + 1
+    dict(history.certificates())[first].stamp = stamp
+
+
+@breaks(timing.reopening)
+def a_take_fills_just_after_an_outage(history: History) -> None:
+    height = next(
+        height
+        for height, _ in history.records("Fill")
+        if not any(
+            r.entry.sender == OPERATOR for r in history.blocks[height].records if r.kind == "Ran"
+        )
+    )
+    history.blocks[height - 1].header.time -= timing.OUTAGE_MS + 1
+
+
+@breaks(timing.reopening)
+def a_reopening_outlasts_its_time(history: History) -> None:
+    history.blocks[first_fill(history)[0]].records.append(
+        variant("Ran", entry=first_ran(history, "Placed")[1].entry, effect=REOPENING)
+    )
+
+
+@breaks(timing.reopening)
+def an_account_is_liquidated_as_a_halt_ends(history: History) -> None:
+    height, fill = first_fill(history)
+    fill.taker.order = None
+    for kind in ("Resume", "Halt"):
+        action = variant("Operate", variant(kind, market=fill.market))
+        insert(history, height, OPERATOR, action, variant("Done"))
