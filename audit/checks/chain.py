@@ -25,8 +25,12 @@ def diverged(history: History) -> Iterator[str]:
                 yield f"block {height} does not name its parent"
             if block.header.time < parent.header.time:
                 yield f"the clock went back at block {height}"
+    # A node finds a damaged piece when it reads it, or checks it in its turn, which takes longer.
+    damaged = {note.node for note in history.notes if note.kind == "damaged"}
     for note in history.notes:
         if note.kind == "verified" and note.code == 1:
+            if note.node in damaged and "cannot be read" in note.said:
+                continue
             yield f"`tidewater verify` found a difference on {note.node}: {note.said}"
 
 

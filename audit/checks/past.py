@@ -60,14 +60,16 @@ Row = tuple[tuple[int, int], Any]
 def _rows_due(history: History) -> dict[tuple[str, int | None], list[Row]]:
     due: dict[tuple[str, int | None], list[Row]] = defaultdict(list)
     for height, block in history.blocks.items():
+        fill_place = 0
         for place, record in enumerate(block.records):
             if record.kind == "Balance":
                 change = record.value
+                place = fill_place if change.cause.kind == "Fill" else place
                 due["Ledger", change.account].append(((height, place), change))
                 if change.cause.kind == "Withdrawal":
                     due["Withdrawals", None].append(((height, place), change))
             elif record.kind == "Fill":
-                fill = record.value
+                fill, fill_place = record.value, place
                 for party in (fill.maker, fill.taker):
                     item = fill.market, fill.price, fill.size, party is fill.maker, party.fee
                     due["Fills", party.account].append(((height, place), (*item, party.order)))

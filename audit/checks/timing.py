@@ -1,9 +1,11 @@
 """When an order may run: by its own deadline, by its arrival, and not just after an outage."""
 
+import time
 from collections.abc import Iterator
 from itertools import pairwise
 
 from audit.checks.actions import may_take, order_of, predecessor_of, rejection_of
+from audit.checks.excuses import faults_of
 from audit.client.keys import DEADLINE_MS, created_ms
 from audit.history import History, Name, name_of, show
 
@@ -21,7 +23,7 @@ def order_deadline(history: History) -> Iterator[str]:
             ran = now if may_take(action) else history.blocks[height - 1].header.time
             if ran > own:
                 yield f"{show(name)} ran in block {height}, {ran - own} ms after its own deadline"
-        due = min(time for time in (own, created_ms(name[1]) + DEADLINE_MS) if time is not None)
+        due = min(at for at in (own, created_ms(name[1]) + DEADLINE_MS) if at is not None)
         if rejection_of(record.effect) == "Late" and now < due:
             yield f"{show(name)} was called late in block {height}, {due - now} ms early"
 
@@ -67,14 +69,25 @@ def priority(history: History) -> Iterator[str]:
             yield f"in block {height}, {show(first)} passed {show(second)}, {ahead_ms} ms earlier"
 
 
+def _as_long_again(gap_ms: int) -> int:
+    return min(max(gap_ms, LEAST_REOPENING_MS), MOST_REOPENING_MS)
+
+
+def _cold_starts(history: History) -> list[tuple[int, int]]:
+    """When the venue may be reopening, since a cold start's blocks look like any others."""
+    faults = (f for f in faults_of(history) if not f.leaves_a_quorum and "kill" in f.what)
+    spans = [(int(f.start_s * 1000), int(min(f.recovered_s, time.time()) * 1000)) for f in faults]
+    return [(start, end + _as_long_again(end - start)) for start, end in spans]
+
+
 def reopening(history: History) -> Iterator[str]:
-    until = 0
+    until, slack = 0, _cold_starts(history)
     resumed: dict[int, int] = {}
     halted: set[int] = set()
     for before, block in pairwise(history.blocks.values()):
         height, now = block.header.height, block.header.time
         if (gap_ms := now - before.header.time) > OUTAGE_MS:
-            until = max(until, now + min(max(gap_ms, LEAST_REOPENING_MS), MOST_REOPENING_MS))
+            until = max(until, now + _as_long_again(gap_ms))
         for record in block.records:
             if record.kind == "Fill":
                 fill = record.value
@@ -85,7 +98,8 @@ def reopening(history: History) -> Iterator[str]:
                 if not fill.taker.order and (is_early or fill.market in halted):
                     yield f"block {height} liquidates in market {fill.market} in or after a halt"
             elif record.kind == "Ran" and rejection_of(record.effect) == "Reopening":
-                if now >= until or not may_take(record.entry.action):
+                is_due = now < until or any(start < now < end for start, end in slack)
+                if not is_due or not may_take(record.entry.action):
                     yield f"in block {height}, {show(name_of(record.entry))} got Reopening"
             elif record.kind == "Ran" and record.entry.action.kind == "Operate":
                 operation = record.entry.action.value

@@ -212,6 +212,8 @@ class Faults:
             if node.replica is not None:
                 seeded = Random(self._random.random())
                 await asyncio.to_thread(disks.spoil, node, how.get(node.replica, "kept"), seeded)
+                if how.get(node.replica) in ("damaged", "torn") and "primary" in node.name:
+                    self._recorder.write("damaged", node=f"executor-{node.replica}")
         await asyncio.sleep(self._duration_s() if down_s is None else down_s)
         self._venue.start(self._random.sample(nodes, len(nodes)))
 
