@@ -42,13 +42,17 @@ impl View {
     }
 
     /// Of a key that the engine has retired. It may have run before or after each time that the clock was set back.
+    /// It is too old only if it is gone for good. While it is on its way back, this is an error.
     pub fn fate(&self, sender: SenderId, key: Key) -> Result<Fate, QueryError> {
         let retired = self.unwritten.iter().flat_map(|run| &run.retired);
         let filed = self.sound.catalog.held(Kind::Fates).last().map(|times| times.end);
         let end = retired.clone().map(|keys| keys.created().end).chain(filed).max().unwrap_or(0);
         let at = |place: u64| match retired.clone().find(|keys| keys.created().contains(&place)) {
             Some(keys) => Ok(keys.get(sender, key).unwrap_or(Fate::NeverRan)),
-            None => self.read(|archive| archive.fate_at(place, sender, key)),
+            None => match self.read(|archive| archive.fate_at(place, sender, key)) {
+                Err(QueryError::TooOld) => Ok(Fate::TooOld),
+                found => found,
+            },
         };
         let mut later =
             (1..).map(|set_backs| shift(set_backs) + key.created()).take_while(|&place| place < end);

@@ -1,6 +1,7 @@
 //! Answers one query from memory, or finds that it is for the [`Desk`](super::Desk).
 
 use tidewater_engine::Engine;
+use tidewater_types::admin::AdminQuery;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::past::PastQuery;
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -47,6 +48,11 @@ impl Reader<'_> {
         Ok(match *query {
             Query::Fate { key } => {
                 Some(self.engine.fate(asker, key)).filter(|fate| *fate != Fate::TooOld).map(Answer::Fate)
+            }
+            Query::Admin(AdminQuery::Fate { sender, key })
+                if may_read(None) && self.engine.fate(sender, key) == Fate::TooOld =>
+            {
+                None
             }
             Query::Header { height } => {
                 match height.filter(|&height| height != self.engine.header().height) {

@@ -7,6 +7,7 @@ use std::sync::{Arc, Mutex};
 use tidewater_archive::Piece;
 use tidewater_engine::{Engine, FrozenAudit};
 use tidewater_past::Index;
+use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Outbox, Status};
@@ -209,12 +210,9 @@ impl Errand {
                 send(gateway, ToGateway::Answer { id, answer: Answer::Audit(audit.gather()) }.into())
             }
             Self::LookUp(gateway, keys) => {
-                let notice = |(sender, key)| Notice {
-                    sender,
-                    key,
-                    fate: view.fate(sender, key).unwrap_or(Fate::TooOld),
-                };
-                send(gateway, ToGateway::Fates(keys.into_iter().map(notice).collect()).into())
+                // A notice cannot say "not now", so the gateway asks again or refuses the copy as unavailable.
+                let notice = |(sender, key)| Some(Notice { sender, key, fate: view.fate(sender, key).ok()? });
+                send(gateway, ToGateway::Fates(keys.into_iter().filter_map(notice).collect()).into())
             }
             Self::Chunk(peer, piece, offset) => {
                 let bytes =
@@ -238,7 +236,10 @@ fn answer(
     fate: Option<Fate>,
 ) -> Result<Answer, QueryError> {
     match query {
-        Query::Fate { key } => Ok(Answer::Fate(view.fate(asker, key).unwrap_or(Fate::TooOld))),
+        Query::Fate { key } => view.fate(asker, key).map(Answer::Fate),
+        Query::Admin(AdminQuery::Fate { sender, key }) => {
+            Ok(Answer::Admin(AdminAnswer::Fate(view.fate(sender, key)?)))
+        }
         Query::Header { height: Some(height) } => {
             super::answer::at(height, view.header(height)?).map(Answer::Header)
         }

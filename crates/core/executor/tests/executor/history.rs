@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use tidewater_executor::{Backlog, Retention, VerifyError, verify};
 use tidewater_store::FakeDisk;
+use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 
@@ -15,6 +16,13 @@ const NODE: NodeId = executor(0);
 
 fn header(world: &mut World, height: Height) -> Answer {
     world.query(NODE, ALICE, Query::Header { height: Some(height) })
+}
+
+/// Neither a query nor a retry is told anything final.
+fn assert_fate_unavailable(world: &mut World, key: Key) {
+    assert_eq!(world.query(NODE, ALICE, Query::Fate { key }), Answer::Error(QueryError::Unavailable));
+    let told = world.ask(NODE, peer::ToExecutor::LookUp(vec![(ALICE, key)]));
+    assert!(matches!(&told[..], [peer::ToGateway::Fates(notices)] if notices.is_empty()), "{told:?}");
 }
 
 pub fn remove(disk: &FakeDisk, prefix: &str) {
@@ -45,11 +53,16 @@ fn a_keys_fate_never_changes_as_it_ages_or_across_restarts() {
             restart(&mut world, frequent());
         }
     }
-    // By now the answers come from the archive, and without it there are none.
+    let of_alice = Query::Admin(AdminQuery::Fate { sender: ALICE, key: ran });
+    let told = world.query(NODE, SenderId::OPERATOR, of_alice.clone());
+    assert_eq!(told, Answer::Admin(AdminAnswer::Fate(outcome)));
+    assert_eq!(world.query(NODE, ALICE, of_alice), Answer::Error(QueryError::Forbidden));
+    // By now the answers come from the archive, and without it there are none until a peer gives it back.
     let disk = world.kill(NODE);
     remove(&disk, "fates");
     world.start_replica(0, frequent(), disk);
-    assert_eq!((world.fate(NODE, ran), world.fate(NODE, never_sent)), (Fate::TooOld, Fate::TooOld));
+    assert_fate_unavailable(&mut world, ran);
+    assert_fate_unavailable(&mut world, never_sent);
 }
 
 #[test]
@@ -69,7 +82,7 @@ fn a_replica_that_jumped_never_guesses_and_then_fills_its_gap() {
     world.start_replica(0, frequent(), disk);
     world.run_ms(5_000);
     world.assert_agreed();
-    assert_eq!(world.fate(NODE, ran), Fate::TooOld);
+    assert_fate_unavailable(&mut world, ran);
     assert_eq!(header(&mut world, Height(missed.0 + 9)), Answer::Error(QueryError::Unavailable));
 
     world.tamper = |_, _| {};
@@ -79,7 +92,7 @@ fn a_replica_that_jumped_never_guesses_and_then_fills_its_gap() {
 }
 
 #[test]
-fn damaged_files_give_the_right_answer_or_too_old() {
+fn damaged_files_give_the_right_answer_or_unavailable() {
     let mut world = World::with_venue(1, frequent());
     let keys: Vec<Key> =
         (0..6_000).map(|_| world.junk(1, 1)).collect::<Vec<_>>().into_iter().step_by(30).collect();
@@ -89,9 +102,10 @@ fn damaged_files_give_the_right_answer_or_too_old() {
     for name in world.files(NODE, "fates") {
         damage(&world.node(NODE).disk, &name);
     }
-    let now: Vec<Fate> = keys.iter().map(|&key| world.fate(NODE, key)).collect();
-    assert!(now.iter().zip(&fates).all(|(now, before)| now == before || *now == Fate::TooOld));
-    assert!(now.contains(&Fate::TooOld) && now.iter().any(|fate| *fate != Fate::TooOld));
+    let unavailable = Answer::Error(QueryError::Unavailable);
+    let now: Vec<Answer> = keys.iter().map(|&key| world.query(NODE, ALICE, Query::Fate { key })).collect();
+    assert!(now.iter().zip(&fates).all(|(now, &before)| *now == Answer::Fate(before) || *now == unavailable));
+    assert!(now.contains(&unavailable) && now.iter().any(|answer| *answer != unavailable));
 }
 
 #[test]
@@ -203,7 +217,7 @@ fn only_the_operators_limit_discards_history() {
     let mut world = World::with_venue(2, retention);
     let disk = world.kill(executor(1));
     world.start_replica(1, Retention { everything: true, ..retention }, disk);
-    let mut used = Vec::new();
+    let (first, mut used) = (world.junk(1, 1), Vec::new());
     for _ in 0..6 {
         world.trade_ms(10_000, 20);
         assert!(world.metric(NODE, "history_bytes") <= 1e6);
@@ -212,6 +226,7 @@ fn only_the_operators_limit_discards_history() {
     assert!(used[5] < used[2] * 3 / 2, "{used:?}");
     restart(&mut world, retention);
     assert_eq!(header(&mut world, Height(10)), Answer::Error(QueryError::TooOld));
+    assert_eq!(world.fate(NODE, first), Fate::TooOld);
     world.run_ms(1_100);
     world.assert_whole(executor(1));
 }
