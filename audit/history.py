@@ -133,6 +133,9 @@ class History:
     def fates(self) -> Iterator[tuple[Name, Exchange, Value]]:
         for query, fate in self.answers("Fate"):
             yield (query.request.asker, query.request.query.key), query, fate
+        for query, answer in self.answers("Admin"):
+            if answer.kind == "Fate":
+                yield name_of(query.request.query.value), query, answer.value
 
     def records(self, kind: str) -> Iterator[tuple[int, Value]]:
         for height, block in self.blocks.items():

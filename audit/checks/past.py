@@ -43,8 +43,11 @@ def forgotten(history: History) -> Iterator[str]:
                 heights = reread[feed.session.gateway]
                 heights.update([reply.height] * (feed.request.at_s > drained_s))
     for name, query, fate in history.fates():
-        if fate.kind == "TooOld" and name in history.ran and query.request.at_s > drained_s:
+        if fate.kind == "TooOld":
             yield f"gateway {query.session.gateway} no longer knows {show(name)}"
+    for copy in history.copies:
+        if copy.verdict.kind == "TooOld":
+            yield f"gateway {copy.session.gateway} called a retry of {show(copy.name)} too old"
     for note in history.notes:
         if note.kind == "reread":
             for gateway, heights in reread.items():

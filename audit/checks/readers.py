@@ -13,7 +13,7 @@ from audit.load.cast import MARKETS
 
 HIDDEN = Value(account=0xFFFFFFFF, order=None, fee=0)
 QUIET_BLOCKS = 128
-OPERATOR_ONLY = ("Block", "Blocks", "Audit", "Withdrawals", "Certificates")
+OPERATOR_ONLY = ("Block", "Blocks", "Audit", "Admin", "Withdrawals", "Certificates")
 
 
 def _as_shown(record: Value, account: int, asker: int) -> Value | None:

@@ -70,6 +70,7 @@ async def pry(pool: Pool, cast: Cast, random: Random) -> None:
             variant("Fills", account=account, **{"from": 1}),
             variant("Block", height=1),
             variant("Audit"),
+            variant("Admin", variant("Fate", sender=owner, key=new_key())),
             variant("Past", variant("Ledger", account=account, lines=variant("All"), span=FIRST)),
             variant("Past", variant("Withdrawals", from_number=1, span=FIRST)),
             variant("Past", variant("Certificates", height=1)),

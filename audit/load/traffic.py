@@ -183,7 +183,9 @@ class Traffic:
     async def _look_up(self) -> None:
         if self.sent:
             sender, key, _ = self._random.choice(self.sent[-self._random.choice([50, 10**6]) :])
-            await self._pool.query(sender, variant("Fate", key=key))
+            by_operator = OPERATOR, variant("Admin", variant("Fate", sender=sender, key=key))
+            by_sender = sender, variant("Fate", key=key)
+            await self._pool.query(*self._random.choice([by_sender, by_sender, by_operator]))
 
     async def _move_money(self) -> None:
         sender, account = self._trader()

@@ -117,6 +117,11 @@ def a_block_is_called_too_old(history: History) -> None:
     history.feeds[0].replies.append(variant("FeedEnded", next=1, reason=variant("TooOld")))
 
 
+@breaks(past.forgotten)
+def a_key_is_called_too_old(history: History) -> None:
+    next(history.fates())[2].kind = "TooOld"
+
+
 @breaks(past.pages)
 def a_ledger_skips_a_line(history: History) -> None:
     next(page for _, page in history.past("Ledger") if len(page.rows) > 1).rows.pop(0)
