@@ -21,6 +21,12 @@ impl Engine {
         order: Key,
         cause: Removal,
     ) -> Result<Option<Resting>, Rejection> {
+        // The operator may cancel anybody's order, so a key alone does not say which.
+        if sender == SenderId::OPERATOR && !self.is_queued(sender, order) {
+            self.check_cancellable(key, order)?;
+            _ = self.cancel_early(sender, order);
+            return Err(Rejection::Ambiguous);
+        }
         if self.grants.agents(sender).next().is_none() || self.is_queued(sender, order) {
             self.check_cancellable(key, order)?;
             return self.cancel_early(sender, order).map(|()| None);

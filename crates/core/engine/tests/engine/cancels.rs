@@ -77,6 +77,18 @@ fn an_owner_of_too_many_agents_is_asked_to_name_the_sender() {
 }
 
 #[test]
+fn the_operator_is_asked_to_name_the_sender_and_is_never_told_that_a_resting_order_is_cancelled() {
+    let (mut venue, owner, account, agents) = with_agents(1);
+    for sender in [owner, agents[0]] {
+        let key = venue.send(sender, bid(account));
+        let told = ask(&mut venue, SenderId::OPERATOR, Action::Cancel { order: key });
+        assert_eq!(told, Effect::Rejected(Rejection::Ambiguous));
+        let named = Action::CancelMany { orders: vec![OrderRef { sender, key }] };
+        assert_eq!(ask(&mut venue, SenderId::OPERATOR, named), Effect::Swept { orders: 1 });
+    }
+}
+
+#[test]
 fn a_cancel_all_removes_an_order_from_a_fast_clock() {
     for is_owners in [true, false] {
         let (mut venue, owner, account, agents) = with_agents(1);

@@ -50,6 +50,11 @@ impl Reference {
         if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
             return Ok(Some(self.exchange.open.remove(at)));
         }
+        if owner == SenderId::OPERATOR && !self.is_queued(target) {
+            self.check_cancellable(by.key, key)?;
+            _ = self.cancel_early(target);
+            return Err(Ambiguous);
+        }
         let agents = if target == by || self.is_queued(target) { Vec::new() } else { self.agents(owner) };
         let mut named = self.exchange.open.clone();
         named.retain(|open| open.name.key == key && self.exchange.owner(open.order.account) == Ok(owner));
