@@ -1,14 +1,28 @@
 """The blocks themselves: one chain, in the documented order, from a venue that recovers."""
 
+import re
 from collections.abc import Iterator
 
 from blake3 import blake3
 
 from audit.checks.actions import may_take
-from audit.client.wire import encode
+from audit.client.wire import Value, encode
 from audit.history import History, name_of, show
 
 RUN_FIRST = ("Cancel", "CancelMany", "CancelAll", "Revoke", "Quote")
+
+
+def failed_verifications(history: History) -> Iterator[Value]:
+    """All but those that name a file which the audit damaged, and its node has not mended.
+
+    A node checks one piece every 2 s, which outlasts a run, and never mends an old snapshot.
+    """
+    damaged = {name for note in history.notes if note.kind == "damaged" for name in note.files}
+    for note in history.notes:
+        if note.kind == "verified" and note.code != 0:
+            named = re.findall(r"([\w-]+)(?: cannot be read|: it is damaged)", note.said)
+            if not any(f"{note.node}/{name}" in damaged for name in named):
+                yield note
 
 
 def diverged(history: History) -> Iterator[str]:
@@ -25,12 +39,8 @@ def diverged(history: History) -> Iterator[str]:
                 yield f"block {height} does not name its parent"
             if block.header.time < parent.header.time:
                 yield f"the clock went back at block {height}"
-    # A node finds a damaged piece when it reads it, or checks it in its turn, which takes longer.
-    damaged = {note.node for note in history.notes if note.kind == "damaged"}
-    for note in history.notes:
-        if note.kind == "verified" and note.code == 1:
-            if note.node in damaged and "cannot be read" in note.said:
-                continue
+    for note in failed_verifications(history):
+        if note.code == 1:
             yield f"`tidewater verify` found a difference on {note.node}: {note.said}"
 
 

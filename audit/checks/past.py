@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from typing import Any
 
+from audit.checks.chain import failed_verifications
 from audit.client.wire import Value
 from audit.history import History, show
 
@@ -53,7 +54,8 @@ def forgotten(history: History) -> Iterator[str]:
             for gateway, heights in reread.items():
                 if lacking := set(range(1, note.height + 1)) - heights:
                     yield f"gateway {gateway} lacks {len(lacking)} blocks, from {min(lacking)}"
-        elif note.kind == "verified" and note.code not in (0, 1):
+    for note in failed_verifications(history):
+        if note.code != 1:
             yield f"`tidewater verify --from 1` could not run on {note.node}: {note.said}"
 
 

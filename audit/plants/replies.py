@@ -73,6 +73,12 @@ def a_body_differs(history: History) -> None:
     next(history.updates("Block"))[1].update.block.body += b"\0"
 
 
+@breaks(chain.diverged)
+def an_archive_is_damaged_by_itself(history: History) -> None:
+    said = "input-1-2 cannot be read"
+    history.notes.append(variant("verified", node="follower-0", code=1, said=said))
+
+
 @breaks(chain.block_order)
 def a_cancel_follows_a_fill(history: History) -> None:
     history.blocks[first_fill(history)[0]].records.append(first_ran(history, "Cancelled")[1])

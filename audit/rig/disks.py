@@ -1,6 +1,7 @@
 """What happens to a node's disk while it is down."""
 
 import shutil
+from pathlib import Path
 from random import Random
 
 from audit.rig.layout import Node
@@ -15,8 +16,9 @@ def remember(node: Node) -> None:
     shutil.copytree(node.folder / "data", node.folder / "old")
 
 
-def spoil(node: Node, how: str, random: Random) -> None:
-    data = node.folder / "data"
+def spoil(node: Node, how: str, random: Random) -> list[Path]:
+    """Gives the files that it damaged."""
+    data, damaged = node.folder / "data", []
     if how == "kept":
         remember(node)
     elif how in ("wiped", "old"):
@@ -33,3 +35,5 @@ def spoil(node: Node, how: str, random: Random) -> None:
                 at = random.randrange(HEADER_BYTES, used)
                 content[at] ^= 0xFF
                 file.write_bytes(content[:at] if how == "torn" else content)
+                damaged.append(file)
+    return damaged

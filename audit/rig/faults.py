@@ -211,9 +211,9 @@ class Faults:
         for node in nodes:
             if node.replica is not None:
                 seeded = Random(self._random.random())
-                await asyncio.to_thread(disks.spoil, node, how.get(node.replica, "kept"), seeded)
-                if how.get(node.replica) in ("damaged", "torn") and "primary" in node.name:
-                    self._recorder.write("damaged", node=f"executor-{node.replica}")
+                way = how.get(node.replica, "kept")
+                files = await asyncio.to_thread(disks.spoil, node, way, seeded)
+                self._recorder.write("damaged", files=[f"{f.parent.name}/{f.name}" for f in files])
         await asyncio.sleep(self._duration_s() if down_s is None else down_s)
         self._venue.start(self._random.sample(nodes, len(nodes)))
 

@@ -120,7 +120,9 @@ pub enum Rejection {
         "the order to be replaced has not reached the venue, and now never will run; whatever it was to replace still stands"
     )]
     UnknownOrder,
-    #[error("this sender may cancel too many others' orders to search for a key; name the order's sender too")]
+    #[error(
+        "this sender may cancel too many others' orders to search for a key; name the order's sender too"
+    )]
     Ambiguous,
     #[error("the new quotes were throttled, so the old ones were pulled and none was placed")]
     CancelsOnly,
