@@ -59,6 +59,11 @@ impl Sequencer {
         }
     }
 
+    /// Whether it has worked nothing out yet, and was made to follow `parent`.
+    pub(crate) fn is_new(&self, parent: &Anchor) -> bool {
+        *self == Self::new(self.start, self.epoch, self.sealed_us, parent)
+    }
+
     pub fn start(&self) -> Start {
         self.start
     }

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use tidewater_types::dag::{Anchor, AnchorId, Proof, Standing, Start};
-use tidewater_types::{QUORUM, ReplicaId};
+use tidewater_types::{QUORUM, REPLICAS, ReplicaId};
 
 use crate::history::{History, HistoryReader};
 use crate::sequencer::{Choices, Sequencer};
@@ -39,8 +39,12 @@ impl Verifier {
 
     fn derive(&mut self, history: &History) -> Result<(), String> {
         let (anchor, parent, (own, _)) = (&history.anchor, &self.parent, &history.own);
+        let term = anchor.id.term;
         if (AnchorId { term: anchor.parent, index: anchor.id.index.wrapping_sub(1) }) != parent.id {
             return Err("it does not follow the anchor before".into());
+        }
+        if (own.author, own.incarnation, own.term) != (term.leader, term.incarnation, term) {
+            return Err("its author is not the leader of its term".into());
         }
         if history.linked.iter().flatten().any(|vertex| vertex.receipts.0.len() != parent.cut.0.len()) {
             return Err("it has another number of workers".into());
@@ -51,8 +55,9 @@ impl Verifier {
         if votes.any(|vote| vote.author != leader && vote.links[leader.index()] != parent.proof.vertex) {
             return Err("a vote in its history does not link to its anchor".into());
         }
-        if anchor.id.term != parent.id.term {
-            let sequencer = history.sequencer.as_ref().ok_or("it begins a term without a sequencer")?;
+        if term != parent.id.term {
+            let sequencer = history.sequencer.as_ref().filter(|it| it.is_new(parent));
+            let sequencer = sequencer.ok_or("it begins a term without a new sequencer")?;
             check_promises(history, parent, sequencer.start())?;
         } else if history.sequencer.as_ref().zip(self.sequencer.as_ref()).is_some_and(|(a, b)| a != b) {
             return Err("its sequencer does not follow from the anchors before".into());
@@ -73,7 +78,7 @@ impl Verifier {
     }
 }
 
-/// A term's first anchor links to four promises, none of which states a newer vote than its parent.
+/// A term's first anchor links to four promises, or six in a cold start, none of which states a newer vote than its parent.
 fn check_promises(history: &History, parent: &Anchor, start: Start) -> Result<(), String> {
     let promises =
         ReplicaId::all().filter_map(|replica| history.linked[replica.index()].as_ref()).filter(|it| {
@@ -81,5 +86,10 @@ fn check_promises(history: &History, parent: &Anchor, start: Start) -> Result<()
                 it.standing == Standing::Active && parent.members[it.author.index()] == it.incarnation;
             it.term == history.anchor.id.term && it.vote <= parent.id && (is_member || start != Start::Warm)
         });
-    if promises.count() >= QUORUM { Ok(()) } else { Err("it begins a term without four promises".into()) }
+    let needed = if start == Start::Cold { REPLICAS - 1 } else { QUORUM };
+    if promises.count() >= needed {
+        Ok(())
+    } else {
+        Err(format!("it begins a term without {needed} promises"))
+    }
 }
