@@ -16,6 +16,7 @@ use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
+use tidewater_types::planted::Bug;
 
 /// What a primary's log holds.
 #[derive(BorshSerialize, BorshDeserialize)]
@@ -104,7 +105,7 @@ impl Chain {
 
     /// The vertex of that vote's anchor.
     pub fn voted_vertex(&self) -> Link {
-        self.synced.1.1
+        if Bug::VoteBeforeSync.is_planted() { self.accepted().proof.vertex } else { self.synced.1.1 }
     }
 
     pub fn synced_committed(&self) -> u64 {

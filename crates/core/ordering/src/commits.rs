@@ -39,7 +39,9 @@ impl Commits {
         if tip.term == chain.term() && tip.index > self.pending.back().map_or(committed, |&(last, _)| last) {
             self.pending.push_back((tip.index, now_us));
         }
-        let settled = std::iter::from_fn(|| self.pending.pop_front_if(|(last, _)| *last <= committed)).last();
+        // A slow disk commits many at once, and the oldest of them shows how slow it is.
+        let settled = self.pending.front().copied().filter(|&(last, _)| last <= committed);
+        while self.pending.pop_front_if(|(last, _)| *last <= committed).is_some() {}
         if let Some((_, came_us)) = settled {
             if now_us >= self.window_us + WINDOW_US {
                 let before_us = self.shortest_us[0].filter(|_| now_us < self.window_us + 2 * WINDOW_US);
@@ -55,11 +57,13 @@ impl Commits {
         is_news
     }
 
-    /// The timers for a venue as slow as this one has proved to be.
-    pub fn timers(&self, layout: &Layout) -> Timers {
+    /// The timers for a venue as slow as this one has proved to be, by its commits or by the round trip to a quorum.
+    /// The second needs no leader, and so is known while every leader is being deposed for the slowness.
+    pub fn timers(&self, layout: &Layout, quorum_us: Option<Micros>) -> Timers {
         let (usual_us, given_us) =
             (self.shortest_us.into_iter().flatten().min(), layout.longest_round_trip_us());
         let slow_us = usual_us.filter(|&usual_us| usual_us > 2 * (given_us + layout.pace_us) + SLACK_US);
+        let slow_us = slow_us.max(quorum_us.filter(|&quorum_us| quorum_us > given_us + SLACK_US));
         Timers::new(layout.pace_us, slow_us.unwrap_or(given_us))
     }
 

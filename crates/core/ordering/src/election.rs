@@ -94,7 +94,9 @@ impl Election {
 
     /// Gives up a term of this replica's own that is going nowhere. Returns whether it has just done so.
     pub fn resign(&mut self, now_us: Micros, view: &View) -> bool {
-        let resigns = is_own_term(view) && !self.suspicion.resigned && self.suspects(now_us, view);
+        self.suspicion.note_hearing(now_us, view);
+        let resigns =
+            is_own_term(view) && !self.suspicion.resigned && self.suspicion.is_hopeless(now_us, view);
         if resigns {
             self.suspicion.resigned = true;
             self.backing_off_until_us = now_us + BACK_OFF * view.timers.silence_us;
@@ -146,8 +148,12 @@ impl Election {
             return None;
         };
         // One with a handicap may have the longest chain, and be able to win before its rivals are.
-        let turn_us = view.timers.round_trip_us + 2 * view.timers.heartbeat_us;
-        let wait_us = place.max(u64::from(successor.is_handicapped)) * turn_us;
+        // Suspicions wait for no disk, so it lets only the links' round trip pass.
+        let links_us =
+            view.peers.quorum_round_trip_us(now_us).unwrap_or(0).max(view.layout.longest_round_trip_us());
+        let turn_us = |round_trip_us| round_trip_us + 2 * view.timers.heartbeat_us;
+        let wait_us = (place * turn_us(view.timers.round_trip_us))
+            .max(u64::from(successor.is_handicapped) * turn_us(links_us.min(view.timers.round_trip_us)));
         (now_us >= *self.viable_since_us.get_or_insert(now_us) + wait_us).then_some(successor.term)
     }
 
@@ -160,7 +166,9 @@ impl Election {
             let since_us = *self.suspecting_since_us.get_or_insert(now_us);
             self.settle_for_six = now_us >= since_us + view.timers.seventh_us;
         }
-        if others.clone().count() + usize::from(own.is_some()) < QUORUM {
+        // The others' suspicions may have been slow to arrive, and be over. If they are not, four of them will
+        // promise without this replica.
+        if own.is_none() || others.clone().count() + 1 < QUORUM {
             return Vec::new();
         }
         let may_lead = view.history.may_lead(&view.chain);
@@ -229,13 +237,15 @@ impl Election {
             .map(|it| (u64::from(it.gossip.cost), it.author))
             .min()
             .filter(|&(cost_us, _)| cost_us + margin_us < own_us && committed.term == view.chain.term());
-        let Some((cost_us, replica)) = best else {
+        // One that has just been deaf compares its own trouble with what the others said before theirs.
+        let Some((cost_us, replica)) = best.filter(|_| !self.suspects(now_us, view)) else {
             self.outclassed_since_us = None;
             return None;
         };
         let urgent = cost_us + HANDICAP_US / 2 < own_us;
-        (urgent || now_us >= *self.outclassed_since_us.get_or_insert(now_us) + OUTCLASSED_US)
-            .then_some(replica)
+        // When all links slow down, this replica's cost shows it before the others' have had time to.
+        let lasting_us = OUTCLASSED_US + 2 * view.timers.round_trip_us;
+        (urgent || now_us >= *self.outclassed_since_us.get_or_insert(now_us) + lasting_us).then_some(replica)
     }
 
     fn candidate(&self, vote: AnchorId, view: &View) -> Candidate {

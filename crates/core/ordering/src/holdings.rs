@@ -7,6 +7,7 @@ use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut, Term};
 use tidewater_types::peer::{LaneProgress, Receipt};
 use tidewater_types::planted::Bug;
+use tidewater_types::seal::Rules;
 use tidewater_types::vertex::Watermark;
 use tidewater_types::{Incarnation, Micros, ReplicaId, Shard};
 
@@ -174,7 +175,10 @@ impl Holdings {
         anchor: &Anchor,
     ) -> Option<Vec<LaneId>> {
         let trust = |(lane, tip): (LaneId, Tip)| {
-            let is_certified = tip.seq <= self.certified(peers, lane, &anchor.cut);
+            // The anchor's own history has the certificate of all that does not overlap the vote.
+            let may_overlap =
+                anchor.rules != Rules::CURRENT || anchor.constants.overlap && lane.kind != LaneKind::Orders;
+            let is_certified = !may_overlap || tip.seq <= self.certified(peers, lane, &anchor.cut);
             (is_certified || anchor.id.index <= peers.seconded(term) || Bug::VoteWithoutBatches.is_planted())
                 .then_some(lane)
         };

@@ -1,5 +1,6 @@
 //! The newest vertex of every other replica, and what is known of the links to them.
 
+use std::cmp::Reverse;
 use std::ops::Deref;
 use std::sync::Arc;
 
@@ -51,6 +52,7 @@ struct Peer {
     /// When the newest of our vertices that it has echoed was sent.
     echoed_us: Option<Micros>,
     round_trips_us: [Option<Micros>; 2],
+    last_round_trip_us: Option<Micros>,
     window: u64,
 }
 
@@ -99,6 +101,7 @@ impl Peers {
                 peer.round_trips_us = [None, peer.round_trips_us[0]];
             }
             let round_trip_us = now_us.saturating_sub(echo.round + u64::from(echo.held_us));
+            peer.last_round_trip_us = Some(round_trip_us);
             peer.round_trips_us[0] =
                 Some(peer.round_trips_us[0].map_or(round_trip_us, |least| least.min(round_trip_us)));
         }
@@ -121,6 +124,12 @@ impl Peers {
     /// Half the measured round trip to `replica`.
     pub fn one_way_us(&self, replica: ReplicaId) -> Option<Micros> {
         Some(self.peers[replica.index()].round_trip_us()? / 2)
+    }
+
+    /// The last round trip to the three quickest of the replicas that are being heard.
+    pub fn quorum_round_trip_us(&self, now_us: Micros) -> Option<Micros> {
+        let others = self.recent(now_us).filter_map(|it| self.peers[it.author.index()].last_round_trip_us);
+        quorum_reaches(others.chain([0]).map(Reverse)).map(|Reverse(round_trip_us)| round_trip_us)
     }
 
     /// Whether the newest vertex of `replica` was written after `since_us`.
@@ -186,16 +195,21 @@ impl Peers {
         })
     }
 
-    /// The sum of this replica's round trips, with a fixed price for each replica out of reach.
+    /// The sum of this replica's round trips, with a price for each replica out of reach. Others compare it with
+    /// their own, so it takes nothing from the timers, which differ between a leader and its followers.
     pub fn cost_us(&self, now_us: Micros, layout: &Layout) -> Micros {
         let reachable = self.live(now_us).map(|it| {
             let measured_us = self.peers[it.author.index()].round_trip_us().unwrap_or(0);
             // What the loops themselves add to a round trip says nothing of a replica's place.
             let overhead_us = 4_000 + 2 * self.timers.pace_us;
-            measured_us.saturating_sub(overhead_us).max(layout.round_trip_us(self.me, it.author))
+            let given_us = layout.round_trip_us(self.me, it.author);
+            (given_us, measured_us.saturating_sub(overhead_us + given_us))
         });
         let unreachable = REPLICAS - 1 - reachable.clone().count();
-        reachable.sum::<Micros>() + unreachable as u64 * (self.timers.silence_us + self.timers.round_trip_us)
+        let Timers { silence_us, round_trip_us, .. } = Timers::of(layout);
+        let shared_us = reachable.clone().map(|(_, added_us)| added_us).min().unwrap_or(0);
+        reachable.map(|(given_us, added_us)| given_us + added_us).sum::<Micros>()
+            + unreachable as u64 * (silence_us + round_trip_us + shared_us)
     }
 
     /// This replica's clock and those of the live ones, each run forward from its last vertex.

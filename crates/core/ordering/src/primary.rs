@@ -234,9 +234,10 @@ impl Primary {
         self.sealed_us.entry(*heights.end()).or_insert(now_us);
         if self.view.commits.follow(now_us, &self.view.chain) {
             self.election.note_commit();
-            self.view.timers = self.view.commits.timers(&self.view.layout);
-            self.view.peers.timers = self.view.timers;
         }
+        let quorum_us = self.view.peers.quorum_round_trip_us(now_us);
+        self.view.timers = self.view.commits.timers(&self.view.layout, quorum_us);
+        self.view.peers.timers = self.view.timers;
     }
 
     /// A replica counts again once the others have committed its new incarnation, and its disks hold

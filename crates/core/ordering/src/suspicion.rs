@@ -13,6 +13,8 @@ pub struct Suspicion {
     term_us: Micros,
     /// The terms that have been promised since the last commit.
     terms: u32,
+    /// When this replica last heard no quorum.
+    deaf_us: Micros,
     /// This replica has given its own term up.
     pub resigned: bool,
 }
@@ -26,6 +28,10 @@ impl Suspicion {
         (self.term_us, self.resigned) = (now_us, false);
     }
 
+    pub fn note_hearing(&mut self, now_us: Micros, view: &View) {
+        self.deaf_us = if hears_quorum(now_us, view) { self.deaf_us } else { now_us };
+    }
+
     pub fn note_commit(&mut self) {
         self.terms = 0;
     }
@@ -34,21 +40,48 @@ impl Suspicion {
     /// that cannot be had.
     pub fn suspects(&self, now_us: Micros, view: &View) -> bool {
         let (term, timers) = (view.chain.term(), &view.timers);
-        let since_us = self.term_us.max(view.stalls.woke_us());
+        let since_us = self.since_us(view);
         let gone = if term.leader == view.me {
-            let deaf =
-                view.peers.recent(now_us).count() + 1 < QUORUM && now_us > since_us + timers.absence_us;
-            term.incarnation != view.incarnation || self.resigned || deaf
+            term.incarnation != view.incarnation || self.resigned || self.is_deaf(now_us, view)
         } else {
+            // What the leader said while all links stood still takes a round trip to be taken back.
+            let is_current = now_us > self.deaf_us + timers.round_trip_us;
+            // A leader that is handing over writes no anchors, so its successor's silence counts as its own.
+            let is_silent = |successor| {
+                successor != view.me
+                    && now_us
+                        > view.peers.received_us(successor)
+                            + timers.idle_heartbeat_us
+                            + timers.most_suspicion_us
+            };
             !view.peers.is_linked(term.leader)
                 || now_us >= self.silent_us(view)
                 || view.peers.newest(term.leader).is_some_and(|it| {
-                    it.term >= term && (it.incarnation != term.incarnation || it.gossip.suspects)
+                    it.term >= term
+                        && (it.incarnation != term.incarnation
+                            || it.gossip.suspects && is_current
+                            || it.gossip.successor.is_some_and(is_silent))
                 })
         };
         let allowed_us = timers.silence_us << (self.doublings() + u32::from(is_settling(view)));
         let stuck = view.commits.waited_us(now_us, since_us, timers) > allowed_us;
         term.number == 0 || gone || stuck || view.holdings.is_starved() && self.is_reported(now_us, view)
+    }
+
+    /// Whether a leader has cause to give its term up for good. One that hears no quorum says so at once, and holds
+    /// on for a while: every link may just have become slow, and no successor would do better.
+    pub fn is_hopeless(&self, now_us: Micros, view: &View) -> bool {
+        let waited_us = view.commits.waited_us(now_us, self.since_us(view), &view.timers);
+        self.suspects(now_us, view) && (!self.is_deaf(now_us, view) || waited_us > view.timers.seventh_us)
+    }
+
+    fn is_deaf(&self, now_us: Micros, view: &View) -> bool {
+        !hears_quorum(now_us, view) && now_us > self.since_us(view) + view.timers.absence_us
+    }
+
+    /// Nobody is to blame for what happened before this.
+    fn since_us(&self, view: &View) -> Micros {
+        self.term_us.max(view.stalls.woke_us())
     }
 
     /// When the leader will have been silent for too long, going by its recent stalls.
@@ -61,7 +94,7 @@ impl Suspicion {
         // A successor that has not heard of its term leads nobody, however much it talks.
         let is_aware = view.peers.newest(leader).is_some_and(|it| it.term >= view.chain.term());
         let heard_us = if is_aware { view.peers.received_us(leader) } else { 0 };
-        heard_us.max(self.term_us).max(view.stalls.woke_us()) + (patience_us << self.doublings())
+        heard_us.max(self.since_us(view)) + (patience_us << self.doublings())
     }
 
     fn doublings(&self) -> u32 {
@@ -72,6 +105,10 @@ impl Suspicion {
     pub fn is_reported(&self, now_us: Micros, view: &View) -> bool {
         now_us > self.term_us.max(view.commits.committed_us()) + view.timers.report_us
     }
+}
+
+fn hears_quorum(now_us: Micros, view: &View) -> bool {
+    view.peers.recent(now_us).count() + 1 >= QUORUM
 }
 
 /// A term's first commit takes the promises' round trip as well as its own.
