@@ -12,13 +12,17 @@
 //! | `clients` | traders, and the history that they record |
 //! | `witness` | what no client sees: every replica's commits and blocks |
 //! | `proofs` | works each committed anchor out again from its history |
+//! | `disks` | which batches have really been on each replica's disks |
+//! | `probes` | whether each gateway serves |
 
 mod agenda;
 mod clients;
+mod disks;
 mod nemesis;
 mod network;
 mod node;
 mod outcome;
+mod probes;
 mod proofs;
 mod scenario;
 mod story;
@@ -28,9 +32,10 @@ mod world;
 use std::sync::{Mutex, mpsc};
 use std::thread;
 
+pub use nemesis::Ambush;
 pub use outcome::{Coverage, Outcome};
 pub use story::histories::run as run_history;
-pub use story::run;
+pub use story::{run, run_ambush};
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
 

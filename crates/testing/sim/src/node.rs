@@ -17,6 +17,7 @@ use tidewater_types::{
 use tidewater_worker::Worker;
 
 use crate::clients::public_key;
+use crate::disks::Disks;
 use crate::scenario::Scenario;
 use crate::{MS, Random};
 
@@ -123,7 +124,13 @@ impl Node {
         }
     }
 
-    pub fn start(&mut self, now_us: Micros, scenario: &Scenario, random: &mut Random) -> io::Result<()> {
+    pub fn start(
+        &mut self,
+        now_us: Micros,
+        scenario: &Scenario,
+        disks: &Disks,
+        random: &mut Random,
+    ) -> io::Result<()> {
         // A monotonic clock may start anywhere.
         self.mono_offset_us =
             if random.random() { 1 } else { random.random_range(1..1 << 40) } - now_us as i64;
@@ -152,9 +159,9 @@ impl Node {
                 }
                 Program::Primary(primary.into())
             }
-            NodeId::Worker(replica, shard) => {
-                Program::Worker(Worker::open(replica, shard, layout, incarnation, disk)?.into())
-            }
+            NodeId::Worker(replica, shard) => Program::Worker(
+                Worker::open(replica, shard, layout, incarnation, disks.watch(replica, disk)?)?.into(),
+            ),
             NodeId::Executor(replica) => executor(Role::Replica(replica), layout, disk)?,
             NodeId::Follower(_) => {
                 let upstreams = layout.nearest(self.site).into_iter().take(4).map(NodeId::Executor).collect();

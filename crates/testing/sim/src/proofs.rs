@@ -1,14 +1,17 @@
-//! Holds each committed anchor to its history: it must follow from it, and its batches must be certified there.
+//! Holds each committed anchor to its history: it must follow from it, and its batches must be certified there
+//! and have been on four disks.
 
 use tidewater_dag::{Certificates, HistoryReader, Verifier, moved};
 use tidewater_types::QUORUM;
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::Anchor;
 
+use crate::disks::Disks;
 use crate::outcome::Coverage;
 use crate::world::Failure;
 
 pub struct Proofs {
+    pub disks: Disks,
     verifier: Verifier,
     reader: HistoryReader,
     certificates: Certificates,
@@ -17,6 +20,7 @@ pub struct Proofs {
 impl Proofs {
     pub fn new(genesis: Anchor) -> Self {
         Self {
+            disks: Disks::default(),
             verifier: Verifier::new(genesis),
             reader: Default::default(),
             certificates: Default::default(),
@@ -42,6 +46,7 @@ impl Proofs {
             }
             coverage.count(if is_certified { "tips certified first" } else { "tips overlapped" });
         }
+        coverage.add("batches found on four disks", self.disks.check(&parent, anchor)?);
         self.certificates.push(&parent, &history);
         while self.certificates.pop().is_some() {}
         Ok(())

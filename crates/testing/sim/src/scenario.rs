@@ -17,28 +17,34 @@ pub enum Profile {
     Calm,
     /// One fault of a kind that workloads have, and then several workers at once. Every promise must hold.
     Mild,
+    /// One part limps or is half cut off, or all are slow. Every promise must hold.
+    Sick,
     /// No faults, and several times the capacity. Every promise must hold.
     Overload,
     /// All that the fault model allows, at random. The safety promises must hold.
     Storm,
     /// A chain of faults aimed at one of the protocol's weak points. As for a storm.
     Ambush,
+    /// Lasting faults that spare four replicas and the gateways. As for a storm, and each gateway must serve.
+    Siege,
 }
 
 impl Profile {
     /// Any 50 seeds in a row hold every profile.
-    fn of(seed: u64) -> Self {
+    pub fn of(seed: u64) -> Self {
         match seed % 50 {
             0 => Self::Overload,
             1 => Self::Calm,
             2..=4 => Self::Mild,
             5..=20 => Self::Ambush,
+            21 | 22 => Self::Sick,
+            23..=27 => Self::Siege,
             _ => Self::Storm,
         }
     }
 
     pub fn judges_service(self) -> bool {
-        !matches!(self, Self::Storm | Self::Ambush)
+        !matches!(self, Self::Storm | Self::Ambush | Self::Siege)
     }
 }
 
@@ -59,8 +65,7 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    pub fn draw(seed: u64, random: &mut Random) -> Self {
-        let profile = Profile::of(seed);
+    pub fn draw(seed: u64, profile: Profile, random: &mut Random) -> Self {
         let topologies =
             [(Topology::Local, 3), (Topology::Metro, 8), (Topology::Continental, 8), (Topology::Global, 1)];
         let topology =

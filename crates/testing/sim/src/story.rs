@@ -9,13 +9,15 @@ use tidewater_check::history::{Facts, Fault, Gateway};
 use tidewater_check::{History, Report};
 use tidewater_types::action::Operation;
 use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::risk::Control;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Action, Effect, GatewayId, Height, Micros, REPLICAS, ReplicaId, SenderId};
 
 use crate::clients::Traders;
-use crate::nemesis::Nemesis;
+use crate::nemesis::{Ambush, Nemesis};
 use crate::outcome::Outcome;
-use crate::scenario::{Profile, Scenario};
+use crate::probes::Probes;
+use crate::scenario::{Profile, Scenario, pick};
 use crate::world::{Failure, World};
 use crate::{MS, Random};
 
@@ -31,20 +33,31 @@ struct Story<'a> {
 
 /// Runs one seed on this thread.
 pub fn run(seed: u64) -> Outcome {
+    tell(seed, Profile::of(seed), None)
+}
+
+/// Runs this ambush and no other. The seed decides the rest.
+pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
+    tell(seed, if ambush == Ambush::LagAHome { Profile::Mild } else { Profile::Ambush }, Some(ambush))
+}
+
+fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
-    let scenario = Scenario::draw(seed, &mut random);
+    let scenario = Scenario::draw(seed, profile, &mut random);
     let world = World::new(&scenario, random);
     let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
-    let failure = story.play().err();
+    let failure = story.play(ambush).err();
     story.judge(failure)
 }
 
 impl Story<'_> {
-    fn play(&mut self) -> Result<(), Failure> {
+    fn play(&mut self, ambush: Option<Ambush>) -> Result<(), Failure> {
         self.found()?;
-        self.trade()?;
+        self.trade(ambush)?;
         self.demand_progress()?;
-        self.ambush_again()?;
+        if ambush.is_none() {
+            self.ambush_again()?;
+        }
         self.settle_old_keys()?;
         self.close_books()
     }
@@ -122,11 +135,22 @@ impl Story<'_> {
         Ok(())
     }
 
-    fn trade(&mut self) -> Result<(), Failure> {
+    fn trade(&mut self, ambush: Option<Ambush>) -> Result<(), Failure> {
         let (start_us, world) = (self.world.now_us(), &mut self.world);
         world.note("trading");
         world.clients.traders = Some(Traders::new(start_us, world.scenario, &mut world.random));
         self.measured = start_us..start_us + 1;
+        if let Some(ambush) = ambush {
+            self.faults = self.nemesis.ambush(world, ambush)?;
+        } else {
+            self.strike()?;
+        }
+        self.stop_trading();
+        Ok(())
+    }
+
+    fn strike(&mut self) -> Result<(), Failure> {
+        let world = &mut self.world;
         match world.scenario.profile {
             Profile::Calm => world.run_for(1500 * MS)?,
             Profile::Overload => world.run_for(4400 * MS)?,
@@ -141,9 +165,13 @@ impl Story<'_> {
                 let beats = world.random.random_range(3..12);
                 self.nemesis.storm(world, beats)?;
             }
-            Profile::Ambush => self.nemesis.ambush(world)?,
+            Profile::Ambush => {
+                let ambush = pick(&mut world.random, Ambush::FIRST);
+                self.nemesis.ambush(world, ambush)?;
+            }
+            Profile::Sick => self.faults = self.nemesis.sicken(world)?,
+            Profile::Siege => self.nemesis.besiege(world)?,
         }
-        self.stop_trading();
         Ok(())
     }
 
@@ -165,7 +193,8 @@ impl Story<'_> {
         }
         world.note("trading again");
         world.clients.traders = Some(Traders::new(world.now_us(), world.scenario, &mut world.random));
-        self.nemesis.ambush_the_cold_start(world)?;
+        let ambush = pick(&mut world.random, Ambush::SECOND);
+        self.nemesis.ambush(world, ambush)?;
         self.stop_trading();
         self.demand_progress()
     }
@@ -174,18 +203,15 @@ impl Story<'_> {
     fn demand_progress(&mut self) -> Result<(), Failure> {
         self.wait_until_ready()?;
         self.world.note("ready");
-        let senders = Traders::senders().into_iter().take(self.world.scenario.layout.shards.into());
-        let probes = senders.flat_map(|sender| {
-            self.world.clients.gateways().map(move |gateway| {
-                (sender.id, Action::CancelAll { account: None, market: None, agent: None }, Some(gateway))
-            })
-        });
-        let probes: Vec<_> = probes.collect();
         // The venue's clock may have leapt, and a key made from the time before would never run. The wait
         // for a block comes out of the probes' own time.
         let (deadline_us, new) = (self.deadline_us(), Height(self.world.witness.newest.height.0 + 1));
         self.wait_for("a new block at each gateway", |world, _| world.clients.have_seen(new))?;
-        self.execute("a new message through each gateway", deadline_us, probes)
+        let (limit_us, probes) =
+            (deadline_us.saturating_sub(self.world.now_us()), Probes::send(&mut self.world, &[]));
+        self.world
+            .run_until("a new message through each gateway", limit_us, |world| probes.are_answered(world))?;
+        probes.verdict(&mut self.world)
     }
 
     /// Moves every clock past every key's deadline. Then keys are looked up, and some sent again.
@@ -215,6 +241,10 @@ impl Story<'_> {
 
     /// Takes an audit, and waits until every executor has run all that the clients were told of.
     fn close_books(&mut self) -> Result<(), Failure> {
+        // Nobody is liquidated during a reopening, and the audit must find no negative equity.
+        self.operate("the end of the reopening", vec![Operation::Control(Control::Reopen { in_ms: 0 })])?;
+        let drained = Height(self.world.clients.highest.0 + 2);
+        self.wait_for("the liquidations", |world, _| world.clients.have_seen(drained))?;
         self.world.clients.audited = None;
         self.wait_for("an audit", |world, _| {
             if world.clients.audited.is_none() && world.clients.is_idle() {
@@ -296,7 +326,12 @@ impl Story<'_> {
             senders: Traders::senders(),
             weights: Traders::weights(),
             gateways: self.world.clients.gateways().zip(&scenario.homes).map(gateway).collect(),
-            faults: if scenario.profile.judges_service() { self.faults.clone() } else { vec![storm] },
+            faults: self
+                .faults
+                .iter()
+                .cloned()
+                .chain((!scenario.profile.judges_service()).then_some(storm))
+                .collect(),
             ..Facts::default()
         }
     }

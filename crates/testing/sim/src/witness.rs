@@ -77,8 +77,9 @@ impl Witness {
 
     /// A restore has discarded what came after `kept`. No height may get another header even so.
     pub fn go_back_to(&mut self, kept: BlockHeader, shards: u8) {
-        let headers = std::mem::take(&mut self.headers);
+        let (headers, disks) = (std::mem::take(&mut self.headers), self.proofs.disks.clone());
         *self = Self { headers, newest: kept, has_gone_back: true, ..Self::new(shards) };
+        self.proofs.disks = disks;
     }
 
     /// The replica whose anchor committed last.

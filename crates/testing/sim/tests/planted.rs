@@ -1,31 +1,82 @@
+//! Each planted bug has an ambush that is aimed at it, and a way in which that run must fail.
+
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;
 
-use tidewater_sim::run;
+use tidewater_sim::{Ambush, run_ambush};
 use tidewater_types::planted::Bug;
 
-/// Whether one of the seeds of `seeds.rs` fails, or trips an assertion, with `bug` switched on.
+/// Each ambush catches its bug in a good part of its seeds, so no reshuffling of them hides one.
+const SEEDS: u64 = 48;
+
+/// The ambush, and words of the failure.
+fn trap(bug: Bug) -> (Ambush, &'static str) {
+    match bug {
+        Bug::CertifyWithThree => (Ambush::LoseAMinorityThatRanAhead, "uncertified"),
+        Bug::ColdStartWithFive | Bug::ColdStartWithFour => (Ambush::StartTheGoodDisksLast, "forked"),
+        Bug::CommitWithThree => (Ambush::SplitOffTheLeader, "uncertified"),
+        Bug::ElectAStaleChain => (Ambush::LeaveOneWitness, "forked"),
+        Bug::ElectWithThree => (Ambush::LeaveOneWitness, "promises"),
+        Bug::IgnoreAnEdge => (Ambush::HuntLeaders, "from its history"),
+        Bug::IgnoreChecksums => (Ambush::DamageThreeDisks, "cannot start"),
+        Bug::KeepStrandedVotes => (Ambush::StrandACancel, "no progress"),
+        Bug::PresumeTheSeventhDead => (Ambush::HideTheOnlyGoodDisk, "forked"),
+        Bug::PruneWithoutSnapshots => (Ambush::LoseWhatNoSnapshotCovers, "no progress"),
+        Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
+        Bug::RefuseWhatIsInDoubt => (Ambush::CutOffAGateway, "refused_but_executed"),
+        Bug::RejoinWithoutBatches => (Ambush::LoseAllButThePivot, "says that it has caught up"),
+        Bug::SealWithoutMarks => (Ambush::LagAHome, "late"),
+        Bug::SecondWithOne | Bug::VoteWithoutBatches => (Ambush::StrandACancel, "uncertified"),
+        Bug::TrustTheClocksInReach => (Ambush::MisleadTheClock, "clock"),
+        Bug::VoteBeforeCatchUp => (Ambush::ForgetTheOverlap, "forked"),
+        Bug::VoteBeforeSync => (Ambush::CutPowerToSlowDisks, "forked"),
+    }
+}
+
+/// A bug is planted for one thread, so each run gets its own.
+fn failure(ambush: Ambush, seed: u64, bug: Option<Bug>) -> Option<String> {
+    let run = thread::spawn(move || {
+        bug.inspect(|bug| bug.plant());
+        run_ambush(ambush, seed).failure
+    });
+    run.join().unwrap_or_else(|_| Some("panicked".into()))
+}
+
+fn fails_as_it_should(bug: Bug, seed: u64) -> bool {
+    let (ambush, words) = trap(bug);
+    failure(ambush, seed, Some(bug)).is_some_and(|failure| failure.contains(words))
+}
+
+/// Whether a seed that passes without `bug` fails with it.
 fn is_caught(bug: Bug) -> bool {
-    (0..300).chain((303..3000).step_by(50)).any(|seed| {
-        let planted = thread::spawn(move || {
-            bug.plant();
-            run(seed).failure
-        });
-        let failure = planted.join().unwrap_or_else(|_| Some("an assertion failed".into()));
-        failure.inspect(|failure| println!("{bug:?}, seed {seed}: {failure}")).is_some()
+    (0..SEEDS).any(|seed| fails_as_it_should(bug, seed) && failure(trap(bug).0, seed, None).is_none())
+}
+
+/// Runs `test` on each bug, on all cores.
+fn for_each_bug<T: Send>(test: impl Fn(Bug) -> Option<T> + Sync) -> Vec<T> {
+    let (next, cores) = (AtomicUsize::new(0), thread::available_parallelism().unwrap().get());
+    let results = || {
+        let bugs = std::iter::from_fn(|| Bug::ALL.get(next.fetch_add(1, Ordering::Relaxed)).copied());
+        bugs.filter_map(&test).collect::<Vec<_>>()
+    };
+    thread::scope(|scope| {
+        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(results)).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
     })
 }
 
 #[test]
 fn the_simulator_catches_every_planted_bug() {
-    let (next, cores) = (AtomicUsize::new(0), thread::available_parallelism().unwrap().get());
-    let missed = || {
-        let bugs = std::iter::from_fn(|| Bug::ALL.get(next.fetch_add(1, Ordering::Relaxed)).copied());
-        bugs.filter(|&bug| !is_caught(bug)).collect::<Vec<_>>()
-    };
-    let missed: Vec<Bug> = thread::scope(|scope| {
-        let threads: Vec<_> = (0..cores).map(|_| scope.spawn(missed)).collect();
-        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    assert_eq!(for_each_bug(|bug| (!is_caught(bug)).then_some(bug)), []);
+}
+
+#[test]
+#[ignore = "runs every seed of every ambush, which takes minutes of CPU"]
+fn each_ambush_catches_its_bug_in_one_seed_of_six() {
+    let weak = for_each_bug(|bug| {
+        let caught = (0..SEEDS).filter(|&seed| fails_as_it_should(bug, seed)).count() as u64;
+        println!("{bug:?}: {caught} of {SEEDS}");
+        (caught < SEEDS / 6).then_some(bug)
     });
-    assert_eq!(missed, []);
+    assert_eq!(weak, []);
 }

@@ -1,4 +1,4 @@
-use tidewater_sim::{Coverage, run, run_history, run_many, run_many_of};
+use tidewater_sim::{Ambush, Coverage, run, run_ambush, run_history, run_many, run_many_of};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
@@ -12,6 +12,7 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
     });
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
     for reached in [
+        "batches found on four disks",
         "batches repaired",
         "changes of leader",
         "cold starts",
@@ -19,9 +20,12 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "disks rolled back",
         "disks wiped",
         "full disks",
+        "limps",
         "one-way cuts",
         "power cuts",
         "replicas destroyed",
+        "sieges",
+        "slow venues",
         "snapshots lent",
         "wrong clocks",
     ] {
@@ -42,6 +46,20 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
     for reached in ["restores", "forced starts", "duplicate replicas", "disks set aside"] {
         assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
     }
+}
+
+#[test]
+fn a_venue_whose_links_all_slow_down_keeps_its_leader_and_serves() {
+    let mut failures = Vec::new();
+    run_many_of(
+        |seed| run_ambush(Ambush::SlowTheLinks, seed),
+        0..12,
+        |outcome| {
+            failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
+            true
+        },
+    );
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
 #[test]

@@ -37,7 +37,7 @@ pub struct Intent {
     pub entry: Entry,
     pub effect: Option<Effect>,
     /// The only gateway that it may go to.
-    through: Option<GatewayId>,
+    pub through: Option<GatewayId>,
     retries: u32,
 }
 

@@ -128,7 +128,8 @@ impl Traders {
         match self.random.random_range(0..100) {
             0..3 => return clients.look_up(earlier),
             3..7 => return clients.send(now_us, earlier),
-            7 if unruly => {
+            // A probe must get its own outcome.
+            7 if unruly && clients.intents[earlier].through.is_none() => {
                 let entry = Entry { action: Action::DeadMan { at: None }, ..clients.intents[earlier].entry };
                 clients.submit(now_us, entry, None, 1);
                 return;

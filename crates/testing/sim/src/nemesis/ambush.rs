@@ -1,9 +1,8 @@
 //! Chains of faults aimed at the weak points of a quorum protocol. Chance alone seldom lines them up.
 
 use rand::Rng;
-use tidewater_types::batch::LaneKind;
-use tidewater_types::dag::Anchor;
-use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
+use tidewater_check::history::Fault;
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId, Shard};
 
 use super::storm::{replicas, set_clocks};
 use super::{Disk, Nemesis, Target};
@@ -11,97 +10,137 @@ use crate::MS;
 use crate::scenario::pick;
 use crate::world::{Failure, World};
 
+/// Each is described at the function that `Nemesis::ambush` calls for it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Ambush {
+    CutOffAGateway,
+    CutPowerToSlowDisks,
+    CutPowerToSlowWorkers,
+    DamageThreeDisks,
+    ForgetTheOverlap,
+    HideTheOnlyGoodDisk,
+    HuntLeaders,
+    LagAHome,
+    LoseWhatNoSnapshotCovers,
+    LeaveOneWitness,
+    LoseAllButThePivot,
+    LoseAMinorityThatRanAhead,
+    MisleadTheClock,
+    SlowTheLinks,
+    SplitOffTheLeader,
+    StartTheGoodDisksLast,
+    StrandACancel,
+    StrandAnAnchor,
+}
+
+impl Ambush {
+    /// What a seed draws from. The richer ones come up more often.
+    pub(crate) const FIRST: &[Self] = &[
+        Self::CutOffAGateway,
+        Self::CutPowerToSlowDisks,
+        Self::CutPowerToSlowWorkers,
+        Self::DamageThreeDisks,
+        Self::ForgetTheOverlap,
+        Self::ForgetTheOverlap,
+        Self::ForgetTheOverlap,
+        Self::ForgetTheOverlap,
+        Self::HideTheOnlyGoodDisk,
+        Self::HuntLeaders,
+        Self::HuntLeaders,
+        Self::LeaveOneWitness,
+        Self::LoseAllButThePivot,
+        Self::LoseAllButThePivot,
+        Self::LoseAMinorityThatRanAhead,
+        Self::LoseWhatNoSnapshotCovers,
+        Self::MisleadTheClock,
+        Self::SplitOffTheLeader,
+        Self::StrandAnAnchor,
+    ];
+    /// These may follow one of those, once all seven have caught up.
+    pub(crate) const SECOND: &[Self] = &[Self::StartTheGoodDisksLast, Self::StrandACancel];
+}
+
 /// The replicas in three parts. The pivot makes a quorum with either of the others.
-struct Cast<'a> {
-    knowing: &'a [ReplicaId],
-    pivot: &'a [ReplicaId],
-    dark: &'a [ReplicaId],
+pub(super) struct Cast<'a> {
+    pub knowing: &'a [ReplicaId],
+    pub pivot: &'a [ReplicaId],
+    pub dark: &'a [ReplicaId],
 }
 
 impl Nemesis {
-    /// Returns once the last fault is over.
-    pub fn ambush(&mut self, world: &mut World) -> Result<(), Failure> {
+    /// Returns once the last fault is over, with what the checker must be told if it judges the service.
+    pub fn ambush(&mut self, world: &mut World, ambush: Ambush) -> Result<Vec<Fault>, Failure> {
         let order = replicas(world, REPLICAS);
         let cast = Cast { knowing: &order[..3], pivot: &order[3..4], dark: &order[4..] };
         self.back_up(world);
         let lead_us = beats(world, 0.0, 0.5);
         world.run_for(lead_us)?;
-        match world.random.random_range(0..14) {
-            0..4 => self.forget_the_overlap(world, &cast)?,
-            4 | 5 => self.lose_all_but_the_pivot(world, &cast)?,
-            6 => self.lose_a_minority_that_ran_ahead(world, &order)?,
-            7 => self.cut_power_to_slow_disks(world, &order)?,
-            8 => self.strand_an_anchor(world, &order)?,
-            9 => self.hide_the_only_good_disk(world, &cast)?,
-            10 => self.mislead_the_clock(world, &order)?,
-            11 => self.vote_ahead_of_the_workers(world, &order)?,
-            _ => self.hunt_leaders(world)?,
+        match ambush {
+            Ambush::CutOffAGateway => self.cut_off_a_gateway(world),
+            Ambush::CutPowerToSlowDisks => self.cut_power_to_slow_disks(world, &order)?,
+            Ambush::CutPowerToSlowWorkers => self.cut_power_to_slow_workers(world, &order)?,
+            Ambush::DamageThreeDisks => self.damage_three_disks(world, &cast)?,
+            Ambush::ForgetTheOverlap => self.forget_the_overlap(world, &cast)?,
+            Ambush::HideTheOnlyGoodDisk => self.hide_the_only_good_disk(world, &cast)?,
+            Ambush::HuntLeaders => self.hunt_leaders(world)?,
+            Ambush::LagAHome => return Ok(vec![self.lag_a_home(world)?]),
+            Ambush::LeaveOneWitness => self.leave_one_witness(world, order)?,
+            Ambush::LoseAllButThePivot => self.lose_all_but_the_pivot(world, &cast)?,
+            Ambush::LoseAMinorityThatRanAhead => self.lose_a_minority_that_ran_ahead(world, &order)?,
+            Ambush::LoseWhatNoSnapshotCovers => self.lose_what_no_snapshot_covers(world, &order)?,
+            Ambush::MisleadTheClock => self.mislead_the_clock(world, &order)?,
+            Ambush::SlowTheLinks => return self.slow_everything(world, false),
+            Ambush::SplitOffTheLeader => self.split_off_the_leader(world, order),
+            Ambush::StartTheGoodDisksLast => self.start_the_good_disks_last(world, &order)?,
+            Ambush::StrandACancel => self.strand_a_cancel(world)?,
+            Ambush::StrandAnAnchor => self.strand_an_anchor(world, &order)?,
         }
-        self.wait_until_clear(world)
+        self.wait_until_clear(world).map(|()| Vec::new())
     }
 
-    /// Stops the whole venue with two bad disks, placed where they do most harm. Needs all seven caught up.
-    pub fn ambush_the_cold_start(&mut self, world: &mut World) -> Result<(), Failure> {
-        let order = replicas(world, REPLICAS);
-        self.back_up(world);
-        if world.random.random() {
-            self.start_the_good_disks_last(world, &order)?;
-        } else {
-            self.strand_a_cancel(world)?;
-        }
-        self.wait_until_clear(world)
+    /// A gateway's messages still get out and run, but it hears nothing until after it has given up.
+    fn cut_off_a_gateway(&mut self, world: &mut World) {
+        let gateway = NodeId::Gateway(pick(&mut world.random, &Vec::from_iter(world.clients.gateways())));
+        let others = Target::of(world, "the rest".into(), |node| node.id != gateway);
+        let span_us = 1000 * MS + beats(world, 3.0, 4.0);
+        self.cut(world, &others, &Target::processes(world, &[gateway]), false, span_us);
     }
 
-    /// Four replicas commit while three are in the dark, and all lose power. Two of the four come back with
-    /// old disks, and the other two only after the wait for a seventh. The five must not start.
-    fn start_the_good_disks_last(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
-        let (darkness_us, absence_us) = (beats(world, 2.0, 3.0), 600 * MS + beats(world, 3.0, 5.0));
-        let dark = Target::replicas(world, &order[4..]);
-        let rest = dark.elsewhere(world);
-        self.cut(world, &dark, &rest, true, darkness_us);
-        world.run_for(darkness_us - 1)?;
-        self.reset(world, &dark, &rest);
-        self.kill(world, &Target::sites(world, &order[2..]), Disk::Kept, true, 0);
-        self.kill(world, &Target::sites(world, &order[..2]), Disk::Kept, true, absence_us);
-        self.kill(world, &Target::replicas(world, &order[2..4]), Disk::Old, true, 0);
+    /// Three replicas come back with damaged disks, over and over until the damage has hit their records.
+    fn damage_three_disks(&mut self, world: &mut World, cast: &Cast) -> Result<(), Failure> {
+        for _ in 0..6 {
+            self.kill(world, &Target::replicas(world, cast.dark), Disk::Damaged, false, 0);
+            let up_us = beats(world, 0.1, 0.5);
+            world.run_for(up_us)?;
+        }
         Ok(())
     }
 
-    /// As [`Self::strand_an_anchor`], but it waits until both have voted for cancels that nobody else holds.
-    /// Orders will not do, since they are certified before they are proposed.
-    fn strand_a_cancel(&mut self, world: &mut World) -> Result<(), Failure> {
-        for _ in 0..8 {
-            let leader = world.witness.leader();
-            let homes: Vec<_> = world.scenario.homes.iter().copied().filter(|&home| home != leader).collect();
-            let pair = [leader, pick(&mut world.random, &homes)];
-            let holders = Target::workers(world, &pair, Shard(0));
-            let (rest, darkness_us) = (holders.elsewhere(world), world.scenario.beat_us());
-            self.cut(world, &holders, &rest, false, darkness_us);
-            let mut bait = None;
-            while world.now_us() < self.clear_us {
-                let witness = &world.witness;
-                let mut anchors = [bait, witness.proposal.clone()].into_iter().flatten();
-                bait = anchors.find(|anchor| names_cancels_of_only(world, anchor, &pair));
-                let votes = pair.map(|replica| witness.vertices[&replica].vote);
-                if bait.as_ref().is_some_and(|anchor| {
-                    votes.iter().all(|vote| vote.term == anchor.id.term && vote.index >= anchor.id.index)
-                }) {
-                    self.reset(world, &holders, &rest);
-                    let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old]);
-                    self.kill(world, &holders, disk, true, 0);
-                    self.kill(
-                        world,
-                        &Target::replicas(world, &Vec::from_iter(ReplicaId::all())),
-                        Disk::Kept,
-                        true,
-                        0,
-                    );
-                    return Ok(());
-                }
-                world.run_for(MS)?;
-            }
-            world.run_for(darkness_us)?;
+    /// The leader keeps two replicas, and must commit nothing with them while the other four go on.
+    fn split_off_the_leader(&mut self, world: &mut World, mut order: Vec<ReplicaId>) {
+        order.sort_by_key(|&replica| replica != world.witness.leader());
+        let (few, span_us) = (Target::sites(world, &order[..3]), beats(world, 2.0, 4.0));
+        self.cut(world, &few, &few.elsewhere(world), true, span_us);
+    }
+
+    /// Four replicas commit while three are in the dark. Three of the four, with the leader, go out of reach before
+    /// the pivot hears of the last commit. Its vote looks like one that may be dropped, and must not be.
+    fn leave_one_witness(&mut self, world: &mut World, mut order: Vec<ReplicaId>) -> Result<(), Failure> {
+        order.sort_by_key(|&replica| replica != world.witness.leader());
+        let (knowing, pivot) =
+            (Target::primaries(world, &order[..3]), Target::primaries(world, &order[3..4]));
+        let (dark, darkness_us, siege_us) =
+            (Target::primaries(world, &order[4..]), beats(world, 0.5, 1.0), beats(world, 3.0, 5.0));
+        self.cut(world, &Target::primaries(world, &order[1..3]), &pivot, false, darkness_us + siege_us);
+        self.cut(world, &knowing, &dark, true, darkness_us + siege_us);
+        world.run_for(darkness_us)?;
+        let committed = world.witness.proofs.next_index();
+        while world.witness.proofs.next_index() == committed && world.now_us() < self.clear_us {
+            world.run_for(MS / 20)?;
         }
+        self.cut(world, &knowing, &pivot, true, siege_us);
+        // With a worker stuck the pivot is no successor of choice, so only its vote speaks for it.
+        self.pause(world, &Target::workers(world, &order[3..4], Shard(0)), siege_us);
         Ok(())
     }
 
@@ -164,60 +203,6 @@ impl Nemesis {
         Ok(())
     }
 
-    /// All that has not been synced is lost at once, on every replica.
-    fn cut_power_to_slow_disks(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
-        let (slow, delay_us, span_us) =
-            (part_of(world, order), beats(world, 0.2, 1.0), beats(world, 0.3, 1.5));
-        self.slow_disks(world, &slow, delay_us, span_us);
-        world.run_for(span_us)?;
-        self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
-        Ok(())
-    }
-
-    /// One shard's disks are so slow that its newest cancels are only in the primaries' logs when all lose
-    /// power. Up to two replicas come back with bad disks.
-    fn vote_ahead_of_the_workers(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
-        let (delay_us, span_us) = (beats(world, 0.5, 1.5), beats(world, 0.3, 1.0));
-        self.slow_disks(world, &Target::workers(world, order, Shard(0)), delay_us, span_us);
-        world.run_for(span_us)?;
-        self.kill(world, &Target::sites(world, order), Disk::Kept, true, 0);
-        let spoiled = world.random.random_range(0..3);
-        if spoiled > 0 {
-            let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old, Disk::Damaged]);
-            let part = part_of(world, &order[..spoiled]);
-            self.kill(world, &part, disk, true, 0);
-        }
-        Ok(())
-    }
-
-    /// The leader and one more vote for batches that only they hold. Their workers then lose those
-    /// batches as the venue stops, so the newest chain ends in anchors that nobody else can vote for.
-    fn strand_an_anchor(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
-        let leader = world.witness.leader();
-        let others: Vec<_> = order.iter().copied().filter(|&replica| replica != leader).collect();
-        let holders = Target::workers(world, &[leader, others[0]], Shard(0));
-        let (rest, darkness_us) = (holders.elsewhere(world), beats(world, 0.3, 0.9));
-        self.cut(world, &holders, &rest, false, darkness_us);
-        world.run_for(darkness_us - 1)?;
-        self.reset(world, &holders, &rest);
-        let disk = pick(&mut world.random, &[Disk::Empty, Disk::Old, Disk::Damaged]);
-        self.kill(world, &holders, disk, true, 0);
-        let stopped = if world.random.random() { order } else { &others[1..] };
-        self.kill(world, &Target::replicas(world, stopped), Disk::Kept, true, 0);
-        Ok(())
-    }
-
-    /// Four replicas commit while three are in the dark. Three of the four go back to old disks, and
-    /// the pivot runs on out of reach. The six that are left must not start without it.
-    fn hide_the_only_good_disk(&mut self, world: &mut World, cast: &Cast) -> Result<(), Failure> {
-        let (darkness_us, siege_us) = (beats(world, 0.25, 3.0), 600 * MS + beats(world, 2.0, 4.0));
-        self.darken(world, cast.dark, darkness_us)?;
-        let pivot = Target::sites(world, cast.pivot);
-        self.cut(world, &pivot, &pivot.elsewhere(world), true, siege_us);
-        self.kill(world, &Target::replicas(world, cast.knowing), Disk::Old, true, 0);
-        Ok(())
-    }
-
     /// Three clocks go wrong together, and two good ones go away. The other replicas restart in turn,
     /// so that whoever leads has heard only those five. The venue's clock must stay right.
     fn mislead_the_clock(&mut self, world: &mut World, order: &[ReplicaId]) -> Result<(), Failure> {
@@ -265,7 +250,12 @@ impl Nemesis {
     }
 
     /// Cuts off some part of these replicas for a while, and then loses all that was sent to it.
-    fn darken(&mut self, world: &mut World, replicas: &[ReplicaId], span_us: Micros) -> Result<(), Failure> {
+    pub(super) fn darken(
+        &mut self,
+        world: &mut World,
+        replicas: &[ReplicaId],
+        span_us: Micros,
+    ) -> Result<(), Failure> {
         let dark = part_of(world, replicas);
         let rest = dark.elsewhere(world);
         self.cut(world, &dark, &rest, true, span_us);
@@ -282,23 +272,13 @@ impl Nemesis {
     }
 }
 
-/// Whether `anchor` names a batch of shard 0's cancels for which no replica but these has a receipt.
-fn names_cancels_of_only(world: &World, anchor: &Anchor, holders: &[ReplicaId]) -> bool {
-    let others = world.witness.vertices.iter().filter(|(replica, _)| !holders.contains(replica));
-    let mut cancels =
-        anchor.cut.lanes().filter(|(lane, _)| lane.kind == LaneKind::Cancels && lane.shard == Shard(0));
-    cancels.any(|(lane, tip)| {
-        others.clone().all(|(_, vertex)| vertex.receipts.tip(lane).is_some_and(|held| held.seq < tip.seq))
-    })
-}
-
 /// A span between these numbers of beats.
-fn beats(world: &mut World, least: f64, most: f64) -> Micros {
+pub(super) fn beats(world: &mut World, least: f64, most: f64) -> Micros {
     (world.random.random_range(least..most) * world.scenario.beat_us() as f64) as Micros
 }
 
 /// These replicas whole, or only their primaries, or only their workers of one shard.
-fn part_of(world: &mut World, replicas: &[ReplicaId]) -> Target {
+pub(super) fn part_of(world: &mut World, replicas: &[ReplicaId]) -> Target {
     match world.random.random_range(0..4) {
         0 => Target::primaries(world, replicas),
         1 => Target::workers(world, replicas, Shard(0)),

@@ -12,9 +12,9 @@ use crate::scenario::pick;
 use crate::world::{Failure, World};
 
 /// The promises excuse 1 s either side of a fault's start and end, so it must last well over two.
-const SPAN_US: u64 = 2600 * MS;
-const AFTER_US: u64 = 1500 * MS;
-const EXCUSED_US: u64 = 1000 * MS;
+pub(super) const SPAN_US: u64 = 2600 * MS;
+pub(super) const AFTER_US: u64 = 1500 * MS;
+pub(super) const EXCUSED_US: u64 = 1000 * MS;
 
 impl Nemesis {
     /// Strikes once, trades on until well after, and returns what the checker must be told.
@@ -107,7 +107,7 @@ impl Nemesis {
 }
 
 /// What the checker is told of a fault that starts now.
-fn describe(world: &World, target: &Target, span_us: Micros) -> Fault {
+pub(super) fn describe(world: &World, target: &Target, span_us: Micros) -> Fault {
     let (label, start_us) = (target.name.clone(), world.now_us());
     let mut fault = Fault { label, start_us, end_us: Some(start_us + span_us), ..Fault::default() };
     for &index in &target.nodes {

@@ -2,7 +2,10 @@
 //! are beside it.
 
 mod ambush;
+mod cold_start;
 mod mild;
+mod sick;
+mod siege;
 mod storm;
 
 use std::collections::BTreeSet;
@@ -12,6 +15,7 @@ use tidewater_store::FakeDisk;
 use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
+pub use self::ambush::Ambush;
 use crate::MS;
 use crate::node::{Index, Node};
 use crate::world::{Failure, World};
@@ -70,6 +74,15 @@ impl Target {
     fn elsewhere(&self, world: &World) -> Self {
         let beside = |node: &Node| self.nodes.iter().any(|&index| world.nodes[index].site == node.site);
         Self::of(world, "the rest".into(), |node| !beside(node))
+    }
+
+    fn stop_until(&self, world: &mut World, end_us: Micros) {
+        for &index in &self.nodes {
+            let node = &mut world.nodes[index];
+            if node.program.is_some() {
+                node.paused_until_us = node.paused_until_us.max(end_us);
+            }
+        }
     }
 }
 
@@ -215,12 +228,7 @@ impl Nemesis {
 
     fn pause(&mut self, world: &mut World, target: &Target, span_us: Micros) {
         let end_us = self.begin(world, "pauses", &format!("pause {}", target.name), span_us);
-        for &index in &target.nodes {
-            let node = &mut world.nodes[index];
-            if node.program.is_some() {
-                node.paused_until_us = node.paused_until_us.max(end_us);
-            }
-        }
+        target.stop_until(world, end_us);
     }
 
     /// Holds back what `from` sends to `to`, and if `both_ways` the reverse too.

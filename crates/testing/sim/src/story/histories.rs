@@ -18,7 +18,7 @@ use crate::world::{Failure, Unheard, World};
 /// Runs one seed of these stories on this thread.
 pub fn run(seed: u64) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
-    let scenario = Scenario { profile: Profile::Ambush, ..Scenario::draw(seed, &mut random) };
+    let scenario = Scenario::draw(seed, Profile::Ambush, &mut random);
     let world = World::new(&scenario, random);
     let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
     let mut order: Vec<ReplicaId> = ReplicaId::all().collect();

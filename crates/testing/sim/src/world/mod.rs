@@ -183,7 +183,7 @@ impl<'a> World<'a> {
     fn start(&mut self, index: Index) -> Result<(), Failure> {
         let now_us = self.now_us();
         let node = &mut self.nodes[index];
-        node.start(now_us, self.scenario, &mut self.random)
+        node.start(now_us, self.scenario, &self.witness.proofs.disks, &mut self.random)
             .map_err(|error| format!("{} cannot start: {error}", node.id))?;
         tracing::info!("started");
         match node.id {

@@ -1,0 +1,151 @@
+//! Parts that are slow or half broken, and do not die. The venue must serve through every other gateway.
+
+use rand::Rng;
+use tidewater_check::history::Fault;
+use tidewater_types::{GatewayId, Micros, NodeId, REPLICAS, ReplicaId, Shard};
+
+use super::mild::{AFTER_US, EXCUSED_US, SPAN_US, describe};
+use super::storm::replicas;
+use super::{Disk, Nemesis, Target};
+use crate::MS;
+use crate::probes::Probes;
+use crate::scenario::pick;
+use crate::world::{Failure, World};
+
+/// However slow all replicas are, a takeover ends within this.
+const TAKEOVER_US: Micros = 5000 * MS;
+/// For how many milliseconds a limping process runs, and in every how many. It stops for about as long as the
+/// others' patience, or for many times that.
+pub(super) const GAITS: &[(u64, u64)] = &[(5, 35), (10, 70), (100, 900)];
+
+impl Nemesis {
+    /// Strikes once, trades on until well after, and returns what the checker must be told.
+    pub fn sicken(&mut self, world: &mut World) -> Result<Vec<Fault>, Failure> {
+        let lead_us = world.random.random_range(100 * MS..400 * MS);
+        world.run_for(lead_us)?;
+        let faults = match world.random.random_range(0..8) {
+            0..3 => vec![self.limp_a_node(world)?],
+            3 => vec![self.freeze_a_gateway(world)?],
+            4 | 5 => vec![self.partition_replicas(world)?],
+            kind => self.slow_everything(world, kind == 7)?,
+        };
+        self.wait_until_clear(world)?;
+        world.run_for(AFTER_US).map(|()| faults)
+    }
+
+    /// Lets `target` run for only a small part of each period, until `end_us`.
+    pub(super) fn limp(
+        &mut self,
+        world: &mut World,
+        target: &Target,
+        (running_ms, period_ms): (u64, u64),
+        end_us: Micros,
+    ) -> Result<(), Failure> {
+        let what = format!("run {} for {running_ms} ms in every {period_ms}", target.name);
+        self.begin(world, "limps", &what, end_us - world.now_us());
+        while world.now_us() < end_us {
+            let (left_us, stopped_us) = (end_us - world.now_us(), (period_ms - running_ms) * MS);
+            target.stop_until(world, world.now_us() + stopped_us.min(left_us));
+            world.run_for(left_us.min(period_ms * MS))?;
+        }
+        Ok(())
+    }
+
+    fn limp_a_node(&mut self, world: &mut World) -> Result<Fault, Failure> {
+        let home = pick(&mut world.random, &world.scenario.homes);
+        let replica = pick(&mut world.random, &[world.witness.leader(), home]);
+        let shard = Shard(world.random.random_range(0..world.scenario.layout.shards));
+        let target = match world.random.random_range(0..4) {
+            0 => Target::primaries(world, &[replica]),
+            1 => Target::workers(world, &[replica], shard),
+            2 => Target::of(world, format!("executor {replica}"), |it| it.id == NodeId::Executor(replica)),
+            _ => any_gateway(world),
+        };
+        let (mut fault, end_us) = (describe(world, &target, SPAN_US), world.now_us() + SPAN_US);
+        // A known failure: a follower stays with an executor that limps, so its gateway's feeds trail the marks.
+        let upstream = world.index(NodeId::Executor(world.scenario.homes[0]));
+        if world.scenario.followers > 0 && target.nodes.contains(&upstream) {
+            fault.gateways.push(GatewayId(0));
+        }
+        let gait = pick(&mut world.random, GAITS);
+        self.limp(world, &target, gait, world.now_us() + EXCUSED_US.next_multiple_of(gait.1 * MS))?;
+        let struck = describe(world, &target, 0).gateways;
+        let probes = Probes::send(world, &struck);
+        self.limp(world, &target, gait, end_us)?;
+        probes.verdict(world).map(|()| fault)
+    }
+
+    fn freeze_a_gateway(&mut self, world: &mut World) -> Result<Fault, Failure> {
+        let target = any_gateway(world);
+        let fault = describe(world, &target, SPAN_US);
+        self.pause(world, &target, SPAN_US);
+        demand_service(world, &fault).map(|()| fault)
+    }
+
+    /// Cuts up to three replicas off from the others. Gateways still reach all seven, and half the time the
+    /// three are those that one of them uses.
+    fn partition_replicas(&mut self, world: &mut World) -> Result<Fault, Failure> {
+        let (mut order, count) = (replicas(world, REPLICAS), pick(&mut world.random, &[1, 2, 3, 3, 3]));
+        if world.random.random() {
+            order = world.scenario.layout.nearest(pick(&mut world.random, &world.scenario.homes)).to_vec();
+        }
+        let (few, most) =
+            (Target::replicas(world, &order[..count]), Target::replicas(world, &order[count..]));
+        let fault = describe(world, &few, SPAN_US);
+        self.cut(world, &few, &most, true, SPAN_US);
+        demand_service(world, &fault).map(|()| fault)
+    }
+
+    /// Delays all that replicas send, or all their disks. Half the time the leader is then killed as well.
+    pub(super) fn slow_everything(
+        &mut self,
+        world: &mut World,
+        is_disks: bool,
+    ) -> Result<Vec<Fault>, Failure> {
+        // By then the first leader has handed over, if another is better placed.
+        world.run_for(2 * EXCUSED_US)?;
+        let term = world.witness.proposing;
+        let (all, span_us) = (Vec::from_iter(ReplicaId::all()), 2 * TAKEOVER_US);
+        let target = Target::replicas(world, &all);
+        let delay_us = pick(&mut world.random, if is_disks { &[30, 100] } else { &[30, 100, 300] }) * MS;
+        let mut slow = Fault { slowed: all, ..describe(world, &target, span_us) };
+        world.coverage.count("slow venues");
+        if is_disks {
+            // A vote waits for a worker's sync and then a primary's, and each for the one that is under way.
+            slow.added_round_trip_us = 4 * delay_us;
+            self.slow_disks(world, &target, delay_us, span_us);
+        } else {
+            slow.added_round_trip_us = 2 * delay_us;
+            for replica in ReplicaId::all() {
+                let sender = Target::replicas(world, &[replica]);
+                self.lag(world, &sender, &sender.elsewhere(world), delay_us, span_us);
+            }
+        }
+        world.run_for(span_us - TAKEOVER_US - 1)?;
+        if !is_disks && world.witness.proposing != term {
+            return Err("the leader was deposed for a delay that every replica shares".into());
+        }
+        let mut faults = vec![slow];
+        if world.random.random() {
+            let leader = Target::primaries(world, &[world.witness.leader()]);
+            faults.push(Fault { killed: true, ..describe(world, &leader, TAKEOVER_US) });
+            self.kill(world, &leader, Disk::Kept, false, TAKEOVER_US);
+        }
+        let probes = Probes::send(world, &[]);
+        world.run_for(TAKEOVER_US)?;
+        probes.verdict(world).map(|()| faults)
+    }
+}
+
+/// Once the second that `fault` excuses is over, every gateway that it spares must serve before it ends.
+fn demand_service(world: &mut World, fault: &Fault) -> Result<(), Failure> {
+    world.run_for(EXCUSED_US)?;
+    let probes = Probes::send(world, &fault.gateways);
+    world.run_for(SPAN_US - EXCUSED_US - 1)?;
+    probes.verdict(world)
+}
+
+fn any_gateway(world: &mut World) -> Target {
+    let gateway = pick(&mut world.random, &Vec::from_iter(world.clients.gateways()));
+    Target::processes(world, &[NodeId::Gateway(gateway)])
+}
