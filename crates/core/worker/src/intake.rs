@@ -12,7 +12,6 @@ use crate::author::Author;
 use crate::heavy::Heavy;
 use crate::hedges::Hedges;
 use crate::seen::Seen;
-use crate::sweeps::Sweeps;
 use crate::watermark::Arrivals;
 
 /// An encoded [`Routed`] starts with its gateway and its stamp, which are no part of the message.
@@ -25,7 +24,6 @@ pub struct Intake {
     pub seen: Seen,
     pub duplicates: u64,
     pub hedges: Hedges,
-    pub sweeps: Sweeps,
     heavy: Heavy,
     scratch: Vec<u8>,
 }
@@ -40,7 +38,6 @@ impl Intake {
             seen: Seen::new(incarnation.0),
             duplicates: 0,
             hedges: Hedges::new(layout, replica),
-            sweeps: Sweeps::default(),
             heavy: Heavy::new(layout.shards),
             scratch: Vec::new(),
         }
@@ -74,8 +71,7 @@ impl Intake {
                 .map_err(|throttle| Decline::Throttled(class, throttle))?;
         }
         self.seen.insert(entry.key, print);
-        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder, cost)
-            || self.sweeps.is_large(entry);
+        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder, cost);
         let kind = if heavy { LaneKind::HeavyCancels } else { LaneKind::of(class) };
         self.authors[kind as usize].push(&self.scratch);
         Ok(())

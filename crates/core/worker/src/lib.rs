@@ -13,7 +13,6 @@ mod intake;
 mod repair;
 mod seen;
 mod shelf;
-mod sweeps;
 mod watermark;
 mod worker;
 

@@ -62,8 +62,7 @@ impl Lane {
 pub struct Shelf {
     log: Log,
     lanes: BTreeMap<LaneId, Lane>,
-    /// Each with the bytes that its receipt will count.
-    unsynced: VecDeque<(Position, Batch, u32)>,
+    unsynced: VecDeque<(Position, Batch)>,
     /// Lanes whose receipts the primary has not had, and the bytes that those add.
     changed: BTreeMap<LaneId, u32>,
     early_bytes: usize,
@@ -136,15 +135,6 @@ impl Shelf {
         self.extend(batch.lane).map(|()| true)
     }
 
-    /// Adds to what the receipt counts for a batch that has just been stored, unless a gap lay next to it.
-    pub fn surcharge(&mut self, batch: &Batch, extra_bytes: u32) {
-        if let Some((_, last, bytes)) = self.unsynced.back_mut()
-            && (last.lane, last.tip) == (batch.lane, batch.tip)
-        {
-            *bytes = bytes.saturating_add(extra_bytes);
-        }
-    }
-
     /// Moves waiting batches into the log, as far as they follow on.
     fn extend(&mut self, id: LaneId) -> Result<(), Halt> {
         let Some(lane) = self.lanes.get_mut(&id) else { return Ok(()) };
@@ -168,8 +158,7 @@ impl Shelf {
                 lane.synced = (batch.tip, batch.mark);
                 self.changed.entry(id).or_default();
             }
-            let bytes = batch.body.len() as u32;
-            self.unsynced.push_back((position, batch, bytes));
+            self.unsynced.push_back((position, batch));
         }
         Ok(())
     }
@@ -253,8 +242,7 @@ impl Shelf {
     /// The receipts that have changed. A batch counts only once its sync has completed.
     pub fn take_receipts(&mut self) -> io::Result<Vec<Receipt>> {
         let durable = self.log.poll()?;
-        while let Some((_, batch, added)) = self.unsynced.pop_front_if(|(position, ..)| *position <= durable)
-        {
+        while let Some((_, batch)) = self.unsynced.pop_front_if(|(position, ..)| *position <= durable) {
             if let Some(lane) =
                 self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
             {
@@ -262,7 +250,7 @@ impl Shelf {
                     lane.synced = (batch.tip, batch.mark);
                 }
                 let bytes = self.changed.entry(batch.lane).or_default();
-                *bytes = bytes.saturating_add(added);
+                *bytes = bytes.saturating_add(batch.body.len() as u32);
             }
         }
         if let Some((_, keep)) = self.trim.take_if(|(record, _)| *record <= durable) {

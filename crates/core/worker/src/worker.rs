@@ -177,7 +177,6 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
                 self.intake.admission.set_restrictions(&limits)
             }
-            (NodeId::Executor(_), ToWorker::Hoards(hoards)) => self.intake.sweeps.set_hoards(&hoards),
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 self.follow(now_us, *progress)?;
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
@@ -235,19 +234,12 @@ impl Worker {
 
     /// For a batch that has just been stored, and is not committed.
     fn pass_on(&mut self, batch: Batch) {
-        let extra_bytes = self.intake.sweeps.charge(&batch);
-        self.shelf.surcharge(&batch, extra_bytes);
         let Batch { lane, tip, mark, .. } = batch;
         if let Some(to_show) = &mut self.to_show
             && lane.kind != LaneKind::Orders
             && self.shelf.tip(lane) >= tip.seq
         {
-            to_show.push(Receipt {
-                lane,
-                tip,
-                mark,
-                bytes: extra_bytes.saturating_add(batch.body.len() as u32),
-            });
+            to_show.push(Receipt { lane, tip, mark, bytes: batch.body.len() as u32 });
         }
         self.arrived.push(batch);
     }

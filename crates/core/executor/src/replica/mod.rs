@@ -29,7 +29,6 @@ const FAR_ANCHORS: u64 = 1_500;
 const RETRY_US: Micros = 2_000;
 /// Batches of this size take about a tenth of a millisecond to run.
 const WAIT_BYTES: usize = 8 << 10;
-const HOARDS_EVERY_US: Micros = 100_000;
 
 pub struct ReplicaFeed {
     replica: ReplicaId,
@@ -53,9 +52,6 @@ pub struct ReplicaFeed {
     disk_low: bool,
     /// The version of the policy that the workers have been sent.
     policy_sent: Option<u64>,
-    hoards_due_us: Micros,
-    /// The last list was not empty.
-    sent_hoards: bool,
 }
 
 impl ReplicaFeed {
@@ -74,8 +70,6 @@ impl ReplicaFeed {
             reported: None,
             disk_low: false,
             policy_sent: None,
-            hoards_due_us: 0,
-            sent_hoards: false,
             layout,
         }
     }
@@ -125,20 +119,12 @@ impl ReplicaFeed {
         }
     }
 
-    fn inform_workers(&mut self, engine: &mut Engine, context: &mut Context) {
+    fn inform_workers(&mut self, engine: &Engine, context: &mut Context) {
         let workers = self.sources.iter().map(|source| NodeId::Worker(self.replica, source.shard));
         let version = Some(engine.policy_version());
-        let is_news = mem::replace(&mut self.policy_sent, version) != version;
-        if is_news {
+        if mem::replace(&mut self.policy_sent, version) != version {
             context.out.multicast(workers.clone(), ToWorker::Policy(engine.policy().clone()));
-            context.out.multicast(workers.clone(), ToWorker::Restrictions(engine.restrictions()));
-        }
-        if is_news || context.now_us >= self.hoards_due_us {
-            self.hoards_due_us = context.now_us + HOARDS_EVERY_US;
-            let hoards = engine.hoards();
-            if mem::replace(&mut self.sent_hoards, !hoards.is_empty()) || self.sent_hoards || is_news {
-                context.out.multicast(workers, ToWorker::Hoards(hoards));
-            }
+            context.out.multicast(workers, ToWorker::Restrictions(engine.restrictions()));
         }
     }
 
@@ -273,7 +259,7 @@ impl Feed for ReplicaFeed {
         }
         // News from the past would be worse than what the workers have.
         if self.caught_up {
-            self.inform_workers(&mut runner.engine, context);
+            self.inform_workers(&runner.engine, context);
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }
     }

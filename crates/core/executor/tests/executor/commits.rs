@@ -214,18 +214,6 @@ fn its_own_workers_hear_of_each_policy() {
 }
 
 #[test]
-fn its_own_workers_hear_who_rests_many_orders() {
-    let mut world = World::with_venue(1, Retention::default());
-    (0..1_100).for_each(|_| _ = world.place(0, ALICE, Side::Buy));
-    world.run_ms(120);
-    let heard: Vec<_> = world.hoards.iter().map(|it| (it.sender, it.account.is_some(), it.orders)).collect();
-    assert_eq!(heard, [(ALICE, false, 1_100), (ALICE, true, 1_100)]);
-    world.submit(0, ALICE, Action::CancelAll { account: None, market: None, agent: None });
-    world.run_ms(120);
-    assert_eq!(world.hoards, []);
-}
-
-#[test]
 fn a_primary_that_is_rejoining_hears_of_every_anchor() {
     let mut world = World::with_venue(1, Retention::default());
     world.active = false;

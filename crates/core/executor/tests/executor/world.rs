@@ -10,7 +10,7 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::dag::{Anchor, WorkerTips};
 use tidewater_types::machine::{Command, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Hoard, Message, ToExecutor, ToGateway, ToPrimary, ToWorker};
+use tidewater_types::peer::{Message, ToExecutor, ToGateway, ToPrimary, ToWorker};
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::*;
 
@@ -63,7 +63,6 @@ pub struct World {
     /// What gateways and workers were sent, with the sender.
     pub inbox: Vec<(NodeId, ToGateway)>,
     pub policies: Vec<(NodeId, u32)>,
-    pub hoards: Vec<Hoard>,
     /// Changes messages on their way.
     pub tamper: fn(NodeId, &mut Message),
     /// For nodes that start from now on.
@@ -92,7 +91,6 @@ impl World {
             streams: BTreeSet::new(),
             inbox: Vec::new(),
             policies: Vec::new(),
-            hoards: Vec::new(),
             tamper: |_, _| {},
             backlog: Backlog::default(),
             store: None,
@@ -370,7 +368,6 @@ impl World {
             Message::Worker(ToWorker::Stream(true)) => drop(self.streams.insert((to, from))),
             Message::Worker(ToWorker::Stream(false)) => drop(self.streams.remove(&(to, from))),
             Message::Worker(ToWorker::Policy(policy)) => self.policies.push((to, policy.capacity)),
-            Message::Worker(ToWorker::Hoards(hoards)) => self.hoards = hoards,
             Message::Worker(ToWorker::Fetch { lane, from: first, to: last }) => {
                 // Answers are partial, as a real worker's may be.
                 let batches = (first..=last).take(3).map_while(|seq| self.batches.get(&(lane, seq)).cloned());

@@ -67,6 +67,6 @@ pub struct Receipt {
     pub lane: LaneId,
     pub tip: Tip,
     pub mark: Option<Height>,
-    /// The size of the batches that this receipt adds to the last, with a large cancel-all counted by its orders.
+    /// The size of the batches that this receipt adds to the last.
     pub bytes: u32,
 }

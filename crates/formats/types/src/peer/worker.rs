@@ -5,7 +5,7 @@ use bytes::Bytes;
 
 use crate::batch::{Batch, LaneId, Tip};
 use crate::venue::Policy;
-use crate::{AccountId, Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
+use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToWorker {
@@ -36,16 +36,6 @@ pub enum ToWorker {
     Progress(Box<Progress>),
     /// From its primary: another shard's [`ToPrimary::Demand`].
     Demand(Shard, Bytes),
-    /// From its executor, about ten times a second while there are any.
-    Hoards(Vec<Hoard>),
-}
-
-/// Many resting orders that one cancel-all by `sender` could remove: its own, or those on an account that it owns.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Hoard {
-    pub sender: SenderId,
-    pub account: Option<AccountId>,
-    pub orders: u32,
 }
 
 /// One copy on its way to admission. A worker answers it only if it does not enter a batch.
