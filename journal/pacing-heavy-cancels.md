@@ -1,0 +1,45 @@
+# The pacer was the burst's bottleneck
+
+## Problem
+
+Once the generator requoted as a real maker does, 96% of a burst's cancels removed an order, and the makers' p99 on the released code went from about 35 ms to 89, 144 and 221.
+I assumed that the engine could no longer keep up. A profile on separate machines said otherwise: executors were 60% busy, and their work went on for 350 ms after a burst of 200.
+
+The leader held heavy cancels back to keep the *slowest* executor's wait at 5 ms. One seal takes 3 ms and up to 10, and a late wake-up as long, so that signal was mostly noise. Every time it
+fired the rate fell, and the news took a round trip to act.
+
+## Options
+
+p99 of all in-share cancels in the bursts of `signal-burst`, in ms, on one 32-core machine, in turn, on 906def1. The first run of each had 1.4 to 2% stolen, the second under 0.2%.
+
+| pacing | all | quiet senders |
+|---|---|---|
+| Slowest executor, 5 ms (released) | 149, 56 | 55, 39 |
+| None | 67, 59 | 48, 41 |
+| **Fourth executor, 20 ms** (08cc19c) | **56, 45** | 49, 40 |
+
+Quiet senders gained nothing from the tight target. I expected no pacing to be best for the makers, and it was not. My guess is that the cap of two million a second smooths what a stall has
+bunched up. Two runs each cannot show that.
+
+## Where the rest goes
+
+Mean and greatest, in ms, from probes in each stage, in the middle of the three bursts of a run with 0.65% stolen:
+
+| stage | calm | in a burst |
+|---|---|---|
+| From a key's making to its worker | 1.7, 8 | 3.0 to 3.6, 24 |
+| One sync | 0.6, 6 | 0.8 to 1.5, 12 |
+| From an anchor's arrival to its commit | 10.0, 21 | 11.4 to 13.3, 31 |
+| Waiting at the executor | 0.2, 6 | 2.7 to 4.6, 23 |
+| A seal | 1.0, 2 | 2.5 to 3.1, 9 |
+| From the key's making until it has run | 24.6, 37 | 32 to 38, 59 |
+
+The executor's thread is then about 90% busy: 55% applying entries at 350 ns each, 11% in seals, and the rest in sockets, TLS, decoding and notices. That is the largest gap.
+Its roofline is the 140 ns that a cancel takes with a core and its caches to itself. [leaner-cancels.md](leaner-cancels.md) has the first step.
+
+Halving the loops' rest, from 500 to 250 µs, saved 1 ms at the median outside bursts, cost a quarter more CPU, and did nothing for the burst (63 and 68 without pacing). I left it.
+
+## Cancel-alls
+
+Workers used to guess how many orders a cancel-all would remove, from a list that the executor sent ten times a second, and paced it like that many cancels. Sweeps now cost a constant
+([lazy-sweeps.md](lazy-sweeps.md)), and a cancel-all that was held back would kill the quotes that passed it, so all of that is gone.
