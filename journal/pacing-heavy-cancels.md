@@ -23,7 +23,7 @@ bunched up. Two runs each cannot show that.
 
 ## Where the rest goes
 
-Mean and greatest, in ms, from probes in each stage, in the middle of the three bursts of a run with 0.65% stolen:
+Mean and greatest, in ms, from probes in each stage, in the three bursts of a run with 0.65% stolen:
 
 | stage | calm | in a burst |
 |---|---|---|

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_types::peer::Hoard;
 use tidewater_types::{AccountId, SenderId};
 
 use crate::Engine;
@@ -44,4 +43,10 @@ impl Engine {
         });
         own.chain(owned).take(MOST_LISTED).collect()
     }
+}
+
+pub struct Hoard {
+    pub sender: SenderId,
+    pub account: Option<AccountId>,
+    pub orders: u32,
 }

@@ -103,7 +103,9 @@ impl ReplicaFeed {
                 self.lanes.forget_requests(source.shard);
             }
         }
-        for (lane, tip) in next.cut.lanes() {
+        // Batches are streamed to an executor that keeps up, so it asks only once an anchor lacks one.
+        let asks = !self.caught_up || blocking.contains(&true);
+        for (lane, tip) in next.cut.lanes().take_while(|_| asks) {
             let until = furthest(&self.anchors, lane).unwrap_or(tip).seq;
             if let Some((from, to)) = self.lanes.request(lane, until, context.now_us) {
                 let worker = self.sources[usize::from(lane.shard.0)].worker();
