@@ -196,6 +196,7 @@ impl Ledger {
     /// Notes whether the account is distressed, and gives it new triggers. Returns the work done, in positions.
     pub fn review(&mut self, markets: &Markets, account: AccountId) -> usize {
         let standing = self.standing(markets, account);
+        let standing = self.without_doubt(markets, account, standing, |_| true);
         self.set_distress(account, (standing.slack() < 0).then(|| standing.ratio_ppm()));
         let guard = self.accounts[account.0].guard();
         // Some slack is kept back, so that the next trades rarely force another review. It is at most half the

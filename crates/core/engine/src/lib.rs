@@ -19,6 +19,7 @@ mod cancel;
 mod closers;
 mod controls;
 mod distress;
+mod doubt;
 mod engine;
 mod fences;
 mod fills;

@@ -47,7 +47,7 @@ impl Blame {
 impl Engine {
     pub(crate) fn liquidate(&mut self) {
         let budget = self.liquidation_budget();
-        let mut accounts: Vec<_> = self.find_distressed(budget).into_iter().map(|rank| rank.1).collect();
+        let mut accounts: Vec<_> = self.find_distressed_and_doubts(budget).into_iter().map(|rank| rank.1).collect();
         let (mut steps, mut served) = (0, BTreeSet::new());
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !accounts.is_empty() {
@@ -78,6 +78,12 @@ impl Engine {
         self.ledger.standing(&self.markets, account)
     }
 
+    /// Without the doubtful profit of positions that have to wait, which can't pay for closing the others.
+    fn firm_standing(&mut self, account: AccountId) -> Standing {
+        let standing = self.standing(account);
+        self.ledger.without_doubt(&self.markets, account, standing, |market| !self.liquidates_in(market))
+    }
+
     /// Returns the steps taken. Each leaves a sound state, from which a later block goes on.
     fn liquidate_account(
         &mut self,
@@ -99,7 +105,7 @@ impl Engine {
                 Scope { sender: None, account: Some(account), market: None },
                 Removal::Liquidation,
             );
-            if standing.equity < 0 {
+            if self.firm_standing(account).equity < 0 {
                 self.close_bankrupt(&mut turn, &open, &closable);
             } else {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
@@ -117,7 +123,7 @@ impl Engine {
         let (before, market) = (self.standing(turn.account), self.ledger.positions[slot].market);
         if before.slack() < 0 {
             let maintenance = i128::from(self.markets[market].maintenance);
-            let share = before.share_of_equity(maintenance);
+            let share = self.firm_standing(turn.account).share_of_equity(maintenance);
             let closed = self.close_on_book(turn, slot, share);
             let left = closed * share + self.standing(turn.account).equity - before.equity;
             self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
@@ -132,7 +138,7 @@ impl Engine {
             all = Blame { recent_loss: all.recent_loss + recent_loss, value: all.value + value };
         }
         for &slot in closable {
-            let (own, equity) = (self.blame(slot), self.standing(turn.account).equity);
+            let (own, equity) = (self.blame(slot), self.firm_standing(turn.account).equity);
             self.make_up(turn, slot, own.share(all, -equity));
             all = Blame { recent_loss: all.recent_loss - own.recent_loss, value: all.value - own.value };
             if self.ledger.positions[slot].lots != 0 {

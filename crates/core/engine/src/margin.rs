@@ -52,8 +52,9 @@ impl Maker {
         // The fee is left out, as it was when a post-only order was accepted.
         let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0;
         let growth = i128::from(lots_after.abs() - self.first_lots.abs()) * i128::from(market.initial);
+        let firm = || ledger.without_doubt(markets, order.account, self.standing, |it| it != order.market);
         let is_affordable = covers(initial)
-            || lots <= closable(self.lots, order.side) && self.standing.may_lose(loss, released)
+            || lots <= closable(self.lots, order.side) && firm().may_lose(loss, released)
             || covers(ledger.position_margin(markets, order.account) + growth);
         if !is_affordable {
             return Err(Removal::Margin);
@@ -96,7 +97,8 @@ impl Engine {
                 - i128::from(lots) * i128::from(market.initial)
         };
         let released = i128::from(lots) * i128::from(market.maintenance);
-        if only_closes && (standing.may_lose(loss, released) || standing.equity - loss >= margin_left()) {
+        let firm = self.ledger.without_doubt(&self.markets, order.account, standing, |it| it != order.market);
+        if only_closes && (firm.may_lose(loss, released) || standing.equity - loss >= margin_left()) {
             Ok(())
         } else {
             Err(Rejection::Margin)

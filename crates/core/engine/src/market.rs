@@ -44,6 +44,8 @@ pub struct Market {
     pub liquidates_from: UnixMillis,
     /// It may hold a bankrupt account, whose deficit would come out of others' recent profit.
     pub is_unsettled: bool,
+    /// By side: whether its holders' recent profit waits for the other side to be deleveraged.
+    pub is_in_doubt: [bool; 2],
     pub prices: Prices,
     pub funding: Funding,
 }
@@ -74,6 +76,7 @@ impl Market {
             was_closed: false,
             liquidates_from: 0,
             is_unsettled: false,
+            is_in_doubt: [false; 2],
             prices: Prices::new(spec.price, now),
             funding: Funding::default(),
             spec,

@@ -130,11 +130,13 @@ impl Watch {
 
     /// Whether a holder is bankrupt, or the market has moved far enough that one not yet reviewed could be.
     pub fn may_hold_bankrupt(&mut self, market: &Market) -> bool {
-        [Side::Buy, Side::Sell].into_iter().any(|side| {
-            self.passed(market, side, Guard::Solvency, 0).is_some()
-                || self.holders(market.id, side).by_trigger[Guard::Nothing as usize].least().is_some()
-                || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
-        })
+        [Side::Buy, Side::Sell].into_iter().any(|side| self.may_hold_bankrupt_on(market, side))
+    }
+
+    pub fn may_hold_bankrupt_on(&mut self, market: &Market, side: Side) -> bool {
+        self.passed(market, side, Guard::Solvency, 0).is_some()
+            || self.holders(market.id, side).by_trigger[Guard::Nothing as usize].least().is_some()
+            || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
     }
 
     #[inline]

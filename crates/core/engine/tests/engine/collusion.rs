@@ -1,10 +1,8 @@
 //! A seeded search in which four accounts work together to end with more than they deposited.
 //!
-//! They alone hold `THIN`, whose price jumps, and `SIDE`, which in some runs jumps too and in the others is halted
-//! now and then. An honest account quotes `CALM`, whose true price never moves, though the oracle sometimes gets it
+//! They alone hold `THIN`, whose price jumps, and `SIDE`, which is halted now and then and in some runs jumps
+//! too. An honest account quotes `CALM`, whose true price never moves, though the oracle sometimes gets it
 //! wrong. So nothing is there to be won fairly, and any gain comes from that account or from the insurance fund.
-//!
-//! `SIDE` never jumps while halted. `docs/risk.md` says what can happen then, under "The insurance fund".
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -208,7 +206,7 @@ impl Search {
                 self.prices[market] = (self.prices[market] * percent / 100).clamp(500, 500_000);
             }
             27..31 => self.withdraw(),
-            31..33 if !self.side_jumps => self.venue.operate(Operation::Halt { market: SIDE }),
+            31..33 => self.venue.operate(Operation::Halt { market: SIDE }),
             33 => self.venue.operate(Operation::Resume { market: SIDE }),
             34 => self.flooders = self.gang.choose_multiple(&mut self.rng, 1).copied().collect(),
             35 => {

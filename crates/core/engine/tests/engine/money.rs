@@ -69,6 +69,42 @@ fn a_position_in_a_halted_or_stale_market_shields_no_other() {
 }
 
 #[test]
+fn profit_that_waits_for_deleveraging_cannot_be_lost_to_a_friend_elsewhere() {
+    for is_bankrupt_real in [true, false] {
+        let mut venue = Venue::new();
+        venue.list("B");
+        let [winner, friend] = [(); 2].map(|()| venue.open(2_100 * DOLLAR));
+        let loser = venue.open(1_100 * DOLLAR);
+        venue.fund_insurance(100_000 * DOLLAR);
+        venue.trade(A, winner, loser, 100);
+        venue.trade(B, winner, friend, 100);
+        venue.operate(Operation::Halt { market: A });
+        venue.move_marks(&[(A, 20_000)]);
+        venue.move_marks(&[(A, 20_000), (B, 3_000)]);
+
+        // The winner is sound at the marks, so it keeps its positions. But it can't pay for closing one.
+        assert_eq!((venue.lots(winner, A), venue.lots(winner, B)), (100, 100));
+        let close = Action::Place(Order { market: B, ..post_only(winner.1, Sell, 100, 3_000) });
+        assert_eq!(venue.run(winner.0, close.clone()), Effect::Rejected(Rejection::Margin));
+        let withdraw = Action::Withdraw { account: friend.1, amount: Money(2_000 * DOLLAR) };
+        assert_eq!(venue.run(friend.0, withdraw.clone()), Effect::Rejected(Rejection::Margin));
+
+        if is_bankrupt_real {
+            venue.operate(Operation::Resume { market: A });
+            (0..3).for_each(|_| drop(venue.move_marks(&[(A, 20_000), (B, 3_000)])));
+            let equities = [winner, friend, loser].map(|trader| venue.account(trader).equity.0);
+            assert!(equities.iter().all(|&equity| equity >= 0), "{equities:?}");
+            assert!(equities.iter().sum::<i128>() <= 5_300 * DOLLAR, "{equities:?}");
+        } else {
+            venue.operate(Operation::Deposit { account: loser.1, amount: Money(20_000 * DOLLAR) });
+            venue.seal();
+            assert_eq!(venue.run(friend.0, withdraw), Effect::Done);
+            assert!(matches!(venue.run(winner.0, close), Effect::Placed { .. }));
+        }
+    }
+}
+
+#[test]
 fn an_order_in_pieces_buys_no_more_leverage_than_whole() {
     let (mut venue, ann, bob) = pair(1_000);
     let whole = Action::Place(post_only(ann.1, Buy, 95, 10_500));

@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "051ad360327b41625263fb163a9f8330b2c61b606f7a9eb8c3f845ae298712fa"
+        "b32a27e33aa3f18b28c444444e22ab9ae6ed3bcc443754f574099146048278cf"
     );
 }
 

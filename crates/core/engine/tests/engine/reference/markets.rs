@@ -28,6 +28,8 @@ pub struct Market {
     pub halted: bool,
     pub delisted: bool,
     pub has_bankrupt: bool,
+    /// Whether the recent profit of longs, and of shorts, is in doubt.
+    pub doubted: [bool; 2],
     pause: Pause,
     /// The leverage that sets maintenance margin, until the terms' takes over.
     pub leverage: i128,
@@ -78,6 +80,7 @@ impl Market {
             halted: false,
             delisted: false,
             has_bankrupt: false,
+            doubted: [false; 2],
             pause: Pause::default(),
             leverage: spec.max_leverage.into(),
             notice_ends: 0,

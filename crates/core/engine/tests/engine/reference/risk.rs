@@ -106,14 +106,47 @@ impl Exchange {
         positions.map(|(&market, (size, _))| size.abs() * self.market(market).initial()).sum()
     }
 
-    /// Equity in millionths of maintenance margin.
-    fn ratio(&self, account: AccountId) -> i128 {
-        floor(self.equity(account) * 1_000_000, self.maintenance(account).max(1)).max(i32::MIN.into())
+    /// Equity without the doubted profit in the markets that `counts`.
+    fn firm_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
+        let doubted = |id| {
+            let (size, market) = (self.size(account, id), self.market(id));
+            let (low, high) = market.recent_marks();
+            let gain = size * (market.mark - if size > 0 { low } else { high }) * market.tick();
+            if market.doubted[usize::from(size < 0)] && counts(id) { gain } else { 0 }
+        };
+        self.equity(account) - self.market_ids().into_iter().map(doubted).sum::<i128>()
+    }
+
+    fn equity_to_liquidate(&self, account: AccountId) -> i128 {
+        self.firm_equity(account, |market| !self.liquidates_in(market))
+    }
+
+    /// Whether its longs, and its shorts, include a bankrupt account.
+    fn bankrupt_sides(&self, market: MarketId) -> [bool; 2] {
+        let is_bankrupt = |id, sign| self.size(id, market) * sign > 0 && self.firm_equity(id, |_| true) < 0;
+        [1, -1].map(|sign| self.account_ids().into_iter().any(|id| is_bankrupt(id, sign)))
+    }
+
+    fn spread_doubt(&mut self) {
+        let all: Vec<_> = self.market_ids().into_iter().map(|id| (id, self.bankrupt_sides(id))).collect();
+        let waits = all.iter().any(|&(id, sides)| sides != [false; 2] && !self.liquidates_in(id));
+        for (id, [longs, shorts]) in all {
+            self.market_mut(id).doubted = [waits && shorts, waits && longs];
+        }
+    }
+
+    /// `equity` in millionths of maintenance margin.
+    fn ratio(&self, account: AccountId, equity: i128) -> i128 {
+        floor(equity * 1_000_000, self.maintenance(account).max(1)).max(i32::MIN.into())
     }
 
     /// The most that closing `size` lots may lose, if the account is short of initial margin.
     pub fn share(&self, account: AccountId, market: MarketId, size: i128) -> Option<i128> {
-        let ratio = Some(self.ratio(account).min(2_000_000)).filter(|&ratio| ratio >= 0)?;
+        self.share_of(self.firm_equity(account, |other| other != market), account, market, size)
+    }
+
+    fn share_of(&self, equity: i128, account: AccountId, market: MarketId, size: i128) -> Option<i128> {
+        let ratio = Some(self.ratio(account, equity).min(2_000_000)).filter(|&ratio| ratio >= 0)?;
         Some(size * self.market(market).maintenance() * ratio / 1_000_000)
     }
 
@@ -136,17 +169,18 @@ impl Exchange {
     }
 
     pub fn liquidate(&mut self) {
-        let mut accounts = self.account_ids();
-        accounts.retain(|&account| self.slack(account) < 0 && self.is_liquidating());
-        accounts.sort_by_key(|&account| self.ratio(account));
+        (0..3).for_each(|_| self.spread_doubt());
+        let (mut accounts, firm) = (self.account_ids(), |account| self.firm_equity(account, |_| true));
+        accounts.retain(|&account| firm(account) < self.maintenance(account) && self.is_liquidating());
+        accounts.sort_by_key(|&account| self.ratio(account, firm(account)));
         while !accounts.is_empty() {
             accounts = accounts.into_iter().flat_map(|account| self.liquidate_account(account)).collect();
             accounts.sort();
             accounts.dedup();
         }
-        for id in self.market_ids() {
-            let is_bankrupt = |account| self.size(account, id) != 0 && self.equity(account) < 0;
-            self.market_mut(id).has_bankrupt = self.account_ids().into_iter().any(is_bankrupt);
+        let all: Vec<_> = self.market_ids().into_iter().map(|id| (id, self.bankrupt_sides(id))).collect();
+        for (id, sides) in all {
+            self.market_mut(id).has_bankrupt = sides.contains(&true);
             if !self.market(id).has_bankrupt {
                 self.market_mut(id).marks = vec![self.market(id).mark];
             }
@@ -181,7 +215,7 @@ impl Exchange {
             return vec![];
         }
         self.sweep(Removal::Liquidation, |open| open.order.account == account);
-        if self.equity(account) >= 0 {
+        if self.equity_to_liquidate(account) >= 0 {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
@@ -210,7 +244,7 @@ impl Exchange {
 
     fn reduce(&mut self, account: AccountId, market: MarketId) {
         if self.slack(account) < 0 {
-            let share = self.share(account, market, 1).unwrap();
+            let share = self.share_of(self.equity_to_liquidate(account), account, market, 1).unwrap();
             let (filled, gain) = self.offer(account, market, share);
             let penalty = (filled * self.market(market).maintenance() / 2).min(filled * share + gain);
             self.market_mut(market).cover += penalty;
@@ -230,7 +264,7 @@ impl Exchange {
         let (losses, values): (i128, i128) =
             (self.market_ids().into_iter().map(loss).sum(), self.market_ids().into_iter().map(value).sum());
         let part = |amount: i128, own: i128, all| ceil(amount * ceil(own * 1_000_000, all), 1_000_000);
-        match -self.equity(account) {
+        match -self.equity_to_liquidate(account) {
             ..=0 => 0,
             deficit if deficit <= losses => part(deficit, loss(market), losses),
             deficit => loss(market) + part(deficit - losses, value(market), values),
