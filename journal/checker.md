@@ -55,7 +55,7 @@ Where its words allow more than one check:
   that slice is over capacity, two more are idle, and only 86% can have been admitted. So one stretch, measured in steps of
   10 ms, counts too. A sliding span of 100 ms was considered, and would have excused a lull of 130 ms after a mild overload.
 - **`stalled` after a lost quorum.** A quorum is four replicas that are caught up, and the facts say only when processes
-  were started. Those that end an outage keep the 750 ms that they had. Every other failure lost it.
+  were started. So primaries that end an outage by restarting get 750 ms. Those that were only paused or cut off get none.
 - **A cancel-all and an order with a larger key.** The engine removes all that rests. The contract asks only for orders that
   had been answered, so the checker compares the clients' times, and a released venue's history is judged fairly.
 - **Reopening** goes by block times. A message ran somewhere between two of them, and each rule takes the end that cannot
