@@ -126,6 +126,11 @@ proptest! {
         match (read.resolve(&catalog()), action) {
             // A map of prices has no order and no repeats.
             (Ok(Action::Prices(read)), Action::Prices(sent)) => prop_assert!(read.iter().all(|price| sent.contains(price))),
+            (Err(tidewater_json::Invalid::Shape("a reference is 1 to 128 bytes long")), Action::Operate(operation)) => {
+                let described = json!(described);
+                let bytes = described["reference"].as_str().map(str::len);
+                prop_assert!(matches!(bytes, Some(0 | 129..)), "{operation:?}")
+            }
             // With a tick or a lot of 0, no price or size is a multiple of it.
             (Err(_), Action::Operate(operation)) => prop_assert!(
                 matches!(*operation, wire::action::Operation::ListMarket(spec) if spec.tick_micros == 0 || spec.lot_micros == 0)
