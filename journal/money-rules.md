@@ -49,10 +49,18 @@ Instructions in the engine's blocks, by callgrind on `cargo bench -p tidewater-e
 | `calm` | 4,164 million | 4,314 million, 3.6% more |
 | `takes` | 1,683 million | 1,752 million, 4.1% more. It was 15% more until fills and their changes of balance were encoded by hand, and small fees divided in one word |
 
-## What is still open
+## A market that jumps while it is halted
 
-When the search also lets a market jump while it is halted, and a second jumps too, 3 of 5,000 seeds find a gain, the largest
-6,590 on deposits of 40,000. The winner's profit in the halted market is not yet cut by deleveraging, and it loses that profit
-elsewhere. Holding the profit back as initial margin stops new orders and withdrawals, but not losses on positions that are
-already open. I did not build the obvious cure, which is to leave that profit out of equity or to freeze the mark. A hedged
-account would then be deleveraged in its other market while it is solvent, at the cost of that market's winners.
+The search at first never let a market jump while it was halted. With that, and a second market that jumps, 4 of 10,000
+seeds found a gain and 2 left negative equity. The winner's profit in the halted market was not yet cut by
+deleveraging, and it lost that profit to a friend in the other. Holding the profit back as initial margin stops new
+orders and withdrawals, but not losses on positions that are already open.
+
+| option | why not |
+|---|---|
+| Deleverage during the halt | The contract forbids it for 2 s after, and a halt is often for a wrong price |
+| Freeze the mark, or leave the profit out of equity | A hedged account would be deleveraged in its other market while it is solvent, at the cost of that market's winners |
+
+Neither was built. The rule that was leaves the profit out of everything but the decision to liquidate (`doubt.rs`), so the
+loss can be neither realised nor withdrawn until the halted market is settled. 20,000 seeds then find nothing. It has a price:
+while a hedged account leans on such profit, its other markets hold back their recent move as initial margin.
