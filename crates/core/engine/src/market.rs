@@ -184,18 +184,24 @@ impl Market {
 
 /// The value of a tick on a lot, if the terms are within their limits.
 fn tick_value(spec: &MarketSpec) -> Option<u64> {
-    let product = u128::from(spec.tick_micros) * u128::from(spec.lot_micros);
-    let value = u64::try_from(product / 1_000_000).ok()?;
-    let valid = product.is_multiple_of(1_000_000)
-        && (1..=MAX_TICK_VALUE).contains(&value)
+    let value = u64::try_from(spec.tick_value()?.0).ok()?;
+    let valid = (1..=MAX_TICK_VALUE).contains(&value)
         && (1..=MAX_SYMBOL_BYTES).contains(&spec.symbol.len())
-        && spec.symbol.bytes().all(|byte| byte.is_ascii_graphic())
+        && spec.symbol.chars().all(is_visible)
         && spec.min_size.0 > 0
         && (1..=MAX_BAND_BPS).contains(&spec.band_bps)
         && (1..=MAX_LEVERAGE).contains(&spec.max_leverage)
         && (0..=MAX_FEE_PPM).contains(&spec.taker_fee_ppm)
         && (-spec.taker_fee_ppm..=MAX_FEE_PPM).contains(&spec.maker_fee_ppm);
     valid.then_some(value)
+}
+
+/// Not a control, a space or a mark of direction. The ranges are spelt out, since Unicode's tables change with the compiler.
+fn is_visible(character: char) -> bool {
+    !matches!(
+        u32::from(character),
+        0..=0x20 | 0x7f..=0xa0 | 0xad | 0x61c | 0x1680 | 0x180e | 0x2000..=0x200f | 0x2028..=0x202f | 0x205f..=0x206f | 0x3000 | 0xfeff
+    )
 }
 
 /// A market's number is its slot.

@@ -372,7 +372,7 @@ impl MarketSpec {
     fn resolve(&self) -> Result<venue::MarketSpec> {
         let mut spec = venue::MarketSpec {
             symbol: self.symbol.clone(),
-            tick_micros: parse_micros(&self.tick.0)?,
+            tick_micros: venue::MarketSpec::parse_tick(&self.tick.0)?,
             lot_micros: parse_micros(&self.lot.0)?,
             min_size: Default::default(),
             band_bps: self.band_bps,
@@ -389,7 +389,7 @@ impl MarketSpec {
     pub(crate) fn describe(spec: &venue::MarketSpec) -> Self {
         Self {
             symbol: spec.symbol.clone(),
-            tick: Decimal(format_micros(spec.tick_micros)),
+            tick: Decimal(spec.format_price(tidewater_types::Price(1))),
             lot: Decimal(format_micros(spec.lot_micros)),
             min_size: Decimal(spec.format_lots(spec.min_size.0)),
             band_bps: spec.band_bps,

@@ -9,6 +9,10 @@ use crate::venue::MarketSpec;
 use crate::{MarketId, Money, Price, Size};
 
 const DECIMALS: usize = 6;
+/// Of a tick that is no whole number of millionths.
+const FINE_DECIMALS: usize = 12;
+/// Marks such a tick in [`MarketSpec::tick_micros`]. No other tick is nearly this large.
+const FINE_TICK: u64 = 1 << 63;
 /// Errors repeat this much of what the user wrote.
 const QUOTED_CHARS: usize = 48;
 
@@ -16,8 +20,8 @@ const QUOTED_CHARS: usize = 48;
 pub enum UnitError {
     #[error("{0:?} is not a decimal number such as \"101.25\"")]
     NotDecimal(String),
-    #[error("{0} has more than {DECIMALS} decimals")]
-    TooFine(String),
+    #[error("{0} has more than {1} decimals")]
+    TooFine(String, usize),
     #[error("{0} is out of range")]
     OutOfRange(String),
     #[error("the price {price} is not a multiple of {symbol}'s tick, {tick}")]
@@ -34,48 +38,56 @@ fn quoted(text: &str) -> String {
 
 /// Millionths, from digits with an optional minus sign and an optional fraction.
 pub fn parse_micros<T: TryFrom<i128>>(text: &str) -> Result<T, UnitError> {
+    parse_fixed(text, DECIMALS)
+}
+
+fn parse_fixed<T: TryFrom<i128>>(text: &str, decimals: usize) -> Result<T, UnitError> {
     let (sign, digits) = text.strip_prefix('-').map_or((1, text), |digits| (-1, digits));
     let (whole, fraction) = digits.split_once('.').unwrap_or((digits, "0"));
     if [whole, fraction].iter().any(|part| part.is_empty() || !part.bytes().all(|b| b.is_ascii_digit())) {
         return Err(UnitError::NotDecimal(quoted(text)));
     }
     let fraction = fraction.trim_end_matches('0');
-    let padding = DECIMALS.checked_sub(fraction.len()).ok_or_else(|| UnitError::TooFine(quoted(text)))?;
+    let padding = decimals.checked_sub(fraction.len()).ok_or_else(|| UnitError::TooFine(quoted(text), decimals))?;
     (whole.bytes().chain(fraction.bytes()).chain(std::iter::repeat_n(b'0', padding)))
         .try_fold(0i128, |value, digit| value.checked_mul(10)?.checked_add(sign * i128::from(digit - b'0')))
-        .and_then(|micros| T::try_from(micros).ok())
+        .and_then(|value| T::try_from(value).ok())
         .ok_or_else(|| UnitError::OutOfRange(quoted(text)))
 }
 
 /// The shortest decimal text for this many millionths.
 pub fn format_micros(micros: impl Into<i128>) -> String {
-    let micros = micros.into();
+    format_fixed(micros.into(), DECIMALS)
+}
+
+#[inline]
+fn format_fixed(value: i128, decimals: usize) -> String {
     // The text is cut from the digits, since dividing an `i128` and `format!` each cost more than all this.
     let mut buffer = itoa::Buffer::new();
-    let digits = buffer.format(micros.unsigned_abs());
-    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(DECIMALS));
-    let mut text = String::with_capacity(digits.len().max(DECIMALS) + "-0.".len());
-    text.push_str(if micros < 0 { "-" } else { "" });
+    let digits = buffer.format(value.unsigned_abs());
+    let (whole, fraction) = digits.split_at(digits.len().saturating_sub(decimals));
+    let mut text = String::with_capacity(digits.len().max(decimals) + "-0.".len());
+    text.push_str(if value < 0 { "-" } else { "" });
     text.push_str(if whole.is_empty() { "0" } else { whole });
     let significant = fraction.trim_end_matches('0');
     if !significant.is_empty() {
         text.push('.');
-        text.extend(std::iter::repeat_n('0', DECIMALS - fraction.len()));
+        text.extend(std::iter::repeat_n('0', decimals - fraction.len()));
         text.push_str(significant);
     }
     text
 }
 
 /// How many whole steps `text` is, or `None` if it falls between two.
-fn parse_steps<T: TryFrom<i128>>(text: &str, step_micros: u64) -> Result<Option<T>, UnitError> {
-    let micros: i128 = match parse_micros(text) {
-        Err(UnitError::TooFine(_)) => return Ok(None),
+fn parse_steps<T: TryFrom<i128>>(text: &str, (step, decimals): (u64, usize)) -> Result<Option<T>, UnitError> {
+    let value: i128 = match parse_fixed(text, decimals) {
+        Err(UnitError::TooFine(..)) => return Ok(None),
         parsed => parsed?,
     };
-    if micros.checked_rem(step_micros.into()) != Some(0) {
+    if value.checked_rem(step.into()) != Some(0) {
         return Ok(None);
     }
-    let steps = T::try_from(micros / i128::from(step_micros));
+    let steps = T::try_from(value / i128::from(step));
     steps.map(Some).map_err(|_| UnitError::OutOfRange(quoted(text)))
 }
 
@@ -90,11 +102,38 @@ impl Money {
 }
 
 impl MarketSpec {
+    /// The [`Self::tick_micros`] of a tick with up to 12 decimals.
+    pub fn parse_tick(text: &str) -> Result<u64, UnitError> {
+        let (tick, flag): (i64, u64) = match parse_micros(text) {
+            Err(UnitError::TooFine(..)) => (parse_fixed(text, FINE_DECIMALS)?, FINE_TICK),
+            micros => (micros?, 0),
+        };
+        u64::try_from(tick).map(|tick| tick | flag).map_err(|_| UnitError::OutOfRange(quoted(text)))
+    }
+
+    /// The tick's digits, and how many of them are decimals.
+    fn tick(&self) -> (u64, usize) {
+        let decimals = if self.tick_micros & FINE_TICK == 0 { DECIMALS } else { FINE_DECIMALS };
+        (self.tick_micros & !FINE_TICK, decimals)
+    }
+
+    /// The tick in units of 10^-12.
+    pub fn tick_picos(&self) -> i128 {
+        let (tick, decimals) = self.tick();
+        i128::from(tick) * 10i128.pow((FINE_DECIMALS - decimals) as u32)
+    }
+
+    /// What a tick on a lot is worth, if that is a whole amount of money.
+    pub fn tick_value(&self) -> Option<Money> {
+        let (product, one) = (self.tick_picos().checked_mul(self.lot_micros.into())?, 10i128.pow(FINE_DECIMALS as u32));
+        (product % one == 0).then_some(Money(product / one))
+    }
+
     pub fn parse_price(&self, text: &str) -> Result<Price, UnitError> {
-        parse_steps(text, self.tick_micros)?.map(Price).ok_or_else(|| UnitError::OffTick {
+        parse_steps(text, self.tick())?.map(Price).ok_or_else(|| UnitError::OffTick {
             price: quoted(text),
             symbol: quoted(&self.symbol),
-            tick: format_micros(self.tick_micros),
+            tick: self.format_price(Price(1)),
         })
     }
 
@@ -104,7 +143,7 @@ impl MarketSpec {
 
     /// As [`Self::parse_size`], for positions and sums of orders, which have wider types.
     pub fn parse_lots<T: TryFrom<i128>>(&self, text: &str) -> Result<T, UnitError> {
-        parse_steps(text, self.lot_micros)?.ok_or_else(|| UnitError::OffLot {
+        parse_steps(text, (self.lot_micros, DECIMALS))?.ok_or_else(|| UnitError::OffLot {
             size: quoted(text),
             symbol: quoted(&self.symbol),
             lot: format_micros(self.lot_micros),
@@ -112,7 +151,8 @@ impl MarketSpec {
     }
 
     pub fn format_price(&self, price: Price) -> String {
-        format_micros(i128::from(price.0) * i128::from(self.tick_micros))
+        let (tick, decimals) = self.tick();
+        format_fixed(i128::from(price.0) * i128::from(tick), decimals)
     }
 
     pub fn format_lots(&self, lots: impl Into<i128>) -> String {

@@ -41,7 +41,8 @@ pub struct Identity {
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct MarketSpec {
     pub symbol: String,
-    /// One tick, in millionths of the quote currency per unit of the asset.
+    /// One tick, in millionths of the quote currency per unit of the asset. If the top bit is set, the
+    /// others give it in units of 10^-12 instead: read it with [`Self::tick_picos`].
     pub tick_micros: u64,
     /// One lot, in millionths of a unit of the asset. A tick times a lot must be whole [`crate::Money`].
     pub lot_micros: u64,

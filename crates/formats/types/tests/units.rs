@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use rust_decimal::Decimal;
 use tidewater_types::units::{UnitError, format_micros, parse_micros};
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{Price, Size};
+use tidewater_types::{Money, Price, Size};
 
 fn market(tick_micros: u64, lot_micros: u64) -> MarketSpec {
     MarketSpec {
@@ -30,6 +30,20 @@ fn a_value_between_two_steps_is_refused_with_the_step_named() {
     let expected = "the size 0.0015 is not a multiple of BTC-PERP's lot, 0.001";
     assert_eq!(market.parse_size("0.0015").unwrap_err().to_string(), expected);
     assert_eq!(market.parse_price("0100.500000000000"), Ok(Price(201)));
+}
+
+#[test]
+fn a_tick_may_have_twelve_decimals() {
+    assert_eq!(MarketSpec::parse_tick("0.0000010"), Ok(1));
+    let market = market(MarketSpec::parse_tick("0.0000001").unwrap(), 100_000_000);
+    assert_eq!((market.parse_price("0.0000123"), market.format_price(Price(123))), (Ok(Price(123)), "0.0000123".into()));
+    assert_eq!(market.tick_value(), Some(Money(10)));
+    assert_eq!(MarketSpec { lot_micros: 1_000_000, ..market.clone() }.tick_value(), None);
+    assert!(market.parse_price("0.00001235").unwrap_err().to_string().ends_with("tick, 0.0000001"));
+    assert!(matches!(MarketSpec::parse_tick("0.0000000000001"), Err(UnitError::TooFine(_, 12))));
+    for text in ["-1", "-0.0000001", "10000000000000", "10000000.0000001"] {
+        assert!(matches!(MarketSpec::parse_tick(text), Err(UnitError::OutOfRange(_))), "{text}");
+    }
 }
 
 #[test]

@@ -23,7 +23,7 @@ const FILL_COLUMNS: [(&str, Type); 14] = [
     ("trade_id", Type::Text),
     ("market", Type::Text),
     ("side", Type::Text),
-    ("price", Type::Decimal),
+    ("price", Type::Price),
     ("size", Type::Decimal),
     ("role", Type::Text),
     ("kind", Type::Text),
@@ -100,7 +100,7 @@ fn text(value: impl ToString) -> Cell {
 }
 
 fn money(value: Money) -> Cell {
-    Cell::Millionths(value.0)
+    Cell::Decimal(value.0)
 }
 
 /// The columns that both tables begin with.
@@ -118,8 +118,8 @@ fn fill_row([time, height, account, id]: [Cell; 4], fill: PastFill, markets: &Ca
         id,
         text(&spec.symbol),
         text(if fill.side == Side::Buy { "buy" } else { "sell" }),
-        Cell::Millionths(i128::from(fill.price.0) * i128::from(spec.tick_micros)),
-        Cell::Millionths(i128::from(fill.size.0) * i128::from(spec.lot_micros)),
+        Cell::Decimal(i128::from(fill.price.0) * spec.tick_picos()),
+        Cell::Decimal(i128::from(fill.size.0) * i128::from(spec.lot_micros)),
         text(if fill.is_maker { "maker" } else { "taker" }),
         text(fill.kind.name()),
         money(fill.fee),

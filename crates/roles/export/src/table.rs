@@ -20,6 +20,8 @@ pub enum Type {
     Time,
     /// With six decimal places.
     Decimal,
+    /// With twelve.
+    Price,
     Text,
 }
 
@@ -28,7 +30,8 @@ pub enum Cell {
     Null,
     /// Also a time, in Unix milliseconds.
     Integer(i64),
-    Millionths(i128),
+    /// In units of its column's last decimal place.
+    Decimal(i128),
     Text(String),
 }
 
@@ -45,6 +48,7 @@ impl Table {
             Type::Integer => format!("optional int64 {name};"),
             Type::Time => format!("optional int64 {name} (TIMESTAMP(MILLIS,true));"),
             Type::Decimal => format!("optional fixed_len_byte_array(16) {name} (DECIMAL(38,6));"),
+            Type::Price => format!("optional fixed_len_byte_array(16) {name} (DECIMAL(38,12));"),
             Type::Text => format!("optional binary {name} (STRING);"),
         };
         let schema = parse_message_type(&format!(
@@ -75,7 +79,7 @@ impl Table {
                 match cell {
                     Cell::Null => {}
                     Cell::Integer(value) => integers.push(value),
-                    Cell::Millionths(value) => {
+                    Cell::Decimal(value) => {
                         decimals.push(FixedLenByteArray::from(value.to_be_bytes().to_vec()))
                     }
                     Cell::Text(value) => texts.push(ByteArray::from(value.into_bytes())),

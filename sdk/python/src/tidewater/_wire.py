@@ -1,5 +1,6 @@
 """The messages that a gateway sends over WebSocket."""
 
+from decimal import Decimal
 from typing import TypeAlias
 
 import msgspec
@@ -100,4 +101,13 @@ class Goodbye(Tagged):
 Reply: TypeAlias = Hello | LoggedIn | LoginFailed | Copy | Answer | Feed | FeedEnded | Pong | Error | Goodbye
 
 decoder: msgspec.json.Decoder[list[Reply]] = msgspec.json.Decoder(list[Reply])
-encode = msgspec.json.Encoder().encode
+
+
+def _as_text(value: object) -> str:
+    """The encoder knows `Decimal` itself, but no subclass."""
+    if not isinstance(value, Decimal):
+        raise TypeError(f"cannot send a {type(value).__name__}")
+    return str(value)
+
+
+encode = msgspec.json.Encoder(enc_hook=_as_text).encode

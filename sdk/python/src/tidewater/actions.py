@@ -16,11 +16,19 @@ SelfTrade: TypeAlias = Literal["cancel_resting", "cancel_incoming", "cancel_both
 TrafficClass: TypeAlias = Literal["exit", "cancel", "make", "take"]
 
 
+class _Tiny(Decimal):
+    """Under a millionth, where a `Decimal` prints an exponent however it was made."""
+
+    def __str__(self) -> str:
+        return format(self, "f")
+
+
 def _plain(value: Decimal) -> Decimal:
     """The same number without an exponent, which `normalize()` and division can leave."""
     if isinstance(value, float):
         raise TypeError(f"{value!r} is a float, which is not exact: use a Decimal")
-    return Decimal(format(Decimal(value), "f"))
+    plain = Decimal(format(Decimal(value), "f"))
+    return _Tiny(plain) if "E" in str(plain) else plain
 
 
 class Order(Plain):

@@ -1,5 +1,6 @@
 """Prices, the ledger and the operator's controls, against a real venue."""
 
+import os
 from decimal import Decimal as D
 
 from test_venue import Login, effect, new_market, new_trader
@@ -39,3 +40,15 @@ async def test_a_market_is_stopped_changed_and_settled(client: tw.Client, login:
         if settled := [change for change in changes if change.cause.type == "settlement"]:
             assert (settled[0].amount, settled[0].balance) == (D(6), (await maker.account(mine)).balance)
             break
+
+
+async def test_a_market_may_have_a_tiny_tick_and_any_script(client: tw.Client, login: Login) -> None:
+    operator, symbol, price = await login("operator"), f"币安人生-{os.urandom(2).hex()}", D("9E-7")
+    (maker, mine), (taker, theirs) = [await new_trader(client, operator) for _ in range(2)]
+    spec = actions.MarketSpec(symbol, D("1E-7"), D(100), D(100), 1000, 20, 0, 0, price)
+    assert isinstance(await effect(operator, actions.ListMarket(spec)), outcomes.Listed)
+
+    await maker.execute(tw.Place(tw.Order(mine, symbol, "buy", D(1_000_000), price)))
+    await taker.execute(tw.Place(tw.Order(theirs, symbol, "sell", D(500_000), price)))
+    assert (await maker.book(symbol)).bids[0].price == price
+    assert (await maker.account(mine)).positions[0].cost == D("0.45")

@@ -272,7 +272,7 @@ impl Traffic {
                 let number = self.rng.random_range(0..6);
                 let mut spec = self.spec(number);
                 match self.rng.random_range(0..12) {
-                    0 => spec.symbol = self.pick(&["", "two words", "é", &"X".repeat(33)]).into(),
+                    0 => spec.symbol = self.pick(&["", "two words", "\u{202e}", &"X".repeat(33)]).into(),
                     1 => spec.tick_micros = self.pick(&[0, 1 << 39, u64::MAX]),
                     2 => spec.lot_micros = self.pick(&[0, 3, u64::MAX]),
                     3 => spec.min_size = Size(self.pick(&[0, u32::MAX])),

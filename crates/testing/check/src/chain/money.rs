@@ -120,7 +120,7 @@ impl Books {
                 self.deposited -= amount.0
             }
             (Operation::ListMarket(spec), Effect::Listed { market }) => {
-                let unit = i128::from(spec.tick_micros) * i128::from(spec.lot_micros) / 1_000_000;
+                let unit = spec.tick_picos() * i128::from(spec.lot_micros) / 10i128.pow(12);
                 self.markets.entry(market).or_default().unit = unit;
             }
             _ => {}

@@ -21,7 +21,7 @@ pub fn insolvent(audit: &Audit) -> impl Iterator<Item = (AccountId, i128)> {
     let trading = audit.markets.iter().filter(|market| !market.stale && !market.halted);
     let lot_values: HashMap<_, i128> = trading
         .map(|market| {
-            let unit = i128::from(market.spec.tick_micros) * i128::from(market.spec.lot_micros) / 1_000_000;
+            let unit = market.spec.tick_picos() * i128::from(market.spec.lot_micros) / 10i128.pow(12);
             (market.id, unit * i128::from(market.mark.0))
         })
         .collect();

@@ -261,7 +261,7 @@ impl Exchange {
         let rules = [
             product % 1_000_000 == 0 && product <= 10u128.pow(18),
             !spec.symbol.is_empty() && spec.symbol.len() <= 32,
-            spec.symbol.chars().all(|letter| ('!'..='~').contains(&letter)),
+            spec.symbol.chars().all(|letter| ('!'..='~').contains(&letter) || letter.is_alphabetic()),
         ];
         ensure(!rules.contains(&false), OutOfRange)?;
         check_terms(&spec)?;
