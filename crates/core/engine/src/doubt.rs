@@ -33,7 +33,9 @@ impl Ledger {
         standing: Standing,
         counts: impl Fn(MarketId) -> bool,
     ) -> Standing {
-        let doubt = |it: &Position| i128::from(it.lots.abs()) * markets[it.market].doubt(it.closing_side().opposite());
+        let doubt = |it: &Position| {
+            i128::from(it.lots.abs()) * markets[it.market].doubt(it.closing_side().opposite())
+        };
         let positions = self.open_positions(account).map(|(_, position)| position);
         let in_doubt: i128 = positions.filter(|position| counts(position.market)).map(doubt).sum();
         Standing { equity: standing.equity - in_doubt, ..standing }

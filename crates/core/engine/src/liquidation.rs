@@ -47,7 +47,8 @@ impl Blame {
 impl Engine {
     pub(crate) fn liquidate(&mut self) {
         let budget = self.liquidation_budget();
-        let mut accounts: Vec<_> = self.find_distressed_and_doubts(budget).into_iter().map(|rank| rank.1).collect();
+        let mut accounts: Vec<_> =
+            self.find_distressed_and_doubts(budget).into_iter().map(|rank| rank.1).collect();
         let (mut steps, mut served) = (0, BTreeSet::new());
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !accounts.is_empty() {

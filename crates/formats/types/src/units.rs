@@ -48,7 +48,8 @@ fn parse_fixed<T: TryFrom<i128>>(text: &str, decimals: usize) -> Result<T, UnitE
         return Err(UnitError::NotDecimal(quoted(text)));
     }
     let fraction = fraction.trim_end_matches('0');
-    let padding = decimals.checked_sub(fraction.len()).ok_or_else(|| UnitError::TooFine(quoted(text), decimals))?;
+    let padding =
+        decimals.checked_sub(fraction.len()).ok_or_else(|| UnitError::TooFine(quoted(text), decimals))?;
     (whole.bytes().chain(fraction.bytes()).chain(std::iter::repeat_n(b'0', padding)))
         .try_fold(0i128, |value, digit| value.checked_mul(10)?.checked_add(sign * i128::from(digit - b'0')))
         .and_then(|value| T::try_from(value).ok())
@@ -125,7 +126,8 @@ impl MarketSpec {
 
     /// What a tick on a lot is worth, if that is a whole amount of money.
     pub fn tick_value(&self) -> Option<Money> {
-        let (product, one) = (self.tick_picos().checked_mul(self.lot_micros.into())?, 10i128.pow(FINE_DECIMALS as u32));
+        let (product, one) =
+            (self.tick_picos().checked_mul(self.lot_micros.into())?, 10i128.pow(FINE_DECIMALS as u32));
         (product % one == 0).then_some(Money(product / one))
     }
 

@@ -36,7 +36,10 @@ fn a_value_between_two_steps_is_refused_with_the_step_named() {
 fn a_tick_may_have_twelve_decimals() {
     assert_eq!(MarketSpec::parse_tick("0.0000010"), Ok(1));
     let market = market(MarketSpec::parse_tick("0.0000001").unwrap(), 100_000_000);
-    assert_eq!((market.parse_price("0.0000123"), market.format_price(Price(123))), (Ok(Price(123)), "0.0000123".into()));
+    assert_eq!(
+        (market.parse_price("0.0000123"), market.format_price(Price(123))),
+        (Ok(Price(123)), "0.0000123".into())
+    );
     assert_eq!(market.tick_value(), Some(Money(10)));
     assert_eq!(MarketSpec { lot_micros: 1_000_000, ..market.clone() }.tick_value(), None);
     assert!(market.parse_price("0.00001235").unwrap_err().to_string().ends_with("tick, 0.0000001"));

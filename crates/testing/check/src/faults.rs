@@ -61,7 +61,9 @@ impl<'a> Faults<'a> {
     }
 
     pub fn restarts_a_primary(&self, at_us: Micros) -> bool {
-        self.faults.iter().any(|fault| fault.killed && !fault.primaries.is_empty() && fault.end_us == Some(at_us))
+        self.faults
+            .iter()
+            .any(|fault| fault.killed && !fault.primaries.is_empty() && fault.end_us == Some(at_us))
     }
 
     /// The parts of `span` in which the venue had a quorum.
