@@ -7,7 +7,7 @@ from random import Random
 from audit.client.keys import DEADLINE_MS, OPERATOR, ORACLE, created_ms, new_key
 from audit.client.pool import Pool
 from audit.client.wire import Value, variant
-from audit.load.cast import MARKETS, PRICE, Cast, operate
+from audit.load.cast import MARKETS, PRICE, Cast
 from audit.load.readers import glance
 
 Message = tuple[int, bytes, Value]
@@ -204,7 +204,10 @@ class Traffic:
         market = self._random.choice(MARKETS)
         await self._send((OPERATOR, new_key(), variant("Operate", variant("Halt", market=market))))
         await asyncio.sleep(0.1)
-        await operate(self._pool, variant("Resume", market=market))
+        # If it is superseded, the play that did that resumes the market.
+        resume = variant("Operate", variant("Resume", market=market))
+        while (await self._pool.settle(OPERATOR, new_key(), resume)).kind == "Expired":
+            pass
 
     async def _price(self) -> None:
         if self._random.random() < 0.15:
