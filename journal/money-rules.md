@@ -62,5 +62,7 @@ orders and withdrawals, but not losses on positions that are already open.
 | Freeze the mark, or leave the profit out of equity | A hedged account would be deleveraged in its other market while it is solvent, at the cost of that market's winners |
 
 Neither was built. The rule that was leaves the profit out of everything but the decision to liquidate (`doubt.rs`), so the
-loss can be neither realised nor withdrawn until the halted market is settled. 20,000 seeds then find nothing. It has a price:
+loss can be neither realised nor withdrawn until the halted market is settled. 20,000 seeds then found nothing. With three times
+the halts, 3 of 40,000 still did: a fall from a profit that had never been real took the blame for a deficit. Such a position
+is now blamed last, and 80,000 of those seeds find nothing. The rule has a price:
 while a hedged account leans on such profit, its other markets hold back their recent move as initial margin.

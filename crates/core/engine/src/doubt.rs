@@ -24,6 +24,12 @@ impl Market {
     }
 }
 
+impl Position {
+    pub fn doubt(&self, market: &Market) -> i128 {
+        self.side().map_or(0, |side| i128::from(self.lots.abs()) * market.doubt(side))
+    }
+}
+
 impl Ledger {
     /// `standing` without the account's profit that is in doubt, in the markets that `counts` picks.
     pub fn without_doubt(
@@ -33,11 +39,8 @@ impl Ledger {
         standing: Standing,
         counts: impl Fn(MarketId) -> bool,
     ) -> Standing {
-        let doubt = |it: &Position| {
-            i128::from(it.lots.abs()) * markets[it.market].doubt(it.closing_side().opposite())
-        };
         let positions = self.open_positions(account).map(|(_, position)| position);
-        let in_doubt: i128 = positions.filter(|position| counts(position.market)).map(doubt).sum();
+        let in_doubt: i128 = positions.filter(|position| counts(position.market)).map(|it| it.doubt(&markets[it.market])).sum();
         Standing { equity: standing.equity - in_doubt, ..standing }
     }
 }

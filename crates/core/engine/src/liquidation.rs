@@ -134,13 +134,20 @@ impl Engine {
     /// Closes each position at a price that makes up its market's share of the deficit. The share of a
     /// market that can't liquidate now waits with its position.
     fn close_bankrupt(&mut self, turn: &mut Turn, open: &[Slot], closable: &[Slot]) {
-        let mut all = Blame::default();
-        for Blame { recent_loss, value } in open.iter().map(|&slot| self.blame(slot)) {
-            all = Blame { recent_loss: all.recent_loss + recent_loss, value: all.value + value };
+        let (mut all, mut doubted_swing) = (Blame::default(), 0);
+        for &slot in open {
+            let (mut own, position) = (self.blame(slot), &self.ledger.positions[slot]);
+            let doubt = position.doubt(&self.markets[position.market]);
+            // Its fall may be from a profit that was never real, so it answers only for what the others can't.
+            if doubt > 0 && !self.liquidates_in(position.market) {
+                doubted_swing += doubt + std::mem::take(&mut own.recent_loss);
+            }
+            all = Blame { recent_loss: all.recent_loss + own.recent_loss, value: all.value + own.value };
         }
+        let left_to_wait = (-self.firm_standing(turn.account).equity - all.recent_loss).clamp(0, doubted_swing);
         for &slot in closable {
             let (own, equity) = (self.blame(slot), self.firm_standing(turn.account).equity);
-            self.make_up(turn, slot, own.share(all, -equity));
+            self.make_up(turn, slot, own.share(all, -equity - left_to_wait));
             all = Blame { recent_loss: all.recent_loss - own.recent_loss, value: all.value - own.value };
             if self.ledger.positions[slot].lots != 0 {
                 return;

@@ -45,11 +45,11 @@ struct Search {
 }
 
 impl Search {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, side_jumps: bool) -> Self {
         let mut venue = Venue::new();
         ["THIN", "SIDE"].into_iter().for_each(|symbol| venue.list(symbol));
         let (gang, honest) = ((0..4).map(|_| venue.open(STAKE)).collect(), venue.open(HONEST_STAKE));
-        let (fund, side_jumps) = ([1_000_000, 0][seed as usize % 2] * DOLLAR, seed % 4 >= 2);
+        let fund = [1_000_000, 0][seed as usize % 2] * DOLLAR;
         venue.operate(Operation::FundInsurance { amount: Money(fund) });
         venue.deposits += fund;
         venue.seal();
@@ -214,6 +214,7 @@ impl Search {
                 self.block();
                 self.prices[0] = 10_000;
             }
+            _ if self.side_jumps => self.venue.operate(Operation::Halt { market: SIDE }),
             _ => {}
         }
         self.block();
@@ -251,8 +252,10 @@ fn colluding_accounts_find_no_profit_at_others_expense() {
     let seeds =
         std::env::var("COLLUSION_SEEDS").map_or(1000, |seeds| seeds.parse().expect("a number of seeds"));
     let mut found = BTreeMap::<_, (usize, u64)>::new();
-    for seed in 0..seeds {
-        Search::new(seed).run().into_iter().for_each(|name| found.entry(name).or_insert((0, seed)).0 += 1);
+    // In these a halted market gives back part of its jump, and a winner there is bankrupted by the other.
+    let known = [4_618, 19_997, 25_596].map(|seed| (seed, true));
+    for (seed, side_jumps) in (0..seeds).map(|seed| (seed, seed % 4 >= 2)).chain(known) {
+        Search::new(seed, side_jumps).run().into_iter().for_each(|name| found.entry(name).or_insert((0, seed)).0 += 1);
     }
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
 }

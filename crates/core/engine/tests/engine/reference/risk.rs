@@ -219,7 +219,9 @@ impl Exchange {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
-        let bankrupted = markets.into_iter().flat_map(|market| self.deleverage(account, market)).collect();
+        let (first, last): (Vec<_>, Vec<_>) = self.market_ids().into_iter().map(|id| self.losses(account, id)).unzip();
+        let waits = (-self.equity_to_liquidate(account) - first.iter().sum::<i128>()).clamp(0, last.iter().sum());
+        let bankrupted = markets.into_iter().flat_map(|market| self.deleverage(account, market, waits)).collect();
         if self.account(account).positions.is_empty() {
             let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.insurance));
             self.reserve -= paid;
@@ -253,26 +255,32 @@ impl Exchange {
         }
     }
 
+    /// What the position is blamed for first, and last: the whole swing of one that waits with doubted profit.
+    fn losses(&self, account: AccountId, id: MarketId) -> (i128, i128) {
+        let (size, market) = (self.size(account, id), self.market(id));
+        let (low, high) = market.recent_marks();
+        if self.firm_equity(account, |other| other == id) < self.equity(account) && !self.liquidates_in(id) {
+            return (0, size.abs() * (high - low) * market.tick());
+        }
+        (size * (if size > 0 { high } else { low } - market.mark) * market.tick(), 0)
+    }
+
     /// The part of the account's deficit that falls to this market.
-    fn blame(&self, account: AccountId, market: MarketId) -> i128 {
+    fn blame(&self, account: AccountId, market: MarketId, left_to_wait: i128) -> i128 {
         let value = |id| self.size(account, id).abs() * self.market(id).lot();
-        let loss = |id| {
-            let (size, market) = (self.size(account, id), self.market(id));
-            let (low, high) = market.recent_marks();
-            size * (if size > 0 { high } else { low } - market.mark) * market.tick()
-        };
+        let loss = |id| self.losses(account, id).0;
         let (losses, values): (i128, i128) =
             (self.market_ids().into_iter().map(loss).sum(), self.market_ids().into_iter().map(value).sum());
         let part = |amount: i128, own: i128, all| ceil(amount * ceil(own * 1_000_000, all), 1_000_000);
-        match -self.equity_to_liquidate(account) {
+        match -self.equity_to_liquidate(account) - left_to_wait {
             ..=0 => 0,
             deficit if deficit <= losses => part(deficit, loss(market), losses),
             deficit => loss(market) + part(deficit - losses, value(market), values),
         }
     }
 
-    fn deleverage(&mut self, account: AccountId, market: MarketId) -> Vec<AccountId> {
-        let (deficit, size) = (self.blame(account, market), self.size(account, market));
+    fn deleverage(&mut self, account: AccountId, market: MarketId, left_to_wait: i128) -> Vec<AccountId> {
+        let (deficit, size) = (self.blame(account, market, left_to_wait), self.size(account, market));
         let (_, gain) = self.offer(account, market, -ceil((deficit - self.cover(market)).max(0), size.abs()));
         let (deficit, cover) = ((deficit - gain).max(0), self.cover(market));
         let paid = deficit.min(cover);
