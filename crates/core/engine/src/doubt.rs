@@ -40,7 +40,10 @@ impl Ledger {
         counts: impl Fn(MarketId) -> bool,
     ) -> Standing {
         let positions = self.open_positions(account).map(|(_, position)| position);
-        let in_doubt: i128 = positions.filter(|position| counts(position.market)).map(|it| it.doubt(&markets[it.market])).sum();
+        let in_doubt: i128 = positions
+            .filter(|position| counts(position.market))
+            .map(|it| it.doubt(&markets[it.market]))
+            .sum();
         Standing { equity: standing.equity - in_doubt, ..standing }
     }
 }

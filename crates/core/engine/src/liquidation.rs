@@ -144,7 +144,8 @@ impl Engine {
             }
             all = Blame { recent_loss: all.recent_loss + own.recent_loss, value: all.value + own.value };
         }
-        let left_to_wait = (-self.firm_standing(turn.account).equity - all.recent_loss).clamp(0, doubted_swing);
+        let left_to_wait =
+            (-self.firm_standing(turn.account).equity - all.recent_loss).clamp(0, doubted_swing);
         for &slot in closable {
             let (own, equity) = (self.blame(slot), self.firm_standing(turn.account).equity);
             self.make_up(turn, slot, own.share(all, -equity - left_to_wait));

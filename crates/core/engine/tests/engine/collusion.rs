@@ -255,7 +255,10 @@ fn colluding_accounts_find_no_profit_at_others_expense() {
     // In these a halted market gives back part of its jump, and a winner there is bankrupted by the other.
     let known = [4_618, 19_997, 25_596].map(|seed| (seed, true));
     for (seed, side_jumps) in (0..seeds).map(|seed| (seed, seed % 4 >= 2)).chain(known) {
-        Search::new(seed, side_jumps).run().into_iter().for_each(|name| found.entry(name).or_insert((0, seed)).0 += 1);
+        Search::new(seed, side_jumps)
+            .run()
+            .into_iter()
+            .for_each(|name| found.entry(name).or_insert((0, seed)).0 += 1);
     }
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
 }

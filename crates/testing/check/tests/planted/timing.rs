@@ -78,6 +78,21 @@ fn only_takes_are_rejected_for_a_reopening_and_only_in_one() {
 }
 
 #[test]
+fn a_cold_starts_block_of_old_keys_does_not_end_the_gap() {
+    let take = order(ACCOUNTS[1], Side::Buy, TimeInForce::ImmediateOrCancel);
+    // Trading starts again 480 ms after the block at 2 s, so the gap may count as about 3.5 s.
+    let rejected = |at_us| {
+        after_gap(3000, |script, _| {
+            let old = script.entry(2 * T - 20 * MS, MAKER, junk_cancel());
+            script.execute(height(2 * T), &old, DONE);
+            script.run(at_us, TAKER, take.clone(), TURNED_AWAY);
+        })
+    };
+    rejected(5900 * MS).holds();
+    rejected(7 * T).breaks(Reopening);
+}
+
+#[test]
 fn nobody_is_liquidated_within_2_s_of_the_end_of_a_halt_a_stale_price_or_full_disks() {
     let endings: [fn(&mut Script); 3] = [
         |script| {

@@ -219,9 +219,12 @@ impl Exchange {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
-        let (first, last): (Vec<_>, Vec<_>) = self.market_ids().into_iter().map(|id| self.losses(account, id)).unzip();
-        let waits = (-self.equity_to_liquidate(account) - first.iter().sum::<i128>()).clamp(0, last.iter().sum());
-        let bankrupted = markets.into_iter().flat_map(|market| self.deleverage(account, market, waits)).collect();
+        let (first, last): (Vec<_>, Vec<_>) =
+            self.market_ids().into_iter().map(|id| self.losses(account, id)).unzip();
+        let waits =
+            (-self.equity_to_liquidate(account) - first.iter().sum::<i128>()).clamp(0, last.iter().sum());
+        let bankrupted =
+            markets.into_iter().flat_map(|market| self.deleverage(account, market, waits)).collect();
         if self.account(account).positions.is_empty() {
             let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.insurance));
             self.reserve -= paid;
