@@ -406,7 +406,8 @@ impl Machine for Primary {
         if now_us >= self.progress_due_us {
             self.progress_due_us = now_us + self.view.timers.heartbeat_us;
             self.prune(now_us);
-            if self.view.chain.base().rules == Rules::CURRENT {
+            // A chain that has never been pruned starts at the genesis, whatever rules follow it.
+            if self.view.chain.base().rules == Rules::CURRENT && self.view.chain.base().id.index > 0 {
                 self.recalled = Vec::new();
             }
             self.election.note_holdings(now_us, &self.view);
