@@ -1,7 +1,9 @@
-//! Model checks of the commit rule and of recovery, for safety and for progress.
+//! Model checks of certificates, the commit rule, the takeover and recovery, for safety and for progress.
 
+mod batches;
 mod protocol;
 
+use batches::{Kind, orders_the_batch};
 use protocol::{Disk, Flaw, Venue};
 use stateright::{Checker, Model, Property};
 use tidewater_types::dag::{Standing, Start};
@@ -9,8 +11,12 @@ use tidewater_types::dag::{Standing, Start};
 /// The limits that keep a search finite. Within them, every order of events is tried.
 #[derive(Clone, Copy)]
 struct Search<const N: usize> {
-    /// Who stands, in turn.
+    /// Who is promised a new term, in turn.
     candidates: &'static [&'static [usize]],
+    /// Who may be the first to promise such a term, besides its successor.
+    nominators: &'static [usize],
+    /// The one batch that a leader may propose.
+    batch: Option<Kind>,
     /// Who restarts, in turn, and with which disks.
     restarts: &'static [(usize, &'static [Disk])],
     /// The most anchors that the first leader adds. Later ones add one.
@@ -29,13 +35,15 @@ struct State<const N: usize> {
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 enum Step {
-    Stand(usize),
+    Nominate(usize, usize),
     Promise(usize, usize),
     Win(usize, Start),
-    Propose(usize, bool),
+    Propose(usize, bool, Option<Kind>),
     Vote(usize),
     Fetch(usize),
     CatchUp(usize),
+    Store(usize),
+    CatchWorkerUp(usize),
     Restart(usize, Disk),
 }
 
@@ -48,11 +56,11 @@ impl<const N: usize> Model for Search<N> {
     }
 
     fn actions(&self, state: &State<N>, steps: &mut Vec<Step>) {
-        steps.extend(
-            self.candidates.get(state.stood).copied().unwrap_or_default().iter().map(|&at| Step::Stand(at)),
-        );
+        for &successor in self.candidates.get(state.stood).copied().unwrap_or_default() {
+            steps.extend(self.nominators.iter().chain([&successor]).map(|&at| Step::Nominate(at, successor)));
+        }
         if let Some(&(at, disks)) = self.restarts.get(state.restarted) {
-            let others_bad = (0..N).filter(|&other| other != at && state.venue.replicas[other].bad).count();
+            let others_bad = (0..N).filter(|&other| other != at && state.venue.is_bad(other)).count();
             let allowed = disks.iter().filter(|&&disk| disk == Disk::Kept || others_bad < N / 2);
             steps.extend(allowed.map(|&disk| Step::Restart(at, disk)));
         }
@@ -60,6 +68,9 @@ impl<const N: usize> Model for Search<N> {
             steps.extend([Step::Vote(at), Step::Fetch(at)]);
             if replica.standing != Standing::Active {
                 steps.push(Step::CatchUp(at));
+            }
+            if self.batch.is_some() {
+                steps.extend([Step::Store(at), Step::CatchWorkerUp(at)]);
             }
             for (place, (term, led)) in state.venue.terms.iter().enumerate() {
                 match led {
@@ -70,10 +81,15 @@ impl<const N: usize> Model for Search<N> {
                     None => steps
                         .extend([Start::Warm, Start::Cold, Start::Forced].map(|start| Step::Win(at, start))),
                     Some((chain, _)) => {
+                        steps.extend(
+                            (term.incarnation != replica.incarnation).then_some(Step::Win(at, Start::Warm)),
+                        );
                         if chain.iter().skip(1).filter(|anchor| anchor.term == *term).count()
                             < if place == 0 { self.anchors } else { 1 }
                         {
-                            steps.extend([Step::Propose(at, false), Step::Propose(at, true)]);
+                            for adds in self.batch.map(Some).into_iter().chain([None]) {
+                                steps.extend([Step::Propose(at, false, adds), Step::Propose(at, true, adds)]);
+                            }
                         }
                     }
                 }
@@ -85,46 +101,89 @@ impl<const N: usize> Model for Search<N> {
         let mut state = before.clone();
         let venue = &mut state.venue;
         match step {
-            Step::Stand(at) => venue.stand(at),
+            Step::Nominate(at, successor) => venue.nominate(at, successor),
             Step::Promise(at, place) => venue.promise(at, venue.terms[place].0),
             Step::Win(at, start) => venue.win(at, start, self.flaw),
-            Step::Propose(at, listens) => venue.propose(at, listens),
+            Step::Propose(at, listens, adds) => venue.propose(at, listens, adds, self.flaw),
+            Step::Store(at) => venue.store(at),
+            Step::CatchWorkerUp(at) => venue.catch_worker_up(at, self.flaw),
             Step::Vote(at) => venue.vote(at, self.flaw),
             Step::Fetch(at) => venue.fetch(at),
             Step::CatchUp(at) => venue.catch_up(at, self.flaw),
             Step::Restart(at, disk) => venue.restart(at, disk, self.flaw),
         }
-        state.stood += usize::from(matches!(step, Step::Stand(_)));
+        state.stood += usize::from(matches!(step, Step::Nominate(..)));
         state.restarted += usize::from(matches!(step, Step::Restart(..)));
         (state != *before).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
-        let mut properties = vec![Property::always("one chain", |_, state: &State<N>| !state.venue.forked)];
-        if self.flaw.is_none() {
-            properties.push(Property::always("progress", |_, state: &State<N>| heals(state.venue.clone())));
-        }
-        properties
+        let all = [
+            Property::always(FORK, |_, state: &State<N>| !state.venue.forked),
+            Property::always(LOSS, |_, state: &State<N>| !state.venue.may_lose_the_batch()),
+            Property::always(STALL, |search: &Self, state| heals(state.venue.clone(), search.flaw)),
+        ];
+        // A search ends once it has broken every property that it has.
+        all.into_iter().filter(|property| self.flaw.is_none_or(|flaw| property.name == harm(flaw))).collect()
     }
 }
 
-/// Once faults stop and all can talk, one more election makes every replica active on the same chain.
-fn heals<const N: usize>(mut venue: Venue<N>) -> bool {
+const FORK: &str = "one chain";
+const LOSS: &str = "a committed batch is safe";
+const STALL: &str = "progress";
+
+/// The property that breaks without this rule.
+fn harm(flaw: Flaw) -> &'static str {
+    match flaw {
+        Flaw::VotesWithoutTheBatch
+        | Flaw::CertifiesWithFewer
+        | Flaw::CountsReplacedWorkers
+        | Flaw::OwesNoBatches => LOSS,
+        Flaw::KeepsStrandedVotes => STALL,
+        _ => FORK,
+    }
+}
+
+/// Once faults stop and all can talk, one more election makes every replica active on the same chain. The batch
+/// can then be had only from a worker that holds it.
+fn heals<const N: usize>(mut venue: Venue<N>, flaw: Option<Flaw>) -> bool {
+    let is_held = venue.workers.iter().any(|worker| worker.holds);
+    for at in 0..N {
+        let is_stranded =
+            |venue: &Venue<N>| venue.workers[at].bad && orders_the_batch(&venue.replicas[at].chain);
+        while !is_held && is_stranded(&venue) && flaw.is_none() {
+            venue.restart(at, Disk::Retracted, None);
+        }
+        if is_held {
+            venue.store(at);
+        }
+    }
     let leader = (0..N).max_by_key(|&at| venue.replicas[at].ballot().vote).unwrap();
     venue.promise(leader, venue.terms.last().unwrap().0);
-    venue.stand(leader);
+    venue.nominate(leader, leader);
     let term = venue.replicas[leader].term;
     (0..N).for_each(|at| venue.promise(at, term));
     [Start::Warm, Start::Cold].into_iter().for_each(|start| venue.win(leader, start, None));
-    venue.propose(leader, true);
+    venue.propose(leader, true, None, None);
     let length = venue.replicas[leader].chain.len() + 1;
     (0..N * length).for_each(|turn| venue.vote(turn % N, None));
     (0..N).for_each(|at| venue.catch_up(at, None));
     let whole = venue.replicas.iter().all(|replica| replica.standing == Standing::Active);
-    whole && !venue.forked && venue.committed.last().unwrap().term == term
+    let has_batches = is_held || !orders_the_batch(&venue.committed);
+    whole && has_batches && !venue.forked && venue.committed.last().unwrap().term == term
 }
 
 impl<const N: usize> Search<N> {
+    const QUIET: Self = Self {
+        candidates: &[],
+        nominators: &[],
+        batch: None,
+        restarts: &[],
+        anchors: 1,
+        deaf: &[],
+        flaw: None,
+    };
+
     fn run(self) -> impl Checker<Self> {
         let checker =
             self.checker().threads(std::thread::available_parallelism().unwrap().get()).spawn_dfs().join();
@@ -136,21 +195,21 @@ impl<const N: usize> Search<N> {
         self.run().assert_properties();
     }
 
-    fn forks_with(self, flaw: Flaw) {
-        Self { flaw: Some(flaw), ..self }.run().assert_any_discovery("one chain");
+    fn breaks_with(self, flaw: Flaw) {
+        Self { flaw: Some(flaw), ..self }.run().assert_any_discovery(harm(flaw));
     }
 }
 
 const ANY_DISK: &[Disk] = &[Disk::Kept, Disk::Empty, Disk::Old];
+const WIPED: &[Disk] = &[Disk::WorkerWiped];
 const KEPT: &[Disk] = &[Disk::Kept];
 
 #[test]
 fn leaders_come_and_go() {
-    let search =
-        Search::<3> { candidates: &[&[1], &[0], &[1, 2]], restarts: &[], anchors: 1, deaf: &[], flaw: None };
+    let search = Search::<3> { candidates: &[&[1], &[0], &[1, 2]], ..Search::QUIET };
     search.holds();
-    search.forks_with(Flaw::ElectsAnyChain);
-    search.forks_with(Flaw::CountsLateVotes);
+    search.breaks_with(Flaw::ElectsAnyChain);
+    search.breaks_with(Flaw::CountsLateVotes);
 }
 
 #[test]
@@ -159,11 +218,10 @@ fn a_voter_or_a_leader_loses_its_disk() {
         candidates: &[&[0, 1, 2]],
         restarts: &[(1, ANY_DISK), (0, ANY_DISK)],
         anchors: 2,
-        deaf: &[],
-        flaw: None,
+        ..Search::QUIET
     };
     search.holds();
-    search.forks_with(Flaw::TrustsDisk);
+    search.breaks_with(Flaw::TrustsDisk);
 }
 
 #[test]
@@ -172,11 +230,10 @@ fn everything_restarts_and_one_disk_is_bad() {
         candidates: &[&[0, 1, 2]],
         restarts: &[(0, KEPT), (1, ANY_DISK), (2, KEPT)],
         anchors: 1,
-        deaf: &[],
-        flaw: None,
+        ..Search::QUIET
     };
     search.holds();
-    search.forks_with(Flaw::ColdMajority);
+    search.breaks_with(Flaw::ColdMajority);
 }
 
 #[test]
@@ -185,12 +242,11 @@ fn a_cold_start_lacks_a_replica_that_may_be_running() {
         candidates: &[&[1, 2]],
         restarts: &[(1, KEPT), (2, &[Disk::Old, Disk::Retracted])],
         anchors: 2,
-        deaf: &[],
-        flaw: None,
+        ..Search::QUIET
     };
     search.holds();
-    search.forks_with(Flaw::PresumesDeath);
-    search.forks_with(Flaw::BelievesOldStandings);
+    search.breaks_with(Flaw::PresumesDeath);
+    search.breaks_with(Flaw::BelievesOldStandings);
 }
 
 #[test]
@@ -200,8 +256,62 @@ fn a_promise_outlives_the_incarnation_that_made_it() {
         restarts: &[(1, &[Disk::Old])],
         anchors: 2,
         deaf: &[0, 3],
-        flaw: None,
+        ..Search::QUIET
     };
     search.holds();
-    search.forks_with(Flaw::CountsReplaced);
+    search.breaks_with(Flaw::CountsReplaced);
+}
+
+#[test]
+fn replicas_promise_different_successors_unasked() {
+    let search = Search::<3> { candidates: &[&[1], &[2]], nominators: &[0, 1, 2], ..Search::QUIET };
+    search.holds();
+    search.breaks_with(Flaw::SuspicionIsThePromise);
+    search.breaks_with(Flaw::PromiseServesTwo);
+}
+
+#[test]
+fn a_successor_loses_its_disk_after_it_was_promised_a_term() {
+    let search =
+        Search::<3> { candidates: &[&[1]], nominators: &[0, 2], restarts: &[(1, ANY_DISK)], ..Search::QUIET };
+    search.holds();
+    search.breaks_with(Flaw::LeadsAnOldTerm);
+}
+
+#[test]
+fn a_worker_loses_an_order_during_a_takeover() {
+    let search = Search::<3> {
+        candidates: &[&[1, 2]],
+        batch: Some(Kind::Order),
+        restarts: &[(1, WIPED)],
+        anchors: 2,
+        ..Search::QUIET
+    };
+    search.holds();
+    search.breaks_with(Flaw::CertifiesWithFewer);
+    search.breaks_with(Flaw::CountsReplacedWorkers);
+    search.breaks_with(Flaw::OwesNoBatches);
+}
+
+#[test]
+fn a_worker_loses_a_cancel_during_a_takeover() {
+    let search = Search::<3> {
+        candidates: &[&[1, 2]],
+        nominators: &[2],
+        batch: Some(Kind::Cancel),
+        restarts: &[(1, WIPED)],
+        anchors: 2,
+        ..Search::QUIET
+    };
+    search.holds();
+    search.breaks_with(Flaw::VotesWithoutTheBatch);
+    search.breaks_with(Flaw::CountsReplacedWorkers);
+    search.breaks_with(Flaw::OwesNoBatches);
+    search.breaks_with(Flaw::KeepsStrandedVotes);
+}
+
+#[test]
+fn a_replica_that_vouched_for_a_cancel_loses_both_its_disks() {
+    let restarts = &[(1, WIPED), (1, &[Disk::Old])];
+    Search::<3> { candidates: &[&[2]], batch: Some(Kind::Cancel), restarts, ..Search::QUIET }.holds();
 }

@@ -2,11 +2,14 @@
 //!
 //! Every ballot ever sent stays in flight for ever, and a counter may pick any one from each replica.
 //! That covers loss, delay, reordering and messages from dead incarnations. Timers are left out: a
-//! replica may stand, or stop waiting for a last replica, at any moment. Batches are left to the simulator.
+//! replica may promise any successor's term unasked, or stop waiting for a last replica, at any moment. So every
+//! ballot may carry a suspicion, and one that binds nobody needs no state.
 
 use tidewater_ordering::quorum::{Ballot, Candidate, commits, elects};
 use tidewater_types::dag::{AnchorId, Standing, Start, Term};
 use tidewater_types::{Incarnation, ReplicaId};
+
+use crate::batches::{Kind, Worker, orders_the_batch};
 
 /// One rule taken out.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -25,6 +28,22 @@ pub enum Flaw {
     PresumesDeath,
     /// A cold start believes that a replica is not caught up, however long ago it said so.
     BelievesOldStandings,
+    /// A successor leads on suspicions, without the second step.
+    SuspicionIsThePromise,
+    /// A promise to one successor counts for another.
+    PromiseServesTwo,
+    /// A restarted successor takes up a term that was promised to its earlier incarnation.
+    LeadsAnOldTerm,
+    /// A replica votes for a cancel that it lacks, and has seen no certificate of.
+    VotesWithoutTheBatch,
+    /// One receipt fewer makes a certificate.
+    CertifiesWithFewer,
+    /// Receipts count from workers that have been replaced.
+    CountsReplacedWorkers,
+    /// A wiped worker counts as caught up without the batches that were ordered before it joined.
+    OwesNoBatches,
+    /// A replica keeps its vote for a batch that is gone for good.
+    KeepsStrandedVotes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -35,6 +54,8 @@ pub enum Disk {
     Old,
     /// A worker has lost batches, and the primary has taken back its newest vote.
     Retracted,
+    /// The primary runs on, and its worker comes back with an empty disk.
+    WorkerWiped,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -42,6 +63,8 @@ pub struct Anchor<const N: usize> {
     pub term: Term,
     members: [Incarnation; N],
     start: Start,
+    pub workers: [Incarnation; N],
+    pub adds: Option<Kind>,
 }
 
 type Chain<const N: usize> = Vec<Anchor<N>>;
@@ -60,6 +83,7 @@ pub struct Replica<const N: usize> {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Venue<const N: usize> {
     pub replicas: [Replica<N>; N],
+    pub workers: [Worker; N],
     /// Every term that has been stood in, in order, with its leader's chain and rule once it has won.
     pub terms: Vec<(Term, Option<(Chain<N>, Start)>)>,
     pub committed: Chain<N>,
@@ -76,7 +100,8 @@ fn tip<const N: usize>(chain: &Chain<N>) -> AnchorId {
 impl<const N: usize> Replica<N> {
     fn first() -> Self {
         let term = Term { number: 1, leader: ReplicaId(0), incarnation: Incarnation(1) };
-        let chain = vec![Anchor { term, members: [Incarnation(1); N], start: Start::Warm }];
+        let members = [Incarnation(1); N];
+        let chain = vec![Anchor { term, members, start: Start::Warm, workers: members, adds: None }];
         let mut first = Self {
             incarnation: Incarnation(1),
             standing: Standing::Active,
@@ -113,17 +138,22 @@ impl<const N: usize> Venue<N> {
         Self {
             committed: first.chain.clone(),
             replicas: std::array::from_fn(|_| first.clone()),
+            workers: std::array::from_fn(|_| Worker::first()),
             terms,
             forked: false,
         }
     }
 
-    pub fn stand(&mut self, at: usize) {
-        let replica = &self.replicas[at];
+    pub fn is_bad(&self, at: usize) -> bool {
+        self.replicas[at].bad || self.workers[at].bad
+    }
+
+    /// The replica promises the next term to `successor`, which may be itself, or may not hear of it for long.
+    pub fn nominate(&mut self, at: usize, successor: usize) {
         let term = Term {
-            number: replica.term.number + 1,
-            leader: ReplicaId(at as u8),
-            incarnation: replica.incarnation,
+            number: self.replicas[at].term.number + 1,
+            leader: ReplicaId(successor as u8),
+            incarnation: self.replicas[successor].incarnation,
         };
         if let Err(place) = self.terms.binary_search_by_key(&term, |(term, _)| *term) {
             self.terms.insert(place, (term, None));
@@ -137,9 +167,11 @@ impl<const N: usize> Venue<N> {
     }
 
     /// The place in `terms` of the replica's own term, if that is the one it is in.
-    fn own_term(&self, at: usize) -> Option<usize> {
+    fn own_term(&self, at: usize, flaw: Option<Flaw>) -> Option<usize> {
         let replica = &self.replicas[at];
-        let own = replica.term.leader.index() == at && replica.term.incarnation == replica.incarnation;
+        let is_same_run =
+            replica.term.incarnation == replica.incarnation || flaw == Some(Flaw::LeadsAnOldTerm);
+        let own = replica.term.leader.index() == at && is_same_run;
         self.terms.iter().position(|(term, _)| own && *term == replica.term)
     }
 
@@ -151,8 +183,13 @@ impl<const N: usize> Venue<N> {
         mut test: impl FnMut(&[Option<Ballot>; N]) -> bool,
     ) -> bool {
         let options = self.replicas.each_ref().map(|replica| {
-            let late = |ballot: &Ballot| flaw == Some(Flaw::CountsLateVotes) && ballot.vote.term == term;
-            let sent = replica.sent.iter().filter(|ballot| ballot.term == term || late(ballot));
+            let miscounted = |ballot: &Ballot| match flaw {
+                Some(Flaw::CountsLateVotes) => ballot.vote.term == term,
+                Some(Flaw::SuspicionIsThePromise) => ballot.term.number + 1 == term.number,
+                Some(Flaw::PromiseServesTwo) => ballot.term.number == term.number,
+                _ => false,
+            };
+            let sent = replica.sent.iter().filter(|ballot| ballot.term == term || miscounted(ballot));
             sent.map(|ballot| Ballot { term, ..*ballot }).collect::<Vec<_>>()
         });
         (0..options.iter().map(|sent| sent.len().max(1)).product()).any(|mut choice: usize| {
@@ -165,9 +202,14 @@ impl<const N: usize> Venue<N> {
     }
 
     pub fn win(&mut self, at: usize, start: Start, flaw: Option<Flaw>) {
-        let Some(place) = self.own_term(at).filter(|&place| self.terms[place].1.is_none()) else { return };
+        // Only its memory tells a leader that it has led this term before.
+        let forgot = self.replicas[at].term.incarnation != self.replicas[at].incarnation;
+        let Some(place) = self.own_term(at, flaw).filter(|&place| self.terms[place].1.is_none() || forgot)
+        else {
+            return;
+        };
         let replica = &self.replicas[at];
-        let bad = self.replicas.iter().filter(|replica| replica.bad).count();
+        let bad = (0..N).filter(|&at| self.is_bad(at)).count();
         let running = self.replicas.iter().filter(|replica| replica.standing == Standing::Active).count();
         let candidate = Candidate {
             vote: match flaw {
@@ -180,38 +222,50 @@ impl<const N: usize> Venue<N> {
             forced: flaw == Some(Flaw::ColdMajority),
         };
         let members = replica.chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
-        let won = self.any_count(replica.term, None, |promises| {
-            let promised = promises.map(|ballot| ballot.map_or(Incarnation(0), |ballot| ballot.incarnation));
-            let members = if flaw == Some(Flaw::CountsReplaced) { promised } else { members };
-            let current = promises.iter().zip(&self.replicas).all(|(ballot, replica)| {
-                ballot
-                    .is_none_or(|it| (it.incarnation, it.standing) == (replica.incarnation, replica.standing))
+        let won =
+            self.any_count(replica.term, flaw.filter(|&flaw| flaw != Flaw::CountsLateVotes), |promises| {
+                let promised =
+                    promises.map(|ballot| ballot.map_or(Incarnation(0), |ballot| ballot.incarnation));
+                let members = if flaw == Some(Flaw::CountsReplaced) { promised } else { members };
+                let current = promises.iter().zip(&self.replicas).all(|(ballot, replica)| {
+                    ballot.is_none_or(|it| {
+                        (it.incarnation, it.standing) == (replica.incarnation, replica.standing)
+                    })
+                });
+                let settle_for_six =
+                    candidate.settle_for_six && (current || flaw == Some(Flaw::BelievesOldStandings));
+                let promises = promises.map(|ballot| match ballot {
+                    Some(it)
+                        if flaw == Some(Flaw::PresumesDeath)
+                            && start == Start::Cold
+                            && it.standing == Standing::Active =>
+                    {
+                        Some(Ballot { standing: Standing::Recovering, ..it })
+                    }
+                    ballot => ballot,
+                });
+                elects(&promises, &members, Candidate { settle_for_six, ..candidate }) == Some(start)
             });
-            let settle_for_six =
-                candidate.settle_for_six && (current || flaw == Some(Flaw::BelievesOldStandings));
-            let promises = promises.map(|ballot| match ballot {
-                Some(it)
-                    if flaw == Some(Flaw::PresumesDeath)
-                        && start == Start::Cold
-                        && it.standing == Standing::Active =>
-                {
-                    Some(Ballot { standing: Standing::Recovering, ..it })
-                }
-                ballot => ballot,
-            });
-            elects(&promises, &members, Candidate { settle_for_six, ..candidate }) == Some(start)
-        });
         if won {
             self.terms[place].1 = Some((replica.chain.clone(), start));
         }
     }
 
     /// The leader writes an anchor. If it `listens`, the anchor takes in the newest incarnations.
-    pub fn propose(&mut self, at: usize, listens: bool) {
-        let Some(place) = self.own_term(at) else { return };
+    pub fn propose(&mut self, at: usize, listens: bool, adds: Option<Kind>, flaw: Option<Flaw>) {
+        let Some(place) = self.own_term(at, flaw) else { return };
+        let Some((chain, start)) = &self.terms[place].1 else { return };
+        let mut workers = chain.last().map_or([Incarnation(0); N], |anchor| anchor.workers);
+        let is_ready = *start == Start::Warm && !orders_the_batch(chain);
+        if adds.is_some_and(|kind| !is_ready || kind == Kind::Order && !self.is_certified(&workers, flaw)) {
+            return;
+        }
+        if listens {
+            workers = self.workers.each_ref().map(|worker| worker.incarnation);
+        }
         let (term, Some((chain, start))) = &mut self.terms[place] else { return };
         let mut members = chain.last().map_or([Incarnation(0); N], |anchor| anchor.members);
-        members[at] = term.incarnation;
+        members[at] = self.replicas[at].incarnation;
         let mut active = 0;
         for (replica, member) in
             self.replicas.iter().zip(&mut members).filter(|(r, _)| listens && r.term == *term)
@@ -224,19 +278,19 @@ impl<const N: usize> Venue<N> {
         if active > N / 2 {
             *start = Start::Warm;
         }
-        chain.push(Anchor { term: *term, members, start: *start });
+        chain.push(Anchor { term: *term, members, start: *start, workers, adds });
     }
 
     /// The replica votes for the next anchor of its leader's chain, giving up any that conflict.
     pub fn vote(&mut self, at: usize, flaw: Option<Flaw>) {
-        let replica = &mut self.replicas[at];
+        let replica = &self.replicas[at];
         let Some((_, Some((chain, _)))) = self.terms.iter().find(|(term, _)| *term == replica.term) else {
             return;
         };
         let shared = chain.iter().zip(&replica.chain).take_while(|(a, b)| a == b).count();
-        if shared < chain.len() {
-            replica.chain = chain[..=shared].to_vec();
-            replica.speak();
+        if chain.get(shared).is_some_and(|anchor| self.may_vouch(at, anchor, flaw)) {
+            self.replicas[at].chain = chain[..=shared].to_vec();
+            self.replicas[at].speak();
             self.commit(at, flaw);
         }
     }
@@ -264,7 +318,7 @@ impl<const N: usize> Venue<N> {
 
     /// Commits whatever the replica's newest ballot lets any observer commit.
     fn commit(&mut self, at: usize, flaw: Option<Flaw>) {
-        let chain = &self.replicas[at].chain;
+        let (chain, flaw) = (&self.replicas[at].chain, flaw.filter(|&flaw| flaw == Flaw::CountsLateVotes));
         let decided = (1..=chain.len()).rev().find(|&length| {
             let anchor = &chain[length - 1];
             let id = AnchorId { term: anchor.term, index: length as u64 };
@@ -281,6 +335,7 @@ impl<const N: usize> Venue<N> {
         let replica = &mut self.replicas[at];
         match disk {
             Disk::Kept => {}
+            Disk::WorkerWiped => return self.wipe_worker(at),
             Disk::Empty => (replica.term, replica.chain) = Default::default(),
             Disk::Old => (replica.term, replica.chain) = (Replica::<N>::first().term, Replica::first().chain),
             Disk::Retracted => replica.chain.truncate(replica.chain.len().saturating_sub(1)),
