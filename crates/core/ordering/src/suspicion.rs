@@ -44,8 +44,9 @@ impl Suspicion {
         let gone = if term.leader == view.me {
             term.incarnation != view.incarnation || self.resigned || self.is_deaf(now_us, view)
         } else {
-            // What the leader said while all links stood still takes a round trip to be taken back.
-            let is_current = now_us > self.deaf_us + timers.round_trip_us;
+            // What the leader said while all links stood still takes a round trip to be taken back, and the
+            // first measure of that is only the way here.
+            let is_current = now_us > self.deaf_us + 2 * timers.round_trip_us;
             // A leader that is handing over writes no anchors, so its successor's silence counts as its own.
             let is_silent = |successor| {
                 successor != view.me

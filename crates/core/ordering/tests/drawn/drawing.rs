@@ -15,6 +15,7 @@
 //! | `committed-2` | It says that it has committed that index |
 //! | `restarted`, `recovering`, `worker-restarted` | A new incarnation, or standing, which no anchor has named |
 //! | `handicapped`, `deaf`, `to-b` | Its cost is high; it hears nobody; it hands over to `b` |
+//! | `then` | It arrives only after all that has fewer of these, in any row |
 //! | `x` | It is never heard from again. Any other replica keeps repeating its last vertex |
 //!
 //! The row with a star is the real primary's. Its cells are what its worker tells it: receipts, or `starved`.
@@ -39,6 +40,8 @@ pub struct Cell {
     pub is_deaf: bool,
     pub is_last: bool,
     pub is_starved: bool,
+    /// How often its row has said `then`.
+    pub phase: usize,
 }
 
 pub struct Drawing {
@@ -93,7 +96,7 @@ impl Drawing {
             ..Vertex::empty(author, RUN, 1)
         };
         let gossip = Gossip { committed: 1, ..Gossip::default() };
-        Cell { vertex, gossip, is_deaf: false, is_last: false, is_starved: false }
+        Cell { vertex, gossip, is_deaf: false, is_last: false, is_starved: false, phase: 0 }
     }
 
     fn hear(&mut self, cell: &mut Cell, word: &str) {
@@ -101,6 +104,7 @@ impl Drawing {
         match word.split_once('-').unwrap_or((word, "")) {
             ("?" | "!", _) => gossip.suspects = word == "?",
             ("x", _) => cell.is_last = true,
+            ("then", _) => cell.phase += 1,
             ("deaf", _) => cell.is_deaf = true,
             ("starved", _) => cell.is_starved = true,
             ("handicapped", _) => gossip.cost = 10_000_000,

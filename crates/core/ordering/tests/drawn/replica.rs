@@ -7,7 +7,7 @@ use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_ordering::Primary;
 use tidewater_store::FakeDisk;
-use tidewater_types::dag::{AnchorId, Standing};
+use tidewater_types::dag::{Anchor, AnchorId, Standing};
 use tidewater_types::delta::Differ;
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{Message, Receipt, ToExecutor, ToPrimary};
@@ -34,23 +34,35 @@ pub fn check_later(drawing: &str, outcome: &str) {
 }
 
 pub fn outcomes(drawing: &str, wait_ms: u64) -> BTreeSet<String> {
+    in_each_order(drawing, wait_ms, |replica| replica.describe())
+}
+
+/// What `read` finds in the newest anchor that the real primary has written, in any order.
+pub fn written<T: Ord>(drawing: &str, read: impl Fn(&Anchor) -> T) -> Vec<T> {
+    Vec::from_iter(in_each_order(drawing, 5, |replica| read(replica.written.as_ref().expect("it leads"))))
+}
+
+fn in_each_order<T: Ord>(drawing: &str, wait_ms: u64, read: impl Fn(&Replica) -> T) -> BTreeSet<T> {
     let drawing = Drawing::read(drawing);
     let outcome = |order| {
         let (mut random, mut replica) =
             (Xoshiro256PlusPlus::seed_from_u64(order), Replica::caught_up(&drawing));
-        let mut turns: Vec<_> =
-            (0..REPLICAS).flat_map(|row| vec![row; drawing.rows[row].len() - 1]).collect();
-        turns.shuffle(&mut random);
-        for row in turns {
-            replica.places[row] += 1;
-            replica.deliver(row);
-            if random.random() {
-                replica.poll(10, random.random());
+        let cells = drawing.rows.iter().flat_map(|row| &row[1..]);
+        for phase in 0..=cells.clone().map(|cell| cell.phase).max().unwrap_or(0) {
+            let cells = cells.clone().filter(|cell| cell.phase == phase);
+            let mut turns: Vec<_> = cells.map(|cell| cell.vertex.author.index()).collect();
+            turns.shuffle(&mut random);
+            for row in turns {
+                replica.places[row] += 1;
+                replica.deliver(row);
+                if random.random() {
+                    replica.poll(10, random.random());
+                }
             }
+            replica.settle();
         }
-        replica.settle();
         (0..wait_ms).for_each(|_| replica.tick());
-        replica.describe()
+        read(&replica)
     };
     (0..ORDERS).map(outcome).collect()
 }
@@ -67,13 +79,19 @@ struct Replica<'a> {
     said: Option<(Gossip, Vertex)>,
     /// The parent of the first anchor that it wrote.
     led_from: Option<AnchorId>,
+    /// The newest that it wrote.
+    written: Option<Box<Anchor>>,
     committed: Vec<AnchorId>,
 }
 
 impl<'a> Replica<'a> {
     fn caught_up(drawing: &'a Drawing) -> Self {
-        let layout =
-            Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 1_000 };
+        let layout = Layout {
+            shards: 1,
+            regions: [0, 0, 0, 1, 1, 2, 2],
+            round_trips_us: vec![vec![0; 3]; 3],
+            pace_us: 1_000,
+        };
         let disk = FakeDisk::default();
         let mut this = Self {
             drawing,
@@ -85,6 +103,7 @@ impl<'a> Replica<'a> {
             differ: Differ::default(),
             said: None,
             led_from: None,
+            written: None,
             committed: Vec::new(),
         };
         for other in ReplicaId::all().filter(|&other| other != drawing.me) {
@@ -166,6 +185,7 @@ impl<'a> Replica<'a> {
                     let (gossip, vertex): (Gossip, Vertex) = self.differ.read(&mut &difference[..]).unwrap();
                     let parent =
                         vertex.anchor.as_ref().map(|it| AnchorId { term: it.parent, index: it.id.index - 1 });
+                    self.written = vertex.anchor.clone().or(self.written.take());
                     (self.led_from, self.said) = (self.led_from.or(parent), Some((gossip, vertex)));
                 }
                 Command::Send(NodeId::Primary(replica), Message::Primary(ToPrimary::NeedAnchors { .. })) => {

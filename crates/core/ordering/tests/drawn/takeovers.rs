@@ -1,6 +1,10 @@
 //! The two steps of a takeover. The successors' order is `b`, `c`, `d` and so on.
 
-use crate::replica::{check, check_later};
+use tidewater_types::ReplicaId;
+use tidewater_types::batch::LaneKind;
+use tidewater_types::dag::Anchor;
+
+use crate::replica::{check, check_later, outcomes, written};
 
 #[test]
 fn a_leader_that_is_heard_is_not_suspected() {
@@ -373,4 +377,48 @@ fn a_leader_that_has_handed_over_to_a_silent_replica_is_suspected() {
         ",
         "a1, votes a1.1, suspects",
     );
+}
+
+#[test]
+fn patience_doubles_with_each_term_that_commits_nothing() {
+    let drawing = |promises: &str| format!("a |\nb |\nc |\nd | {promises}\ne |\nf* |\ng |");
+    assert_eq!(Vec::from_iter(outcomes(&drawing("c3"), 40)), ["c3, votes a1.1, suspects"]);
+    assert_eq!(Vec::from_iter(outcomes(&drawing("b2 | c3"), 40)), ["c3, votes a1.1"]);
+    assert_eq!(Vec::from_iter(outcomes(&drawing("b2 | c3"), 60)), ["c3, votes a1.1, suspects"]);
+}
+
+/// The regions are `a` to `c`, `d` and `e`, and `f` and `g`.
+#[test]
+fn the_second_successor_is_in_another_region_than_the_first() {
+    let drawing = "
+        a  |
+        b* |
+        c  | b2
+        d  | b2
+        e  | b2
+        f  |
+        g  |
+        ";
+    assert_eq!(written(drawing, |anchor| anchor.successors), [[0, 3, 2, 4, 5, 6, 1].map(ReplicaId)]);
+}
+
+/// What it found waiting may be why the last term ended.
+#[test]
+fn a_new_leader_overlaps_no_lane_until_what_it_inherited_there_is_certified() {
+    let cancels = |anchor: &Anchor| anchor.cut.0[6].tips[LaneKind::Cancels as usize].seq;
+    let drawing = |receipt: &str| {
+        format!(
+            "
+            a  | x
+            b* | holds-c1  |         | then then holds-c2
+            c  | {receipt} | then b2
+            d  | {receipt} | then b2
+            e  | {receipt} | then b2
+            f  |
+            g  |
+            "
+        )
+    };
+    assert_eq!(written(&drawing("!"), cancels), [0]);
+    assert_eq!(written(&drawing("holds-c1"), cancels), [2]);
 }
