@@ -256,6 +256,11 @@ impl Engine {
         if self.totals.times.is_spent(key) { Fate::TooOld } else { self.keys.fate(sender, key, self.now) }
     }
 
+    /// Where [`RetiredKeys::created`] will begin for the next keys to be retired. It never falls.
+    pub fn retired_until(&self) -> u64 {
+        self.keys.retired_until()
+    }
+
     /// The keys that seals have retired since the last call. They stay in memory until taken.
     pub fn take_retired(&mut self) -> Vec<RetiredKeys> {
         self.keys.take_retired()

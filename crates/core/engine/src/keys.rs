@@ -267,6 +267,10 @@ impl Keys {
         self.retire(now);
     }
 
+    pub fn retired_until(&self) -> u64 {
+        self.shift + self.horizon
+    }
+
     pub fn take_retired(&mut self) -> Vec<RetiredKeys> {
         mem::take(&mut self.retired)
     }

@@ -11,7 +11,7 @@ use tidewater_past::{Index, Memory};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Halt, Outbox};
-use tidewater_types::peer::{Replay, ToExecutor, ToGateway};
+use tidewater_types::peer::{Replay, Stored, ToExecutor, ToGateway};
 use tidewater_types::query::QueryError;
 use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
@@ -20,7 +20,8 @@ use crate::Retention;
 use crate::feed::{Context, Feed, Links};
 use crate::follower::FollowerFeed;
 use crate::history::{Backlog, History, Sealed};
-use crate::repair::{Mirror, Repairs};
+use crate::load::Load;
+use crate::repair::{KeptSnapshots, Leisure, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
 use crate::serve::{Desk, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
@@ -54,10 +55,12 @@ pub struct Executor {
     runner: Runner,
     history: History,
     repairs: Repairs,
+    kept: KeptSnapshots,
     space: SpaceWatch,
     desk: Desk,
     snapshots: Snapshots,
     surge: Surge,
+    load: Load,
     lender: Lender,
     download: Option<Download>,
     notices: Notices,
@@ -105,6 +108,7 @@ impl Executor {
             }
         };
         Ok(Self {
+            kept: KeptSnapshots::new(Download::new(feed.lenders(), layout.longest_round_trip_us())),
             layout,
             history: History::open(
                 &*disk,
@@ -121,6 +125,7 @@ impl Executor {
             runner,
             snapshots,
             surge: Surge::default(),
+            load: Load::default(),
             lender: Lender::default(),
             download: None,
             notices: Notices::default(),
@@ -199,6 +204,7 @@ impl Executor {
         self.history.push(&mut *self.disk, sealed);
         let entries = u64::from(header.executed) + u64::from(header.duplicates);
         self.surge.note_block(entries);
+        self.load.note_block(entries, header.time, now_us);
         if self.snapshots.is_due_after(entries, header.time, self.feed.is_caught_up(), now_us)
             && !self.surge.is_surging()
             && !self.runner.is_upgrading()
@@ -213,9 +219,10 @@ impl Executor {
         self.snapshots.take(&mut *self.disk, &mut self.runner, now_us);
     }
 
-    /// Jumps to a snapshot from a peer. The primary hears of it as a snapshot only once it is on disk.
+    /// Jumps to a snapshot from a peer. The primary hears of it as a snapshot only once it is on disk, and
+    /// of the gap that it leaves in the archive.
     fn install(&mut self, file: Downloaded, from: NodeId, now_us: Micros, out: &mut Outbox) {
-        match self.snapshots.load(self.layout.shards, || Ok(file.clone())) {
+        match self.snapshots.origin.load(|| Ok(file.clone())) {
             Ok(runner) if runner.anchor.height > self.runner.anchor.height => {
                 tracing::info!(%from, height = runner.anchor.height.0, "loaded a snapshot");
                 self.runner = runner;
@@ -236,19 +243,35 @@ impl Executor {
         let completed = self.disk.completed()?;
         // A node that has stopped to wait for its disk seals nothing that could end the surge.
         let is_surging = self.surge.is_surging() && !self.history.writer.is_backed_up();
+        self.history.writer.defers_derived = self.load.is_heavy(now_us);
         self.history.poll(&mut *self.disk, completed, is_surging)?;
         self.snapshots.settle(&mut *self.disk, completed, &self.history, now_us);
         let (snapshot, snapshot_bytes) =
-            self.snapshots.newest().map_or((0, 0), |(name, bytes)| (name.index, bytes));
+            self.snapshots.newest().map_or_else(Default::default, |(name, bytes)| {
+                (
+                    Stored {
+                        index: name.index,
+                        unarchived: self.history.newest_unarchived(name.height.number()),
+                    },
+                    bytes,
+                )
+            });
         self.space.poll(&*self.disk, snapshot_bytes, now_us);
         let context = &mut Context { now_us, links: &self.links, out };
-        let is_calm = !is_surging && self.feed.is_caught_up();
+        let leisure = match self.feed.is_caught_up() {
+            true if is_surging => Leisure::None,
+            true if self.load.is_heavy(now_us) => Leisure::ForInput,
+            true => Leisure::Full,
+            // The venue may be waiting for four archives to cover batches that it can no longer fetch.
+            false if self.download.is_none() && self.snapshots.is_stalled(now_us) => Leisure::ForInput,
+            false => Leisure::None,
+        };
         let height = self.runner.anchor.height;
         let repairs_us = self.repairs.poll(
             &mut self.history,
             &self.snapshots,
             height,
-            is_calm,
+            leisure,
             !self.space.is_low,
             context,
         );
@@ -256,10 +279,18 @@ impl Executor {
         let feed_us = self.feed.poll(&mut self.runner, snapshot, context).min(repairs_us);
         let Some(covering) = self.feed.needs_snapshot() else {
             self.download = None;
-            return Ok(feed_us);
+            if leisure != Leisure::Full || self.space.is_low {
+                return Ok(feed_us);
+            }
+            return Ok(feed_us.min(self.kept.poll(
+                &mut self.snapshots,
+                &mut *self.history.background,
+                context,
+            )?));
         };
         let start = || Download::new(self.feed.lenders(), self.layout.longest_round_trip_us());
-        Ok(feed_us.min(self.download.get_or_insert_with(start).poll(covering, context)))
+        Ok(feed_us
+            .min(self.download.get_or_insert_with(start).poll(ToExecutor::NeedState { covering }, context)))
     }
 
     /// Does a little of what others have asked for. Returns when to call again.
@@ -296,7 +327,7 @@ impl Executor {
             |at| desk.load_replay(at),
             to_follower,
         );
-        if serving && !self.surge.is_surging() {
+        if serving && !self.surge.is_surging() && !self.load.is_heavy(now_us) {
             desk.index(height, now_us);
         }
         let desk_us = desk.start(history, self.runner.header(), now_us);

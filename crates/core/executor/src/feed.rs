@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use tidewater_types::machine::{Outbox, Status};
-use tidewater_types::peer::ToExecutor;
+use tidewater_types::peer::{Stored, ToExecutor};
 use tidewater_types::{Micros, NodeId};
 
 use crate::runner::{Job, Runner};
@@ -39,9 +39,8 @@ pub trait Feed: Send {
     /// The next job, if all of it is here.
     fn next_job(&mut self) -> Option<Job>;
 
-    /// Asks for what is missing and reports progress. `snapshot` is the anchor index of the newest
-    /// snapshot on disk. Returns when to call again.
-    fn poll(&mut self, runner: &mut Runner, snapshot: u64, context: &mut Context) -> Micros;
+    /// Asks for what is missing and reports progress. Returns when to call again.
+    fn poll(&mut self, runner: &mut Runner, snapshot: Stored, context: &mut Context) -> Micros;
 
     /// Whether this node's disk is nearly full, for the next report.
     fn set_disk_low(&mut self, _is_low: bool) {}

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use tidewater_types::failover::UsualWait;
 use tidewater_types::machine::Status;
-use tidewater_types::peer::{Replay, ToExecutor};
+use tidewater_types::peer::{Replay, Stored, ToExecutor};
 use tidewater_types::{Height, Micros, NodeId};
 
 use crate::feed::{Context, Feed};
@@ -153,7 +153,7 @@ impl Feed for FollowerFeed {
         self.replays.pop_front().map(Job::from)
     }
 
-    fn poll(&mut self, runner: &mut Runner, _snapshot: u64, context: &mut Context) -> Micros {
+    fn poll(&mut self, runner: &mut Runner, _snapshot: Stored, context: &mut Context) -> Micros {
         self.executed_index = runner.anchor.id.index;
         if runner.anchor.height > self.acknowledged {
             (self.acknowledged, self.heard_us) = (runner.anchor.height, context.now_us);

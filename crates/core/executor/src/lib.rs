@@ -19,6 +19,7 @@ mod feed;
 mod follower;
 mod history;
 mod ledgers;
+mod load;
 mod logouts;
 mod released;
 mod repair;
@@ -36,6 +37,7 @@ mod verify;
 
 pub use executor::{Executor, Role};
 pub use history::{Backlog, Sealed};
+pub use ledgers::Ledgers;
 pub use replayer::{ReplayError, Replayer};
 pub use roll_forward::{newest_snapshot, roll_forward};
 pub use tidewater_types::retention::Retention;

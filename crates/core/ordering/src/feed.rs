@@ -3,7 +3,8 @@
 use std::collections::VecDeque;
 
 use tidewater_types::Micros;
-use tidewater_types::peer::ToExecutor;
+use tidewater_types::peer::{Stored, ToExecutor};
+use tidewater_types::seal::Rules;
 
 use crate::chain::Chain;
 
@@ -18,7 +19,7 @@ pub struct Feed {
     told_active: bool,
     told_base: u64,
     executed: u64,
-    snapshot: u64,
+    snapshot: Stored,
     disk_low: bool,
     /// When each run of anchors that the executor has yet to finish was committed.
     unexecuted: VecDeque<(u64, Micros)>,
@@ -33,7 +34,7 @@ impl Feed {
         self.sent = None;
     }
 
-    pub fn record(&mut self, index: u64, snapshot: u64, disk_low: bool) {
+    pub fn record(&mut self, index: u64, snapshot: Stored, disk_low: bool) {
         (self.executed, self.snapshot, self.disk_low) = (index, snapshot, disk_low);
         while self.unexecuted.pop_front_if(|(last, _)| *last <= index).is_some() {}
     }
@@ -48,7 +49,15 @@ impl Feed {
 
     /// The anchor that the executor's newest stored snapshot covers.
     pub fn snapshot(&self) -> u64 {
-        self.snapshot
+        self.snapshot.index
+    }
+
+    /// Whether that snapshot covers a block that is still in `chain` and is not in this replica's archive. Older
+    /// blocks were in four archives when they were pruned, and the old rules kept no input.
+    pub fn has_archive_gap(&self, chain: &Chain) -> bool {
+        let base = chain.base();
+        let of_old_rules = chain.from(base.id.index + 1).take_while(|anchor| anchor.rules != Rules::CURRENT);
+        self.snapshot.unarchived > of_old_rules.last().unwrap_or(base).height.number()
     }
 
     pub fn backlog_us(&self, now_us: Micros) -> Micros {
@@ -67,7 +76,7 @@ impl Feed {
             self.sent = None;
             return Some(ToExecutor::NeedSnapshot { base });
         }
-        if self.snapshot < floor && self.told_base < floor {
+        if self.snapshot.index < floor && self.told_base < floor {
             self.told_base = floor;
             return Some(ToExecutor::StoreSnapshot { base: floor });
         }

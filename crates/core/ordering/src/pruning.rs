@@ -9,14 +9,16 @@ use crate::primary::Primary;
 use crate::view::View;
 
 impl Primary {
-    /// Anchors and batches go only once four replicas hold snapshots that cover them. This one waits
-    /// for its own as well, unless its workers lack batches that others have already let go.
+    /// Anchors and batches go only once four replicas have archived them, and hold snapshots that cover
+    /// them. This one waits for its own snapshot as well, unless its workers lack batches that others have already let go.
     pub(crate) fn prune(&mut self, now_us: Micros) {
         let own = self.feed.snapshot();
+        let own_archived = (!self.feed.has_archive_gap(&self.view.chain)).then_some(own);
         let View { chain, peers, holdings, timers, .. } = &mut self.view;
         // Replicas that are catching up count too: in a cold start they are all there is.
         let others = peers.heard(now_us).map(|it| &it.gossip);
-        let covered = quorum_reaches(others.clone().map(|it| it.snapshot).chain([own])).unwrap_or(0);
+        let archived = others.clone().filter(|it| !it.has_archive_gap).map(|it| it.snapshot);
+        let covered = quorum_reaches(archived.chain(own_archived)).unwrap_or(0);
         let running = peers.active(now_us).map(|it| it.gossip.snapshot);
         let covered = self.pruning_grace.limit(now_us, covered, running, timers).min(own);
         let covered = if Bug::PruneWithoutSnapshots.is_planted() { self.feed.executed() } else { covered };

@@ -22,7 +22,7 @@ fn asked_beside_a_worker_that_pruned(pruned: u64) -> Vec<u64> {
         index: 20,
         height: Default::default(),
         header: Default::default(),
-        snapshot: 20,
+        snapshot: tidewater_types::peer::Stored { index: 20, unarchived: 0 },
         disk_low: false,
     };
     for (from, message) in [

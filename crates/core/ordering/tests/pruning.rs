@@ -3,10 +3,10 @@ use tidewater_store::FakeDisk;
 use tidewater_types::dag::{Anchor, AnchorId, Standing, Start, Term};
 use tidewater_types::delta::Differ;
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
-use tidewater_types::peer::{Message, ToPrimary, ToWorker};
+use tidewater_types::peer::{Message, Stored, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::{Echo, Gossip, Vertex};
-use tidewater_types::{Incarnation, NodeId, ReplicaId};
+use tidewater_types::{Height, Incarnation, NodeId, ReplicaId};
 
 const ME: ReplicaId = ReplicaId(0);
 const RUN: Incarnation = Incarnation(1);
@@ -15,9 +15,15 @@ const LAGGARD: ReplicaId = ReplicaId(6);
 const ROUND_TRIP_MS: u64 = 200;
 
 /// A vertex of a replica that has committed the first anchor.
-fn vertex(now: Now, author: ReplicaId, standing: Standing, snapshot: u64) -> ToPrimary {
+fn vertex(
+    now: Now,
+    author: ReplicaId,
+    standing: Standing,
+    snapshot: u64,
+    has_archive_gap: bool,
+) -> ToPrimary {
     let id = AnchorId { term: TERM, index: 1 };
-    let anchor = Some(Box::new(Anchor { id, start: Start::Warm, ..Anchor::genesis(1) }));
+    let anchor = Some(Box::new(Anchor { id, height: Height(1), start: Start::Warm, ..Anchor::genesis(1) }));
     let vertex = Vertex {
         round: now.mono_us,
         standing,
@@ -27,7 +33,8 @@ fn vertex(now: Now, author: ReplicaId, standing: Standing, snapshot: u64) -> ToP
         ..Vertex::empty(author, RUN, 1)
     };
     let echoes = [Echo { incarnation: RUN, round: now.mono_us, held_us: 0 }; 7];
-    let gossip = Gossip { echoes, committed: 1, clock: now.wall_ms, snapshot, ..Gossip::default() };
+    let gossip =
+        Gossip { echoes, committed: 1, clock: now.wall_ms, snapshot, has_archive_gap, ..Gossip::default() };
     let mut difference = Vec::new();
     Differ::default().write(0, &(gossip, vertex), &mut difference);
     ToPrimary::Vertex { difference: difference.into(), history: Default::default() }
@@ -35,6 +42,11 @@ fn vertex(now: Now, author: ReplicaId, standing: Standing, snapshot: u64) -> ToP
 
 /// When a primary lets its workers drop an anchor that the snapshots of all but the laggard cover.
 fn pruned_after_ms(laggard: Option<(Standing, u64)>) -> u64 {
+    pruned_with_gaps(laggard, &[]).expect("nobody is waited for for ever")
+}
+
+/// Likewise, while the replicas in `gaps` lack that anchor's block in their archives.
+fn pruned_with_gaps(laggard: Option<(Standing, u64)>, gaps: &[u8]) -> Option<u64> {
     let round_trips_us = vec![vec![ROUND_TRIP_MS * 1_000]];
     let layout = Layout { shards: 1, regions: [0; 7], round_trips_us, pace_us: 1_000 };
     let disk = FakeDisk::default();
@@ -46,10 +58,12 @@ fn pruned_after_ms(laggard: Option<(Standing, u64)>) -> u64 {
             let Some((standing, snapshot)) = says else { continue };
             let from = NodeId::Primary(replica);
             primary.handle_link(now, from, true, &mut out);
-            primary.handle_message(now, from, vertex(now, replica, standing, snapshot).into(), &mut out);
+            let vertex = vertex(now, replica, standing, snapshot, gaps.contains(&replica.0));
+            primary.handle_message(now, from, vertex.into(), &mut out);
         }
         let (height, header) = Default::default();
-        let executed = ToPrimary::Executed { index: 1, height, header, snapshot: 1, disk_low: false };
+        let snapshot = Stored { index: 1, unarchived: gaps.contains(&ME.0).into() };
+        let executed = ToPrimary::Executed { index: 1, height, header, snapshot, disk_low: false };
         primary.handle_message(now, NodeId::Executor(ME), executed.into(), &mut out);
         primary.poll(now, &mut out).unwrap();
         disk.settle();
@@ -57,7 +71,7 @@ fn pruned_after_ms(laggard: Option<(Standing, u64)>) -> u64 {
             matches!(command, Command::Send(_, Message::Worker(ToWorker::Progress(it))) if it.base == 1)
         })
     };
-    (10..10_000).step_by(10).find(prunes).expect("nobody is waited for for ever")
+    (10..10_000).step_by(10).find(prunes)
 }
 
 #[test]
@@ -69,5 +83,15 @@ fn a_running_replica_gets_time_to_ask_three_failed_workers_and_a_good_one() {
 fn nothing_is_kept_for_a_replica_that_is_away_or_has_a_snapshot() {
     for laggard in [None, Some((Standing::Recovering, 0)), Some((Standing::Active, 1))] {
         assert!(pruned_after_ms(laggard) < 50, "{laggard:?}");
+    }
+}
+
+#[test]
+fn a_snapshot_counts_only_with_the_blocks_that_it_covers() {
+    let everybody = Some((Standing::Active, 1));
+    for (gaps, is_pruned) in
+        [(&[1, 2, 3][..], true), (&[0, 1, 2], true), (&[1, 2, 3, 4], false), (&[0, 1, 2, 3], false)]
+    {
+        assert_eq!(pruned_with_gaps(everybody, gaps).is_some(), is_pruned, "{gaps:?}");
     }
 }

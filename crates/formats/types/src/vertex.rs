@@ -99,7 +99,9 @@ pub struct Gossip {
     pub stamp_clock_us: Micros,
     /// The anchor that the author's newest stored snapshot covers.
     pub snapshot: u64,
-    /// The oldest anchor that the author keeps. Snapshots on a quorum cover it.
+    /// Its archive lacks a block between `base` and that snapshot, as after a jump by a peer's snapshot.
+    pub has_archive_gap: bool,
+    /// Up to this anchor, the author or one of its workers has pruned. Snapshots and archives on a quorum cover it.
     pub base: u64,
     /// How far the author's executor trails its commits.
     pub backlog_us: u32,

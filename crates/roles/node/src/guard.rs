@@ -96,6 +96,7 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::Replay { .. }
         | E::ReplaysEnded
         | E::NeedState { .. }
+        | E::NeedOldState(_)
         | E::StateOffer(_)
         | E::ReadState { .. }
         | E::StateChunk { .. } => false,

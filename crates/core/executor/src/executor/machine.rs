@@ -4,9 +4,10 @@ use super::Executor;
 use crate::feed::Context;
 use crate::repair::{self};
 use crate::serve::Question;
+use crate::snapshot::Lender;
 use tidewater_archive::Piece;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Message, Repair, ToExecutor};
+use tidewater_types::peer::{Message, Repair, StateOffer, ToExecutor};
 use tidewater_types::query::Query;
 use tidewater_types::{Micros, NodeId};
 
@@ -64,12 +65,22 @@ impl Machine for Executor {
             ToExecutor::NeedState { covering } => {
                 self.lender.offer(&mut self.snapshots, from, covering, self.runner.anchor.height, context);
             }
+            ToExecutor::NeedOldState(height) => {
+                // What is left beside a damaged one may be far later than another peer's.
+                let offer = if self.kept.has_damage() {
+                    StateOffer::Nothing
+                } else {
+                    Lender::offer_old(&self.snapshots, self.history.catalog(), height)
+                };
+                out.send(from, ToExecutor::StateOffer(offer));
+            }
             ToExecutor::ReadState { index, offset } => self.lender.read(from, index, offset),
             ToExecutor::StateOffer(_) | ToExecutor::StateChunk { .. } => {
-                let download = self.download.as_mut();
-                if let Some(file) =
-                    download.and_then(|download| download.handle_message(from, message, now.mono_us))
-                {
+                let Some(download) = &mut self.download else {
+                    let (origin, queue) = (&self.snapshots.origin, &mut *self.history.background);
+                    return self.kept.handle_message(from, message, origin, queue, now.mono_us);
+                };
+                if let Some(file) = download.handle_message(from, message, now.mono_us) {
                     self.install(file, from, now.mono_us, out);
                 }
             }
@@ -129,6 +140,7 @@ impl Machine for Executor {
         self.feed.describe(&mut status);
         self.history.describe(self.runner.anchor.height.number(), &mut status);
         self.repairs.describe(&mut status);
+        self.kept.describe(&mut status);
         self.space.describe(&mut status);
         self.desk.describe(self.runner.anchor.height, &mut status);
         if let Some(download) = &self.download {

@@ -170,6 +170,15 @@ impl History {
         self.limit_bytes.is_some()
     }
 
+    /// The number of the newest block up to `last` whose input is not on the disk, or 0. What the operator's limit
+    /// has discarded does not count.
+    pub fn newest_unarchived(&self, last: u64) -> u64 {
+        let held = self.shelf.sound.held(Kind::Input);
+        let lacking = held.get(&last).map_or(last, |run| run.start - 1);
+        let is_discarded = self.discards() && held.first().is_none_or(|first| lacking < first.start);
+        if is_discarded { 0 } else { lacking }
+    }
+
     /// The ranges that are neither on the disk nor on their way there, newest first in each kind. `newest` is
     /// the number of the newest block.
     pub fn gaps(&self, newest: u64) -> Vec<Piece> {

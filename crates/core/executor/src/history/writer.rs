@@ -3,9 +3,9 @@
 //! **Input** shares the snapshots' queue, and all of it is queued before each snapshot. So a snapshot that is on
 //! the disk, which is what lets logs be pruned, never covers a block that ran here and is not archived.
 //!
-//! **Records and fates** follow on a queue of low priority. When that falls far behind they are given up, and
-//! made again once the load has passed. Execution waits only for a disk that cannot take even the input, which
-//! is less than the workers' logs ask of it.
+//! **Records and fates** follow on a queue of low priority, and under heavy load they wait in memory. When too
+//! many wait they are given up, and made again once the load has passed. Execution waits only for a disk that
+//! cannot take even the input, which is less than the workers' logs ask of it.
 
 use std::collections::VecDeque;
 use std::sync::{Arc, LazyLock};
@@ -41,6 +41,9 @@ pub struct Writer {
     open: Run,
     /// Each waits for that ticket of the snapshots' queue.
     writing_input: VecDeque<(Ticket, Run)>,
+    /// Their input is on the disk, and the rest waits for the load to pass.
+    deferred: VecDeque<Run>,
+    pub defers_derived: bool,
     /// Each waits for that ticket of the background queue.
     writing_derived: VecDeque<(Ticket, Run)>,
     pub input: Writes,
@@ -58,6 +61,8 @@ impl Writer {
             compressor: disk.second_queue(),
             open: Run::default(),
             writing_input: VecDeque::new(),
+            deferred: VecDeque::new(),
+            defers_derived: false,
             writing_derived: VecDeque::new(),
             input: Writes::default(),
             derived: Writes::default(),
@@ -113,6 +118,18 @@ impl Writer {
     /// Passes on the runs whose input is on the disk.
     pub fn settle_input(&mut self, completed: Ticket, background: &mut dyn Disk, catalog: &Catalog) {
         while let Some((_, run)) = self.writing_input.pop_front_if(|(ticket, _)| *ticket <= completed) {
+            if run.blocks.is_empty() {
+                // The rest of it has been given up, and freeing it takes milliseconds.
+                self.compressor.run(Box::new(|| drop(run)));
+            } else {
+                self.deferred.push_back(run);
+            }
+        }
+        // One at a time, so that the work stops soon when the load comes back.
+        if !self.defers_derived
+            && self.writing_derived.is_empty()
+            && let Some(run) = self.deferred.pop_front()
+        {
             self.write_derived(background, catalog, run);
         }
     }
@@ -135,7 +152,7 @@ impl Writer {
 
     /// All that is only in memory, or has just been written.
     pub fn runs(&self) -> impl Iterator<Item = &Run> {
-        self.writing_derived.iter().chain(&self.writing_input).map(|(_, run)| run).chain([&self.open])
+        self.writing_derived.iter().map(|(_, run)| run).chain(&self.deferred).chain(self.unarchived())
     }
 
     /// Those whose input may not be on the disk.
@@ -144,7 +161,11 @@ impl Writer {
     }
 
     pub fn is_idle(&self) -> bool {
-        self.writing_input.is_empty() && self.writing_derived.is_empty() && self.derived.is_empty()
+        self.writing_input.is_empty() && self.deferred.is_empty() && self.is_background_idle()
+    }
+
+    pub fn is_background_idle(&self) -> bool {
+        self.writing_derived.is_empty() && self.derived.is_empty()
     }
 
     pub fn is_backed_up(&self) -> bool {

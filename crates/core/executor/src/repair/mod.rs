@@ -1,19 +1,23 @@
 //! Finds what the archive lacks or has lost, and gets it back: from peers, then from the store, then by replay.
 //!
-//! All of it waits while the node has more pressing work.
+//! All of it waits while the node has more pressing work. Under heavy load only input is fetched, since the logs
+//! cannot be pruned without it.
 
+mod kept;
 mod mirror;
 mod peers;
 mod rebuild;
 mod remote;
 
+use std::collections::BTreeSet;
 use std::io;
 
-use tidewater_archive::{Piece, check};
+use tidewater_archive::{Archive, Kind, Piece, check};
 use tidewater_types::machine::Status;
 use tidewater_types::peer::Repair;
 use tidewater_types::{Height, Micros, NodeId};
 
+pub use self::kept::KeptSnapshots;
 pub use self::mirror::Mirror;
 use self::peers::Peers;
 pub use self::peers::{CHUNK_BYTES, offer};
@@ -21,7 +25,7 @@ use self::rebuild::Rebuild;
 use crate::feed::Context;
 use crate::history::{History, Run};
 use crate::replayer::ReplayError;
-use crate::snapshot::Snapshots;
+use crate::snapshot::{Name, Snapshots};
 use crate::task::{Pending, finished};
 
 /// The rest between two rounds.
@@ -33,15 +37,34 @@ const CALM_US: Micros = 10_000_000;
 
 type Replayed = Result<(Run, Option<Rebuild>), ReplayError>;
 
+/// How much the node can spare for repairs.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Leisure {
+    None,
+    ForInput,
+    Full,
+}
+
+/// What a round asks peers for.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Scope {
+    Input,
+    All,
+}
+
 pub struct Repairs {
     peers: Peers,
     pub mirror: Option<Mirror>,
+    /// Of the newest round.
+    scope: Scope,
     in_round: bool,
     round_us: Micros,
     checking: Option<Pending<(Piece, io::Result<Vec<u8>>)>>,
     rebuild: Option<Rebuild>,
     replaying: Option<Pending<Replayed>>,
     replay_us: Micros,
+    /// The gaps in the fates that a replay has been tried for, since anything was last lost or fetched.
+    tried: BTreeSet<Piece>,
     scrubbing: Option<Pending<(Piece, io::Result<()>)>>,
     scrubbed: Option<Piece>,
     scrub_us: Micros,
@@ -55,12 +78,14 @@ impl Repairs {
         Self {
             peers: Peers::new(peers),
             mirror: None,
+            scope: Scope::All,
             in_round: false,
             round_us: 0,
             checking: None,
             rebuild: None,
             replaying: None,
             replay_us: 0,
+            tried: BTreeSet::new(),
             scrubbing: None,
             scrubbed: None,
             scrub_us: 0,
@@ -79,33 +104,41 @@ impl Repairs {
         }
     }
 
-    /// Nothing new is started unless the node `is_calm`, and nothing is fetched or made unless its disk
-    /// `has_room`. Returns when to call again.
+    /// Nothing is fetched or made unless the disk `has_room`. Returns when to call again.
     pub fn poll(
         &mut self,
         history: &mut History,
         snapshots: &Snapshots,
         newest: Height,
-        is_calm: bool,
+        leisure: Leisure,
         has_room: bool,
         context: &mut Context,
     ) -> Micros {
         let now_us = context.now_us;
-        if let Some(mirror) = self.mirror.as_mut().filter(|_| is_calm) {
+        if let Some(mirror) = self.mirror.as_mut().filter(|_| leisure != Leisure::None) {
             mirror.poll(history, snapshots, newest.epoch(), now_us);
         }
         history.discard(|piece| self.mirror.as_ref().is_none_or(|mirror| mirror.holds(piece)));
         self.collect(history, now_us);
         if std::mem::take(&mut history.writer.has_given_up) {
-            self.calm_us = now_us + CALM_US;
-            history.note_loss();
+            // Only the first loss starts a new round, or under load no fetch of input would ever end.
+            history.has_new_loss |= now_us >= self.calm_us;
+            (history.is_repairing, self.calm_us) = (true, now_us + CALM_US);
         }
         if std::mem::take(&mut history.has_new_loss) {
             // What peers have said so far was about other gaps.
             (self.in_round, self.round_us) = (false, 0);
+            self.tried.clear();
         }
-        let is_busy = self.checking.is_some() || self.replaying.is_some() || !history.writer.is_idle();
-        if !is_calm || !has_room || is_busy || now_us < self.calm_us {
+        let is_busy =
+            self.checking.is_some() || self.replaying.is_some() || !history.writer.is_background_idle();
+        if leisure == Leisure::None || !has_room || is_busy {
+            return Micros::MAX;
+        }
+        if leisure == Leisure::ForInput || now_us < self.calm_us {
+            return self.ask_peers(Scope::Input, history, newest.number(), context).0;
+        }
+        if !history.writer.is_idle() {
             return Micros::MAX;
         }
         if now_us >= self.scrub_us && self.scrubbing.is_none() {
@@ -115,16 +148,33 @@ impl Repairs {
             self.replay(rebuild, history);
             return Micros::MAX;
         }
-        if !self.in_round && now_us >= self.round_us {
-            self.in_round = true;
-            self.peers.start_round();
-        }
-        let again_us = self.peers.poll(|| history.gaps(newest.number()), context);
-        if self.in_round && self.peers.is_done() {
-            (self.in_round, self.round_us) = (false, now_us + ROUND_EVERY_US);
+        let (again_us, has_ended) = self.ask_peers(Scope::All, history, newest.number(), context);
+        if has_ended {
             self.end_round(history, snapshots, newest.number(), now_us);
         }
         again_us
+    }
+
+    /// Goes on with a round, or starts one if that is due. Returns when to call again, and whether it has ended.
+    fn ask_peers(
+        &mut self,
+        scope: Scope,
+        history: &History,
+        newest: u64,
+        context: &mut Context,
+    ) -> (Micros, bool) {
+        if scope != self.scope || !self.in_round && context.now_us >= self.round_us {
+            (self.scope, self.in_round) = (scope, true);
+            self.peers.start_round();
+        }
+        let is_wanted = |gap: &Piece| scope == Scope::All || gap.kind == Kind::Input;
+        let again_us =
+            self.peers.poll(|| history.gaps(newest).into_iter().filter(is_wanted).collect(), context);
+        let has_ended = self.in_round && self.peers.is_done();
+        if has_ended {
+            (self.in_round, self.round_us) = (false, context.now_us + ROUND_EVERY_US);
+        }
+        (again_us, has_ended)
     }
 
     /// Turns to the store and to replay, for what no peer had.
@@ -132,13 +182,19 @@ impl Repairs {
         let gaps = history.gaps(newest);
         let is_fetching = self.mirror.as_mut().is_some_and(|mirror| mirror.want(&gaps));
         let may_replay = !is_fetching && now_us >= self.replay_us;
-        let rebuild =
-            may_replay.then(|| Rebuild::plan(&gaps, &snapshots.names(), &history.archive())).flatten();
+        let rebuild = may_replay.then(|| self.plan(&gaps, &snapshots.names(), &history.archive())).flatten();
         history.is_repairing =
             is_fetching || rebuild.is_some() || !gaps.is_empty() && !self.peers.have_denied();
         if let Some(rebuild) = rebuild {
             self.replay(rebuild, history);
         }
+    }
+
+    fn plan(&mut self, gaps: &[Piece], snapshots: &[Name], archive: &Archive) -> Option<Rebuild> {
+        Rebuild::of_records(gaps, snapshots, archive).or_else(|| {
+            let gap = gaps.iter().rfind(|&&gap| gap.kind == Kind::Fates && self.tried.insert(gap))?;
+            Rebuild::of_fates(*gap, snapshots, archive)
+        })
     }
 
     fn replay(&mut self, rebuild: Rebuild, history: &mut History) {
@@ -184,6 +240,7 @@ impl Repairs {
             Some(Err(error)) => {
                 tracing::warn!(%error, "records cannot be made again by replay");
                 self.replay_us = now_us + CALM_US;
+                self.tried.clear();
                 if let Some(piece) = error.damaged_piece() {
                     history.note_damage(piece);
                 }
@@ -194,6 +251,7 @@ impl Repairs {
 
     fn adopt(&mut self, piece: Piece, file: Vec<u8>, history: &mut History) {
         self.fetched += 1;
+        self.tried.clear();
         history.adopt(piece, move |output| output.write_all(&file).map(|()| file.len() as u64));
     }
 

@@ -12,16 +12,18 @@ const STEP_BYTES: usize = 16 << 20;
 const STEP_BLOCKS: usize = 4_096;
 
 pub struct Rebuild {
-    from: Name,
+    /// The records or the fates to make.
+    goal: Piece,
+    /// The snapshots that it may start from, oldest first. There is at least one.
+    starts: Vec<Name>,
     /// Kept from step to step.
     replayer: Option<Box<Replayer>>,
-    /// The number after the last block to run.
-    end: u64,
 }
 
 impl Rebuild {
-    /// For the oldest of `gaps` that a snapshot and the archived input lead into.
-    pub fn plan(gaps: &[Piece], snapshots: &[Name], archive: &Archive) -> Option<Self> {
+    /// For the oldest gap in the records that a snapshot and the archived input lead into. It makes those
+    /// blocks' fates too.
+    pub fn of_records(gaps: &[Piece], snapshots: &[Name], archive: &Archive) -> Option<Self> {
         let lacking = gaps.iter().rev().filter(|gap| gap.kind == Kind::Records);
         let input = archive.catalog.held(Kind::Input);
         lacking.flat_map(|gap| input.overlapping(gap.range()).map(move |run| (gap, run))).find_map(
@@ -30,24 +32,50 @@ impl Rebuild {
                 let from = snapshots
                     .iter()
                     .rfind(|name| (run.start..=first).contains(&(name.height.number() + 1)))?;
-                Some(Self { from: *from, replayer: None, end: gap.end.min(run.end) })
+                Some(Self { goal: *gap, starts: vec![*from], replayer: None })
             },
         )
+    }
+
+    /// Only a snapshot's content says which keys it still holds, so this may turn out to make nothing.
+    pub fn of_fates(gap: Piece, snapshots: &[Name], archive: &Archive) -> Option<Self> {
+        let leads_on = |name: &Name| archive.catalog.held(Kind::Input).contains(&(name.height.number() + 1));
+        let starts: Vec<Name> = snapshots.iter().copied().filter(leads_on).collect();
+        (!starts.is_empty()).then_some(Self { goal: gap, starts, replayer: None })
     }
 
     /// Runs some blocks. Returns them, and what is left to do.
     pub fn step(mut self, archive: &Archive) -> Result<(Run, Option<Self>), ReplayError> {
         let mut replayer = match self.replayer.take() {
             Some(replayer) => replayer,
-            None => Box::new(Replayer::load(&*archive.files, &self.from.file())?),
+            None => Box::new(self.start(archive)?),
         };
-        let mut run = Run::default();
-        while replayer.next().number() < self.end {
+        let (mut run, input) = (Run::default(), archive.catalog.held(Kind::Input));
+        while self.reached(&replayer) < self.goal.end && input.contains(&replayer.next().number()) {
             if run.input_bytes >= STEP_BYTES || run.replays.len() >= STEP_BLOCKS {
                 return Ok((run, Some(Self { replayer: Some(replayer), ..self })));
             }
             run.push(replayer.run(archive.replay(Height(replayer.next().number()))?)?);
         }
         Ok((run, None))
+    }
+
+    /// Bisects for the newest snapshot from before the goal, or else takes the oldest.
+    fn start(&self, archive: &Archive) -> Result<Replayer, ReplayError> {
+        let load = |at: usize| Replayer::load(&*archive.files, &self.starts[at].file());
+        let (mut before, mut after) = (0, self.starts.len());
+        while after - before > 1 {
+            let middle = before.midpoint(after);
+            if self.reached(&load(middle)?) <= self.goal.start { before = middle } else { after = middle }
+        }
+        load(before)
+    }
+
+    /// The first block's number, or the first keys' time, that `replayer` has yet to make.
+    fn reached(&self, replayer: &Replayer) -> u64 {
+        match self.goal.kind {
+            Kind::Fates => replayer.engine().retired_until(),
+            Kind::Input | Kind::Records => replayer.next().number(),
+        }
     }
 }

@@ -8,7 +8,7 @@ use tidewater_archive::{Archive, Catalog, Kind, Piece, Store, check};
 use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
-use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
+use crate::snapshot::{self, KEEP_EVERY_BLOCKS, Name};
 
 /// A turn uploads this many pieces at most, so that the executor hears of progress.
 const UPLOADS_PER_TURN: usize = 16;
@@ -16,6 +16,8 @@ const UPLOADS_PER_TURN: usize = 16;
 const RELIST_EVERY_US: Micros = 3_600_000_000;
 /// One of the store's pieces is read and checked this often.
 const SCRUB_EVERY_US: Micros = 60_000_000;
+/// And one of its snapshots, which are far larger.
+const SNAPSHOT_SCRUB_EVERY_US: Micros = 1_800_000_000;
 
 /// What is known of the store. It goes to the store's thread for each turn.
 #[derive(Clone, Default)]
@@ -28,6 +30,8 @@ pub struct Remote {
     listed_us: Option<Micros>,
     scrubbed: Option<Piece>,
     scrub_us: Micros,
+    scrubbed_snapshot: Option<Name>,
+    snapshot_scrub_us: Micros,
     /// When each piece that is only here was first seen to be so.
     pub since_us: BTreeMap<Piece, Micros>,
     pub fetched: Option<(Piece, Vec<u8>)>,
@@ -73,6 +77,28 @@ impl Remote {
                 (self.catalog.before(self.scrubbed), turn.now_us + SCRUB_EVERY_US);
             self.scrubbed.map(|piece| self.fetch(turn, piece)).transpose()?;
         }
+        if turn.now_us >= self.snapshot_scrub_us {
+            self.snapshot_scrub_us = turn.now_us + SNAPSHOT_SCRUB_EVERY_US;
+            self.scrub_snapshot(turn)?;
+        }
+        Ok(())
+    }
+
+    /// Deletes the next of the store's snapshots if it is damaged, so that a node uploads one in its place.
+    fn scrub_snapshot(&mut self, turn: &Turn) -> io::Result<()> {
+        let next = self.snapshots.iter().find(|&&name| Some(name) > self.scrubbed_snapshot);
+        self.scrubbed_snapshot = next.or(self.snapshots.first()).copied();
+        let Some(name) = self.scrubbed_snapshot else { return Ok(()) };
+        match turn.store.get(self.epoch, &name.file()).map(|file| snapshot::check(&file[..])) {
+            Ok(Ok(())) => return Ok(()),
+            Ok(Err(cause)) => {
+                tracing::warn!(file = name.file(), %cause, "the store's copy of a snapshot is damaged");
+                turn.store.delete(self.epoch, &name.file())?;
+            }
+            Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+        self.snapshots.remove(&name);
         Ok(())
     }
 
@@ -166,8 +192,11 @@ impl Remote {
                 continue;
             }
             self.note(turn.store.list(self.epoch, "snapshot", None)?);
-            // The executor may have removed it since.
-            if let (true, Ok(mut file)) = (adds(self), turn.local.files.open(&name.file())) {
+            // The executor may have removed it since, or have yet to find it damaged.
+            let open = || turn.local.files.open(&name.file());
+            if adds(self)
+                && let Ok(mut file) = open().and_then(snapshot::check).and_then(|()| open())
+            {
                 turn.store.put(self.epoch, &name.file(), &mut file)?;
                 self.snapshots.insert(name);
             }

@@ -12,7 +12,7 @@ use tidewater_engine::Engine;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Outbox, Status};
-use tidewater_types::peer::{Step, ToExecutor, ToPrimary, ToWorker};
+use tidewater_types::peer::{Step, Stored, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
@@ -48,7 +48,7 @@ pub struct ReplicaFeed {
     /// A snapshot is the only way past this anchor.
     impassable: u64,
     /// The anchor and the snapshot that the primary last heard of.
-    reported: Option<(u64, u64)>,
+    reported: Option<(u64, Stored)>,
     disk_low: bool,
     /// The version of the policy that the workers have been sent.
     policy_sent: Option<u64>,
@@ -130,7 +130,7 @@ impl ReplicaFeed {
         }
     }
 
-    fn report(&mut self, runner: &Runner, snapshot: u64, out: &mut Outbox) {
+    fn report(&mut self, runner: &Runner, snapshot: Stored, out: &mut Outbox) {
         let (index, height) = (runner.anchor.id.index, runner.anchor.height);
         // The leader paces heavy cancels by how long anchors wait here, so each one is reported.
         if self.reported.replace((index, snapshot)) != Some((index, snapshot)) {
@@ -249,7 +249,7 @@ impl Feed for ReplicaFeed {
         Some(Job { steps, quiet, urgent, anchor, expected: None, dag: None })
     }
 
-    fn poll(&mut self, runner: &mut Runner, snapshot: u64, context: &mut Context) -> Micros {
+    fn poll(&mut self, runner: &mut Runner, snapshot: Stored, context: &mut Context) -> Micros {
         self.caught_up = self.active
             && !runner.is_upgrading()
             && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };

@@ -28,6 +28,12 @@ impl Downloaded {
     }
 }
 
+impl From<Vec<u8>> for Downloaded {
+    fn from(file: Vec<u8>) -> Self {
+        Self([file.into()].into())
+    }
+}
+
 impl Read for Downloaded {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         let Some(chunk) = self.0.front_mut() else { return Ok(0) };
@@ -113,8 +119,8 @@ impl Download {
         None
     }
 
-    /// Asks for a snapshot that covers that anchor, or for more of it. Returns when to call again.
-    pub fn poll(&mut self, covering: u64, context: &mut Context) -> Micros {
+    /// Asks for a snapshot with `request`, or for more of it. Returns when to call again.
+    pub fn poll(&mut self, request: ToExecutor, context: &mut Context) -> Micros {
         let now_us = context.now_us;
         let is_silent = now_us >= self.heard_us + self.wait.patience_us();
         let leaves = match self.stage {
@@ -138,7 +144,7 @@ impl Download {
             Stage::Leaving(at_us) => return *at_us,
             Stage::Waiting(at_us) if now_us < *at_us => return *at_us,
             Stage::Waiting(_) => {
-                context.out.send(lender, ToExecutor::NeedState { covering });
+                context.out.send(lender, request);
                 (self.stage, self.heard_us) = (Stage::Asked, now_us);
             }
             Stage::Asked => {}

@@ -96,7 +96,8 @@ pub fn load<R: Read>(open: impl Fn() -> io::Result<R>) -> Result<(Genesis, Runne
     open().and_then(parse).map_err(LoadError::Unusable)
 }
 
-fn check(input: impl Read) -> io::Result<()> {
+/// Checks every byte of a snapshot's file.
+pub fn check(input: impl Read) -> io::Result<()> {
     let mut sum = Checksummed::new(io::sink());
     io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, input), &mut sum)?;
     if sum.length < MAGIC.len() as u64 || sum.hasher.finalize() != RESIDUE {

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use tidewater_archive::{Catalog, Kind};
 use tidewater_types::disk::Disk;
 use tidewater_types::peer::{StateOffer, ToExecutor};
 use tidewater_types::{Height, Micros, NodeId};
@@ -15,8 +16,6 @@ const CHUNK_EVERY_US: Micros = 700;
 const MOST_READS: usize = 1_024;
 /// An older snapshot would leave the borrower much to run, so a new one is taken for it.
 const FRESH_US: Micros = 2_000_000;
-/// Without a block for this long, no new snapshot is to be expected.
-const STALLED_US: Micros = 500_000;
 /// How long a follower has, after its last chunk, to load the snapshot and ask for what follows.
 const PIN_US: Micros = 10_000_000;
 
@@ -42,7 +41,7 @@ impl Lender {
         let now_us = context.now_us;
         let within = |time: Option<Micros>, span_us| time.is_some_and(|time| now_us < time + span_us);
         let is_writing = snapshots.writing.iter().any(|writing| writing.name.index >= covering);
-        let expects_more = is_writing || within(snapshots.sealed_us, STALLED_US);
+        let expects_more = is_writing || !snapshots.is_stalled(now_us);
         let offer = match snapshots.newest().filter(|(name, _)| name.index >= covering) {
             Some((name, length)) if within(snapshots.stored_us, FRESH_US) || !expects_more => {
                 self.hold(to, name.height, now_us);
@@ -56,6 +55,17 @@ impl Lender {
             _ => StateOffer::Nothing,
         };
         context.out.send(to, ToExecutor::StateOffer(offer));
+    }
+
+    /// Answers [`ToExecutor::NeedOldState`], with a snapshot that the input in `catalog` leads on from.
+    pub fn offer_old(snapshots: &Snapshots, catalog: &Catalog, height: Height) -> StateOffer {
+        let input = catalog.held(Kind::Input);
+        let mut useful =
+            snapshots.stored.iter().filter(|(name, _)| input.contains(&(name.height.number() + 1)));
+        let older = useful.clone().rfind(|(name, _)| name.height <= height);
+        older
+            .or(useful.next())
+            .map_or(StateOffer::Nothing, |(name, &length)| StateOffer::Ready { index: name.index, length })
     }
 
     pub fn read(&mut self, from: NodeId, index: u64, offset: u64) {
@@ -76,7 +86,10 @@ impl Lender {
         {
             let name = snapshots.stored.keys().rfind(|name| name.index == index);
             let bytes = name.and_then(|name| {
-                self.hold(to, name.height, context.now_us);
+                // Nobody runs on from an old one.
+                if snapshots.stored.range(name..).count() <= 2 {
+                    self.hold(to, name.height, context.now_us);
+                }
                 disk.read(&name.file(), offset, CHUNK_BYTES).ok()
             });
             context

@@ -16,13 +16,15 @@ use tidewater_types::venue::Genesis;
 use tidewater_types::{Micros, UnixMillis};
 
 pub use self::download::{Download, Downloaded};
-pub use self::file::{LoadError, Name, load, write};
+pub use self::file::{LoadError, Name, check, load, write};
 pub use self::lender::Lender;
 use crate::history::History;
 use crate::runner::Runner;
 
 /// However short the time, a restart never has more entries than this to run again.
 const MOST_ENTRIES: u64 = 48_000_000;
+/// Without a block for this long, no new snapshot is to be expected.
+const STALLED_US: Micros = 500_000;
 /// An old snapshot is kept about this often, for replays to start from. That is about once an hour.
 pub const KEEP_EVERY_BLOCKS: u64 = 100_000;
 
@@ -38,6 +40,33 @@ impl Schedule {
     }
 }
 
+/// How the venue began, which tells its snapshots from another's.
+#[derive(Clone)]
+pub struct Origin {
+    pub genesis: Genesis,
+    shards: u8,
+}
+
+impl Origin {
+    /// The state before the first block.
+    pub fn runner(&self) -> Runner {
+        Runner::new(Engine::new(&self.genesis), Arc::new(Anchor::genesis(self.shards)))
+    }
+
+    /// Loads a snapshot, if it is of this venue.
+    pub fn load<R: io::Read>(&self, open: impl Fn() -> io::Result<R>) -> Result<Runner, LoadError> {
+        let (genesis, runner) = load(open)?;
+        let cause = if genesis != self.genesis {
+            "it is of a venue with other operator or oracle keys"
+        } else if runner.anchor.cut.0.len() != Anchor::genesis(self.shards).cut.0.len() {
+            "it is of a venue with another number of workers"
+        } else {
+            return Ok(runner);
+        };
+        Err(LoadError::Unusable(io::Error::other(cause)))
+    }
+}
+
 struct Writing {
     ticket: Ticket,
     name: Name,
@@ -45,7 +74,7 @@ struct Writing {
 }
 
 pub struct Snapshots {
-    genesis: Genesis,
+    pub origin: Origin,
     schedule: Schedule,
     /// Each with its length.
     stored: BTreeMap<Name, u64>,
@@ -72,7 +101,7 @@ impl Snapshots {
         schedule: Schedule,
     ) -> io::Result<(Self, Runner)> {
         let mut snapshots = Self {
-            genesis: genesis.clone(),
+            origin: Origin { genesis: genesis.clone(), shards },
             schedule,
             stored: listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect(),
             stored_us: None,
@@ -86,7 +115,7 @@ impl Snapshots {
         };
         while let Some((name, _)) = snapshots.newest() {
             let file = name.file();
-            match snapshots.load(shards, || disk.open(&file)) {
+            match snapshots.origin.load(|| disk.open(&file)) {
                 Ok(runner) => {
                     snapshots.slot = snapshots.schedule.slot(runner.anchor.time);
                     return Ok((snapshots, runner));
@@ -99,25 +128,8 @@ impl Snapshots {
             disk.remove(&file);
             snapshots.stored.remove(&name);
         }
-        let runner = Runner::new(Engine::new(genesis), Arc::new(Anchor::genesis(shards)));
+        let runner = snapshots.origin.runner();
         Ok((snapshots, runner))
-    }
-
-    /// Loads a snapshot, if it is of this venue.
-    pub fn load<R: io::Read>(
-        &self,
-        shards: u8,
-        open: impl Fn() -> io::Result<R>,
-    ) -> Result<Runner, LoadError> {
-        let (genesis, runner) = load(open)?;
-        let cause = if genesis != self.genesis {
-            "it is of a venue with other operator or oracle keys"
-        } else if runner.anchor.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
-            "it is of a venue with another number of workers"
-        } else {
-            return Ok(runner);
-        };
-        Err(LoadError::Unusable(io::Error::other(cause)))
     }
 
     /// The newest that is safely on disk, and its length.
@@ -130,8 +142,22 @@ impl Snapshots {
         self.stored.keys().copied().collect()
     }
 
+    /// Stops counting on a damaged snapshot, and leaves its file. Says whether it was still kept.
+    pub fn set_aside(&mut self, name: Name) -> bool {
+        self.stored.remove(&name).is_some()
+    }
+
+    /// Counts an old snapshot that is on the disk.
+    pub fn adopt(&mut self, name: Name, length: u64) {
+        self.stored.insert(name, length);
+    }
+
     pub fn is_empty(&self) -> bool {
         self.stored.is_empty() && self.writing.is_empty()
+    }
+
+    pub fn is_stalled(&self, now_us: Micros) -> bool {
+        self.sealed_us.is_none_or(|sealed_us| now_us >= sealed_us + STALLED_US)
     }
 
     /// Asks for snapshots until one covers the anchor `index`.
@@ -157,7 +183,7 @@ impl Snapshots {
     /// Captures the state, which must be that at a seal. The disk's thread encodes it.
     pub fn take(&mut self, disk: &mut dyn Disk, runner: &mut Runner, now_us: Micros) {
         let (genesis, anchor, state) =
-            (self.genesis.clone(), runner.anchor.clone(), runner.engine.snapshot());
+            (self.origin.genesis.clone(), runner.anchor.clone(), runner.engine.snapshot());
         self.store(disk, &runner.anchor, now_us, move |output| file::write(output, &genesis, &anchor, state));
     }
 

@@ -1,7 +1,7 @@
 //! Checks that each archived anchor follows from the part of the DAG that is stored with it.
 
 use tidewater_dag::Verifier;
-use tidewater_types::dag::Anchor;
+use tidewater_types::dag::{Anchor, Link};
 use tidewater_types::peer::{Replay, Step};
 
 use crate::serve::histories;
@@ -24,9 +24,15 @@ impl OrderCheck {
         self.derived_before + self.verifier.derived
     }
 
-    /// Passes over a block that was ordered without a DAG, as before an upgrade.
+    /// Passes over a block that was ordered without a DAG, as before an upgrade. Within an epoch, none such
+    /// follows one that had a DAG.
     pub fn check(&mut self, replay: &Replay) -> Result<(), String> {
         let Some(histories) = histories(replay) else {
+            let parent = self.verifier.newest();
+            if parent.proof.vertex != Link::default() && parent.height.epoch() == replay.anchor.height.epoch()
+            {
+                return Err("its DAG is missing".into());
+            }
             *self = Self { derived_before: self.derived(), ..Self::new(&replay.anchor) };
             return Ok(());
         };

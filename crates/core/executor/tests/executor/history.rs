@@ -60,6 +60,8 @@ fn a_keys_fate_never_changes_as_it_ages_or_across_restarts() {
     // By now the answers come from the archive, and without it there are none until a peer gives it back.
     let disk = world.kill(NODE);
     remove(&disk, "fates");
+    // Or else a replay would make them again at once.
+    remove(&disk, "snapshot-0000000000000000");
     world.start_replica(0, frequent(), disk);
     assert_fate_unavailable(&mut world, ran);
     assert_fate_unavailable(&mut world, never_sent);
@@ -85,8 +87,13 @@ fn a_replica_that_jumped_never_guesses_and_then_fills_its_gap() {
     assert_fate_unavailable(&mut world, ran);
     assert_eq!(header(&mut world, Height(missed.0 + 9)), Answer::Error(QueryError::Unavailable));
 
+    // Its primary may vote on the snapshot, but must not prune by it.
+    assert!(world.node(NODE).reported_snapshot >= world.base);
+    assert!(world.node(NODE).reported_unarchived > missed.0 + 1_999);
+
     world.tamper = |_, _| {};
     world.run_ms(5_000);
+    assert_eq!(world.node(NODE).reported_unarchived, 0);
     assert!(matches!(world.fate(NODE, ran), Fate::Ran { .. }));
     world.assert_whole(NODE);
 }
@@ -224,6 +231,7 @@ fn only_the_operators_limit_discards_history() {
         used.push(world.node(NODE).disk.used_bytes());
     }
     assert!(used[5] < used[2] * 3 / 2, "{used:?}");
+    assert_eq!(world.node(NODE).reported_unarchived, 0, "what was discarded holds up no pruning");
     restart(&mut world, retention);
     assert_eq!(header(&mut world, Height(10)), Answer::Error(QueryError::TooOld));
     assert_eq!(world.fate(NODE, first), Fate::TooOld);

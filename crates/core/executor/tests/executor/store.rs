@@ -125,3 +125,16 @@ fn a_damaged_piece_in_the_store_is_found_and_replaced() {
     world.wait_ms(400_000);
     assert!(store.verified() > 1_000);
 }
+
+#[test]
+fn a_damaged_snapshot_in_the_store_is_found_and_replaced() {
+    let (mut world, store) = venue(1, frequent());
+    world.trade_ms(3_000, 1);
+    let first = world.files(executor(0), "snapshot").remove(0);
+    let sound = store.reach().unwrap()[&first].clone();
+    store.reach().unwrap().get_mut(&first).unwrap()[20] ^= 1;
+    let disk = world.kill(executor(0));
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(3_000);
+    assert!(store.reach().unwrap()[&first] == sound);
+}

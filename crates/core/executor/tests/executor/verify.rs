@@ -12,7 +12,7 @@ use crate::snapshots::damage;
 use crate::venue::frequent;
 use crate::world::{World, executor};
 
-fn archive(junk: usize) -> FakeDisk {
+pub fn archive(junk: usize) -> FakeDisk {
     let mut world = World::with_venue(1, frequent());
     world.trade_ms(3_500, junk);
     world.kill(executor(0))
@@ -27,7 +27,11 @@ fn check(
 }
 
 /// Replaces the records with what `change` makes of them, under right checksums.
-fn rewrite_records(disk: &FakeDisk, from: &FakeDisk, change: impl Fn(&mut tidewater_types::block::Block)) {
+pub fn rewrite_records(
+    disk: &FakeDisk,
+    from: &FakeDisk,
+    change: impl Fn(&mut tidewater_types::block::Block),
+) {
     let archive = Archive::open(Arc::new(from.clone())).unwrap();
     let heights = archive.catalog.held(Kind::Records).first().unwrap().clone();
     let mut blocks: Vec<_> = heights.map(|height| archive.block(Height(height)).unwrap()).collect();

@@ -41,6 +41,7 @@ pub struct Node {
     /// From its last report.
     pub reported_index: u64,
     pub reported_snapshot: u64,
+    pub reported_unarchived: u64,
     pub reported_disk_low: bool,
     /// The last anchor that its primary has sent, once it has been asked.
     followed: Option<u64>,
@@ -124,6 +125,7 @@ impl World {
             halted: None,
             reported_index: 0,
             reported_snapshot: 0,
+            reported_unarchived: 0,
             reported_disk_low: false,
             followed: None,
         };
@@ -362,7 +364,8 @@ impl World {
             Message::Primary(ToPrimary::Follow { after }) => self.node(from).followed = Some(after),
             Message::Primary(ToPrimary::Executed { index, snapshot, disk_low, .. }) => {
                 let node = self.node(from);
-                (node.reported_index, node.reported_snapshot) = (index, snapshot);
+                (node.reported_index, node.reported_snapshot) = (index, snapshot.index);
+                node.reported_unarchived = snapshot.unarchived;
                 node.reported_disk_low = disk_low;
             }
             Message::Worker(ToWorker::Stream(true)) => drop(self.streams.insert((to, from))),

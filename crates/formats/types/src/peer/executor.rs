@@ -77,6 +77,9 @@ pub enum ToExecutor {
     NeedState {
         covering: u64,
     },
+    /// From one whose old snapshot of this block is damaged. It wants the newest that is no newer, or else
+    /// the oldest.
+    NeedOldState(Height),
     StateOffer(StateOffer),
     /// Asks for one chunk of the offered snapshot.
     ReadState {

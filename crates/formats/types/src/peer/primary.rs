@@ -42,12 +42,21 @@ pub enum ToPrimary {
         index: u64,
         height: Height,
         header: Digest,
-        snapshot: u64,
+        snapshot: Stored,
         /// The replica's disk is nearly full.
         disk_low: bool,
     },
     /// From the executor, once it is caught up.
     SetClock(ClockOrder),
+}
+
+/// What an executor has on its disk.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Stored {
+    /// The anchor that its newest snapshot covers.
+    pub index: u64,
+    /// The number of the newest block that this snapshot covers and whose input the archive lacks, or 0.
+    pub unarchived: u64,
 }
 
 /// What the engine asks of the venue's clock.

@@ -1,0 +1,140 @@
+//! What waits for heavy load to pass, and the repair of old snapshots and of fates.
+
+use std::sync::Arc;
+
+use tidewater_executor::{Backlog, Retention, VerifyError, verify};
+use tidewater_types::*;
+
+use crate::history::remove;
+use crate::snapshots::{damage, prune};
+use crate::venue::frequent;
+use crate::world::{World, executor};
+
+const NODE: NodeId = executor(0);
+/// Cancels in each block, for 310,000 messages a second.
+const HEAVY: usize = 3_100;
+
+fn restart_with(world: &mut World, retention: Retention, change: impl FnOnce(&tidewater_store::FakeDisk)) {
+    let disk = world.kill(NODE);
+    change(&disk);
+    world.start_replica(0, retention, disk);
+}
+
+#[test]
+fn under_heavy_load_only_input_is_written_and_the_rest_follows() {
+    let mut world = World::with_venue(1, frequent());
+    world.backlog = Backlog { run_bytes: 2 << 20, derived_bytes: 16 << 20, ..Backlog::default() };
+    restart_with(&mut world, frequent(), |_| {});
+    world.trade_ms(2_200, HEAVY);
+    let (input, records) = (world.files(NODE, "input"), world.files(NODE, "records"));
+    let index_lag = world.metric(NODE, "index_lag_blocks");
+    world.trade_ms(1_000, HEAVY);
+    world.assert_agreed();
+    assert!(world.files(NODE, "input").len() > input.len() + 5);
+    assert_eq!(world.files(NODE, "records"), records);
+    assert_eq!(world.metric(NODE, "index_lag_blocks"), index_lag + 100.0);
+    assert!(world.metric(NODE, "archive_deferred_blocks_total") > 0.0);
+
+    world.run_ms(15_000);
+    assert_eq!(world.metric(NODE, "archive_fetched_pieces_total"), 0.0);
+    assert!(world.metric(NODE, "index_lag_blocks") < 20.0);
+    world.assert_whole(NODE);
+}
+
+#[test]
+fn a_replica_that_jumps_under_heavy_load_still_fetches_its_input() {
+    let mut world = World::with_venue(2, frequent());
+    world.backlog = Backlog { run_bytes: 2 << 20, derived_bytes: 4 << 20, ..Backlog::default() };
+    let disk = world.kill(NODE);
+    world.trade_ms(1_500, 2);
+    prune(&mut world);
+    world.tamper = |_, message| {
+        if let peer::Message::Executor(repair @ peer::ToExecutor::Repair(_)) = message {
+            *repair = peer::ToExecutor::ReplaysEnded;
+        }
+    };
+    world.start_replica(0, frequent(), disk);
+    world.trade_ms(1_500, HEAVY);
+    assert!(world.node(NODE).reported_unarchived > 0);
+    world.tamper = |_, _| {};
+    world.trade_ms(4_500, HEAVY);
+    assert_eq!(world.node(NODE).reported_unarchived, 0);
+    assert!(world.metric(NODE, "archive_gaps") > 0.0, "records wait");
+}
+
+#[test]
+fn a_replica_that_jumps_while_the_venue_stands_still_fetches_its_input() {
+    let mut world = World::with_venue(2, frequent());
+    let disk = world.kill(NODE);
+    world.trade_ms(1_500, 2);
+    world.base = world.node(executor(1)).reported_snapshot;
+    world.active = false;
+    world.start_replica(0, frequent(), disk);
+    world.wait_ms(3_000);
+    assert!(world.node(NODE).reported_snapshot >= world.base);
+    assert_eq!(world.node(NODE).reported_unarchived, 0);
+}
+
+#[test]
+fn a_gap_in_the_fates_alone_is_made_again_by_replay() {
+    let mut world = World::with_venue(1, frequent());
+    world.run_ms(3_000);
+    let (ran, never_sent) = (world.junk(1, 1), world.key());
+    world.run_ms(20_000);
+    let outcome = world.fate(NODE, ran);
+    assert!(matches!(outcome, Fate::Ran { .. }));
+    restart_with(&mut world, frequent(), |disk| remove(disk, "fates"));
+    world.run_ms(5_000);
+    assert_eq!((world.fate(NODE, ran), world.fate(NODE, never_sent)), (outcome, Fate::NeverRan));
+    world.assert_whole(NODE);
+}
+
+#[test]
+fn fates_that_no_replay_reaches_are_tried_once() {
+    let mut world = World::with_venue(1, frequent());
+    world.run_ms(20_000);
+    restart_with(&mut world, frequent(), |disk| {
+        remove(disk, "fates");
+        remove(disk, "snapshot-0000000000000000");
+    });
+    world.run_ms(5_000);
+    let replayed = world.metric(NODE, "archive_replayed_blocks_total");
+    world.run_ms(15_000);
+    assert_eq!(world.metric(NODE, "archive_replayed_blocks_total"), replayed);
+    assert_eq!(world.metric(NODE, "archive_gaps"), 1.0);
+}
+
+#[test]
+fn a_damaged_first_snapshot_is_made_again() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_500, 2);
+    let first = world.files(NODE, "snapshot").remove(0);
+    damage(&world.node(NODE).disk, &first);
+    let copy = Arc::new(world.node(NODE).disk.copy());
+    assert!(matches!(verify(copy, Some(Height(1)), None, |_| {}), Err(VerifyError::Unusable(_))));
+    world.run_ms(30_000);
+    assert_eq!(world.metric(NODE, "archive_replaced_snapshots_total"), 1.0);
+    world.assert_whole(NODE);
+}
+
+#[test]
+fn a_damaged_old_snapshot_gives_way_to_a_sound_one_from_a_peer() {
+    let mut world = World::with_venue(3, frequent());
+    world.trade_ms(3_500, 2);
+    // As after an upgrade, the oldest are from after the first block, and each replica's is another.
+    for replica in 0..3 {
+        let disk = world.kill(executor(replica));
+        remove(&disk, "snapshot-0000000000000000");
+        world.start_replica(replica, frequent(), disk);
+    }
+    world.trade_ms(3_000, 2);
+    let oldest = [0, 1, 2].map(|replica| world.files(executor(replica), "snapshot").remove(0));
+    damage(&world.node(NODE).disk, &oldest[0]);
+    damage(&world.node(executor(1)).disk, &oldest[1]);
+    let verified = |world: &mut World| verify(Arc::new(world.node(NODE).disk.copy()), None, None, |_| {});
+    assert!(matches!(verified(&mut world), Err(VerifyError::Unusable(_))));
+    world.run_ms(60_000);
+    assert_eq!(world.metric(NODE, "archive_replaced_snapshots_total"), 1.0);
+    assert!(!world.files(NODE, "snapshot").contains(&oldest[0]));
+    assert!(verified(&mut world).unwrap().hashed_blocks < 350, "{:?}", world.files(NODE, "snapshot"));
+}
