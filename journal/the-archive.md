@@ -8,9 +8,21 @@ were gone. A page of fills scanned 64 blocks, so two fills four minutes apart to
 
 ## What must not wait, and what may
 
-Only the input cannot be made again. It shares one queue with snapshots and goes first, so the order of that queue
-is the whole proof that logs are never pruned ahead of it. Records and fates are over half of the bytes, so they
+Only the input cannot be made again. It shares one queue with snapshots and goes first, so a snapshot that a replica
+took itself never covers input that it lacks. Records and fates are over half of the bytes, so they
 have a queue of low priority, and are dropped from memory and replayed later if it falls behind.
+
+Low priority was not enough where seven replicas share a machine. A profile of `sustained` at a third of its rate gave
+these samples for all seven, so over 300,000 messages a second the last two now wait (543ae04).
+
+| executor's thread | input and snapshots | records and fates | index |
+|---|---|---|---|
+| 9,659 | 1,979 | 4,376 | 8,496 |
+
+A downloaded snapshot does cover input that the replica lacks, so it counts toward pruning only once that is fetched.
+The first try hung a cold start in the simulator (seed 70). Workers had pruned beyond the base that their primaries found
+in their logs, and only four fresh snapshots had been moving the venue past those batches. Primaries now tell how far
+their workers have pruned.
 
 Every replica keeps everything. Sharing the work out would save disk and CPU, but a gateway would then have to
 find which replica holds a block, and losing a region would need a rule of its own. That was not built.

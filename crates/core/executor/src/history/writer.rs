@@ -84,13 +84,33 @@ impl Writer {
             return;
         }
         let mut run = mem::take(&mut self.open);
-        if self.runs().map(Run::bytes).sum::<usize>() > self.backlog.derived_bytes {
-            self.given_up += run.blocks.len() as u64;
-            self.has_given_up = true;
+        // The oldest go first, since a stream that moves here from another node asks for the newest.
+        while self.is_full()
+            && let Some(oldest) = self.deferred.pop_front()
+        {
+            self.note_given_up(&oldest);
+            self.free(oldest);
+        }
+        if self.is_full() {
+            self.note_given_up(&run);
             run.give_up_derived();
         }
         let ticket = run.new_piece(Kind::Input, catalog).map_or(0, |new| self.write_input(disk, new));
         self.writing_input.push_back((ticket, run));
+    }
+
+    fn is_full(&self) -> bool {
+        self.runs().map(Run::bytes).sum::<usize>() > self.backlog.derived_bytes
+    }
+
+    fn note_given_up(&mut self, run: &Run) {
+        self.given_up += run.blocks.len() as u64;
+        self.has_given_up = true;
+    }
+
+    /// Freeing a run takes milliseconds.
+    fn free(&mut self, run: Run) {
+        self.compressor.run(Box::new(|| drop(run)));
     }
 
     /// Behind another piece, it is compressed by whichever thread comes to it first.
@@ -119,8 +139,7 @@ impl Writer {
     pub fn settle_input(&mut self, completed: Ticket, background: &mut dyn Disk, catalog: &Catalog) {
         while let Some((_, run)) = self.writing_input.pop_front_if(|(ticket, _)| *ticket <= completed) {
             if run.blocks.is_empty() {
-                // The rest of it has been given up, and freeing it takes milliseconds.
-                self.compressor.run(Box::new(|| drop(run)));
+                self.free(run);
             } else {
                 self.deferred.push_back(run);
             }

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_executor::{Backlog, Retention, VerifyError, verify};
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::*;
 
 use crate::history::remove;
@@ -34,6 +35,9 @@ fn under_heavy_load_only_input_is_written_and_the_rest_follows() {
     assert_eq!(world.files(NODE, "records"), records);
     assert_eq!(world.metric(NODE, "index_lag_blocks"), index_lag + 100.0);
     assert!(world.metric(NODE, "archive_deferred_blocks_total") > 0.0);
+    let height = Height(world.header(NODE).height.0 - 30);
+    let answer = world.query(NODE, SenderId::OPERATOR, Query::Block { height });
+    assert!(matches!(answer, Answer::Block(_)), "the newest blocks stay readable: {answer:?}");
 
     world.run_ms(15_000);
     assert_eq!(world.metric(NODE, "archive_fetched_pieces_total"), 0.0);
