@@ -19,7 +19,6 @@ use crate::distress::Turns;
 use crate::fences::Fences;
 use crate::funding::Collection;
 use crate::grants::Grants;
-use crate::hoards::Hoards;
 use crate::idle::Hands;
 use crate::insurance::Cover;
 use crate::keys::{Keys, RetiredKeys};
@@ -100,7 +99,6 @@ pub struct Engine {
     pub(crate) stakes: Stakes,
     pub(crate) piles: Piles,
     pub(crate) hands: Hands,
-    pub(crate) hoards: Hoards,
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
     /// The hash of the policy, and the version that it was taken at.
@@ -148,7 +146,6 @@ impl Engine {
             stakes: Stakes::default(),
             piles: Piles::default(),
             hands: Hands::default(),
-            hoards: Hoards::default(),
             block: OpenBlock::default(),
             plan: Plan::default(),
             policy_sum: None,

@@ -25,7 +25,6 @@ mod fences;
 mod fills;
 mod funding;
 mod grants;
-mod hoards;
 mod idle;
 mod import;
 mod insurance;

@@ -23,7 +23,6 @@ impl Engine {
         self.books.add(self.orders.derived_mut(slot), slot, level);
         self.stakes.add(&mut self.orders, slot);
         self.piles.count_new_order(&order);
-        self.note_hoards(&order);
         self.expose(&order, order.remaining.0.into());
         if order.reduce_only {
             self.closers.add(&order, slot);
