@@ -121,8 +121,13 @@ impl Dispatch {
             let Some(copy) = pending.get(ticket).filter(|copy| copy.stage == Stage::Held) else { continue };
             (copy.stage, copy.since_us) = (Stage::Sent(current), now_us);
             copies.push(submission(now_us, ticket, copy));
-            if let Some(tried) = workers.send(now_us, rank, ticket, copy) {
-                self.aside.push((tried, Submission { insist: true, ..submission(now_us, ticket, copy) }));
+            match workers.send(now_us, rank, ticket, copy) {
+                None => {}
+                // Traffic has just moved to the worker on trial. A decline would not say which copy it meant.
+                Some(tried) if tried == current => copy.spare = None,
+                Some(tried) => {
+                    self.aside.push((tried, Submission { insist: true, ..submission(now_us, ticket, copy) }));
+                }
             }
         }
         self.hedges.earn(count as u32);

@@ -2,7 +2,7 @@
 
 use tidewater_gateway::ConnectionId;
 use tidewater_types::client::{Reply, Verdict};
-use tidewater_types::machine::Machine;
+use tidewater_types::machine::{Machine, Outbox};
 use tidewater_types::peer::Decline;
 use tidewater_types::*;
 
@@ -44,6 +44,23 @@ fn a_copy_that_a_silent_worker_may_hold_is_never_refused() {
     assert_eq!(rig.verdicts(), []);
     rig.notify(&entry, ran(&entry));
     assert_eq!(rig.verdicts(), [(1, outcome(false))]);
+}
+
+/// The worker might batch one and throttle the other, and the client would be refused what ran.
+#[test]
+fn a_worker_on_trial_that_traffic_moves_to_gets_a_cancel_only_once() {
+    let mut rig = Rig::new();
+    let overtaken = rig.submit_cancel(1);
+    rig.run_ms(70);
+    rig.notify(&overtaken, ran(&overtaken));
+    rig.run_ms(10_000);
+    rig.submissions.clear();
+    for replica in 1..7 {
+        rig.gateway.handle_link(rig.now, worker(replica), false, &mut Outbox::default());
+    }
+    let cancel = rig.submit_cancel(2);
+    let (to, copy) = rig.submission();
+    assert_eq!((to, copy.entry), (worker(0), cancel));
 }
 
 #[test]
