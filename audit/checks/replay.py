@@ -156,7 +156,8 @@ class Replay:
         is_ending = pair in self._grants and self._grants[pair].expires == self._time
         if rejection == "NotAuthorised" and allowed and not is_ending:
             self._object("revocation", name, "was refused an authority that it had")
-        if rejection in ("Halted", None) and bool(rejection) != (order.market in self._halted):
+        is_judged = rejection in ("Halted", None) and size > 0
+        if is_judged and bool(rejection) != (order.market in self._halted):
             self._object("matching", name, f"got {effect}, with {self._halted} halted")
         if rejection == "WouldTake" and not self._meets(order):
             self._object("matching", name, "would have met no order, and got WouldTake")

@@ -31,11 +31,13 @@ def order_deadline(history: History) -> Iterator[str]:
 def stamps(history: History) -> dict[Name, tuple[int, int]]:
     """The least and the most that an order's stamp counts as, where it has only one."""
     known = {}
+    # A gateway may have sent one copy through two workers, and each gave it a stamp.
+    repeated = {name_of(record) for _, record in history.records("Duplicate")}
     for name, certified in history.certificates():
         action = history.ran[name][1].entry.action if name in history.ran else None
         is_plain = action and order_of(action) and not predecessor_of(action)
         before = history.blocks.get(certified.certificate.height - 1)
-        if is_plain and before and len(history.copies_of[name]) == 1:
+        if is_plain and before and len(history.copies_of[name]) == 1 and name not in repeated:
             known[name] = certified.stamp, max(certified.stamp, before.header.time)
     return known
 
