@@ -49,6 +49,26 @@ client has saved up its few percent. So a client starts with no savings, and pin
 The longest recent gap between blocks was first taken as the measure of slowness. One outage then made the next be
 reported late, which the property test found. The second longest of eight is used.
 
+## When several parts are sick at once
+
+**Problem.** At full load, cancels behind three cut-off replicas had a p99 of 316 ms, and those beside a replica that limped
+as a whole stayed at 77 to 85 ms against 31. Both were reproduced in the simulator's virtual time, with seven gateways on
+`continental` and a cancel every 2 ms at each. Steps in order, with the leader among the three:
+
+| change | p99 in ms | what was still wrong |
+|---|---|---|
+| None | 251 | The oldest copies had been committed, unreported, so each probe settled one and showed nothing |
+| Probe a later copy too | 216 | Distant executors are barred for trailing, so a barred one that stood still was as good a last resort |
+| An executor that stands still is behind | 181 | Copies were left to a spare that had been cut off too |
+| Leave copies only to a good spare | 110 | |
+
+With 3 ms syncs it was then 161, since the later copy was sometimes one of those committed. Probing the first that was sent
+after the last delivery gave 123. Second copies to every warm spare were weighed and not built: each takeover would pay for them.
+
+The limp showed only with syncs of 3 ms, where a stop of 60 ms is within the patience: 87 ms against 36. A trial timed its
+samples by the executor in use, which limped too, and all other cancels by the shadow. It then took all workers to be slow,
+for good. With the quickest report for both, and a second trial before that verdict, it is 37 to 40.
+
 ## Feeds
 
 A subscription is only a cursor into the chain of blocks, and nothing is queued for it. Resuming, catching

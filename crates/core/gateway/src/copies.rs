@@ -235,11 +235,8 @@ impl Copies {
                 let age_ms = cx.venue.clock(cx.now).unwrap_or(0).saturating_sub(time);
                 let time = time.saturating_sub(2 * age_ms.saturating_sub(cx.venue.patience_us / 2000));
                 for ticket in self.pending.of_key(notice.sender, notice.key).collect::<Vec<_>>() {
-                    if let Some(&mut Copy { stage: Stage::Sent(worker), holder, .. }) =
-                        self.pending.get(ticket)
-                    {
-                        cx.routes.workers_of(holder).unseen(worker, ticket, time, witness);
-                    }
+                    let copy = self.pending.get(ticket).expect("just found");
+                    cx.routes.workers_of(copy.holder).unseen(ticket, copy, time, witness);
                 }
             }
             Fate::NeverRan | Fate::TooOld => {}
@@ -358,6 +355,8 @@ impl Copies {
             let copy = self.pending.get(ticket).expect("just selected");
             // If a slow worker's batch has reached the next worker, it will most likely be committed.
             (copy.in_doubt, copy.insist) = (true, failure == Failure::Gone);
+            // A spare may have been cut off with the worker, and nothing should wait for it in turn.
+            copy.spare.take_if(|spare| !cx.routes.workers_of(copy.holder).peers.is_good(*spare));
             if !Self::leave_to_spare(ticket, copy, cx) {
                 self.tally.resent += 1;
                 self.hold(ticket, cx);

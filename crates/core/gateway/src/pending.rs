@@ -4,7 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
-use tidewater_types::{Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
+use tidewater_types::{Class, Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
 
 use crate::ConnectionId;
 use crate::limits::MAX_PENDING;
@@ -72,6 +72,10 @@ pub struct Copy {
 }
 
 impl Copy {
+    pub fn is_cancel(&self) -> bool {
+        self.entry.action.class() == Some(Class::Cancel)
+    }
+
     /// Whether a batch may hold this very copy, or the client has been told that one holds its key.
     pub fn may_run(&self) -> bool {
         self.in_doubt || matches!(self.stage, Stage::Sent(_) | Stage::Acked)

@@ -1,6 +1,6 @@
 //! What a gateway knows of the venue: its height, its clock, and whether it is making blocks.
 
-use tidewater_types::failover::LONGEST_WAIT_US;
+use tidewater_types::failover::{LONGEST_WAIT_US, UsualWait};
 use tidewater_types::machine::Now;
 use tidewater_types::timers::Timers;
 use tidewater_types::{Height, Micros, UnixMillis};
@@ -69,15 +69,19 @@ impl Venue {
         new
     }
 
-    /// Sets [`Self::outage_us`], given how long a worker gets to have a copy committed, and an executor
-    /// takes to answer.
-    pub fn review(&mut self, worker_patience_us: Micros, round_trip_us: Micros) {
+    /// Sets [`Self::outage_us`], given how long each shard's copies take to be committed, and an executor
+    /// to answer.
+    pub fn review(&mut self, now: Now, waits: impl Iterator<Item = UsualWait>, round_trip_us: Micros) {
+        // Patience also grows with each worker that delivers nothing. While blocks keep their pace, that
+        // shows copies being lost, and only those that were committed show how slow the venue is.
+        let blocks_are_late = self.is_starved(now) || self.gaps_us[0] >= self.starved_us;
+        let commits_us = waits.map(|it| if blocks_are_late { it.patience_us() } else { 2 * it.usual_us() });
         // One long gap is an outage. Two, so close together, are how the venue now runs.
         let mut gaps_us = self.gaps_us;
         let gap_us = *gaps_us.select_nth_unstable(self.gaps_us.len() - 2).1;
         let slower_us = (self.lag_us - self.calm_lag.0).saturating_sub(self.patience_us);
         let links_us = self.least_outage_us + ROUND_TRIPS_PER_BLOCK * round_trip_us.max(slower_us);
-        let measured_us = links_us.max(gap_us * 5 / 2).max(2 * worker_patience_us);
+        let measured_us = links_us.max(gap_us * 5 / 2).max(2 * commits_us.max().unwrap_or(0));
         self.outage_us = measured_us.min(LONGEST_WAIT_US).max(self.least_outage_us);
     }
 

@@ -57,8 +57,8 @@ impl Gateway {
     }
 
     fn review_routes(&mut self, now: Now, out: &mut Outbox) {
-        let patience_us = self.routes.workers.iter().map(|workers| workers.wait.patience_us()).max();
-        self.venue.review(patience_us.unwrap_or(0), self.routes.executors.round_trip_us(now.mono_us));
+        let waits = self.routes.workers.iter().map(|workers| workers.wait);
+        self.venue.review(now, waits, self.routes.executors.round_trip_us(now.mono_us));
         let (now_us, published, starved) = (now.mono_us, self.venue.published(), self.venue.is_starved(now));
         for shard in 0..self.routes.workers.len() {
             let (pending, executors) = (&mut self.copies.pending, &mut self.routes.executors);
@@ -132,9 +132,13 @@ impl Machine for Gateway {
                     self.feeds.shelf.put(from, header, None);
                     self.publish(now, header.height);
                 }
-                if self.routes.executor() == Some(from) {
+                if let Some(rank) = self.routes.executors.peers.rank(from) {
                     for workers in &mut self.routes.workers {
-                        workers.trials.reported(now.mono_us, notices.iter().map(|it| (it.sender, it.key)));
+                        workers.trials.reported(
+                            now.mono_us,
+                            rank,
+                            notices.iter().map(|it| (it.sender, it.key)),
+                        );
                     }
                 }
                 self.notices(now, Word { node: from, of_own_copy: true }, notices);

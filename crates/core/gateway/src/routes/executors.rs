@@ -12,7 +12,7 @@ use tidewater_types::{Height, Key, Micros, NodeId, SenderId, UnixMillis};
 use super::peers::{Change, Peers};
 
 /// Probes that one executor may owe answers to.
-const MOST_PROBES: usize = 16;
+const MOST_PROBES: usize = 32;
 
 #[derive(Clone)]
 struct Standing {
@@ -28,6 +28,8 @@ struct Standing {
     round_trip: Option<(Micros, Micros)>,
     /// Since when another has answered a probe that was sent no earlier.
     outrun_since_us: Option<Micros>,
+    /// Another has run anchors far beyond `time`, and this one has run none since.
+    stands_still: bool,
     stalled: bool,
 }
 
@@ -49,6 +51,7 @@ impl Standing {
             probed_us: VecDeque::new(),
             round_trip: None,
             outrun_since_us: None,
+            stands_still: false,
             stalled: false,
         }
     }
@@ -83,8 +86,12 @@ impl Executors {
         self.peers.rank(node).map_or(Height(0), |rank| self.standings[rank].height)
     }
 
-    pub fn time(&self, rank: usize) -> UnixMillis {
-        self.standings[rank].time
+    /// Another has shown that the venue went on well beyond `time`. Says whether this one stopped before
+    /// that, and if so counts it as behind until it runs an anchor again.
+    pub fn has_stopped_before(&mut self, rank: usize, time: UnixMillis) -> bool {
+        let standing = &mut self.standings[rank];
+        standing.stands_still |= standing.time < time;
+        standing.time < time
     }
 
     /// Whether it is linked, but the others have left it behind.
@@ -96,6 +103,7 @@ impl Executors {
     pub fn heard(&mut self, now_us: Micros, node: NodeId, height: Option<Height>, time: UnixMillis) {
         let Some(rank) = self.peers.rank(node) else { return };
         let standing = &mut self.standings[rank];
+        standing.stands_still &= time <= standing.time;
         standing.time = time;
         if let Some(height) = height.filter(|&height| height != standing.height) {
             self.race.heard(now_us, height);
@@ -167,7 +175,8 @@ impl Executors {
             let is_left_behind = self.race.lag_us(now_us + 1, Height(standing.height.0 + 1)) > 0;
             let lag_us = if is_left_behind { self.race.lag_us(now_us, standing.height) } else { 0 };
             let behind_us = lag_us.max(outrun_us);
-            standing.stalled = fit && behind_us >= self.patience_us.max(2 * best_us);
+            standing.stalled =
+                fit && (standing.stands_still || behind_us >= self.patience_us.max(2 * best_us));
             let outdone = outdoes(best_us, standing.lag.usual_us());
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
             if standing.stalled || standing.outdone_since_us.is_some_and(|us| now_us >= us + LIMP_US) {

@@ -117,6 +117,11 @@ impl Peers {
         self.peers.iter().rposition(|peer| peer.warm && peer.good_since_us.is_some())
     }
 
+    /// Whether the last review found nothing against it.
+    pub fn is_good(&self, node: NodeId) -> bool {
+        self.rank(node).is_some_and(|rank| self.peers[rank].good_since_us.is_some())
+    }
+
     pub fn is_fit(&self, rank: usize) -> bool {
         self.peers[rank].fit
     }

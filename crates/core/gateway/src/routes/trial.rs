@@ -1,13 +1,14 @@
 //! Finds a worker that limps, and one that is well again. Only traffic shows how long a worker takes, so in a
 //! trial a few cancels go through a second worker as well. No client waits for that one.
 //!
-//! The executor then reports such a key twice, and does not say which copy came first. If the first report is
+//! An executor then reports such a key twice, and does not say which copy came first. If the first report is
 //! sooner than the worker in use delivers, the other is the better. If the second is no later, it is as good.
+//! Every wait is that of a cancel, and ends with the quickest executor's report, so one that limps hides nothing.
 
 use std::mem;
 
 use tidewater_types::failover::{LIMP_US, outdoes};
-use tidewater_types::{Entry, Key, Micros, SenderId};
+use tidewater_types::{Entry, Key, Micros, REPLICAS, SenderId};
 
 use super::peers::Peers;
 
@@ -38,6 +39,9 @@ impl Mean {
 struct Sample {
     name: (SenderId, Key),
     sent_us: Micros,
+    /// How often each executor has reported it, by rank.
+    reports_from: [usize; REPLICAS],
+    /// The most that any has.
     reports: usize,
 }
 
@@ -56,13 +60,15 @@ pub struct Trials {
     current: Option<usize>,
     waits: Mean,
     window_us: Micros,
-    /// The lowest mean wait since a trial last showed that all are slow.
+    /// The lowest mean wait since trials last showed that all are slow.
     best_us: Option<Micros>,
+    /// One trial has shown that, since a window last came near `best_us`.
+    all_seemed_slow: bool,
     trial: Option<Trial>,
 }
 
 impl Trials {
-    /// A copy that only the worker of this rank had was committed after `wait_us`.
+    /// A cancel that only the worker of this rank had was committed after `wait_us`.
     pub fn observe(&mut self, rank: usize, wait_us: Micros) {
         if self.current == Some(rank) {
             self.waits.add(wait_us);
@@ -73,7 +79,12 @@ impl Trials {
     pub fn sample(&mut self, now_us: Micros, cancel: &Entry) -> Option<usize> {
         let trial = self.trial.as_mut().filter(|it| it.sample.is_none() && now_us >= it.sample_at_us)?;
         (trial.waits[0].count <= self.waits.count).then(|| {
-            trial.sample = Some(Sample { name: (cancel.sender, cancel.key), sent_us: now_us, reports: 0 });
+            trial.sample = Some(Sample {
+                name: (cancel.sender, cancel.key),
+                sent_us: now_us,
+                reports_from: [0; _],
+                reports: 0,
+            });
             trial.sample_at_us = now_us + SAMPLE_EVERY_US;
             trial.rank
         })
@@ -86,12 +97,19 @@ impl Trials {
         }
     }
 
-    /// The executor in use has reported on these keys.
+    /// The executor of rank `executor` has reported on these keys.
     #[inline]
-    pub fn reported(&mut self, now_us: Micros, names: impl Iterator<Item = (SenderId, Key)>) {
+    pub fn reported(
+        &mut self,
+        now_us: Micros,
+        executor: usize,
+        names: impl Iterator<Item = (SenderId, Key)>,
+    ) {
         let Some(Trial { sample: slot @ Some(_), waits, .. }) = &mut self.trial else { return };
         for name in names {
-            if let Some(sample) = slot.as_mut().filter(|sample| sample.name == name) {
+            let Some(sample) = slot.as_mut().filter(|sample| sample.name == name) else { continue };
+            sample.reports_from[executor] += 1;
+            if sample.reports_from[executor] > sample.reports {
                 waits[sample.reports].add(now_us - sample.sent_us);
                 sample.reports += 1;
                 slot.take_if(|sample| sample.reports == waits.len());
@@ -118,7 +136,9 @@ impl Trials {
         } else if let Some(mean_us) = self.waits.get().filter(|_| now_us >= self.window_us + WINDOW_US) {
             self.end(now_us);
             let best_us = *self.best_us.insert(self.best_us.map_or(mean_us, |us| us.min(mean_us)));
-            if let Some(spare) = peers.best_but(self.current).filter(|_| outdoes(best_us, mean_us)) {
+            let is_slow = outdoes(best_us, mean_us);
+            self.all_seemed_slow &= is_slow;
+            if let Some(spare) = peers.best_but(self.current).filter(|_| is_slow) {
                 self.begin(now_us, spare);
             }
         }
@@ -140,11 +160,19 @@ impl Trials {
         else {
             return;
         };
+        // The two reports of one cancel differ by all that a worker adds, and by nothing that the venue does.
+        let is_the_slower = outdoes(first_us, second_us) && own_us > first_us.midpoint(second_us);
+        // A sample follows the last one's report, so it tends to find a limping worker awake. Going back
+        // therefore takes a closer match than staying does.
+        let is_as_good = second_us <= own_us + own_us / 4 || !outdoes(0, second_us - own_us);
         match peers.is_barred(*rank) {
             true if outdoes(own_us, second_us) => peers.bar(now_us, *rank),
             _ if now_us < *began_us + TRIAL_US => return,
-            true => peers.pardon(now_us, *rank),
-            false if outdoes(first_us, own_us) => peers.bar(now_us, current),
+            true if is_as_good => peers.pardon(now_us, *rank),
+            true => peers.bar(now_us, *rank),
+            false if is_the_slower || outdoes(first_us, own_us) => peers.bar(now_us, current),
+            // A fault that makes a worker limp often slows all for a moment, so it takes two trials to show that.
+            false if !mem::replace(&mut self.all_seemed_slow, true) => {}
             false => self.best_us = Some(own_us),
         }
         self.end(now_us);

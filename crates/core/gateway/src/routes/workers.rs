@@ -2,8 +2,8 @@
 //!
 //! A worker is *silent* once its oldest copy has waited twice the usual time, and nothing else that it was
 //! sent has been committed lately. The whole venue may be slow, so that alone blames nobody. Its cancels
-//! go to a spare too, within a budget, and the executors are asked about that oldest copy. The worker has
-//! failed once either shows that the venue went on without it.
+//! go to a spare too, within a budget, and the executors are asked about that oldest copy and a later one.
+//! The worker has failed once either shows that the venue went on without it.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -11,7 +11,7 @@ use std::mem;
 use tidewater_types::failover::UsualWait;
 use tidewater_types::machine::Outbox;
 use tidewater_types::timers::Timers;
-use tidewater_types::{Class, Micros, NodeId, UnixMillis};
+use tidewater_types::{Micros, NodeId, UnixMillis};
 
 use super::executors::Executors;
 use super::peers::{Change, Peers};
@@ -30,8 +30,21 @@ struct Account {
     delivered_us: Micros,
     /// A spare got a cancel committed that this worker has not passed on.
     overtaken: bool,
-    /// The newest anchor time at which an executor had not seen the oldest copy, and that executor's rank.
-    unseen: Option<(UnixMillis, usize)>,
+    /// The same, until it next delivers one itself.
+    was_overtaken: bool,
+    /// The timed copies that it was sent after its last delivery, oldest first.
+    later: VecDeque<Ticket>,
+    passed_over: Option<PassedOver>,
+}
+
+/// An executor has run anchors that should have held a copy, and has not seen it.
+#[derive(Clone, Copy)]
+struct PassedOver {
+    ticket: Ticket,
+    /// When the copy was sent, by the venue's clock.
+    sent_time: UnixMillis,
+    /// The executor's rank.
+    witness: usize,
 }
 
 pub struct Workers {
@@ -76,8 +89,8 @@ impl Workers {
             return None;
         }
         self.time_at_us = now_us + TIME_EVERY_US;
-        let is_cancel = copy.entry.action.class() == Some(Class::Cancel);
-        let tried = is_cancel.then(|| self.trials.sample(now_us, &copy.entry))??;
+        self.accounts[rank].later.push_back(ticket);
+        let tried = copy.is_cancel().then(|| self.trials.sample(now_us, &copy.entry))??;
         (copy.spare, copy.timed) = (Some(self.peers.node(tried)), false);
         copy.spare
     }
@@ -102,19 +115,24 @@ impl Workers {
         let account = &mut self.accounts[rank];
         // A spare that held the worker's batch would have declined the second copy.
         account.overtaken = copy.hedged && copy.spare.is_some();
+        account.was_overtaken |= account.overtaken;
         if copy.spare.is_none() {
-            account.delivered_us = now_us;
+            (account.delivered_us, account.was_overtaken) = (now_us, false);
+            account.later.clear();
         }
-        if copy.timed && !copy.in_doubt {
+        if copy.timed && !copy.in_doubt && copy.is_cancel() {
             self.trials.observe(rank, wait_us);
         }
     }
 
-    /// The executor of rank `witness` had not seen the key of `ticket`, sent to `worker`, by the anchor of `time`.
-    pub fn unseen(&mut self, worker: NodeId, ticket: Ticket, time: UnixMillis, witness: usize) {
-        let Some(account) = self.peers.rank(worker).map(|rank| &mut self.accounts[rank]) else { return };
-        if account.owed.front() == Some(&ticket) && account.unseen.is_none_or(|(seen, _)| seen < time) {
-            account.unseen = Some((time, witness));
+    /// The executor of rank `witness` had not seen the key of this copy by the anchor of `time`.
+    pub fn unseen(&mut self, ticket: Ticket, copy: &Copy, time: UnixMillis, witness: usize) {
+        let Stage::Sent(worker) = copy.stage else { return };
+        let sent_time = copy.arrived_time + (copy.since_us - copy.arrived_us) / 1000;
+        if let Some(rank) = self.peers.rank(worker)
+            && time >= sent_time + self.wait.patience_us() / 1000 * 3 / 4
+        {
+            self.accounts[rank].passed_over = Some(PassedOver { ticket, sent_time, witness });
         }
     }
 
@@ -165,28 +183,28 @@ impl Workers {
         out: &mut Outbox,
     ) {
         let (account, stage) = (&mut self.accounts[rank], Stage::Sent(self.peers.node(rank)));
-        while account
-            .owed
-            .pop_front_if(|it| pending.get(*it).is_none_or(|copy| copy.stage != stage))
-            .is_some()
-        {
-            (account.hedged, account.unseen) = (account.hedged.saturating_sub(1), None);
+        let mut is_gone = |ticket: &mut Ticket| pending.get(*ticket).is_none_or(|copy| copy.stage != stage);
+        while account.owed.pop_front_if(&mut is_gone).is_some() {
+            account.hedged = account.hedged.saturating_sub(1);
         }
+        while account.later.pop_front_if(&mut is_gone).is_some() {}
+        account.passed_over.take_if(|it| is_gone(&mut it.ticket));
         let patience_us = self.wait.patience_us();
-        if mem::take(&mut account.overtaken) && now_us >= account.delivered_us + patience_us * 2 / 3 {
+        if mem::take(&mut account.overtaken) && now_us >= account.delivered_us + patience_us * 2 / 3
+            || account.was_overtaken && executors.is_behind(rank)
+        {
             return self.fail(now_us, rank);
         }
-        let Some(oldest) = account.owed.front().and_then(|&ticket| pending.get(ticket)) else { return };
-        let silent_at_us = (oldest.since_us + patience_us).max(account.delivered_us + patience_us * 2 / 3);
-        let sent_time = oldest.arrived_time + (oldest.since_us - oldest.arrived_us) / 1000;
-        let patience_ms = patience_us / 1000;
-        if now_us >= silent_at_us
-            && let Some((_, witness)) = account.unseen.filter(|it| it.0 >= sent_time + patience_ms * 3 / 4)
-        {
+        let Some(&oldest) = account.owed.front() else { return };
+        let since_us = pending.get(oldest).expect("the others were dropped").since_us;
+        let silent_at_us = (since_us + patience_us).max(account.delivered_us + patience_us * 2 / 3);
+        let is_silent = now_us >= silent_at_us;
+        if is_silent && let Some(PassedOver { sent_time, witness, .. }) = account.passed_over {
             // Nearer replicas would have answered first. Those that stand still are cut off with this one.
             for nearer in 0..witness {
-                if self.peers.is_fit(nearer) && executors.time(nearer) < sent_time + patience_ms / 4 {
-                    executors.peers.bar(now_us, nearer);
+                if self.peers.is_fit(nearer)
+                    && executors.has_stopped_before(nearer, sent_time + patience_us / 4000)
+                {
                     self.peers.bar(now_us, nearer);
                 }
             }
@@ -194,16 +212,22 @@ impl Workers {
             self.wait.back_off();
             return self.fail(now_us, rank);
         }
-        if now_us >= silent_at_us && executors.is_behind(rank) {
+        if is_silent && executors.is_behind(rank) {
             return self.fail(now_us, rank);
         }
         // The answers should be here by the time that the worker counts as silent.
         let probe_at_us = self.probe_at_us.max(silent_at_us - patience_us / 4);
         if now_us >= probe_at_us {
             self.probe_at_us = now_us + patience_us / 8;
-            executors.probe(now_us, oldest.entry.sender, oldest.entry.key, out);
+            // The oldest copies may have been committed just as the executors that report them were cut off
+            // too. Each of those would cost a round trip, and show nothing.
+            let later = account.later.front().filter(|&&later| is_silent && later != oldest);
+            for &ticket in [&oldest].into_iter().chain(later) {
+                let entry = &pending.get(ticket).expect("the others were dropped").entry;
+                executors.probe(now_us, entry.sender, entry.key, out);
+            }
         }
-        if now_us >= silent_at_us {
+        if is_silent {
             self.silent.get_or_insert(rank);
         } else {
             self.due_us = self.due_us.min(silent_at_us);
@@ -212,6 +236,7 @@ impl Workers {
 
     fn fail(&mut self, now_us: Micros, rank: usize) {
         self.peers.fail(now_us, rank);
-        (self.accounts[rank].delivered_us, self.accounts[rank].unseen) = (now_us, None);
+        let account = &mut self.accounts[rank];
+        (account.delivered_us, account.passed_over, account.was_overtaken) = (now_us, None, false);
     }
 }

@@ -10,3 +10,5 @@ mod queries;
 mod quotas;
 mod rig;
 mod sessions;
+mod sick_replicas;
+mod traffic;

@@ -6,55 +6,7 @@ use tidewater_types::query::Query;
 use tidewater_types::*;
 
 use crate::rig::*;
-
-/// Plays the venue: commits each copy after the time that `wait_ms` gives its worker, if any.
-#[derive(Default)]
-struct Traffic {
-    commits: Vec<(u64, Entry)>,
-    /// When each copy went to which worker, but for those of trials.
-    sent: Vec<(u64, NodeId)>,
-    submitted: u32,
-}
-
-impl Traffic {
-    /// Sends a cancel every 4 ms.
-    fn run(&mut self, rig: &mut Rig, span_ms: u64, wait_ms: impl Fn(NodeId, u64) -> Option<u64>) {
-        for _ in 0..span_ms {
-            let now_ms = rig.now.mono_us / 1000;
-            if now_ms.is_multiple_of(4) {
-                self.submitted += 1;
-                rig.submit_cancel(self.submitted);
-            }
-            for (worker, copy) in rig.submissions.drain(..) {
-                self.sent.extend((!copy.insist).then_some((now_ms, worker)));
-                self.commits.extend(wait_ms(worker, now_ms).map(|wait_ms| (now_ms + wait_ms, copy.entry)));
-            }
-            for (_, entry) in self.commits.extract_if(.., |(at_ms, _)| *at_ms <= now_ms) {
-                rig.notify(&entry, ran(&entry));
-            }
-            rig.run_ms(1);
-        }
-    }
-
-    /// The percentage of the copies since the last call that went to `worker`.
-    fn percent_to(&mut self, worker: NodeId) -> usize {
-        let sent = std::mem::take(&mut self.sent);
-        100 * sent.iter().filter(|(_, to)| *to == worker).count() / sent.len()
-    }
-}
-
-/// A venue that has committed everything in 28 ms for a while.
-fn calm() -> (Rig, Traffic) {
-    let (mut rig, mut traffic) = (Rig::new(), Traffic::default());
-    rig.committing = true;
-    traffic.run(&mut rig, 1_000, |_, _| Some(28));
-    assert_eq!((traffic.percent_to(worker(0)), rig.probes), (100, 0), "all was well");
-    (rig, traffic)
-}
-
-fn all_ran(rig: &mut Rig) -> bool {
-    rig.verdicts().iter().all(|(_, verdict)| matches!(verdict, Verdict::Outcome { .. }))
-}
+use crate::traffic::{all_ran, calm};
 
 #[test]
 fn a_worker_that_the_venue_goes_on_without_is_left_before_its_lane_is_given_up() {

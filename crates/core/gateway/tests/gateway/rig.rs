@@ -245,9 +245,17 @@ impl Rig {
 
     /// Records a key's fate, and tells the gateway as if its own copy had run.
     pub fn notify(&mut self, entry: &Entry, fate: Fate) {
+        self.notify_from(self.attached.clone(), entry, fate);
+    }
+
+    /// The same from these executors, unless they stand still.
+    pub fn notify_from(&mut self, nodes: impl IntoIterator<Item = NodeId>, entry: &Entry, fate: Fate) {
         let Entry { sender, key, .. } = *entry;
         self.fates.insert((sender, key), fate);
-        for node in self.attached.clone() {
+        for node in nodes {
+            if matches!(self.faults.get(&node), Some(Fault::StuckAt(_))) {
+                continue;
+            }
             let notices = vec![Notice { sender, key, fate }];
             self.hear(node, ToGateway::Executed { time: self.venue_ms(), notices, sealed: None });
         }

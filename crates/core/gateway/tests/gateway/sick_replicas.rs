@@ -1,0 +1,91 @@
+//! Several of a gateway's peers are sick at once, so that one could hide the fault of another.
+
+use tidewater_types::client::Verdict;
+use tidewater_types::*;
+
+use crate::rig::*;
+use crate::traffic::{all_ran, calm};
+
+/// Commits take `usual_ms`, and worker 0 stops for 36 ms in every 42, which never counts as silence.
+fn limping(usual_ms: u64) -> impl Fn(NodeId, u64) -> Option<u64> {
+    move |to, now_ms| Some(usual_ms + if to == worker(0) { 36u64.saturating_sub(now_ms % 42) } else { 0 })
+}
+
+#[test]
+fn a_gateway_leaves_a_whole_minority_in_one_move() {
+    let (mut rig, mut traffic) = calm();
+    // Executors in other regions always trail those at home.
+    rig.faults.extend([3, 5].map(|replica| (executor(replica), Fault::BehindBy(2))));
+    traffic.run(&mut rig, 1_500, |_, _| Some(28));
+    // The cancels in flight are committed, and only replica 5 can say so. The nearest spare takes second copies.
+    let (cut, height) = ([0, 1, 3], rig.height());
+    rig.faults.extend(cut.map(|replica| (executor(replica), Fault::StuckAt(height))));
+    traffic.run(&mut rig, 400, |to, _| (!cut.map(worker).contains(&to)).then_some(28));
+    assert!(traffic.longest_ms <= 85, "{}", traffic.longest_ms);
+    assert!(rig.metric("gateway_pending_copies") <= 8.0 && all_ran(&mut rig));
+}
+
+#[test]
+fn a_worker_that_was_overtaken_is_left_with_its_executor_even_if_its_last_batch_came_through() {
+    let mut rig = Rig::new();
+    let (early, late) = (rig.submit_cancel(1), rig.submit_cancel(2));
+    rig.submissions.clear();
+    rig.faults.insert(executor(0), Fault::StuckAt(rig.height()));
+    rig.run_ms(70);
+    let held = rig.submissions.remove(0);
+    rig.decline(&held, peer::Decline::Duplicate);
+    [early, late].iter().for_each(|cancel| rig.notify_from([executor(1)], cancel, ran(cancel)));
+    rig.run_ms(50);
+    rig.submissions.clear();
+    rig.submit_cancel(3);
+    assert_eq!(rig.submission().0, worker(1));
+}
+
+#[test]
+fn an_executor_that_limps_does_not_hide_a_worker_that_does() {
+    let (mut rig, mut traffic) = calm();
+    traffic.late_ms = Some(25);
+    traffic.run(&mut rig, 2_000, limping(28));
+    traffic.longest_ms = 0;
+    traffic.run(&mut rig, 3_000, limping(28));
+    assert_eq!(traffic.longest_ms, 28);
+}
+
+#[test]
+fn an_executor_that_limps_is_not_held_against_a_worker() {
+    let (mut rig, mut traffic) = calm();
+    traffic.late_ms = Some(25);
+    traffic.run(&mut rig, 4_000, |_, _| Some(28));
+    assert_eq!(traffic.percent_to(worker(0)), 100);
+}
+
+#[test]
+fn a_moment_in_which_all_are_slow_does_not_excuse_a_worker_that_limps() {
+    let (mut rig, mut traffic) = calm();
+    traffic.run(&mut rig, 1_100, |_, _| Some(50));
+    traffic.run(&mut rig, 1_500, limping(28));
+    traffic.sent.clear();
+    traffic.run(&mut rig, 2_000, limping(28));
+    assert_eq!(traffic.percent_to(worker(0)), 0);
+}
+
+#[test]
+fn a_venue_that_stays_slower_gets_no_more_second_copies_after_two_trials() {
+    let (mut rig, mut traffic) = calm();
+    traffic.run(&mut rig, 3_000, |_, _| Some(50));
+    let tried = traffic.tried;
+    traffic.run(&mut rig, 5_000, |_, _| Some(50));
+    assert!((1..=30).contains(&tried), "{tried}");
+    assert_eq!((traffic.tried, rig.metric("gateway_moves_total")), (tried, 0.0));
+}
+
+#[test]
+fn giving_up_on_worker_after_worker_does_not_delay_a_verdict_while_blocks_keep_their_pace() {
+    let (mut rig, mut traffic) = calm();
+    traffic.run(&mut rig, 30, |_, _| None);
+    rig.replies.clear();
+    traffic.run(&mut rig, 8_000, |_, _| None);
+    assert!(traffic.longest_ms <= 2_000, "{}", traffic.longest_ms);
+    let verdicts = rig.verdicts();
+    assert!(verdicts.len() >= 1_500 && verdicts.iter().all(|(_, verdict)| *verdict == Verdict::InDoubt));
+}
