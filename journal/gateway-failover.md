@@ -65,6 +65,9 @@ as a whole stayed at 77 to 85 ms against 31. Both were reproduced in the simulat
 With 3 ms syncs it was then 161, since the later copy was sometimes one of those committed. Probing the first that was sent
 after the last delivery gave 123. Second copies to every warm spare were weighed and not built: each takeover would pay for them.
 
+A spare that declined nothing was taken to have won the race, but so it seems when the spare is the one cut off. A healthy
+gateway then moved into the minority, and its p99 was 345 ms. Now the spare's executor must have gone on, and it is 65.
+
 The limp showed only with syncs of 3 ms, where a stop of 60 ms is within the patience: 87 ms against 36. A trial timed its
 samples by the executor in use, which limped too, and all other cancels by the shadow. It then took all workers to be slow,
 for good. With the quickest report for both, and a second trial before that verdict, it is 37 to 40.

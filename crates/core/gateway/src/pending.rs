@@ -72,6 +72,11 @@ pub struct Copy {
 }
 
 impl Copy {
+    /// When it entered its stage, by the venue's clock.
+    pub fn stage_time(&self) -> UnixMillis {
+        self.arrived_time + (self.since_us - self.arrived_us) / 1000
+    }
+
     pub fn is_cancel(&self) -> bool {
         self.entry.action.class() == Some(Class::Cancel)
     }

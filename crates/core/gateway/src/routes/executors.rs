@@ -86,12 +86,14 @@ impl Executors {
         self.peers.rank(node).map_or(Height(0), |rank| self.standings[rank].height)
     }
 
-    /// Another has shown that the venue went on well beyond `time`. Says whether this one stopped before
-    /// that, and if so counts it as behind until it runs an anchor again.
-    pub fn has_stopped_before(&mut self, rank: usize, time: UnixMillis) -> bool {
-        let standing = &mut self.standings[rank];
-        standing.stands_still |= standing.time < time;
-        standing.time < time
+    /// Whether it says that it serves, and is not known to have run an anchor from `time` on.
+    pub fn stands_before(&self, rank: usize, time: UnixMillis) -> bool {
+        self.peers.is_fit(rank) && self.standings[rank].time < time
+    }
+
+    /// The venue has gone on without it. It counts as behind until it runs an anchor again.
+    pub fn leave_behind(&mut self, rank: usize) {
+        self.standings[rank].stands_still = true;
     }
 
     /// Whether it is linked, but the others have left it behind.

@@ -6,7 +6,6 @@
 //! The worker has failed once either shows that the venue went on without it.
 
 use std::collections::VecDeque;
-use std::mem;
 
 use tidewater_types::failover::UsualWait;
 use tidewater_types::machine::Outbox;
@@ -28,13 +27,22 @@ struct Account {
     /// How many of the first have been looked at for a second copy.
     hedged: usize,
     delivered_us: Micros,
-    /// A spare got a cancel committed that this worker has not passed on.
-    overtaken: bool,
-    /// The same, until it next delivers one itself.
-    was_overtaken: bool,
+    /// The last cancel that a spare may have got committed, until the worker delivers a copy that is no older.
+    overtaking: Option<Overtaking>,
     /// The timed copies that it was sent after its last delivery, oldest first.
     later: VecDeque<Ticket>,
     passed_over: Option<PassedOver>,
+}
+
+#[derive(Clone, Copy)]
+struct Overtaking {
+    /// The spare's rank.
+    spare: usize,
+    sent_us: Micros,
+    /// The same moment by the venue's clock.
+    sent_time: UnixMillis,
+    /// When the first such cancel was reported.
+    reported_us: Micros,
 }
 
 /// An executor has run anchors that should have held a copy, and has not seen it.
@@ -114,10 +122,13 @@ impl Workers {
         let Some(rank) = self.peers.rank(worker) else { return };
         let account = &mut self.accounts[rank];
         // A spare that held the worker's batch would have declined the second copy.
-        account.overtaken = copy.hedged && copy.spare.is_some();
-        account.was_overtaken |= account.overtaken;
-        if copy.spare.is_none() {
-            (account.delivered_us, account.was_overtaken) = (now_us, false);
+        if let Some(spare) = copy.spare.filter(|_| copy.hedged).and_then(|spare| self.peers.rank(spare)) {
+            let reported_us = account.overtaking.map_or(now_us, |it| it.reported_us);
+            account.overtaking =
+                Some(Overtaking { spare, sent_us: copy.since_us, sent_time: copy.stage_time(), reported_us });
+        } else if copy.spare.is_none() {
+            account.delivered_us = now_us;
+            account.overtaking.take_if(|it| it.sent_us <= copy.since_us);
             account.later.clear();
         }
         if copy.timed && !copy.in_doubt && copy.is_cancel() {
@@ -128,7 +139,7 @@ impl Workers {
     /// The executor of rank `witness` had not seen the key of this copy by the anchor of `time`.
     pub fn unseen(&mut self, ticket: Ticket, copy: &Copy, time: UnixMillis, witness: usize) {
         let Stage::Sent(worker) = copy.stage else { return };
-        let sent_time = copy.arrived_time + (copy.since_us - copy.arrived_us) / 1000;
+        let sent_time = copy.stage_time();
         if let Some(rank) = self.peers.rank(worker)
             && time >= sent_time + self.wait.patience_us() / 1000 * 3 / 4
         {
@@ -190,10 +201,20 @@ impl Workers {
         while account.later.pop_front_if(&mut is_gone).is_some() {}
         account.passed_over.take_if(|it| is_gone(&mut it.ticket));
         let patience_us = self.wait.patience_us();
-        if mem::take(&mut account.overtaken) && now_us >= account.delivered_us + patience_us * 2 / 3
-            || account.was_overtaken && executors.is_behind(rank)
-        {
-            return self.fail(now_us, rank);
+        if let Some(Overtaking { spare, sent_time, reported_us, .. }) = account.overtaking {
+            // A spare that is itself cut off declines nothing either. Each replica's executor shows a cut.
+            let spare_went_on = !executors.stands_before(spare, sent_time);
+            if spare_went_on && reported_us >= account.delivered_us + patience_us * 2 / 3 {
+                return self.fail(now_us, rank);
+            }
+            if now_us >= reported_us + patience_us / 8 {
+                account.overtaking = None;
+                // A worker that is cut off still delivers what it had passed on before.
+                if spare_went_on && executors.stands_before(rank, sent_time) {
+                    executors.leave_behind(rank);
+                    return self.fail(now_us, rank);
+                }
+            }
         }
         let Some(&oldest) = account.owed.front() else { return };
         let since_us = pending.get(oldest).expect("the others were dropped").since_us;
@@ -202,9 +223,8 @@ impl Workers {
         if is_silent && let Some(PassedOver { sent_time, witness, .. }) = account.passed_over {
             // Nearer replicas would have answered first. Those that stand still are cut off with this one.
             for nearer in 0..witness {
-                if self.peers.is_fit(nearer)
-                    && executors.has_stopped_before(nearer, sent_time + patience_us / 4000)
-                {
+                if executors.stands_before(nearer, sent_time + patience_us / 4000) {
+                    executors.leave_behind(nearer);
                     self.peers.bar(now_us, nearer);
                 }
             }
@@ -237,6 +257,6 @@ impl Workers {
     fn fail(&mut self, now_us: Micros, rank: usize) {
         self.peers.fail(now_us, rank);
         let account = &mut self.accounts[rank];
-        (account.delivered_us, account.passed_over, account.was_overtaken) = (now_us, None, false);
+        (account.delivered_us, account.passed_over, account.overtaking) = (now_us, None, None);
     }
 }

@@ -28,17 +28,34 @@ fn a_gateway_leaves_a_whole_minority_in_one_move() {
 #[test]
 fn a_worker_that_was_overtaken_is_left_with_its_executor_even_if_its_last_batch_came_through() {
     let mut rig = Rig::new();
-    let (early, late) = (rig.submit_cancel(1), rig.submit_cancel(2));
+    let (early, order) = (rig.submit_cancel(1), rig.submit_order(4));
+    rig.run_ms(2);
+    let late = rig.submit_cancel(2);
     rig.submissions.clear();
+    // The venue seals no block meanwhile, so the executor misses none.
+    rig.sealing = false;
     rig.faults.insert(executor(0), Fault::StuckAt(rig.height()));
     rig.run_ms(70);
     let held = rig.submissions.remove(0);
     rig.decline(&held, peer::Decline::Duplicate);
-    [early, late].iter().for_each(|cancel| rig.notify_from([executor(1)], cancel, ran(cancel)));
-    rig.run_ms(50);
+    [early, late, order].iter().for_each(|entry| rig.notify_from([executor(1)], entry, ran(entry)));
+    rig.run_ms(15);
     rig.submissions.clear();
     rig.submit_cancel(3);
     assert_eq!(rig.submission().0, worker(1));
+}
+
+#[test]
+fn a_spare_that_is_cut_off_gets_no_credit_for_a_cancel_that_it_did_not_decline() {
+    let mut rig = Rig::new();
+    rig.sealing = false;
+    rig.faults.insert(executor(1), Fault::StuckAt(rig.height()));
+    let cancel = rig.submit_cancel(1);
+    rig.run_ms(70);
+    assert_eq!(Vec::from_iter(rig.submissions.iter().map(|it| it.0)), [worker(0), worker(1)]);
+    rig.notify(&cancel, ran(&cancel));
+    rig.run_ms(50);
+    assert_eq!((rig.verdicts(), rig.metric("gateway_moves_total")), (vec![(1, outcome(false))], 0.0));
 }
 
 #[test]
