@@ -15,7 +15,7 @@ RUN_FIRST = ("Cancel", "CancelMany", "CancelAll", "Revoke", "Quote")
 def failed_verifications(history: History) -> Iterator[Value]:
     """All but those that name a file which the audit damaged, and its node has not mended.
 
-    A node checks one piece every 2 s, which outlasts a run, and never mends an old snapshot.
+    A node checks one piece every 2 s, and an old snapshot every 30 s, which outlasts a run.
     """
     damaged = {name for note in history.notes if note.kind == "damaged" for name in note.files}
     for note in history.notes:
