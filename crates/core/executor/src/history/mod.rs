@@ -17,7 +17,7 @@ use std::io::{self, Write};
 use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 
-use tidewater_archive::{Archive, Catalog, Kind, Piece};
+use tidewater_archive::{Archive, Catalog, Kind, Piece, Ranges};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::machine::Status;
@@ -46,6 +46,8 @@ pub struct History {
     damaged_total: u64,
     /// Whether what is lacking may yet be fetched or made again.
     pub is_repairing: bool,
+    /// The last round of repairs looked for the fates below this. After a jump, later ones may be lacking unnoticed.
+    pub fates_sought_below: u64,
     /// Since this was last cleared.
     pub has_new_loss: bool,
 }
@@ -64,6 +66,7 @@ impl History {
             damage: sync_channel(MOST_DAMAGE_REPORTS),
             damaged_total: 0,
             is_repairing: true,
+            fates_sought_below: 0,
             has_new_loss: false,
         }
     }
@@ -77,7 +80,9 @@ impl History {
     }
 
     pub fn view(&self, newest: BlockHeader) -> View {
+        let first_kept = self.shelf.sound.held(Kind::Fates).first().filter(|_| self.discards());
         View {
+            fates_sought_below: self.fates_sought_below.max(first_kept.map_or(0, |first| first.start)),
             newest,
             sound: self.archive(),
             damaged: Archive { files: self.background.files(), catalog: self.shelf.damaged.clone() },
@@ -184,9 +189,7 @@ impl History {
     pub fn gaps(&self, newest: u64) -> Vec<Piece> {
         let mut gaps = Vec::new();
         for kind in Kind::ALL {
-            let mut held = self.shelf.sound.held(kind).clone();
-            let coming = self.writer.runs().filter_map(|run| run.piece(kind));
-            held.extend(coming.filter(|piece| piece.start < piece.end).map(Piece::range));
+            let held = self.held(kind);
             let end = if kind == Kind::Fates { held.last().map_or(0, |last| last.end) } else { newest + 1 };
             let start = match kind {
                 _ if self.discards() => held.first().map_or(end, |first| first.start),
@@ -198,6 +201,14 @@ impl History {
             gaps[first..].reverse();
         }
         gaps
+    }
+
+    /// What is stored, or about to be.
+    pub fn held(&self, kind: Kind) -> Ranges {
+        let mut held = self.shelf.sound.held(kind).clone();
+        let coming = self.writer.runs().filter_map(|run| run.piece(kind));
+        held.extend(coming.filter(|piece| piece.start < piece.end).map(Piece::range));
+        held
     }
 
     pub fn describe(&self, newest: u64, status: &mut Status) {

@@ -22,6 +22,8 @@ pub struct View {
     pub(super) unwritten: Vec<Run>,
     /// What to say of a block or a key that is not here.
     pub(super) lacking: QueryError,
+    /// Only fates below this can be known to be gone.
+    pub(super) fates_sought_below: u64,
     pub(super) damage: SyncSender<Piece>,
 }
 
@@ -50,7 +52,8 @@ impl View {
         let at = |place: u64| match retired.clone().find(|keys| keys.created().contains(&place)) {
             Some(keys) => Ok(keys.get(sender, key).unwrap_or(Fate::NeverRan)),
             None => match self.read(|archive| archive.fate_at(place, sender, key)) {
-                Err(QueryError::TooOld) => Ok(Fate::TooOld),
+                Err(QueryError::TooOld) if place < self.fates_sought_below => Ok(Fate::TooOld),
+                Err(QueryError::TooOld) => Err(QueryError::Unavailable),
                 found => found,
             },
         };

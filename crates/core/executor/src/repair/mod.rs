@@ -59,6 +59,8 @@ pub struct Repairs {
     scope: Scope,
     in_round: bool,
     round_us: Micros,
+    /// Where the fates ended as this round began. A gap beyond that did not show yet.
+    round_fates_end: u64,
     checking: Option<Pending<(Piece, io::Result<Vec<u8>>)>>,
     rebuild: Option<Rebuild>,
     replaying: Option<Pending<Replayed>>,
@@ -81,6 +83,7 @@ impl Repairs {
             scope: Scope::All,
             in_round: false,
             round_us: 0,
+            round_fates_end: 0,
             checking: None,
             rebuild: None,
             replaying: None,
@@ -165,6 +168,7 @@ impl Repairs {
     ) -> (Micros, bool) {
         if scope != self.scope || !self.in_round && context.now_us >= self.round_us {
             (self.scope, self.in_round) = (scope, true);
+            self.round_fates_end = history.held(Kind::Fates).last().map_or(0, |last| last.end);
             self.peers.start_round();
         }
         let is_wanted = |gap: &Piece| scope == Scope::All || gap.kind == Kind::Input;
@@ -183,6 +187,7 @@ impl Repairs {
         let is_fetching = self.mirror.as_mut().is_some_and(|mirror| mirror.want(&gaps));
         let may_replay = !is_fetching && now_us >= self.replay_us;
         let rebuild = may_replay.then(|| self.plan(&gaps, &snapshots.names(), &history.archive())).flatten();
+        history.fates_sought_below = self.round_fates_end;
         history.is_repairing =
             is_fetching || rebuild.is_some() || !gaps.is_empty() && !self.peers.have_denied();
         if let Some(rebuild) = rebuild {

@@ -99,6 +99,26 @@ fn a_replica_that_jumped_never_guesses_and_then_fills_its_gap() {
 }
 
 #[test]
+fn a_replica_that_jumped_calls_no_key_too_old_before_it_has_asked_for_it() {
+    for away_ms in [20_000, 20_400, 20_800] {
+        let mut world = World::with_venue(2, frequent());
+        world.run_ms(20_000);
+        let disk = world.kill(NODE);
+        let ran = world.junk(1, 1);
+        world.run_ms(away_ms);
+        prune(&mut world);
+        world.start_replica(0, frequent(), disk);
+        let mut answers = Vec::new();
+        for _ in 0..250 {
+            world.run_ms(20);
+            answers.push(world.query(NODE, ALICE, Query::Fate { key: ran }));
+        }
+        assert!(!answers.contains(&Answer::Fate(Fate::TooOld)), "after {away_ms} ms");
+        assert!(matches!(answers.last(), Some(Answer::Fate(Fate::Ran { .. }))));
+    }
+}
+
+#[test]
 fn damaged_files_give_the_right_answer_or_unavailable() {
     let mut world = World::with_venue(1, frequent());
     let keys: Vec<Key> =
