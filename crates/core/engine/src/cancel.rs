@@ -29,7 +29,12 @@ impl Engine {
         }
         if self.grants.agents(sender).next().is_none() || self.is_queued(sender, order) {
             self.check_cancellable(key, order)?;
-            return self.cancel_early(sender, order).map(|()| None);
+            self.cancel_early(sender, order)?;
+            // The order may be of an agent whose grant is on its way too.
+            if !self.is_queued(sender, order) && self.registry.accounts(sender).next().is_some() {
+                self.bars.raise(sender, order);
+            }
+            return Ok(None);
         }
         let agents: Vec<SenderId> = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED + 1).collect();
         let (searched, mut first) = (&agents[..agents.len().min(MAX_AGENTS_SEARCHED)], None);

@@ -52,6 +52,19 @@ fn an_owners_cancel_ends_its_agents_order_whether_that_rests_or_is_on_its_way() 
 }
 
 #[test]
+fn an_owners_cancel_stops_an_order_that_comes_after_its_first_grant() {
+    let (mut venue, owner, account, _) = with_agents(0);
+    let agent = venue.onboard();
+    let late = venue.entry(agent, bid(account));
+    let early = Effect::Cancelled { market: None, size: Size(0) };
+    assert_eq!(ask(&mut venue, owner, Action::Cancel { order: late.key }), early);
+    venue.send(owner, Action::Grant { account, agent, markets: Vec::new(), expires: None });
+    venue.seal();
+    let late = venue.commit(late);
+    assert_eq!(venue.effect(agent, late), Effect::Rejected(Rejection::CancelledFirst));
+}
+
+#[test]
 fn only_an_orders_sender_its_owner_and_the_operator_can_cancel_it() {
     let (mut venue, owner, account, agents) = with_agents(2);
     let stranger = venue.open(1).0;

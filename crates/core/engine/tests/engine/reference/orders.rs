@@ -69,6 +69,10 @@ impl Reference {
         self.check_cancellable(by.key, key)?;
         self.barred.extend(agents.first().map(|_| target));
         self.cancel_early(target)?;
+        let mut owners = (0..).map_while(|account| self.exchange.owner(AccountId(account)).ok());
+        if owners.any(|it| it == owner) && !self.is_queued(target) {
+            self.barred.insert(target);
+        }
         let has_run = |&sender| matches!(self.fate(OrderRef { sender, key }), Fate::Ran { .. });
         ensure(!agents.iter().any(has_run), OrderGone).map(|()| None)
     }
