@@ -48,3 +48,24 @@ On the fast host.
 | Pace 1 ms | 26.9, 26.1 | 30.6, 34.9 | 1.5, 1.4 | Under 2 ms for 70% more CPU, which a slow host does not have |
 
 The farthest region's floor is 20 ms, and its senders are the p99.
+
+## On separate machines, in full
+
+Workers show small cancel batches to their primary, so that a cancel waits for one sync and not two. `9558089` is from before that.
+These are runs of `signal-burst`, taken in turn on 154 machines: seven primaries of four cores, and 56 workers, 45 gateways and
+45 load machines of one. The load machines have no added delay to any region. The first two columns share one set of machines, and the last two another.
+
+| | `9558089` | `c9016ee` | `9558089` | `5d20df5` |
+|---|---|---|---|---|
+| Runs | 6 | 6 | 2 | 5 |
+| Quiet cancels in the bursts, p50 | 51 to 54 | 47 to 50 | 51, 52 | 47 to 51 |
+| p99 | 70 to 90 | 70 to 83 | 71, 82 | 66 to 80 |
+| Makers' cancels in the bursts, p50 | 56 to 60 | 58 to 75 | 56, 60 | 57 to 64 |
+| p99 | 88 to 106 | 93 to 111, and 172 and 179 | 77, 126 | 84 to 101 |
+| Quiet cancels over the whole run, p50 | 48 to 49 | 43 to 44 | 48, 50 | 43 to 44 |
+| The median worker's machine, % busy | 41 to 46 | 45 to 49 | 45, 47 | 46 to 51 |
+| The median primary's thread, % busy | 8 to 10 | 11 to 13 | 9, 9 | 11 to 12 |
+| Promises broken | None | None | None | `late`, for one order outside the bursts |
+
+A worker sends 7% more TCP segments, and a primary's machine receives 24% more. Quiet cancels gain about 5 ms at the median, and
+makers lose a few in a burst. `5d20df5` also has a floor under the pacing of heavy cancels, and no run of it had the makers' long tail.

@@ -39,6 +39,21 @@ Its roofline is the 140 ns that a cancel takes with a core and its caches to its
 
 Halving the loops' rest, from 500 to 250 µs, saved 1 ms at the median outside bursts, cost a quarter more CPU, and did nothing for the burst (63 and 68 without pacing). I left it.
 
+## The pace
+
+The same figure on 7912e89, with the pace between a primary's vertices changed:
+
+| pace | p99 | cores a replica |
+|---|---|---|
+| **2 ms** | 121 (2.6% stolen), 54, 65, 53, 53, 54 | 1.6 |
+| 3 ms | 59, 47, 53 | 1.3 |
+| 4 ms | 50, 56, 52 | 1.1 |
+
+The burst cannot tell them apart. At 4 ms a calm cancel's median goes from 26 to 31, and quotes and takes, which already miss their targets, get slower. So 2 ms stays.
+On 36 crowded machines one run at 4 ms gave 111, against 187 and 154. There every packet is dear, so a pace that follows the cost of a packet is the next thing to try.
+
+On those machines this fix took the burst from 153 / 263 (p50 / p99) to 62 / 187 on f6fc6d5 and 55 / 154 on 075d8f6. The released code gave 120 / 249, 157 / 378 and 156 / 302.
+
 ## Cancel-alls
 
 Workers used to guess how many orders a cancel-all would remove, from a list that the executor sent ten times a second, and paced it like that many cancels. Sweeps now cost a constant
