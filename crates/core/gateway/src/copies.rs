@@ -275,6 +275,12 @@ impl Copies {
                     Verdict::Outcome { outcome, duplicate }
                 }
                 Fate::NeverRan => Verdict::Expired,
+                // The engine passed over a key that it has retired. Only the archive knows what became of it.
+                Fate::TooOld if from.of_own_copy => {
+                    copy.duplicate = true;
+                    self.look_up(ticket);
+                    continue;
+                }
                 Fate::TooOld if copy.may_run() => Verdict::InDoubt,
                 Fate::TooOld => Verdict::TooOld,
                 Fate::Committed { .. } | Fate::Unseen => {

@@ -5,7 +5,7 @@ use tidewater_gateway::limits::{MAX_COPIES_PER_KEY, MAX_OVERDUE_PER_HOLDER, MAX_
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::machine::{Machine, Outbox};
-use tidewater_types::peer::{Decline, Shed, ToGateway};
+use tidewater_types::peer::{Decline, Notice, Shed, ToGateway};
 use tidewater_types::*;
 
 use crate::rig::*;
@@ -164,6 +164,19 @@ fn a_key_past_its_deadline_is_answered_by_look_up() {
     rig.run_ms(5);
     assert_eq!(rig.verdicts(), [(1, outcome(true)), (2, Verdict::Expired), (3, Verdict::TooOld)]);
     assert_eq!(rig.submissions, []);
+}
+
+#[test]
+fn a_key_that_the_engine_has_retired_is_answered_from_the_archive() {
+    let mut rig = Rig::new();
+    let [expired, done] = [1, 2].map(|id| rig.submit_cancel(id));
+    rig.fates.insert((ALICE, expired.key), Fate::NeverRan);
+    rig.fates.insert((ALICE, done.key), ran(&done));
+    let notices =
+        [&expired, &done].map(|it| Notice { sender: ALICE, key: it.key, fate: Fate::TooOld }).into();
+    rig.hear(executor(0), ToGateway::Executed { time: rig.venue_ms(), notices, sealed: None });
+    rig.run_ms(5);
+    assert_eq!(rig.verdicts(), [(1, Verdict::Expired), (2, outcome(true))]);
 }
 
 #[test]
