@@ -3,8 +3,9 @@
 use serde_json::Value;
 use tidewater_cluster::{Direction, Disk, Harm, LocalCluster, Options, Target};
 use tidewater_config::Topology;
+use tidewater_types::NodeId;
 
-use crate::support::{BINARY, PATIENCE, all_agree, await_status, one_venue_at_a_time, succeed};
+use crate::support::{BINARY, PATIENCE, all_agree, await_status, eventually, one_venue_at_a_time, succeed};
 
 type Undo = Box<dyn FnOnce(&LocalCluster)>;
 
@@ -49,4 +50,24 @@ fn the_leader_is_killed_paused_and_cut_off() {
     });
     assert_eq!(venue.exited(), []);
     assert!(venue.usage().iter().all(|usage| usage.cpu_s > 0.0 && usage.peak_rss_bytes > 0));
+}
+
+#[test]
+fn on_sigterm_a_leader_hands_over_and_every_role_exits_cleanly() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let options = Options { followers: 1, executable: Some(BINARY.into()), ..Options::default() };
+    let venue = LocalCluster::start(dir.path(), &options).unwrap();
+    venue.wait_ready(PATIENCE).unwrap();
+
+    // On a busy machine the lead may move by itself, just before the signal.
+    eventually("a leader that is signalled", || {
+        let leader = venue.leader().unwrap();
+        venue.stop(Target::Replica(leader), PATIENCE).unwrap();
+        let log = std::fs::read_to_string(venue.file().folder.log(NodeId::Primary(leader))).unwrap();
+        venue.restart(Target::Replica(leader), Disk::Kept).unwrap();
+        venue.wait_ready(PATIENCE).unwrap();
+        log.rsplit_once("draining").unwrap().1.contains("handing over")
+    });
+    // Now nobody is left to take over.
+    venue.stop(Target::All, PATIENCE).unwrap();
 }

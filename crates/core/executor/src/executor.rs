@@ -51,6 +51,7 @@ pub struct Executor {
     disk: Box<dyn Disk>,
     links: Links,
     dialled: bool,
+    is_draining: bool,
     feed: Box<dyn Feed>,
     runner: Runner,
     history: History,
@@ -121,6 +122,7 @@ impl Executor {
             disk,
             links: Links::new(),
             dialled: false,
+            is_draining: false,
             feed,
             runner,
             snapshots,
@@ -296,7 +298,13 @@ impl Executor {
     /// Does a little of what others have asked for. Returns when to call again.
     fn serve(&mut self, now_us: Micros, out: &mut Outbox) -> Micros {
         let (serving, height) = (self.feed.is_caught_up(), self.runner.anchor.height);
-        self.heartbeats.poll(serving, height, self.runner.anchor.time, &self.notices, out);
+        self.heartbeats.poll(
+            serving && !self.is_draining,
+            height,
+            self.runner.anchor.time,
+            &self.notices,
+            out,
+        );
         for loaded in self.desk.collect(now_us, out) {
             match loaded {
                 Loaded::Block(height, block) => self.block_streams.loaded(height, block),

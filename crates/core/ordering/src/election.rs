@@ -83,6 +83,11 @@ impl Election {
         self.backing_off_until_us = self.backing_off_until_us.max(now_us + view.timers.silence_us);
     }
 
+    /// This replica is about to stop, so any other is a better leader.
+    pub fn note_stopping(&mut self) {
+        self.backing_off_until_us = Micros::MAX;
+    }
+
     pub fn suspects(&self, now_us: Micros, view: &View) -> bool {
         self.suspicion.suspects(now_us, view)
     }

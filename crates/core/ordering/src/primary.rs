@@ -10,7 +10,7 @@ use tidewater_types::batch::Batch;
 use tidewater_types::dag::{Anchor, Proof, Standing, Start, Term};
 use tidewater_types::disk::Disk;
 use tidewater_types::followed_clock::FollowedClock;
-use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
 use tidewater_types::planted::Bug;
 use tidewater_types::seal::Rules;
@@ -346,6 +346,13 @@ impl Primary {
             };
             out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));
         }
+    }
+}
+
+impl Drain for Primary {
+    fn drain(&mut self, now_us: Micros) -> bool {
+        self.election.note_stopping();
+        self.view.chain.term().leader != self.view.me || self.election.suspects(now_us, &self.view)
     }
 }
 

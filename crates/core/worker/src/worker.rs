@@ -5,7 +5,7 @@ use std::io;
 
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
-use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{
     Decline, LaneProgress, Message, Progress, Receipt, Submission, ToExecutor, ToGateway, ToPrimary, ToWorker,
 };
@@ -74,6 +74,7 @@ pub struct Worker {
     /// Every gateway hears from three workers of each shard, so these are a large venue's commonest packets.
     /// Whether it takes messages, as every linked gateway has been told.
     health_told: Option<bool>,
+    is_draining: bool,
     dialled: bool,
     /// How long its first links may take, and when that ends.
     linking_us: Micros,
@@ -117,6 +118,7 @@ impl Worker {
             heartbeat_due_us: 0,
             poll_due_us: Micros::MAX,
             health_told: None,
+            is_draining: false,
             dialled: false,
             linking_us: LINKING_US + 4 * layout.longest_round_trip_us(),
             linked_by_us: Micros::MAX,
@@ -349,7 +351,7 @@ impl Worker {
 
     fn tell_health(&mut self, now_us: Micros, out: &mut Outbox) {
         // Whether it is slow is for gateways to judge, who can compare it with the others.
-        let healthy = !matches!(self.condition(now_us), Condition::Unavailable(_));
+        let healthy = !self.is_draining && !matches!(self.condition(now_us), Condition::Unavailable(_));
         if self.health_told.replace(healthy) != Some(healthy) {
             out.multicast(self.gateways.iter().copied().map(NodeId::Gateway), ToGateway::Health { healthy });
         }
@@ -369,6 +371,15 @@ impl Worker {
             }
         }
         Ok(if self.fetches.is_empty() { Micros::MAX } else { self.fetch_due_us })
+    }
+}
+
+impl Drain for Worker {
+    /// It still takes the copies that are on their way. A primary needs its workers for as long as it leads.
+    fn drain(&mut self, now_us: Micros) -> bool {
+        self.is_draining = true;
+        matches!(self.condition(now_us), Condition::Unavailable(_))
+            || self.to_show.is_none() && self.intake.authors.iter().all(|author| author.waiting_bytes() == 0)
     }
 }
 

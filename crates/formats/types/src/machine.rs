@@ -29,6 +29,12 @@ pub trait Machine {
     fn status(&self, now: Now) -> Status;
 }
 
+/// A machine that can pass its duties on before a planned stop.
+pub trait Drain: Machine {
+    /// Called before each poll once the node is to stop. Says whether others now do all that only it did.
+    fn drain(&mut self, now_us: Micros) -> bool;
+}
+
 /// The node cannot safely go on. The process says why and exits.
 #[derive(Debug, thiserror::Error)]
 pub enum Halt {

@@ -54,6 +54,8 @@ pub struct Timers {
     pub copy_check_us: Micros,
     /// The least time with no block after which a gateway says that it is unavailable.
     pub unavailable_us: Micros,
+    /// How long a node that is stopping goes on working after it has passed its duties on.
+    pub linger_us: Micros,
 
     /// About half the time that a watermark takes to come round. Each block waits on the one two before it,
     /// so anything shorter makes short and long blocks alternate, and takes wait for the long ones.
@@ -96,6 +98,7 @@ impl Timers {
             starved_us: longest_block_us + round_trip_us + 50_000,
             copy_check_us: 40_000 + 2 * round_trip_us + 10 * pace_us,
             unavailable_us: 1_000_000 + 3 * round_trip_us,
+            linger_us: 200_000 + 4 * round_trip_us + 10 * pace_us,
             shortest_block_us,
             idle_block_us: shortest_block_us.max(100_000),
             longest_block_us,
@@ -142,6 +145,7 @@ mod tests {
                     ),
                     (&[t.longest_block_us, t.starved_us], "a gateway with a quorum keeps to its warm links"),
                     (&[t.longest_block_us, t.unavailable_us], "and serves"),
+                    (&[t.overlap_us, t.linger_us], "gateways have left a node before it stops"),
                     (&[t.pace_us, t.leaving_us()], "a leader has a turn in which it may leave"),
                 ] {
                     assert!(rising.is_sorted_by(|a, b| a < b), "{why}: {t:?}");

@@ -68,12 +68,18 @@ impl LocalCluster {
 
     /// Waits until every node that is neither killed nor paused is ready.
     pub fn wait_ready(&self, patience: Duration) -> Result<()> {
+        self.wait_for(Target::All, patience)
+    }
+
+    /// The same for the nodes of `target` alone.
+    pub fn wait_for(&self, target: Target, patience: Duration) -> Result<()> {
         let start = Instant::now();
         loop {
             if let Some((node, words)) = self.exited().first() {
                 bail!("{node} ended with {words}");
             }
-            let live = self.live();
+            let mut live = self.live();
+            live.retain(|&node| target.covers(&self.file, node));
             let mut laggards = Vec::new();
             for (node, reports) in live.iter().zip(status::fetch(&self.file, &live, PATIENCE)) {
                 match reports {
@@ -182,6 +188,23 @@ impl LocalCluster {
     /// Asks the target to stop, as a service manager does.
     pub fn terminate(&self, target: Target) -> Result<()> {
         self.signal(target, Signal::SIGTERM)
+    }
+
+    /// The same, and waits until each of its processes has exited with 0.
+    pub fn stop(&self, target: Target, patience: Duration) -> Result<()> {
+        let (target, start) = (self.resolve(target)?, Instant::now());
+        self.terminate(target)?;
+        loop {
+            let mut is_stopped = true;
+            for process in self.struck(&mut self.state().processes, target) {
+                is_stopped &= process.collect()?;
+            }
+            if is_stopped {
+                return Ok(());
+            }
+            ensure!(start.elapsed() < patience, "{target} still runs {patience:?} after SIGTERM");
+            thread::sleep(Duration::from_millis(10));
+        }
     }
 
     pub fn pause(&self, target: Target) -> Result<()> {

@@ -8,7 +8,7 @@ use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::thread;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use crossbeam_channel::{Receiver, Sender, bounded};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
@@ -111,6 +111,16 @@ impl Process {
             }
             *process = Self { past: Usage { rss_bytes: 0, ..used }, ..Self::new(process.node) };
         }
+    }
+
+    /// Says whether it has exited, and then counts it as not started. An exit code but 0 is an error.
+    pub(crate) fn collect(&mut self) -> Result<bool> {
+        let used = self.usage();
+        let Some(child) = &mut self.child else { return Ok(true) };
+        let Some(exit) = child.try_wait()? else { return Ok(false) };
+        ensure!(exit.success(), "{} ended with {exit}", self.node);
+        *self = Self { past: Usage { rss_bytes: 0, ..used }, ..Self::new(self.node) };
+        Ok(true)
     }
 
     pub(crate) fn usage(&self) -> Usage {

@@ -19,6 +19,7 @@ use tidewater_types::{Epoch, NodeId};
 use crate::data::{self, Data};
 use crate::driver::Driver;
 use crate::marks::Marks;
+use crate::shutdown::Draining;
 use crate::stop::Stop;
 
 const MARK_EVERY: Duration = Duration::from_secs(1);
@@ -111,10 +112,10 @@ fn lock(shared: &Mutex<Lineage>) -> MutexGuard<'_, Lineage> {
 }
 
 /// A primary's whole loop.
-pub(crate) fn run_primary(mut driver: Driver, mut primary: Primary, forced: bool) -> Result<()> {
+pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, forced: bool) -> Result<()> {
     let marks = driver.epochs.marks.clone();
     let (marked, stored) = (marks.stored()?, Arc::new(AtomicU64::new(0)));
-    if primary.note_stored(marked) {
+    if primary.machine.note_stored(marked) {
         driver.hint = Some(
             "This replica's data is older than what it once stored, so it counts as damaged. If its volume is \
              not mounted, mount it. To put a backup back, use `tidewater restore`"
@@ -123,8 +124,8 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Primary, forced: bool
     }
     if forced {
         tracing::warn!("forcing a start: whatever only the missing replicas hold will be lost");
-        primary.force_start();
-        if primary.stored() == 0 {
+        primary.machine.force_start();
+        if primary.machine.stored() == 0 {
             let refusal = "This replica refuses to force a start, since its disk is empty: one that holds the \
                            venue's data must be in reach, with --force-start";
             tracing::error!("{refusal}");
@@ -135,12 +136,12 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Primary, forced: bool
     thread::Builder::new().name("marks".to_owned()).spawn(move || keep_marking(&marks, marked, &newest))?;
     loop {
         if driver.epochs.lineage.is_born() {
-            primary.note_history(driver.epochs.lineage.epoch);
+            primary.machine.note_history(driver.epochs.lineage.epoch);
         }
         let deadline_us = driver.settle(&mut primary)?;
-        stored.store(primary.stored(), Ordering::Relaxed);
-        driver.epochs.voted = primary.voted_epoch();
-        if let Some(epoch) = primary.epoch() {
+        stored.store(primary.machine.stored(), Ordering::Relaxed);
+        driver.epochs.voted = primary.machine.voted_epoch();
+        if let Some(epoch) = primary.machine.epoch() {
             driver.change_epochs(|epochs| epochs.follow_commits(epoch))?;
         }
         driver.wait(&mut primary, deadline_us)?;

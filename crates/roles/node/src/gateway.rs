@@ -24,11 +24,17 @@ use self::pool::Pool;
 use self::public_certificate::PublicCertificate;
 use self::sockets::Sockets;
 use crate::Driver;
+use crate::shutdown::Shutdown;
 
 /// How long marks wait for a gateway that cannot keep up even with its quiet clients.
 const MAX_MARK_DELAY_US: Micros = 20_000;
 
-pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> anyhow::Result<()> {
+pub(crate) fn run(
+    cluster: &ClusterFile,
+    id: GatewayId,
+    mut driver: Driver,
+    shutdown: Shutdown,
+) -> anyhow::Result<()> {
     let config = cluster.gateway(id);
     let tls = tls::gateway_config(&cluster.folder, id)?;
     let certificate = tls::gateway_certificate_hash(&cluster.folder, id)?;
@@ -41,7 +47,7 @@ pub(crate) fn run(cluster: &ClusterFile, id: GatewayId, mut driver: Driver) -> a
     let listen = |address| listen(cluster.listen_address(address, !config.is_private())?);
     let wake = driver.net.waker();
     let mut sockets = Sockets::open(listen(&config.clients)?, tls.clone(), wake.clone())?;
-    let mut drain = Drain::on_sigterm(wake.clone())?;
+    let mut drain = Drain::new(shutdown);
     let pool = Pool::spawn(&wake)?;
     let (bridge, port) = tidewater_bridge::new(move || wake());
     let mut bridged = Bridged::new(port);

@@ -13,6 +13,7 @@ mod marks;
 mod metrics;
 mod remote_admin;
 mod roles;
+mod shutdown;
 mod stop;
 mod throttles;
 mod usage;
@@ -24,6 +25,7 @@ use nix::sched::{CpuSet, sched_setaffinity};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::unistd::Pid;
 use tidewater_config::{ClusterFile, tls};
+use tidewater_types::timers::Timers;
 use tidewater_types::{Incarnation, NodeId};
 use tokio::sync::oneshot;
 use tokio::task::JoinSet;
@@ -32,6 +34,7 @@ pub use admin::Report;
 use driver::Driver;
 use epochs::Epochs;
 pub use launcher::Orders;
+use shutdown::Shutdown;
 use stop::Stop;
 pub use stop::needs_a_person;
 pub use throttles::{ThrottleQuery, Throttles};
@@ -48,7 +51,7 @@ pub struct Options {
     pub core: Option<usize>,
 }
 
-/// Runs `node` until it cannot go on, and returns why.
+/// Runs `node` until SIGTERM, or until it cannot go on.
 pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
     let options = Options { force_start: options.force_start && !stop::was_restarted(), ..options };
     let result = serve(cluster, node, options);
@@ -99,9 +102,11 @@ fn serve(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> {
     let _inside = runtime.enter();
     let mut tasks = JoinSet::new();
     tasks.spawn(admin::open(cluster, node, remotes)?);
+    let (shutdown, wakes) = (Shutdown::default(), drivers.iter().map(|driver| driver.net.waker()).collect());
+    tasks.spawn(shutdown.on_sigterm(Timers::of(&cluster.layout()), wakes)?);
     for (node, driver) in nodes.into_iter().zip(drivers) {
-        let (cluster, (stop, stopped)) = (cluster.clone(), oneshot::channel());
-        let play = move || stop.send(roles::run(&cluster, node, driver, options));
+        let (cluster, shutdown, (stop, stopped)) = (cluster.clone(), shutdown.clone(), oneshot::channel());
+        let play = move || stop.send(roles::run(&cluster, node, driver, shutdown, options));
         thread::Builder::new().name(node.to_string()).spawn(play)?;
         tasks.spawn(async move {
             let end = stopped.await.unwrap_or_else(|_| Err(anyhow!("its thread panicked")));

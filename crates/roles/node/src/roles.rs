@@ -14,9 +14,16 @@ use tidewater_worker::Worker;
 
 use crate::driver::Driver;
 use crate::epochs::store::StoreFrom;
+use crate::shutdown::Shutdown;
 use crate::{Options, epochs, gateway, incarnation};
 
-pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: Options) -> Result<()> {
+pub(crate) fn run(
+    cluster: &ClusterFile,
+    node: NodeId,
+    driver: Driver,
+    shutdown: Shutdown,
+    options: Options,
+) -> Result<()> {
     let (layout, wake) = (cluster.layout(), driver.net.waker());
     let disk = || -> Result<Box<RealDisk>> {
         let folder = cluster.folder.data(node);
@@ -30,7 +37,7 @@ pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: 
             if cluster.certify_first {
                 primary.certify_first();
             }
-            epochs::run_primary(driver, primary, options.force_start)
+            epochs::run_primary(driver, shutdown.watch(primary), options.force_start)
         }
         NodeId::Executor(replica) => {
             let mut executor = executor(cluster, node, Role::Replica(replica), cluster.history, disk()?)?;
@@ -44,18 +51,18 @@ pub(crate) fn run(cluster: &ClusterFile, node: NodeId, driver: Driver, options: 
                 };
                 executor = executor.with_store(Arc::new(store), replica.0.into());
             }
-            driver.run(executor)
+            driver.run(shutdown.watch(executor))
         }
         NodeId::Worker(replica, shard) => {
-            driver.run(Worker::open(replica, shard, layout, incarnation(), disk()?)?)
+            driver.run(shutdown.watch(Worker::open(replica, shard, layout, incarnation(), disk()?)?))
         }
-        NodeId::Gateway(id) => gateway::run(cluster, id, driver),
+        NodeId::Gateway(id) => gateway::run(cluster, id, driver, shutdown),
         NodeId::Follower(id) => {
             let follower = cluster.follower(id);
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
-            driver.run(executor(cluster, node, role, history, disk()?)?)
+            driver.run(shutdown.watch(executor(cluster, node, role, history, disk()?)?))
         }
     }
 }

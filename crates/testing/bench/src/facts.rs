@@ -93,7 +93,8 @@ pub(crate) fn fault(site: &Site, spec: Fault, struck: Target, start_us: Micros) 
     let mut fault = history::Fault {
         label: label(spec, struck),
         start_us,
-        killed: matches!(spec.harm, Harm::Kill(_)),
+        killed: matches!(spec.harm, Harm::Kill(_) | Harm::Restart),
+        planned: spec.harm == Harm::Restart,
         ..history::Fault::default()
     };
     let file = &site.file;
@@ -130,7 +131,7 @@ pub(crate) fn fault(site: &Site, spec: Fault, struck: Target, start_us: Micros) 
 /// Whether a node that is struck no longer counts as reachable.
 fn takes_out(harm: Harm, node: NodeId) -> bool {
     match harm {
-        Harm::Kill(_) | Harm::Pause | Harm::Isolate(_) | Harm::Partition => true,
+        Harm::Kill(_) | Harm::Restart | Harm::Pause | Harm::Isolate(_) | Harm::Partition => true,
         Harm::Lag { delay_us } => delay_us >= CRIPPLING_LAG_US,
         Harm::Deafen => matches!(node, NodeId::Gateway(_)),
         Harm::Limp(_) | Harm::SlowDisk { .. } => false,
@@ -144,6 +145,7 @@ fn label(spec: Fault, struck: Target) -> String {
         Harm::Kill(Disk::Kept) => format!("kill {target}"),
         Harm::Kill(Disk::Empty) => format!("kill {target}, disk wiped"),
         Harm::Kill(Disk::Old) => format!("kill {target}, disk rolled back"),
+        Harm::Restart => format!("restart {target}"),
         Harm::Pause => format!("pause {target}"),
         Harm::Isolate(Direction::Both) => format!("isolate {target}"),
         Harm::Isolate(Direction::Out) => format!("isolate {target}, outbound"),

@@ -7,8 +7,7 @@ use crate::reader::{Result, Table};
 use crate::*;
 
 const MOST_EVENTS: usize = 10_000;
-const KINDS: &str =
-    "burst, price_jump, revoke, reconnect, kill, pause, isolate, lag, partition, limp, slow_disk and deafen";
+const KINDS: &str = "burst, price_jump, revoke, reconnect, kill, restart, pause, isolate, lag, partition, limp, slow_disk and deafen";
 
 /// Every event and repeat, in order of time.
 pub(crate) fn read(tables: &[Table], workload: &Workload) -> Result<Vec<Event>> {
@@ -87,6 +86,10 @@ fn happening(table: Table, workload: &Workload) -> Result<Happening> {
         "kill" => {
             allow(&["target", "for_ms", "disk"])?;
             fault(Harm::Kill(table.get("disk")?.unwrap_or(Disk::Kept)))
+        }
+        "restart" => {
+            allow(&["target", "for_ms"])?;
+            fault(Harm::Restart)
         }
         "pause" => {
             allow(&["target", "for_ms"])?;

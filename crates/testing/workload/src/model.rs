@@ -227,6 +227,8 @@ pub struct Fault {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Harm {
     Kill(Disk),
+    /// SIGTERM, and a new start as soon as it has exited.
+    Restart,
     Pause,
     Isolate(Direction),
     Lag {

@@ -6,13 +6,20 @@ use crate::repair::{self};
 use crate::serve::Question;
 use crate::snapshot::Lender;
 use tidewater_archive::Piece;
-use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
+use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Repair, StateOffer, ToExecutor};
 use tidewater_types::query::Query;
 use tidewater_types::{Micros, NodeId};
 
 /// A follower that is further behind starts from a snapshot, and then fetches the pieces that it lacks.
 const MOST_BLOCKS_TO_REPLAY: u64 = 4_096;
+
+impl Drain for Executor {
+    fn drain(&mut self, _now_us: Micros) -> bool {
+        self.is_draining = true;
+        true
+    }
+}
 
 impl Machine for Executor {
     fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {

@@ -6,18 +6,16 @@
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
-use std::{io, thread};
 
 use tidewater_api::Server;
 use tidewater_gateway::Gateway;
-use tidewater_net::Wake;
 use tidewater_types::Micros;
-use tokio::signal::unix::{SignalKind, signal};
+
+use crate::shutdown::Shutdown;
 
 const OPEN_US: Micros = 1_000_000;
 /// A caller that was accepted just before the port closed has sent its request by then.
 const LAST_REQUEST_US: Micros = OPEN_US + 300_000;
-const LONGEST_US: Micros = 8_000_000;
 
 #[derive(Clone, Default)]
 pub struct Flag(Arc<AtomicBool>);
@@ -33,33 +31,24 @@ impl Flag {
 }
 
 pub struct Drain {
-    asked: Flag,
+    shutdown: Shutdown,
     /// Tells the JSON API's doorman to close its port.
     pub closed: Flag,
     began_us: Option<Micros>,
 }
 
 impl Drain {
-    pub fn on_sigterm(wake: Wake) -> io::Result<Self> {
-        let runtime = tokio::runtime::Builder::new_current_thread().enable_io().build()?;
-        let mut terminate = runtime.block_on(async { signal(SignalKind::terminate()) })?;
-        let drain = Self { asked: Flag::default(), closed: Flag::default(), began_us: None };
-        let asked = drain.asked.clone();
-        thread::Builder::new().name("gateway-drain".to_owned()).spawn(move || {
-            runtime.block_on(terminate.recv());
-            asked.set();
-            wake();
-        })?;
-        Ok(drain)
+    pub fn new(shutdown: Shutdown) -> Self {
+        Self { shutdown, closed: Flag::default(), began_us: None }
     }
 
     /// Says whether it is time to exit.
     pub fn poll(&mut self, now_us: Micros, gateway: &mut Gateway, api: &Server) -> bool {
-        if !self.asked.is_set() {
+        if !self.shutdown.has_begun() {
             return false;
         }
         let began_us = *self.began_us.get_or_insert_with(|| {
-            tracing::info!("draining");
+            self.shutdown.postpone(Micros::MAX);
             api.stop_keeping_alive();
             now_us
         });
@@ -67,6 +56,6 @@ impl Drain {
         if now_us >= began_us + OPEN_US {
             self.closed.set();
         }
-        now_us >= began_us + LAST_REQUEST_US && api.close_idle() && is_idle || now_us >= began_us + LONGEST_US
+        now_us >= began_us + LAST_REQUEST_US && api.close_idle() && is_idle
     }
 }

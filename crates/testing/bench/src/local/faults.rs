@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::thread;
+use std::time::Duration;
 
 use anyhow::Result;
 use tidewater_check::history;
@@ -11,6 +12,9 @@ use tidewater_types::{Micros, NodeId};
 use tidewater_workload::{Disk, Fault, Harm, Target, Workload};
 
 use crate::{Meter, Site, clock, facts};
+
+/// How long a node has to stop, and again to be ready.
+const RESTARTING: Duration = Duration::from_secs(60);
 
 pub(super) struct Saboteur<'a> {
     pub cluster: &'a LocalCluster,
@@ -43,12 +47,16 @@ impl Saboteur<'_> {
 
     /// Returns when the last fault has ended. Each has a thread, so that a slow restart delays no other.
     pub fn run(&self, start_us: Micros) -> Result<Vec<history::Fault>> {
-        let holds = &Mutex::default();
+        let (holds, restarting) = (&Mutex::default(), &Mutex::new(()));
         thread::scope(|scope| {
             let threads = self.workload.faults().map(|(at_us, fault)| {
                 thread::sleep(clock::until(start_us + at_us));
                 let end_us = facts::end_of(self.workload, at_us, fault).map(|end_us| start_us + end_us);
-                scope.spawn(move || self.inflict(fault, end_us, holds))
+                scope.spawn(move || {
+                    // As in the runbook, a restart waits until the one before it is ready.
+                    let _turn = (fault.harm == Harm::Restart).then(|| restarting.lock());
+                    self.inflict(fault, end_us, holds)
+                })
             });
             let threads: Vec<_> = threads.collect();
             threads.into_iter().map(|thread| thread.join().expect("a fault does not panic")).collect()
@@ -70,6 +78,13 @@ impl Saboteur<'_> {
                 holds.disks.extend(struck.map(|node| (node, disk)));
                 drop(holds);
                 self.cluster.kill(target)?;
+            }
+            Harm::Restart => {
+                self.announce(&record.label);
+                self.cluster.stop(target, RESTARTING)?;
+                self.cluster.restart(target, Disk::Kept)?;
+                self.cluster.wait_for(target, RESTARTING)?;
+                return Ok(history::Fault { end_us: Some(clock::now_us()), ..record });
             }
             Harm::Pause => {
                 holds().paused.push(target);

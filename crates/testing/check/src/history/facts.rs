@@ -96,6 +96,9 @@ pub struct Fault {
     pub end_us: Option<Micros>,
     /// Its nodes lost their memory, and must catch up when it ends.
     pub killed: bool,
+    /// It was a restart by SIGTERM, which clients should not notice.
+    #[serde(default)]
+    pub planned: bool,
     pub primaries: Vec<ReplicaId>,
     pub workers: Vec<(ReplicaId, Shard)>,
     /// The gateways that were not live: down, or unable to reach a quorum.

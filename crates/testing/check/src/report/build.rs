@@ -97,6 +97,7 @@ impl Report {
             per_second,
             timeline: figures.series(Scope::step_us(run)),
         };
+        findings.unmet.extend(super::steadiness::unmet(run, &report, &figures.cancel_p99s_ms()));
         report.add_unmet(findings.unmet);
         report
     }
@@ -204,6 +205,18 @@ impl Figures<'_> {
             last_takeover_s: takeovers_us.max().map(|at_us| (at_us - fault.start_us) as f64 / 1e6),
             groups: self.by_group(|group| self.latency([Scope::GroupAfterFault(group, number)])),
         }
+    }
+
+    /// One for each second, over all groups.
+    fn cancel_p99s_ms(&self) -> Vec<Option<f64>> {
+        let (steps, groups) =
+            ((SECOND_US / Scope::step_us(self.run)) as u32, self.run.facts.groups.len() as u16);
+        let second = |second: u32| {
+            let steps = second * steps..(second + 1) * steps;
+            let scopes = steps.flat_map(|step| (0..groups).map(move |group| Scope::GroupInStep(group, step)));
+            self.spread(scopes, Wait::Cancel).map(|spread| spread.p99)
+        };
+        (0..self.run.measured_us().div_ceil(SECOND_US) as u32).map(second).collect()
     }
 
     fn series(&self, length_us: Micros) -> Vec<Step> {

@@ -3,6 +3,7 @@
 mod build;
 mod chart;
 mod html;
+mod steadiness;
 mod verdict;
 
 use std::collections::BTreeMap;

@@ -9,6 +9,7 @@ use tidewater_types::{Action, Height, Micros};
 use super::Switchboard;
 use super::failover::PING_ID;
 use crate::clock;
+use crate::generator::ledger::Connection;
 
 /// Copies beyond this stay queued, so that time spent behind a full socket shows as generator lag.
 const UNSENT_BYTES: usize = 128 * 1024;
@@ -77,7 +78,7 @@ impl Switchboard {
         {
             self.failovers.pair(number).heard(at_us);
         }
-        let mut pong = None;
+        let (mut pong, mut end) = (None, Connection::Lost);
         for reply in self.replies.drain(..) {
             session.unanswered_since_us = None;
             match reply {
@@ -111,6 +112,10 @@ impl Switchboard {
                 Reply::Goodbye { reason } => {
                     open = false;
                     line.turned_away = reason.starts_with("busy:");
+                    // A copy may have crossed the goodbye of a gateway that is stopping. The SDKs send it again.
+                    if reason.starts_with("unavailable:") {
+                        end = Connection::Left;
+                    }
                 }
                 other => bail!("gateway {} sent an unexpected reply: {other:?}", line.gateway),
             }
@@ -122,7 +127,7 @@ impl Switchboard {
             self.failovers.pong(index, line, arrives_us, height);
         }
         if !open {
-            self.hang_up(index);
+            self.close(index, end);
         } else if is_readable {
             line.queued_to_read = true;
             self.to_read.push_back(index);

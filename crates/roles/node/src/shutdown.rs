@@ -1,0 +1,94 @@
+//! Ends a process on SIGTERM without making anybody wait for a timeout.
+//!
+//! Each machine stops being ready and passes its duties on. The process then keeps working for
+//! [`Timers::linger_us`], while its peers move away, and exits with 0. A gateway has clients to see
+//! off, and ends by itself.
+
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use anyhow::Result;
+use tidewater_net::{Wake, mono_us};
+use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
+use tidewater_types::peer::Message;
+use tidewater_types::timers::Timers;
+use tidewater_types::{Micros, NodeId};
+use tokio::signal::unix::{SignalKind, signal};
+
+/// The process exits after this long, whatever it could not pass on.
+const LONGEST_US: Micros = 8_000_000;
+const POLL_US: Micros = 10_000;
+
+/// When one of the process's machines last had duties. It is 0 until SIGTERM comes.
+#[derive(Clone, Default)]
+pub(crate) struct Shutdown(Arc<AtomicU64>);
+
+impl Shutdown {
+    /// Catches SIGTERM from now on. The result is ready when the process should exit.
+    pub(crate) fn on_sigterm(
+        &self,
+        timers: Timers,
+        wakes: Vec<Wake>,
+    ) -> io::Result<impl Future<Output = Result<()>> + use<>> {
+        let (shutdown, mut terminate) = (self.clone(), signal(SignalKind::terminate())?);
+        Ok(async move {
+            terminate.recv().await;
+            tracing::info!("draining");
+            let began_us = mono_us();
+            shutdown.postpone(began_us);
+            wakes.iter().for_each(|wake| wake());
+            let end_us = || shutdown.0.load(Relaxed).saturating_add(timers.linger_us);
+            while mono_us() < end_us().min(began_us + LONGEST_US) {
+                tokio::time::sleep(Duration::from_micros(POLL_US)).await;
+            }
+            Ok(())
+        })
+    }
+
+    pub(crate) fn has_begun(&self) -> bool {
+        self.0.load(Relaxed) != 0
+    }
+
+    /// Says that there are duties until this time.
+    pub(crate) fn postpone(&self, until_us: Micros) {
+        self.0.fetch_max(until_us.max(1), Relaxed);
+    }
+
+    pub(crate) fn watch<M>(self, machine: M) -> Draining<M> {
+        Draining { machine, shutdown: self }
+    }
+}
+
+/// A machine that drains once the shutdown has begun.
+pub(crate) struct Draining<M> {
+    pub machine: M,
+    shutdown: Shutdown,
+}
+
+impl<M: Drain> Machine for Draining<M> {
+    #[inline]
+    fn handle_message(&mut self, now: Now, from: NodeId, message: Message, out: &mut Outbox) {
+        self.machine.handle_message(now, from, message, out);
+    }
+
+    fn handle_link(&mut self, now: Now, peer: NodeId, up: bool, out: &mut Outbox) {
+        self.machine.handle_link(now, peer, up, out);
+    }
+
+    fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
+        if self.shutdown.has_begun() && !self.machine.drain(now.mono_us) {
+            self.shutdown.postpone(now.mono_us);
+        }
+        self.machine.poll(now, out)
+    }
+
+    fn status(&self, now: Now) -> Status {
+        let mut status = self.machine.status(now);
+        if self.shutdown.has_begun() {
+            status.waiting_for = Some("others to take over, since it is stopping".to_owned());
+        }
+        status
+    }
+}
