@@ -32,6 +32,7 @@ use tokio::sync::mpsc::Receiver;
 
 use closing::Closing;
 pub use listener::Caller;
+pub use places::Place;
 
 /// What all requests share.
 struct Api {

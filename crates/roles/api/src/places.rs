@@ -1,8 +1,9 @@
 //! The places that connections hold. When all are taken, the holder with the most gives way to a newcomer,
 //! or else the oldest connection that has not logged in.
 
+use std::any::Any;
 use std::collections::{BTreeSet, HashMap};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 
 use tidewater_types::HolderId;
 use tidewater_types::occupancy::Occupancy;
@@ -41,6 +42,7 @@ pub struct Place {
     number: u64,
     taken: Arc<Mutex<Taken>>,
     lost: CancellationToken,
+    guest_state: OnceLock<Box<dyn Any + Send + Sync>>,
     _permit: OwnedSemaphorePermit,
 }
 
@@ -62,7 +64,7 @@ impl Places {
         let (number, lost, mut taken) = (self.given, CancellationToken::new(), lock(&self.taken));
         taken.tokens.insert(number, (lost.clone(), None));
         taken.strangers.insert(number);
-        Arc::new(Place { number, taken: self.taken.clone(), lost, _permit })
+        Arc::new(Place { number, taken: self.taken.clone(), lost, guest_state: OnceLock::new(), _permit })
     }
 }
 
@@ -74,6 +76,11 @@ impl Place {
             taken.tokens.entry(self.number).and_modify(|(_, its)| *its = Some(holder));
             taken.holders.insert(holder, self.number);
         }
+    }
+
+    /// What the guest routes keep for as long as this connection lasts. They must always ask for the same type.
+    pub fn guest_state<T: Any + Default + Send + Sync>(&self) -> &T {
+        self.guest_state.get_or_init(|| Box::new(T::default())).downcast_ref().expect("only one type is kept")
     }
 
     /// Runs `work`, unless the place goes to a newcomer first.
