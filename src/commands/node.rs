@@ -3,7 +3,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
-use tidewater_config::{ClusterFile, Folder, NodeName};
+use tidewater_config::{ClusterFile, Folder, NodeName, durable};
 use tidewater_node::Options;
 use tidewater_types::NodeId;
 use tracing_subscriber::filter::{LevelFilter, Targets};
@@ -35,6 +35,10 @@ pub struct Args {
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
     start_logging();
+    // A launcher has written them itself.
+    if !args.launched {
+        durable::adopt_configuration(&cluster.folder, args.name.0)?;
+    }
     memory::keep_freed_memory();
     // On one machine a long pace means few cores, and thirty reserves would cost more than their stalls.
     let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };

@@ -4,6 +4,7 @@ mod deploy;
 mod deployment;
 mod faults;
 mod history;
+mod power;
 mod store;
 mod support;
 mod up;

@@ -5,7 +5,9 @@ use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::Path;
 
-use crate::Error;
+use tidewater_types::NodeId;
+
+use crate::{Error, Folder};
 
 /// Replaces the file at `path`. A reader, or a crash, sees the old content or the new.
 pub fn replace(path: &Path, text: &str) -> Result<(), Error> {
@@ -27,6 +29,29 @@ pub(crate) fn create_secret(path: &Path, text: &str) -> Result<(), Error> {
         File::open(parent(path))?.sync_all()
     };
     create().map_err(Error::at(path))
+}
+
+/// Syncs the files that `node` starts from. Whatever copied them to this host may not have, and a power cut
+/// would then leave a node that has data and cannot start.
+pub fn adopt_configuration(folder: &Folder, node: NodeId) -> Result<(), Error> {
+    let executor = if let NodeId::Primary(replica) = node { Some(NodeId::Executor(replica)) } else { None };
+    let own = [node].into_iter().chain(executor).flat_map(|node| {
+        let certificate = folder.certificate(node);
+        ["pem", "key", "public.pem", "public.key"].map(|ending| certificate.with_extension(ending))
+    });
+    let files = own.chain([folder.cluster_file(), folder.ca_certificate()]);
+    files.filter(|file| file.exists()).try_for_each(|file| adopt(&file))
+}
+
+/// Syncs a file, and each folder that leads to it. A file system that cannot sync, such as a read-only mount,
+/// has nothing to lose, and a folder that may not be read was not just made.
+fn adopt(path: &Path) -> Result<(), Error> {
+    use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
+    let sync = |path: &Path| match File::open(path).and_then(|file| file.sync_all()) {
+        Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported) => Ok(()),
+        result => result,
+    };
+    path.canonicalize().and_then(|path| path.ancestors().try_for_each(sync)).map_err(Error::at(path))
 }
 
 /// Removes a file, if it is there.
