@@ -25,7 +25,8 @@ fn a_node_syncs_the_configuration_that_was_copied_to_it_before_it_stores_anythin
     let dir = &dir.path().canonicalize().unwrap();
     let folder = init(dir, [50, 51, 52, 53, 54, 55, 56]).folder.host(&host(50));
     fs::write(dir.join("spy.c"), SPY).unwrap();
-    let compiled = Command::new("cc").args(["-shared", "-fPIC", "spy.c", "-o", "spy.so"]).current_dir(dir).status();
+    let compiled =
+        Command::new("cc").args(["-shared", "-fPIC", "spy.c", "-o", "spy.so"]).current_dir(dir).status();
     assert!(compiled.unwrap().success());
     let mut node = command(folder.path(), "node primary-0");
     node.env("LD_PRELOAD", dir.join("spy.so")).stdout(File::create(dir.join("synced")).unwrap());

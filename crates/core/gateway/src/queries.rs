@@ -43,6 +43,8 @@ struct Asked {
     sent_to: Option<NodeId>,
     /// It is a look-up of a key that the executor no longer keeps.
     forgotten: bool,
+    /// The first and the last node that could not answer it for now.
+    lacking: Option<(NodeId, NodeId)>,
 }
 
 #[derive(Default)]
@@ -121,7 +123,7 @@ impl Queries {
         }
         self.asked.insert(
             self.next_id,
-            Asked { question, seen, since_us: now_us, sent_to: None, forgotten: false },
+            Asked { question, seen, since_us: now_us, sent_to: None, forgotten: false, lacking: None },
         );
         self.next_id += 1;
     }
@@ -150,9 +152,22 @@ impl Queries {
     /// Makes [`Self::poll`] send the look-up `id` to the follower, which may keep more history.
     pub fn refer(&mut self, id: u64) {
         if let Some(asked) = self.asked.get_mut(&id) {
-            (asked.sent_to, asked.forgotten) = (None, true);
+            (asked.sent_to, asked.forgotten, asked.lacking) = (None, true, None);
             self.route_from = self.route_from.min(id);
         }
+    }
+
+    /// `node` cannot answer `id` for now, as while it gets old blocks back. Says whether [`Self::poll`] will send
+    /// it to another.
+    pub fn pass_on(&mut self, id: u64, node: NodeId, routes: &Routes) -> bool {
+        let Some(asked) = self.asked.get_mut(&id).filter(|asked| !asked.forgotten) else { return false };
+        let first = asked.lacking.map_or(node, |(first, _)| first);
+        let has_next = routes.readers_after(first, node).next().is_some();
+        if has_next {
+            (asked.sent_to, asked.lacking) = (None, Some((first, node)));
+            self.route_from = self.route_from.min(id);
+        }
+        has_next
     }
 
     /// The oldest query, if it has waited too long: `unsent_us` for a node to ask, or else the timeout.
@@ -188,6 +203,13 @@ impl Queries {
             }
             let Question { asker, holder, query, .. } = &asked.question;
             asked.sent_to = match query {
+                _ if let Some((first, last)) = asked.lacking => {
+                    let mut readers = routes.readers_after(first, last);
+                    readers
+                        .next()
+                        .filter(|&(node, height)| asked.seen.is_known_to(node, height))
+                        .map(|it| it.0)
+                }
                 Query::Share => routes.worker(routes.shard(*holder)),
                 // A follower may be behind an outcome that this gateway has already given.
                 Query::Fate { .. } if !asked.forgotten => routes.reader_for(&asked.seen, true),

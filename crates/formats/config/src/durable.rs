@@ -48,7 +48,11 @@ pub fn adopt_configuration(folder: &Folder, node: NodeId) -> Result<(), Error> {
 fn adopt(path: &Path) -> Result<(), Error> {
     use io::ErrorKind::{InvalidInput, PermissionDenied, ReadOnlyFilesystem, Unsupported};
     let sync = |path: &Path| match File::open(path).and_then(|file| file.sync_all()) {
-        Err(error) if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported) => Ok(()),
+        Err(error)
+            if matches!(error.kind(), InvalidInput | PermissionDenied | ReadOnlyFilesystem | Unsupported) =>
+        {
+            Ok(())
+        }
         result => result,
     };
     path.canonicalize().and_then(|path| path.ancestors().try_for_each(sync)).map_err(Error::at(path))

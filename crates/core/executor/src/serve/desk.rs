@@ -63,6 +63,11 @@ pub enum Loaded {
 enum Done {
     /// With the size of the message.
     Send(NodeId, Message, usize),
+    Fates {
+        gateway: NodeId,
+        found: Vec<Notice>,
+        lacking: Vec<(SenderId, Key)>,
+    },
     Loaded(Loaded),
     Indexed {
         last: u64,
@@ -160,6 +165,15 @@ impl Desk {
                     self.allowance.spend(now_us, bytes);
                     out.send(to, message);
                 }
+                Done::Fates { gateway, found, lacking } => {
+                    self.allowance.spend(now_us, size_of_val(&found[..]));
+                    if !found.is_empty() {
+                        out.send(gateway, ToGateway::Fates(found));
+                    }
+                    if !lacking.is_empty() {
+                        out.send(gateway, ToGateway::FatesLacking(lacking));
+                    }
+                }
                 Done::Loaded(item) => loaded.push(item),
                 Done::Indexed { last, has_more } => {
                     // An index that is behind takes half of a core at most.
@@ -210,9 +224,14 @@ impl Errand {
                 send(gateway, ToGateway::Answer { id, answer: Answer::Audit(audit.gather()) }.into())
             }
             Self::LookUp(gateway, keys) => {
-                // A notice cannot say "not now", so the gateway asks again or refuses the copy as unavailable.
-                let notice = |(sender, key)| Some(Notice { sender, key, fate: view.fate(sender, key).ok()? });
-                send(gateway, ToGateway::Fates(keys.into_iter().filter_map(notice).collect()).into())
+                let (mut found, mut lacking) = (Vec::new(), Vec::new());
+                for (sender, key) in keys {
+                    match view.fate(sender, key) {
+                        Ok(fate) => found.push(Notice { sender, key, fate }),
+                        Err(_) => lacking.push((sender, key)),
+                    }
+                }
+                Done::Fates { gateway, found, lacking }
             }
             Self::Chunk(peer, piece, offset) => {
                 let bytes =

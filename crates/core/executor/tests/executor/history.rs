@@ -18,11 +18,11 @@ fn header(world: &mut World, height: Height) -> Answer {
     world.query(NODE, ALICE, Query::Header { height: Some(height) })
 }
 
-/// Neither a query nor a retry is told anything final.
+/// Neither a query nor a retry is told anything final, so the gateway asks another node.
 fn assert_fate_unavailable(world: &mut World, key: Key) {
     assert_eq!(world.query(NODE, ALICE, Query::Fate { key }), Answer::Error(QueryError::Unavailable));
     let told = world.ask(NODE, peer::ToExecutor::LookUp(vec![(ALICE, key)]));
-    assert!(matches!(&told[..], [peer::ToGateway::Fates(notices)] if notices.is_empty()), "{told:?}");
+    assert_eq!(told, [peer::ToGateway::FatesLacking(vec![(ALICE, key)])]);
 }
 
 pub fn remove(disk: &FakeDisk, prefix: &str) {

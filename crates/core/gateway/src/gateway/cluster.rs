@@ -160,6 +160,13 @@ impl Machine for Gateway {
                 }
                 self.notices(now, Word { node: from, of_own_copy: false }, notices);
             }
+            ToGateway::FatesLacking(keys) => {
+                let first = self.routes.executor();
+                if let Some((next, _)) = first.and_then(|first| self.routes.readers_after(first, from).next())
+                {
+                    out.send(next, ToExecutor::LookUp(keys));
+                }
+            }
             ToGateway::Identified { time, keys } => {
                 self.marks.logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
                 for key in keys {
@@ -176,6 +183,8 @@ impl Machine for Gateway {
             {
                 self.queries.refer(id)
             }
+            ToGateway::Answer { id, answer: Answer::Error(QueryError::Unavailable) }
+                if self.queries.pass_on(id, from, &self.routes) => {}
             ToGateway::Answer { id, answer } => self.answer(now, id, answer),
             ToGateway::Block(block) => self.feeds.shelf.streamed(from, block, out),
             ToGateway::BlocksEnded { next, reason } => {

@@ -10,7 +10,7 @@ pub use executors::Executors;
 pub use peers::{Failure, Peers};
 use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
-use tidewater_types::{FollowerId, HolderId, Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
+use tidewater_types::{FollowerId, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 pub use workers::Workers;
 
 use crate::seen::Seen;
@@ -97,6 +97,17 @@ impl Routes {
     /// The follower, which may remember a key that `asked` has forgotten.
     pub fn archive(&self, asked: NodeId) -> Option<NodeId> {
         self.follower.current().filter(|&follower| follower != asked)
+    }
+
+    /// Who to try next, with its height, for a read of the past that went to `first` and that `last` could not
+    /// answer. The executors come in order of rank and then the follower, so each is asked once.
+    pub fn readers_after(&self, first: NodeId, last: NodeId) -> impl Iterator<Item = (NodeId, Height)> {
+        let all = [&self.executors, &self.follower]
+            .into_iter()
+            .flat_map(|group| (0..group.peers.len()).map(move |rank| (group, rank, group.peers.node(rank))));
+        all.skip_while(move |&(.., node)| last != first && node != last)
+            .filter(move |&(group, rank, node)| node != first && node != last && group.peers.is_fit(rank))
+            .map(|(group, _, node)| (node, group.height(node)))
     }
 
     /// The group that `node` belongs to.

@@ -53,6 +53,37 @@ fn a_key_that_the_executor_has_forgotten_is_looked_up_at_the_follower() {
 }
 
 #[test]
+fn what_one_node_is_getting_back_is_read_from_any_other_that_has_it() {
+    for follower in [None, Some(FollowerId(0))] {
+        let mut rig = Rig::with_follower(follower);
+        rig.run_ms(100);
+        let is_reader = |node: &NodeId| !matches!(node, NodeId::Worker(..));
+        let readers: Vec<NodeId> = rig.dialled.iter().copied().filter(is_reader).collect();
+        let entry = Entry { key: Key::new(rig.venue_ms() - 60_000, 1), ..rig.cancel() };
+        let old_header = Query::Header { height: Some(Height(1)) };
+        rig.fates.insert((ALICE, entry.key), ran(&entry));
+        for whole in &readers {
+            rig.repairing = readers.iter().copied().filter(|node| node != whole).collect();
+            rig.send(CLIENT, ask(ALICE, Query::Fate { key: entry.key }));
+            rig.send(CLIENT, ask(ALICE, old_header.clone()));
+            let answers = [Answer::Fate(ran(&entry)), Answer::Header(rig.blocks[0].header)];
+            assert_eq!(rig.take_replies(), answers.map(|answer| Reply::Answer { id: 1, answer }), "{whole}");
+            rig.submit(2, &entry);
+            rig.run_ms(5);
+            assert_eq!(rig.verdicts(), [(2, outcome(true))], "{whole}");
+        }
+        rig.repairing = readers.iter().copied().collect();
+        rig.queried.clear();
+        rig.send(CLIENT, ask(ALICE, old_header));
+        assert_eq!(rig.take_replies(), [error(QueryError::Unavailable)]);
+        assert_eq!(rig.queried.len(), readers.len());
+        rig.submit(2, &entry);
+        rig.run_ms(3_000);
+        assert_eq!(rig.verdicts(), [(2, Verdict::Refused(Refusal::Unavailable))]);
+    }
+}
+
+#[test]
 fn only_a_sender_that_is_logged_in_may_ask() {
     let mut rig = Rig::new();
     rig.send(CLIENT, ask(SenderId::OPERATOR, Query::Audit));

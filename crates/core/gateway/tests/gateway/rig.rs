@@ -102,6 +102,8 @@ pub struct Rig {
     pub fates: BTreeMap<(SenderId, Key), Fate>,
     /// What only a follower remembers.
     pub archived: BTreeMap<(SenderId, Key), Fate>,
+    /// Nodes that have yet to get their archives back.
+    pub repairing: BTreeSet<NodeId>,
     pub submissions: Vec<(NodeId, Submission)>,
     pub shed: Vec<(NodeId, Shed)>,
     pub marks: BTreeMap<NodeId, Option<Height>>,
@@ -155,6 +157,7 @@ impl Rig {
             grants: Vec::new(),
             fates: BTreeMap::new(),
             archived: BTreeMap::new(),
+            repairing: BTreeSet::new(),
             submissions: Vec::new(),
             shed: Vec::new(),
             marks: BTreeMap::new(),
@@ -393,6 +396,9 @@ impl Rig {
                 keys.retain(|key| !self.identities.contains_key(key));
                 self.hear(node, ToGateway::LogOut(keys.into_iter().map(admin::Logout::Key).collect()));
             }
+            Message::Executor(ToExecutor::LookUp(keys)) if self.repairing.contains(&node) => {
+                self.hear(node, ToGateway::FatesLacking(keys));
+            }
             Message::Executor(ToExecutor::LookUp(keys)) => {
                 let notice = |(sender, key)| Notice { sender, key, fate: self.fate(node, sender, key) };
                 self.hear(node, ToGateway::Fates(keys.into_iter().map(notice).collect()));
@@ -430,6 +436,7 @@ impl Rig {
         };
         let height = self.height();
         Ok(match *query {
+            _ if self.repairing.contains(&node) => return Err(QueryError::Unavailable),
             Query::Fate { key } => Answer::Fate(self.fate(node, asker, key)),
             Query::Header { height: wanted } => Answer::Header(block(wanted.unwrap_or(height))?.header),
             Query::Block { height } => Answer::Block(block(height)?),

@@ -45,7 +45,7 @@ pub enum ToExecutor {
     Identify(Vec<PublicKey>),
     /// Keys that are logged in. Those that no longer work are named in a [`super::ToGateway::LogOut`].
     Recheck(Vec<PublicKey>),
-    /// Answered with [`super::ToGateway::Fates`].
+    /// Answered with [`super::ToGateway::Fates`] and [`super::ToGateway::FatesLacking`].
     LookUp(Vec<(SenderId, Key)>),
     /// From a gateway whose worker is silent: has this key been committed? Answered at once, with
     /// [`super::ToGateway::Probed`].

@@ -56,6 +56,8 @@ pub enum ToGateway {
     },
     /// From an executor or a follower, to each gateway with a link, as it runs what causes them.
     LogOut(Vec<Logout>),
+    /// Keys of a look-up whose fates this node has yet to get back. Another may have them.
+    FatesLacking(Vec<(SenderId, Key)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
