@@ -1,6 +1,8 @@
 use std::path::PathBuf;
 use std::process::ExitCode;
 
+use clap::builder::PossibleValuesParser;
+use tidewater_config::tls::{Authority, Rotation};
 use tidewater_config::{Folder, HostList};
 use tidewater_types::NodeId;
 
@@ -17,11 +19,23 @@ pub struct Args {
     /// address, or a key that has leaked
     #[arg(long, value_name = "HOST")]
     replace: Vec<String>,
+    /// Replace the certificate authority in three steps, in this order, with a rolling restart after each
+    #[arg(long, value_name = "STEP", value_parser = PossibleValuesParser::new(["add", "switch", "drop"]))]
+    authority: Option<String>,
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let folder = Folder::new(args.dir);
-    let (cluster, changes) = HostList::load(&args.hosts)?.provision_replacing(&folder, &args.replace)?;
+    let hosts = HostList::load(&args.hosts)?;
+    let rotation = args.authority.as_deref().map(|step| match step {
+        "add" => (Rotation::Add, "Then give every client the new ca.pem, and run `--authority switch`."),
+        "switch" => (Rotation::Switch, "Then run `--authority drop`, and back up secrets/ again."),
+        _ => (Rotation::Drop, "Then give every client the new ca.pem, which lacks the old authority."),
+    });
+    if let Some((step, _)) = rotation {
+        Authority::rotate(&folder, step)?;
+    }
+    let (cluster, changes) = hosts.provision_replacing(&folder, &args.replace)?;
     print("Copy each folder to its host, and there run `tidewater node NAME --dir FOLDER` for each name:\n")?;
     for (host, nodes) in cluster.nodes_by_host() {
         let processes = nodes.iter().filter(|node| !matches!(node, NodeId::Executor(_)));
@@ -40,6 +54,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             print("Restart one replica at a time. Nodes that are not named need no restart.\n")?;
             changes.iter().try_for_each(|change| print(format_args!("  {change}")))?;
         }
+    }
+    if let Some((_, next)) = rotation {
+        print(format_args!("\nRestart every node with its new folder. {next}"))?;
     }
     Ok(ExitCode::SUCCESS)
 }

@@ -90,6 +90,7 @@ async fn an_operator() {
     assert_says(run(venue.path(), "whoami --as carol", 2), "not registered");
     assert_says(ok(&format!("operator onboard {public_key}")), "registered as sender 5");
     assert_says(ok("operator open-account carol --deposit 100.5"), "opened account 2");
+    assert_says(run(venue.path(), "operator open-account carol --deposit 100.50", 1), "reference");
     ok("operator deposit 2 0.000001");
     assert_says(ok("account --as carol --account 2"), "100.500001");
 

@@ -28,6 +28,9 @@ pub enum Command {
         owner: String,
         #[arg(long, default_value = "0")]
         deposit: String,
+        /// Your own name for the deposit, which is credited only once [default: from the owner and the amount]
+        #[arg(long)]
+        reference: Option<String>,
     },
     /// Put money in an account
     Deposit {
@@ -151,8 +154,14 @@ pub async fn run(command: Command, Sending { key, venue }: Sending) -> anyhow::R
         Command::Onboard { public_key, weight } => {
             Action::Onboard { public_key: session.venue.dir.public_key(&public_key)?, weight }
         }
-        Command::OpenAccount { owner, deposit } => {
-            Action::OpenAccount { owner: session.sender_number(&owner).await?, deposit: Decimal(deposit) }
+        Command::OpenAccount { owner, deposit, reference } => {
+            let (owner, deposit) = (session.sender_number(&owner).await?, Decimal(deposit));
+            let amount = deposit.money()?;
+            let usual = (amount.0 != 0).then(|| format!("open-account {owner} {}", amount.to_decimal()));
+            match reference.or(usual) {
+                Some(reference) => Action::Admin(Admin::OpenAccount { owner, deposit, reference }),
+                None => Action::OpenAccount { owner, deposit },
+            }
         }
         Command::Deposit { account, amount, reference: None } => {
             Action::Deposit { account, amount: Decimal(amount) }

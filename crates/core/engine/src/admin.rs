@@ -22,7 +22,7 @@ fn hash_of(reference: &str) -> Digest {
 /// Money moves only at a seal. All else runs at its commit.
 pub(crate) fn phase(admin: &Admin) -> Option<Phase> {
     match admin {
-        Admin::Enrol { .. } | Admin::Credit { .. } => Some(Phase::Deposits),
+        Admin::Enrol { .. } | Admin::OpenAccount { .. } | Admin::Credit { .. } => Some(Phase::Deposits),
         Admin::Reverse { .. } | Admin::PayFees { .. } => Some(Phase::Last),
         Admin::ReplaceKey { .. }
         | Admin::Freeze { .. }
@@ -51,6 +51,12 @@ impl Engine {
                 self.check_unpaid(reference)?;
                 self.check_opening(deposit)?;
                 let owner = self.onboard(public_key, weight)?;
+                let account = self.open_account(owner, deposit)?;
+                self.record_payment(reference, Some(account), deposit);
+                return Ok(Effect::Opened { account });
+            }
+            Admin::OpenAccount { owner, deposit, ref reference } => {
+                self.check_unpaid(reference)?;
                 let account = self.open_account(owner, deposit)?;
                 self.record_payment(reference, Some(account), deposit);
                 return Ok(Effect::Opened { account });

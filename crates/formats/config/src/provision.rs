@@ -74,16 +74,17 @@ impl HostList {
     }
 }
 
-/// Returns the nodes that were given a certificate.
+/// Returns the nodes that were given a certificate, or other authorities to trust.
 fn write_host_folders(cluster: &ClusterFile, authority: &Authority) -> Result<Vec<NodeId>, Error> {
     let (folder, mut issued) = (&cluster.folder, Vec::new());
     let ca = fs::read_to_string(folder.ca_certificate()).map_err(Error::at(&folder.ca_certificate()))?;
     let known: Vec<NodeId> = cluster.nodes().chain(cluster.generations.keys().map(|name| name.0)).collect();
     for (host, nodes) in cluster.nodes_by_host() {
         let own = folder.host(host);
+        let is_trust_changed = Authority::is_trust_different(&own, folder);
         durable::replace(&own.ca_certificate(), &ca)?;
         for &node in &nodes {
-            if authority.issue(cluster, node, &own)? {
+            if authority.issue(cluster, node, &own)? || is_trust_changed {
                 issued.push(node);
             }
         }

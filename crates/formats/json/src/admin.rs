@@ -31,6 +31,8 @@ pub enum Admin {
     },
     /// Closes the holder's connections.
     Disconnect { holder: u32 },
+    /// Opens an account for a holder and credits it. If the reference is used it does neither.
+    OpenAccount { owner: u32, deposit: Decimal, reference: String },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -113,6 +115,11 @@ impl Admin {
                 deposit: deposit.money()?,
                 reference: checked(reference)?,
             },
+            Self::OpenAccount { owner, ref deposit, ref reference } => A::OpenAccount {
+                owner: SenderId(owner),
+                deposit: deposit.money()?,
+                reference: checked(reference)?,
+            },
             Self::Credit { account, ref amount, ref reference } => A::Credit {
                 account: AccountId(account),
                 amount: amount.money()?,
@@ -138,6 +145,9 @@ impl From<admin::Admin> for Admin {
             A::Freeze { account, frozen } => Self::Freeze { account: account.0, frozen },
             A::Enrol { public_key, weight, deposit, reference } => {
                 Self::Enrol { public_key: Hex(public_key.0), weight, deposit: deposit.into(), reference }
+            }
+            A::OpenAccount { owner, deposit, reference } => {
+                Self::OpenAccount { owner: owner.0, deposit: deposit.into(), reference }
             }
             A::Credit { account, amount, reference } => {
                 Self::Credit { account: account.0, amount: amount.into(), reference }

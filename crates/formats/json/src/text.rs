@@ -50,7 +50,7 @@ impl From<wire::Money> for Decimal {
 }
 
 impl Decimal {
-    pub(crate) fn money(&self) -> crate::Result<wire::Money> {
+    pub fn money(&self) -> crate::Result<wire::Money> {
         Ok(wire::Money::from_decimal(&self.0)?)
     }
 }

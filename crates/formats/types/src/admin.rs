@@ -29,6 +29,8 @@ pub enum Admin {
     Restrict { holder: HolderId, per_second: Option<u32> },
     /// Closes every connection on which one of the holder's keys has logged in.
     Disconnect { holder: HolderId },
+    /// Opens an account for a holder and credits it. If the reference is used it does neither.
+    OpenAccount { owner: SenderId, deposit: Money, reference: String },
 }
 
 /// For the operator and the reader.

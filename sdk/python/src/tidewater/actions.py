@@ -332,10 +332,19 @@ class Admin(Tagged):
     """The operator's dealings with customers. The JSON API's manual says which fields each command takes."""
 
     command: Literal[
-        "replace_key", "freeze", "enrol", "credit", "reverse", "pay_fees", "restrict", "disconnect"
+        "replace_key",
+        "freeze",
+        "enrol",
+        "credit",
+        "reverse",
+        "pay_fees",
+        "restrict",
+        "disconnect",
+        "open_account",
     ]
     sender: int | UnsetType = UNSET
     holder: int | UnsetType = UNSET
+    owner: int | UnsetType = UNSET
     account: int | UnsetType = UNSET
     public_key: str | UnsetType = UNSET
     weight: int | UnsetType = UNSET

@@ -76,7 +76,9 @@ impl Authority {
     /// An enrolment names no owner: it is the sender that comes next.
     fn open(&mut self, account: AccountId, operation: &Operation) {
         match *operation {
-            Operation::OpenAccount { owner, .. } => _ = self.owners.insert(account, owner),
+            Operation::OpenAccount { owner, .. } | Operation::Admin(Admin::OpenAccount { owner, .. }) => {
+                _ = self.owners.insert(account, owner)
+            }
             Operation::Admin(Admin::Enrol { .. }) => {
                 self.newest_sender = SenderId(self.newest_sender.max(SenderId::ORACLE).0 + 1);
                 self.owners.insert(account, self.newest_sender);

@@ -104,7 +104,10 @@ impl Books {
             | (&Operation::Deposit { account, amount }, _) => self.deposit(account, amount.0),
             (Operation::FundInsurance { amount }, _) => self.deposited += amount.0,
             (
-                &Operation::Admin(Admin::Enrol { deposit: amount, ref reference, .. }),
+                &Operation::Admin(
+                    Admin::Enrol { deposit: amount, ref reference, .. }
+                    | Admin::OpenAccount { deposit: amount, ref reference, .. },
+                ),
                 Effect::Opened { account },
             )
             | (&Operation::Admin(Admin::Credit { account, amount, ref reference }), _) => {
