@@ -32,10 +32,12 @@ mod world;
 use std::sync::{Mutex, mpsc};
 use std::thread;
 
-pub use nemesis::Ambush;
+pub use clients::Kind;
+pub use nemesis::{Ambush, Blow};
 pub use outcome::{Coverage, Outcome};
 pub use story::histories::run as run_history;
-pub use story::{run, run_ambush};
+pub use story::timings::{Timings, run as time};
+pub use story::{describe, run, run_ambush};
 
 type Random = rand_xoshiro::Xoshiro256PlusPlus;
 

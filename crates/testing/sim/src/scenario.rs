@@ -70,12 +70,11 @@ impl Scenario {
             [(Topology::Local, 3), (Topology::Metro, 8), (Topology::Continental, 8), (Topology::Global, 1)];
         let topology =
             topologies.choose_weighted(random, |&(_, weight)| weight).expect("the weights are valid").0;
-        let to_us = |row: Vec<f64>| row.into_iter().map(|ms| (ms * 1e3) as Micros).collect();
         let paces_ms: &[u64] = if profile.judges_service() { &[2, 5, 10, 10] } else { &[5, 10, 10, 15] };
         let layout = Layout {
             shards: if random.random_bool(0.3) { 2 } else { 1 },
             regions: Topology::REGIONS,
-            round_trips_us: topology.round_trips_ms().into_iter().map(to_us).collect(),
+            round_trips_us: round_trips_us(topology),
             pace_us: pick(random, paces_ms) * MS,
         };
         let retention = Retention {
@@ -94,6 +93,10 @@ impl Scenario {
             capacity: if profile == Profile::Overload { 2000 } else { Policy::default().capacity },
             jitter_us: if profile.judges_service() { 300 } else { pick(random, &[300, 2 * MS, 10 * MS]) },
         }
+    }
+
+    pub fn set_topology(&mut self, topology: Topology) {
+        (self.topology, self.layout.round_trips_us) = (topology, round_trips_us(topology));
     }
 
     /// About how long the venue takes to notice a fault. Faults and deadlines scale with it.
@@ -116,6 +119,11 @@ impl Display for Scenario {
             self.retention.snapshot_every_ms,
         )
     }
+}
+
+fn round_trips_us(topology: Topology) -> Vec<Vec<Micros>> {
+    let to_us = |row: Vec<f64>| row.into_iter().map(|ms| (ms * 1e3) as Micros).collect();
+    topology.round_trips_ms().into_iter().map(to_us).collect()
 }
 
 pub fn pick<T: Clone>(random: &mut Random, choices: &[T]) -> T {

@@ -1,6 +1,7 @@
 //! The course of one run: found a venue, trade through the faults, heal, demand progress, and check.
 
 pub mod histories;
+pub mod timings;
 
 use std::ops::Range;
 
@@ -34,6 +35,11 @@ struct Story<'a> {
 /// Runs one seed on this thread.
 pub fn run(seed: u64) -> Outcome {
     tell(seed, Profile::of(seed), None)
+}
+
+/// What a seed draws, in one line, without running it.
+pub fn describe(seed: u64) -> String {
+    Scenario::draw(seed, Profile::of(seed), &mut Random::seed_from_u64(seed)).to_string()
 }
 
 /// Runs this ambush and no other. The seed decides the rest.

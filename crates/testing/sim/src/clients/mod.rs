@@ -14,7 +14,7 @@ use tidewater_types::{
     Action, Effect, Entry, Fate, GatewayId, Height, Key, Micros, PublicKey, SenderId, UnixMillis,
 };
 
-pub use traders::Traders;
+pub use traders::{Kind, Traders};
 
 use crate::node::EPOCH_MS;
 use crate::scenario::{Scenario, pick};
@@ -36,6 +36,8 @@ pub type Ticket = usize;
 pub struct Intent {
     pub entry: Entry,
     pub effect: Option<Effect>,
+    /// When the first outcome came.
+    pub answered_us: Option<Micros>,
     /// The only gateway that it may go to.
     pub through: Option<GatewayId>,
     retries: u32,
@@ -156,7 +158,7 @@ impl Clients {
         through: Option<GatewayId>,
         retries: u32,
     ) -> Ticket {
-        self.intents.push(Intent { entry, effect: None, through, retries });
+        self.intents.push(Intent { entry, effect: None, answered_us: None, through, retries });
         self.send(now_us, self.intents.len() - 1);
         self.intents.len() - 1
     }
@@ -263,6 +265,7 @@ impl Clients {
         }
         if let (Some(ticket), Verdict::Outcome { outcome, .. }) = (ticket, &verdict) {
             self.intents[ticket].effect = Some(outcome.effect);
+            self.intents[ticket].answered_us.get_or_insert(at_us);
             self.highest = self.highest.max(outcome.height);
         }
         self.history.record(&Event::Replied { copy, at_us, arrived, verdict });

@@ -25,6 +25,14 @@ const FIRST_PRICE: u32 = 1000;
 const DEPOSITS: [i128; ACCOUNTS as usize] = [3_000_000, 1 << 40, 1 << 40];
 const MESSAGES_PER_S: u64 = 150;
 
+/// The three paths that a message can take.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    Cancel,
+    Quote,
+    Take,
+}
+
 pub struct Traders {
     random: Random,
     profile: Profile,
@@ -183,6 +191,23 @@ impl Traders {
                 (SenderId::ORACLE, Action::Prices(prices.collect()))
             }
         }
+    }
+
+    /// A message that trades nothing, from an owner with money to spare. Cancels remove the quotes.
+    pub fn harmless(&mut self, kind: Kind, key: Key) -> (SenderId, Action) {
+        let account = self.random.random_range(1..ACCOUNTS);
+        let owner = SenderId(OWNERS.start + account);
+        let time_in_force = match kind {
+            Kind::Cancel => {
+                let (sender, order) = self.orders.pop().unwrap_or((owner, key));
+                return (sender, Action::Cancel { order });
+            }
+            Kind::Quote => TimeInForce::PostOnly,
+            Kind::Take => TimeInForce::ImmediateOrCancel,
+        };
+        self.orders.extend((kind == Kind::Quote).then_some((owner, key)));
+        let order = self.order(account, time_in_force);
+        (owner, Action::Place(Order { side: Side::Buy, reduce_only: false, ..order }))
     }
 
     fn order(&mut self, account: u32, time_in_force: TimeInForce) -> Order {

@@ -7,6 +7,7 @@ mod mild;
 mod sick;
 mod siege;
 mod storm;
+mod takeover;
 
 use std::collections::BTreeSet;
 
@@ -16,6 +17,7 @@ use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 pub use self::ambush::Ambush;
+pub use self::takeover::Blow;
 use crate::MS;
 use crate::node::{Index, Node};
 use crate::world::{Failure, World};

@@ -1,0 +1,39 @@
+//! The faults of `workloads/takeover.toml`, one at a time.
+
+use tidewater_types::{Micros, ReplicaId};
+
+use super::{Disk, Nemesis, Target};
+use crate::world::World;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Blow {
+    KillTheLeader,
+    FreezeTheLeader,
+    MuteTheLeader,
+    FreezeAFarReplica,
+    FreezeTheLargestRegion,
+}
+
+impl Nemesis {
+    /// Returns the replicas whose gateways it takes down as well.
+    pub fn deal(&mut self, world: &mut World, blow: Blow, span_us: Micros) -> Vec<ReplicaId> {
+        let leader = Target::replicas(world, &[world.witness.leader()]);
+        match blow {
+            Blow::KillTheLeader => self.kill(world, &leader, Disk::Kept, false, span_us),
+            Blow::FreezeTheLeader => self.pause(world, &leader, span_us),
+            Blow::MuteTheLeader => {
+                let others = Target::of(world, "all".into(), |node| {
+                    node.id.replica() != Some(world.witness.leader())
+                });
+                self.cut(world, &leader, &others, false, span_us);
+            }
+            Blow::FreezeAFarReplica => self.pause(world, &Target::replicas(world, &[ReplicaId(5)]), span_us),
+            Blow::FreezeTheLargestRegion => {
+                let region = Vec::from_iter(ReplicaId::all().take(3));
+                self.pause(world, &Target::sites(world, &region), span_us);
+                return region;
+            }
+        }
+        Vec::new()
+    }
+}

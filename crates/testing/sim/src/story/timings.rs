@@ -1,0 +1,93 @@
+//! Times answers in virtual time, on `continental` with a gateway beside every replica. Machines take no time
+//! there, so the figures show what the rules and the wire cost, and nothing else.
+
+use std::collections::BTreeMap;
+
+use rand::{Rng, SeedableRng};
+use tidewater_config::Topology;
+use tidewater_types::retention::Retention;
+use tidewater_types::{Entry, GatewayId, Micros, ReplicaId};
+
+use super::Story;
+use crate::clients::{Kind, Traders};
+use crate::nemesis::{Blow, Nemesis};
+use crate::scenario::{Profile, Scenario, pick};
+use crate::world::{Failure, World};
+use crate::{MS, Random};
+
+const SYNC_US: Micros = 700;
+/// Each gateway gets a message about this often, so every lane is as busy as the pace lets it be.
+const EVERY_US: Micros = 500;
+/// By then the best placed replica leads, and the gateways know their usual waits.
+const WARM_UP_US: Micros = 1500 * MS;
+const MEASURED_US: Micros = 1000 * MS;
+
+/// How long each message of the measured second waited for its outcome, shortest first.
+#[derive(Debug, Default)]
+pub struct Timings(pub BTreeMap<(Kind, GatewayId), Vec<Micros>>);
+
+impl Timings {
+    pub fn percentile_ms(&self, kind: Kind, percent: usize) -> f64 {
+        let of_kind = self.0.iter().filter(|((it, _), _)| *it == kind);
+        let mut waits_us: Vec<Micros> = of_kind.flat_map(|(_, waits_us)| waits_us).copied().collect();
+        waits_us.sort_unstable();
+        waits_us[(waits_us.len() - 1) * percent / 100] as f64 / 1e3
+    }
+}
+
+/// Measures the second after `blow`, at the gateways that outlive it.
+pub fn run(blow: Option<Blow>, is_strict: bool, seed: u64) -> Result<Timings, Failure> {
+    let mut random = Random::seed_from_u64(seed);
+    let mut scenario = Scenario {
+        retention: Retention::default(),
+        homes: ReplicaId::all().collect(),
+        followers: 0,
+        is_strict,
+        ..Scenario::draw(seed, Profile::Calm, &mut random)
+    };
+    scenario.set_topology(Topology::Continental);
+    (scenario.layout.shards, scenario.layout.pace_us) = (2, 2 * MS);
+    let world = World::new(&scenario, random);
+    let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
+    story.world.nodes.iter_mut().for_each(|node| node.slow_disk = (SYNC_US, Micros::MAX));
+    story.found()?;
+    let mut traders = Traders::new(0, &scenario, &mut story.world.random);
+    let lead_us = WARM_UP_US + story.world.random.random_range(0..100 * MS);
+    story.send_steadily(&mut traders, lead_us)?;
+    let down = blow.map_or(Vec::new(), |blow| story.nemesis.deal(&mut story.world, blow, 2 * MEASURED_US));
+    let sent = story.send_steadily(&mut traders, MEASURED_US)?;
+    story.send_steadily(&mut traders, 300 * MS)?;
+
+    let mut timings = Timings::default();
+    for (kind, gateway, ticket, sent_us) in sent {
+        if !down.contains(&scenario.homes[usize::from(gateway.0)]) {
+            let answered_us = story.world.clients.intents[ticket].answered_us;
+            let wait_us = answered_us.ok_or_else(|| format!("no outcome through {gateway}"))? - sent_us;
+            tracing::debug!(sent_us, wait_us, ?kind, %gateway, "timed");
+            timings.0.entry((kind, gateway)).or_default().push(wait_us);
+        }
+    }
+    timings.0.values_mut().for_each(|waits_us| waits_us.sort_unstable());
+    Ok(timings)
+}
+
+impl Story<'_> {
+    fn send_steadily(
+        &mut self,
+        traders: &mut Traders,
+        span_us: Micros,
+    ) -> Result<Vec<(Kind, GatewayId, usize, Micros)>, Failure> {
+        let (world, mut sent) = (&mut self.world, Vec::new());
+        let (end_us, gateways) = (world.now_us() + span_us, Vec::from_iter(world.clients.gateways()));
+        while world.now_us() < end_us {
+            let kind = pick(&mut world.random, &[Kind::Cancel, Kind::Cancel, Kind::Quote, Kind::Take]);
+            let (now_us, gateway) = (world.now_us(), pick(&mut world.random, &gateways));
+            let key = world.clients.key(now_us, 0);
+            let (sender, action) = traders.harmless(kind, key);
+            let ticket = world.clients.submit(now_us, Entry { sender, key, action }, Some(gateway), 0);
+            sent.push((kind, gateway, ticket, now_us));
+            world.run_for(EVERY_US / gateways.len() as u64)?;
+        }
+        Ok(sent)
+    }
+}
