@@ -61,6 +61,7 @@ pub struct Workers {
     accounts: Vec<Account>,
     pub wait: UsualWait,
     pub trials: Trials,
+    round_trip_us: Micros,
     time_at_us: Micros,
     probe_at_us: Micros,
     /// The rank of a silent worker.
@@ -76,6 +77,7 @@ impl Workers {
             peers,
             wait: UsualWait::new(timers.round_trip_us + 10 * timers.pace_us, timers.silent_worker_us),
             trials: Trials::default(),
+            round_trip_us: timers.round_trip_us,
             time_at_us: 0,
             probe_at_us: 0,
             silent: None,
@@ -140,8 +142,10 @@ impl Workers {
     pub fn unseen(&mut self, ticket: Ticket, copy: &Copy, time: UnixMillis, witness: usize) {
         let Stage::Sent(worker) = copy.stage else { return };
         let sent_time = copy.stage_time();
+        // The usual wait is a cancel's. An order enters an anchor only once it is certified.
+        let proof_us = if copy.is_cancel() { 0 } else { self.round_trip_us };
         if let Some(rank) = self.peers.rank(worker)
-            && time >= sent_time + self.wait.patience_us() / 1000 * 3 / 4
+            && time >= sent_time + (self.wait.patience_us() * 3 / 4 + proof_us) / 1000
         {
             self.accounts[rank].passed_over = Some(PassedOver { ticket, sent_time, witness });
         }
