@@ -7,12 +7,13 @@ use std::collections::VecDeque;
 
 use tidewater_types::batch::{LaneId, Tip};
 use tidewater_types::dag::{Anchor, AnchorId};
-use tidewater_types::{Height, QUORUM, ReplicaId};
+use tidewater_types::{QUORUM, ReplicaId};
 
 use crate::cut::batches;
 use crate::history::History;
 
-/// Proves a run of a lane's batches, which one anchor ordered.
+/// Proves a run of a lane's batches, which one anchor ordered. It names no block: only the seal that
+/// follows says in which epoch that is.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Certificate {
     pub lane: LaneId,
@@ -20,8 +21,6 @@ pub struct Certificate {
     pub first: u64,
     pub tip: Tip,
     pub anchor: AnchorId,
-    /// The block whose input they are.
-    pub height: Height,
     /// The replicas that have given receipts so far.
     pub replicas: Vec<ReplicaId>,
 }
@@ -40,7 +39,6 @@ impl Certificates {
             first: parent.cut.tip(lane).unwrap_or_default().seq + 1,
             tip,
             anchor: history.anchor.id,
-            height: Height(parent.height.0 + 1),
             replicas: Vec::new(),
         }));
         for Certificate { lane, tip, replicas, .. } in &mut self.waiting {

@@ -29,6 +29,8 @@ pub struct Options {
     pub pace_us: Option<Micros>,
     /// By default, what the folder's cluster file said before.
     pub history: Option<Retention>,
+    /// Turns that switch on in the cluster file.
+    pub certify_first: bool,
     /// Prefers the same ports at every start to random ones.
     pub steady_ports: bool,
     /// The `tidewater` binary, if the running one is not.
@@ -46,6 +48,7 @@ impl Default for Options {
             followers: 0,
             pace_us: None,
             history: None,
+            certify_first: false,
             steady_ports: false,
             executable: None,
         }
@@ -99,7 +102,8 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
             .collect(),
         followers: regions.map(|region| FollowerHost { region, host: host(), archive: false }).collect(),
     };
-    let cluster = ClusterFile { emulate: true, ..hosts.plan(folder, |_| ports.take())? };
+    let mut cluster = ClusterFile { emulate: true, ..hosts.plan(folder, |_| ports.take())? };
+    cluster.certify_first |= options.certify_first;
     let authority = Authority::open(folder)?;
     cluster.nodes().try_for_each(|node| authority.issue(&cluster, node, folder).map(drop))?;
     cluster.save(folder)?;

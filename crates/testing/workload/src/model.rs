@@ -31,6 +31,8 @@ pub struct Venue {
     /// The least capacity that the checker accepts, if that is below `capacity`.
     pub capacity_floor: Option<u32>,
     pub workers: u8,
+    /// Cancels too are certified before they are proposed.
+    pub certify_first: bool,
 }
 
 #[derive(Clone, Debug)]

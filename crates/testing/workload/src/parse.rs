@@ -68,7 +68,16 @@ pub(crate) fn span_us(table: Table, key: &str, least_ms: f64) -> Result<Option<M
 }
 
 fn venue(table: Table) -> Result<Venue> {
-    let keys = ["markets", "accounts", "market_skew", "topology", "capacity", "capacity_floor", "workers"];
+    let keys = [
+        "markets",
+        "accounts",
+        "market_skew",
+        "topology",
+        "capacity",
+        "capacity_floor",
+        "workers",
+        "certify_first",
+    ];
     table.allow_only(&keys)?;
     let capacity = table.get_in("capacity", 1..=u32::MAX)?;
     Ok(Venue {
@@ -79,6 +88,7 @@ fn venue(table: Table) -> Result<Venue> {
         capacity,
         capacity_floor: table.get_in("capacity_floor", 1..=capacity.unwrap_or(Policy::default().capacity))?,
         workers: table.get_in("workers", 1..=16)?.unwrap_or(2),
+        certify_first: table.get("certify_first")?.unwrap_or(false),
     })
 }
 

@@ -47,16 +47,9 @@ pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryEr
             parent = Arc::new(history.anchor);
         }
         let complete = std::iter::from_fn(|| waiting.pop()).filter(|it| is_of_block(it.anchor.index));
-        found.extend(complete.map(
-            |tidewater_dag::Certificate { lane, first, tip, anchor, replicas, .. }| Certificate {
-                lane,
-                first,
-                tip,
-                anchor: anchor.index,
-                height,
-                replicas,
-            },
-        ));
+        found.extend(complete.map(|tidewater_dag::Certificate { lane, first, tip, anchor, replicas }| {
+            Certificate { lane, first, tip, anchor: anchor.index, height, replicas }
+        }));
         if waiting.waiting().is_none_or(|it| !is_of_block(it.anchor.index)) {
             return Ok(found);
         }

@@ -53,6 +53,7 @@ pub fn run(run: Run) -> Result<Ending> {
     let options = Options {
         topology: venue.topology,
         shards: venue.workers,
+        certify_first: venue.certify_first,
         gateways_per_replica,
         spare_gateway: true,
         ..Options::default()

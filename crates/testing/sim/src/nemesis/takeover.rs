@@ -22,9 +22,8 @@ impl Nemesis {
             Blow::KillTheLeader => self.kill(world, &leader, Disk::Kept, false, span_us),
             Blow::FreezeTheLeader => self.pause(world, &leader, span_us),
             Blow::MuteTheLeader => {
-                let others = Target::of(world, "all".into(), |node| {
-                    node.id.replica() != Some(world.witness.leader())
-                });
+                let others =
+                    Target::of(world, "all".into(), |node| node.id.replica() != Some(world.witness.leader()));
                 self.cut(world, &leader, &others, false, span_us);
             }
             Blow::FreezeAFarReplica => self.pause(world, &Target::replicas(world, &[ReplicaId(5)]), span_us),

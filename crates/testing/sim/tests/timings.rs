@@ -1,0 +1,44 @@
+//! The figures of `workloads/calm.toml` and `workloads/takeover.toml`, in virtual time. Real machines add to each.
+
+use tidewater_sim::{Blow, Kind, time};
+
+#[track_caller]
+fn assert_cancels_within(blow: Blow, limit_ms: f64) {
+    let p99_ms = time(Some(blow), false, 0).unwrap().percentile_ms(Kind::Cancel, 99);
+    assert!(p99_ms <= limit_ms, "{p99_ms} ms");
+}
+
+#[test]
+fn with_no_fault() {
+    let timings = time(None, false, 0).unwrap();
+    for (kind, limit_ms) in [(Kind::Cancel, 30.0), (Kind::Quote, 45.0), (Kind::Take, 70.0)] {
+        let p99_ms = timings.percentile_ms(kind, 99);
+        assert!(p99_ms <= limit_ms, "{kind:?}: {p99_ms} ms");
+    }
+}
+
+#[test]
+fn the_leader_is_killed() {
+    assert_cancels_within(Blow::KillTheLeader, 55.0);
+}
+
+/// Gateways beside the other replicas must keep their own workers meanwhile.
+#[test]
+fn the_leader_freezes() {
+    assert_cancels_within(Blow::FreezeTheLeader, 55.0);
+}
+
+#[test]
+fn the_leader_cannot_send() {
+    assert_cancels_within(Blow::MuteTheLeader, 60.0);
+}
+
+#[test]
+fn another_replica_freezes() {
+    assert_cancels_within(Blow::FreezeAFarReplica, 35.0);
+}
+
+#[test]
+fn the_largest_region_freezes() {
+    assert_cancels_within(Blow::FreezeTheLargestRegion, 80.0);
+}
