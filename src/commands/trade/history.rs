@@ -99,7 +99,7 @@ pub fn utc(time_ms: u64) -> String {
     Timestamp::from_millisecond(time_ms as i64).map_or(time_ms.to_string(), |time| format!("{time:.3}"))
 }
 
-fn parse_time(text: &str) -> Result<u64, jiff::Error> {
+pub fn parse_time(text: &str) -> Result<u64, jiff::Error> {
     text.parse().or_else(|_| Ok(text.parse::<Timestamp>()?.as_millisecond().max(0) as u64))
 }
 

@@ -2,6 +2,7 @@
 
 mod actions;
 mod history;
+mod market;
 mod operator;
 mod session;
 mod show;

@@ -80,14 +80,33 @@ impl VenueDir {
 }
 
 impl Venue {
+    /// What is public can be read by somebody who has no key.
+    pub async fn visit(self, is_public: bool) -> anyhow::Result<Session> {
+        if !is_public || self.signer.is_some() || self.dir.key_file(DEFAULT_TRADER).exists() {
+            return self.login(DEFAULT_TRADER).await;
+        }
+        let (cluster, options) = self.options(DEFAULT_TRADER)?;
+        let sender = Client::connect(options).await?.public();
+        Ok(Session { venue: self, cluster, sender, public_key: PublicKey([0; 32]) })
+    }
+
     pub async fn login(self, default_signer: &str) -> anyhow::Result<Session> {
+        let signer = self.signer.as_deref().unwrap_or(default_signer);
+        let (cluster, options) = self.options(signer)?;
+        let key = keys::read(&self.dir.key_file(signer))?;
+        let public_key = keys::public(&key);
+        let sender = Client::connect(options).await?.login(key).await?;
+        Ok(Session { venue: self, cluster, sender, public_key })
+    }
+
+    fn options(&self, signer: &str) -> anyhow::Result<(ClusterFile, Options)> {
         let path = Folder::new(&self.dir.path).cluster_file();
         ensure!(
             path.exists(),
             "{} does not exist: start a venue with `tidewater up`, or pass --dir",
             path.display()
         );
-        let (cluster, signer) = (ClusterFile::load(&path)?, self.signer.as_deref().unwrap_or(default_signer));
+        let cluster = ClusterFile::load(&path)?;
         let mut options = Options { patience: PATIENCE, preferred: 1, ..Options::from_cluster(&cluster)? };
         ensure!(self.gateway < options.gateways.len(), "the venue has no gateway {}", self.gateway);
         options.gateways.rotate_left(self.gateway);
@@ -100,10 +119,7 @@ impl Venue {
                 path.display()
             );
         }
-        let key = keys::read(&self.dir.key_file(signer))?;
-        let public_key = keys::public(&key);
-        let sender = Client::connect(options).await?.login(key).await?;
-        Ok(Session { venue: self, cluster, sender, public_key })
+        Ok((cluster, options))
     }
 }
 

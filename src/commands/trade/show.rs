@@ -95,6 +95,9 @@ pub fn show(answer: Answer) -> io::Result<()> {
             ["market", "last funding", "next funding", "pending price", "most open interest", "cover"],
             risk.into_iter().filter(|risk| !risk.delisted).map(risk_row),
         ),
+        Answer::Tickers { tickers, .. } => super::market::show_tickers(tickers),
+        Answer::Trades { trades } => super::market::show_trades(trades),
+        Answer::Days { days: candles } | Answer::Candles { candles } => super::market::show_candles(candles),
         Answer::Admin(_) | Answer::Audit { .. } | Answer::Error { .. } => print(json!(answer)),
     }
 }
@@ -122,8 +125,11 @@ fn market_row(Market { spec, mark, halted, stale, open_interest, .. }: Market) -
     ]
 }
 
+pub fn percent(ppb: i64) -> String {
+    format!("{:.7}%", ppb as f64 / 1e7)
+}
+
 fn risk_row(risk: MarketRisk) -> [String; 6] {
-    let percent = |ppb: i64| format!("{:.7}%", ppb as f64 / 1e7);
     [
         risk.market,
         percent(risk.funding_rate_ppb),

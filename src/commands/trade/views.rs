@@ -26,6 +26,8 @@ pub enum Command {
         #[command(flatten)]
         venue: Venue,
     },
+    #[command(flatten)]
+    Market(super::market::Command),
     /// Show an account's money, positions and grants
     Account(OfAccount),
     /// List an account's open orders
@@ -99,6 +101,8 @@ pub enum Watched {
     Book { market: String },
     /// A market's trades
     Trades { market: String },
+    /// The mark, best prices, funding, open interest and halts of one market or of all, as they change
+    Tickers { market: Option<String> },
     /// An account's orders, fills and changes of balance
     Account(OnAccount),
 }
@@ -113,6 +117,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Certificate { key, sender, venue } => {
             (venue, Query::Certificate { key: json::Key(key), sender })
         }
+        Command::Market(command) => command.into_query(),
         Command::Trading(venue) => (venue, Query::Status),
         Command::Risk(venue) => (venue, Query::Risk),
         Command::Share(venue) => (venue, Query::Share),
@@ -129,10 +134,13 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::History(args) => return super::history::run(args).await,
         Command::Whoami(venue) => return whoami(&venue.login(DEFAULT_TRADER).await?),
         Command::Watch { topic, from, venue } => {
-            return watch(venue.login(DEFAULT_TRADER).await?, topic, from).await;
+            let is_public = !matches!(topic, Watched::Account(_));
+            return watch(venue.visit(is_public).await?, topic, from).await;
         }
     };
-    let session = venue.login(DEFAULT_TRADER).await?;
+    // Only what is public names a market.
+    let is_public = query.resolve(&Default::default()).map_or(true, |query| query.is_public());
+    let session = venue.visit(is_public).await?;
     let query = session.translate(|catalog| query.resolve(catalog)).await?;
     present(&session, session.sender.query(query).await?).await
 }
@@ -185,6 +193,7 @@ async fn watch(session: Session, watched: Watched, from: Option<u64>) -> anyhow:
         Watched::Headers => Topic::Headers,
         Watched::Book { market } => Topic::Book { market },
         Watched::Trades { market } => Topic::Trades { market },
+        Watched::Tickers { market } => Topic::Tickers { market },
         Watched::Account(on) => Topic::Account { account: on.account },
     };
     let mut catalog = session.catalog().await?;

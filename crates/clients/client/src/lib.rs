@@ -13,6 +13,7 @@ mod error;
 mod fate;
 mod keeper;
 mod link;
+mod market;
 mod options;
 mod past;
 mod queries;

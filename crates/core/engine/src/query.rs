@@ -4,6 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BinaryHeap};
 
 use tidewater_types::block::OrderRef;
+use tidewater_types::query::market::MarketQuery;
 use tidewater_types::query::{
     AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
 };
@@ -36,7 +37,9 @@ impl Engine {
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
             Query::Status => Ok(Answer::Status(self.status())),
             Query::Risk => Ok(Answer::Risk(self.market_risks())),
+            Query::Market(MarketQuery::Tickers { market }) => self.tickers(market).map(Answer::Market),
             Query::Fate { .. }
+            | Query::Market(_)
             | Query::Fills { .. }
             | Query::Past(_)
             | Query::Share

@@ -1,7 +1,9 @@
 //! What anyone may ask of the venue's state: whether it trades, and each market's funding and limits.
 
-use tidewater_types::Money;
+use tidewater_types::query::QueryError;
+use tidewater_types::query::market::{MarketAnswer, Ticker};
 use tidewater_types::risk::{MarketRisk, Status};
+use tidewater_types::{MarketId, Money, Side};
 
 use crate::Engine;
 use crate::market::Market;
@@ -26,6 +28,34 @@ impl Engine {
             fees: Money(self.totals.fees),
             negative_equity: self.ledger.bankrupt,
         }
+    }
+
+    pub fn is_listed(&self, market: MarketId) -> bool {
+        self.markets.get(market).is_ok()
+    }
+
+    pub(crate) fn tickers(&self, only: Option<MarketId>) -> Result<MarketAnswer, QueryError> {
+        let ticker = |market: &Market| {
+            let best =
+                |side| self.books.levels(market.id, side).next().map(|(price, level)| (price, level.lots));
+            Ticker {
+                market: market.id,
+                mark: market.mark,
+                bid: best(Side::Buy),
+                ask: best(Side::Sell),
+                open_interest: self.ledger.watch.open_interest(market.id),
+                funding_rate_ppb: market.funding.rate_ppb,
+                next_funding_rate_ppb: market.hourly_rate_ppb(),
+                halted: market.halted || market.delisted || self.check_open().is_err(),
+                stale: market.is_stale(self.now),
+                reopening: self.is_reopening(),
+            }
+        };
+        let tickers = match only {
+            Some(market) => vec![ticker(self.markets.get(market).map_err(|_| QueryError::NotFound)?)],
+            None => self.markets.table.iter().map(|(_, market)| ticker(market)).collect(),
+        };
+        Ok(MarketAnswer::Tickers { height: self.header.height, time: self.header.time, tickers })
     }
 
     pub(crate) fn market_risks(&self) -> Vec<MarketRisk> {

@@ -175,21 +175,28 @@ impl Gateway {
                 let reason = format!("this gateway speaks version {PROTOCOL_VERSION}, not {version}");
                 self.sessions.reply(connection, Reply::LoginFailed { public_key, reason });
             }
-            Request::Query { id, asker, query } => match self.allow(now, connection, asker, Some(&query)) {
-                Ok(holder) => {
-                    let waiter = Waiter::Client { connection, id };
-                    let seen = self.sessions.get(connection).map(|session| session.seen).unwrap_or_default();
-                    self.queries.ask_after(now.mono_us, Question { waiter, asker, holder, query }, seen);
+            Request::Query { id, asker, query } => {
+                match self.allow(now, connection, asker, query.is_public(), Some(&query)) {
+                    Ok(holder) => {
+                        let waiter = Waiter::Client { connection, id };
+                        let seen =
+                            self.sessions.get(connection).map(|session| session.seen).unwrap_or_default();
+                        self.queries.ask_after(now.mono_us, Question { waiter, asker, holder, query }, seen);
+                    }
+                    Err(error) => {
+                        self.sessions.reply(connection, Reply::Answer { id, answer: Answer::Error(error) })
+                    }
                 }
-                Err(error) => {
-                    self.sessions.reply(connection, Reply::Answer { id, answer: Answer::Error(error) })
-                }
-            },
+            }
             Request::Subscribe { id, asker, topic, from } => {
-                let subscribed = self.allow(now, connection, asker, None).and_then(|holder| {
-                    let (feeds, mut cx) = self.feeds(now);
-                    feeds.subscribe(feeds::Interest { connection, id, asker, holder, topic, from }, &mut cx)
-                });
+                let subscribed =
+                    self.allow(now, connection, asker, topic.is_public(), None).and_then(|holder| {
+                        let (feeds, mut cx) = self.feeds(now);
+                        feeds.subscribe(
+                            feeds::Interest { connection, id, asker, holder, topic, from },
+                            &mut cx,
+                        )
+                    });
                 if let Err(reason) = subscribed {
                     let next = from.unwrap_or_default();
                     self.sessions.reply(connection, Reply::FeedEnded { id, next, reason });
@@ -311,10 +318,14 @@ impl Gateway {
         now: Now,
         connection: ConnectionId,
         asker: SenderId,
+        is_public: bool,
         query: Option<&Query>,
     ) -> Result<HolderId, QueryError> {
         let session = self.sessions.get(connection).ok_or(QueryError::Forbidden)?;
-        let holder = *session.senders.get(&asker).ok_or(QueryError::Forbidden)?;
+        let holder = match asker {
+            SenderId::PUBLIC if is_public => session.read_publicly(now.mono_us)?,
+            _ => *session.senders.get(&asker).ok_or(QueryError::Forbidden)?,
+        };
         let allowed =
             !session.congested && self.queries.allow(now.mono_us, Identity { sender: asker, holder }, query);
         allowed.then_some(holder).ok_or(QueryError::Busy)

@@ -26,6 +26,7 @@ pub enum Waiter {
     Client { connection: ConnectionId, id: u32 },
     Subscription(SubscriptionId),
     Shelf(Height),
+    Tickers,
 }
 
 pub struct Question {

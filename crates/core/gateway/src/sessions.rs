@@ -6,13 +6,14 @@ use std::collections::BTreeSet;
 use tidewater_types::admin::Logout;
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::occupancy::Occupancy;
+use tidewater_types::query::QueryError;
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId, PublicKey, SenderId, base};
 
 use crate::Map;
 use crate::limits::{
     IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US, MAX_BAD_LOGINS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_HOLDER,
-    MAX_LOGINS,
+    MAX_LOGINS, PUBLIC_QUERIES_PER_S,
 };
 use crate::seen::Seen;
 
@@ -44,9 +45,21 @@ pub struct Session {
     pub seen: Seen,
     pub heard_us: Micros,
     check_at_us: Micros,
+    /// When it will have paid for all that it has asked without a login. 0 if it has asked nothing so.
+    public_paid_at_us: Micros,
 }
 
 impl Session {
+    /// Charges it for a query or a subscription without a login, and returns the holder that all those count as.
+    pub fn read_publicly(&mut self, now_us: Micros) -> Result<HolderId, QueryError> {
+        let paid_at_us = self.public_paid_at_us.max(now_us) + 1_000_000 / PUBLIC_QUERIES_PER_S;
+        if paid_at_us > now_us + 2_000_000 {
+            return Err(QueryError::Busy);
+        }
+        self.public_paid_at_us = paid_at_us;
+        Ok(HolderId(SenderId::PUBLIC.0))
+    }
+
     #[inline]
     fn readable(&self, reply: Reply) -> Option<Reply> {
         if self.extended { Some(reply) } else { base::reply(reply) }
@@ -88,6 +101,7 @@ impl Sessions {
             seen: Seen::default(),
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
+            public_paid_at_us: 0,
         };
         self.checks.insert((session.check_at_us, connection));
         let oldest = self.strangers.first().map(|&(_, stranger)| stranger);
@@ -240,7 +254,7 @@ impl Sessions {
                 return;
             };
             let session = self.open.get_mut(&connection).expect("a check is removed with its session");
-            if session.senders.is_empty() {
+            if session.senders.is_empty() && session.public_paid_at_us == 0 {
                 let seconds = LOGIN_TIMEOUT_US / 1_000_000;
                 self.dismiss(connection, format!("timeout: no sender logged in within {seconds} s"));
             } else if now_us >= session.heard_us + IDLE_TIMEOUT_US {
@@ -248,7 +262,9 @@ impl Sessions {
                 self.dismiss(connection, format!("timeout: nothing was received for {seconds} s"));
             } else {
                 self.checks.pop_first();
+                let is_stranger = self.strangers.remove(&(session.check_at_us, connection));
                 session.check_at_us = session.heard_us + IDLE_TIMEOUT_US;
+                self.strangers.extend(is_stranger.then_some((session.check_at_us, connection)));
                 self.checks.insert((session.check_at_us, connection));
             }
         }

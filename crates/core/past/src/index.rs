@@ -7,8 +7,10 @@ use tidewater_types::AccountId;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{Cursor, Row};
+use tidewater_types::query::market::Trade;
+use tidewater_types::query::past::{Cursor, PastFill, Row};
 
+use crate::candles::Candles;
 use crate::lists::{List, Lists, spot};
 use crate::orders::{self, Change};
 use crate::{Event, Store, events};
@@ -38,6 +40,7 @@ pub(crate) struct Progress {
     pub holes: Vec<(u64, u64)>,
     /// The newest block with a fill of the first rules, which wrote no ledger.
     pub last_without_ledger: u64,
+    pub candles: Candles,
 }
 
 pub struct Index {
@@ -132,6 +135,11 @@ impl Index {
             match item {
                 Event::Fill(item) => {
                     lists.push(List::Fills(account), spot, &Row { cursor, time, item });
+                    if let PastFill { market, side, price, size, kind, is_maker: false, .. } = item {
+                        let trade = Row { cursor, time, item: Trade { market, side, price, size, kind } };
+                        lists.push(List::Trades(market), spot, &trade);
+                        self.progress.candles.add(lists, &trade);
+                    }
                     if item.realised.is_none() {
                         self.progress.last_without_ledger = number;
                     }

@@ -4,9 +4,11 @@
 //! thrown away. Rows gather in memory, and each list's new rows go to a sorted [`Store`] as one value. So the
 //! store sees a write for each active account every few seconds, not one for each message.
 
+mod candles;
 mod events;
 mod index;
 mod lists;
+mod market_data;
 mod orders;
 mod pages;
 mod store;

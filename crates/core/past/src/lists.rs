@@ -6,7 +6,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use foldhash::HashMap;
 use tidewater_types::query::past::{Cursor, Row};
-use tidewater_types::{AccountId, codec};
+use tidewater_types::{AccountId, MarketId, codec};
 
 use crate::{Store, StoreKey};
 
@@ -33,6 +33,9 @@ pub enum List {
     OrderChanges(AccountId, u32),
     /// What became of the account's orders in one slot of mass quotes. Their keys have no time.
     SlotChanges(AccountId, u32),
+    Trades(MarketId),
+    /// By their length in minutes.
+    Candles(MarketId, u32),
 }
 
 /// A block's number and a record's place in it. Unlike a [`Cursor`], it can be compared with a number alone.
@@ -82,6 +85,8 @@ impl List {
             Self::Placings(account) => (7, of(account)),
             Self::OrderChanges(account, period) => (8, of(account) | u64::from(period)),
             Self::SlotChanges(account, slot) => (9, of(account) | u64::from(slot)),
+            Self::Trades(market) => (20, market.0.into()),
+            Self::Candles(market, minutes) => (21, u64::from(market.0) << 32 | u64::from(minutes)),
         };
         let mut key = [tag; 21];
         key[1..9].copy_from_slice(&id.to_be_bytes());

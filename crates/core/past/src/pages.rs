@@ -20,7 +20,7 @@ const CATCH_UP_BYTES: usize = 4 << 20;
 /// An index that is further behind sends clients to another gateway, where a nearer one has them wait.
 const NEAR_BLOCKS: u64 = 4_096;
 
-enum Failure {
+pub(crate) enum Failure {
     Store(io::Error),
     Query(QueryError),
 }
@@ -38,8 +38,8 @@ impl From<QueryError> for Failure {
 }
 
 /// A span, worked out against the index.
-struct Reach {
-    spots: Range<Spot>,
+pub(crate) struct Reach {
+    pub spots: Range<Spot>,
     newest_first: bool,
     limit: usize,
     /// The span goes on into blocks that have yet to be filed.
@@ -98,7 +98,7 @@ impl Index {
         })
     }
 
-    fn serve<T>(
+    pub(crate) fn serve<T>(
         &mut self,
         blocks: &dyn Blocks,
         read: impl FnOnce(&Self) -> Result<T, Failure>,
@@ -134,7 +134,7 @@ impl Index {
         Ok(low)
     }
 
-    fn reach(&self, blocks: &dyn Blocks, span: Span) -> Result<Reach, Failure> {
+    pub(crate) fn reach(&self, blocks: &dyn Blocks, span: Span) -> Result<Reach, Failure> {
         let (newest, filed) = (blocks.newest(), self.last() + 1);
         if self.last() > newest.height.number() {
             // This node has restarted, and has yet to run again what it had filed.
@@ -171,11 +171,11 @@ impl Index {
     }
 
     /// One row more than a page holds, if there are so many.
-    fn rows<T: BorshDeserialize>(&self, list: List, reach: &Reach) -> io::Result<Vec<Row<T>>> {
+    pub(crate) fn rows<T: BorshDeserialize>(&self, list: List, reach: &Reach) -> io::Result<Vec<Row<T>>> {
         self.lists.rows(list, &reach.spots, reach.newest_first, reach.limit + 1)
     }
 
-    fn page<T>(&self, reach: &Reach, mut rows: Vec<Row<T>>) -> Result<Page<T>, Failure> {
+    pub(crate) fn page<T>(&self, reach: &Reach, mut rows: Vec<Row<T>>) -> Result<Page<T>, Failure> {
         if rows.is_empty() && reach.is_cut_short {
             return Err(QueryError::Unavailable.into());
         }

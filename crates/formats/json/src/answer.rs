@@ -4,12 +4,13 @@ use serde::{Deserialize, Serialize};
 use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::{self, AccountView, BookView, MarketView, PositionView};
 use tidewater_types::units::Catalog;
-use tidewater_types::{Height, Price};
+use tidewater_types::{Height, Price, venue};
 use utoipa::ToSchema;
 
 use crate::{
-    AdminAnswer, Block, Budgets, Certificate, Decimal, Fate, Fill, FillRow, Header, KeyCertificate,
-    LedgerRow, MarketRisk, MarketSpec, OrderName, OrderRow, Page, Problem, Result, Side, Status, each,
+    AdminAnswer, Block, Budgets, Candle, Certificate, Decimal, Fate, Fill, FillRow, Header, KeyCertificate,
+    LedgerRow, MarketRisk, MarketSpec, OrderName, OrderRow, Page, Problem, Result, Side, Status, Ticker,
+    TradeRow, each,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -76,6 +77,21 @@ pub enum Answer {
     },
     Certificates {
         certificates: Vec<Certificate>,
+    },
+    Tickers {
+        height: u64,
+        time_ms: u64,
+        tickers: Vec<Ticker>,
+    },
+    /// One candle for the last 24 hours, of each market that has traded in them.
+    Days {
+        days: Vec<Candle>,
+    },
+    Trades {
+        trades: Page<TradeRow>,
+    },
+    Candles {
+        candles: Vec<Candle>,
     },
 }
 
@@ -229,6 +245,7 @@ impl Answer {
             A::Past(PastAnswer::Certificates(all)) => {
                 Self::Certificates { certificates: all.iter().map(Into::into).collect() }
             }
+            A::Market(answer) => crate::market::describe_answer(answer, catalog)?,
             A::Header(header) => Self::Header { header: header.into() },
             A::Block(block) => Self::Block { block: Block::describe(block, catalog)? },
             A::Audit(audit) => Self::Audit { audit: Audit::describe(audit, catalog)? },
@@ -261,13 +278,16 @@ impl From<&MarketView> for Market {
     }
 }
 
+impl Level {
+    pub(crate) fn describe(&(price, lots): &(Price, u64), spec: &venue::MarketSpec) -> Self {
+        Self { price: Decimal(spec.format_price(price)), size: Decimal(spec.format_lots(lots)) }
+    }
+}
+
 impl Book {
     pub fn describe(book: &BookView, catalog: &Catalog) -> Result<Self> {
         let spec = catalog.spec(book.market)?;
-        let level = |&(price, lots): &(Price, u64)| Level {
-            price: Decimal(spec.format_price(price)),
-            size: Decimal(spec.format_lots(lots)),
-        };
+        let level = |level| Level::describe(level, spec);
         Ok(Self {
             market: spec.symbol.clone(),
             height: book.height.0,

@@ -9,7 +9,7 @@ use tidewater_types::{PublicKey, ReplicaId, SenderId, query};
 use utoipa::ToSchema;
 
 use crate::{
-    Answer, Block, Book, Decimal, Header, Hex, Invalid, Problem, Record, Result, Side, Verdict, each,
+    Answer, Block, Book, Decimal, Header, Hex, Invalid, Problem, Record, Result, Side, Ticker, Verdict, each,
 };
 
 const ONE_WAY: Invalid = Invalid::Shape("this reply has no translation back to the binary form");
@@ -98,6 +98,9 @@ pub enum Update {
     },
     Account {
         records: Vec<Record>,
+    },
+    Tickers {
+        tickers: Vec<Ticker>,
     },
 }
 
@@ -222,6 +225,9 @@ impl Update {
                     .map(|&(side, price, size)| Quantity::describe(side, price, size.0.into(), spec));
                 Self::Trades { market: spec.symbol.clone(), trades: trades.collect() }
             }
+            U::Tickers(tickers) => {
+                Self::Tickers { tickers: each(tickers, |it| Ticker::describe(it, catalog))? }
+            }
             U::Account(records) => {
                 Self::Account { records: each(records, |record| Record::describe(record, catalog))? }
             }
@@ -241,7 +247,7 @@ impl Update {
                 let spec = catalog.spec(catalog.id(&market)?)?;
                 U::Trades(each(trades, |trade| trade.resolve(spec, wire::Size))?.into())
             }
-            Self::Block { .. } | Self::Account { .. } => return Err(ONE_WAY),
+            Self::Block { .. } | Self::Account { .. } | Self::Tickers { .. } => return Err(ONE_WAY),
         })
     }
 }

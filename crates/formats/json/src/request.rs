@@ -2,14 +2,20 @@
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::client::{self, MAX_REQUEST_BYTES, PROTOCOL_VERSION};
+use tidewater_types::query::market::MarketQuery;
 use tidewater_types::query::past::PastQuery;
 use tidewater_types::units::Catalog;
 use tidewater_types::{AccountId, Entry, Height, PublicKey, SenderId, query};
 use utoipa::ToSchema;
 
-use crate::{Action, AdminQuery, Hex, Invalid, Key, Lines, OrderName, Result, Span};
+use crate::market::{describe_any, describe_query, resolve_any};
+use crate::{Action, AdminQuery, Hex, Invalid, Key, Lines, OrderName, Period, Result, Span};
 
 const DEFAULT_DEPTH: u16 = 20;
+
+fn public() -> u32 {
+    SenderId::PUBLIC.0
+}
 
 /// One WebSocket text message. Replies carry the `id`, which the client chooses.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -29,14 +35,17 @@ pub enum Request {
         key: Key,
         action: Action,
     },
+    /// Public data needs no `sender`, here and in `subscribe`.
     Query {
         id: u32,
+        #[serde(default = "public")]
         sender: u32,
         query: Query,
     },
     /// Streams `topic` from block `from`, or from now. To resume, pass the last height received plus 1.
     Subscribe {
         id: u32,
+        #[serde(default = "public")]
         sender: u32,
         topic: Topic,
         from: Option<u64>,
@@ -128,6 +137,24 @@ pub enum Query {
     Certificates {
         height: u64,
     },
+    /// Of one market, or of all.
+    Tickers {
+        market: Option<String>,
+    },
+    /// The last 24 hours of one market, or of all.
+    Days {
+        market: Option<String>,
+    },
+    Trades {
+        market: String,
+        #[serde(default)]
+        span: Span,
+    },
+    Candles {
+        market: String,
+        #[serde(default)]
+        period: Period,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -142,6 +169,10 @@ pub enum Topic {
     },
     Trades {
         market: String,
+    },
+    /// The tickers of one market or of all, and then those that change.
+    Tickers {
+        market: Option<String>,
     },
     /// The account's orders and fills.
     Account {
@@ -226,6 +257,16 @@ impl Query {
             Self::Policy => Q::Policy,
             Self::Status => Q::Status,
             Self::Risk => Q::Risk,
+            Self::Tickers { ref market } => {
+                Q::Market(MarketQuery::Tickers { market: resolve_any(market, catalog)? })
+            }
+            Self::Days { ref market } => {
+                Q::Market(MarketQuery::Days { market: resolve_any(market, catalog)? })
+            }
+            Self::Trades { ref market, span } => {
+                Q::Market(MarketQuery::Trades { market: catalog.id(market)?, span: span.into() })
+            }
+            Self::Candles { ref market, ref period } => Q::Market(period.resolve(catalog.id(market)?)?),
             Self::Certificate { key, sender } => {
                 Q::Past(PastQuery::Certificate { sender: sender.map(SenderId), key: key.0 })
             }
@@ -266,6 +307,7 @@ impl Query {
             Q::Policy => Self::Policy,
             Q::Status => Self::Status,
             Q::Risk => Self::Risk,
+            Q::Market(query) => describe_query(query, catalog)?,
             Q::Past(PastQuery::Certificate { sender, key }) => {
                 Self::Certificate { key: Key(key), sender: sender.map(|sender| sender.0) }
             }
@@ -293,6 +335,7 @@ impl Topic {
         Ok(match self {
             Self::Headers => T::Headers,
             Self::Blocks => T::Blocks,
+            Self::Tickers { market } => T::Tickers(resolve_any(market, catalog)?),
             Self::Book { market } => T::Book(catalog.id(market)?),
             Self::Trades { market } => T::Trades(catalog.id(market)?),
             Self::Account { account } => T::Account(AccountId(*account)),
@@ -304,6 +347,7 @@ impl Topic {
         Ok(match topic {
             T::Headers => Self::Headers,
             T::Blocks => Self::Blocks,
+            T::Tickers(market) => Self::Tickers { market: describe_any(market, catalog)? },
             T::Book(market) => Self::Book { market: catalog.symbol(market)? },
             T::Trades(market) => Self::Trades { market: catalog.symbol(market)? },
             T::Account(account) => Self::Account { account: account.0 },

@@ -127,6 +127,7 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Status(_)
         | Answer::Risk(_)
         | Answer::Past(_)
+        | Answer::Market(_)
         | Answer::Admin(_)
         | Answer::Policy(_) => answer,
     }
@@ -155,7 +156,11 @@ fn update(update: Update) -> Update {
     match update {
         Update::Block { source, block: it } => Update::Block { source, block: block(it) },
         Update::Account(records) => Update::Account(records.into_iter().filter_map(record).collect()),
-        Update::Header { .. } | Update::BookSnapshot(_) | Update::Levels(_) | Update::Trades(_) => update,
+        Update::Header { .. }
+        | Update::BookSnapshot(_)
+        | Update::Levels(_)
+        | Update::Trades(_)
+        | Update::Tickers(_) => update,
     }
 }
 

@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
 use crate::block::{Block, BlockHeader, Record};
+use crate::query::market::Ticker;
 use crate::query::{Answer, BookView, Query, QueryError};
 use crate::venue::Identity;
 use crate::{
@@ -189,6 +190,16 @@ pub enum Topic {
     Trades(MarketId),
     /// The account's orders and fills, without the other side's names.
     Account(AccountId),
+    /// The tickers of one market or of all, and then those that change. It has no past: each start, also from a
+    /// cursor, gives them all as they stand.
+    Tickers(Option<MarketId>),
+}
+
+impl Topic {
+    /// Whether [`SenderId::PUBLIC`] may follow it.
+    pub fn is_public(self) -> bool {
+        matches!(self, Self::Headers | Self::Book(_) | Self::Trades(_) | Self::Tickers(_))
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -208,6 +219,7 @@ pub enum Update {
     /// The taker's side, the price and the size.
     Trades(Arc<[(Side, Price, Size)]>),
     Account(Vec<Record>),
+    Tickers(Vec<Ticker>),
 }
 
 /// A fresh key from the system clock. Keys made by one process rise strictly.

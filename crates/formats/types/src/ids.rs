@@ -68,6 +68,8 @@ impl SenderId {
     pub const ORACLE: Self = Self(1);
     /// Reads all that the operator may, and can send no message.
     pub const READER: Self = Self(u32::MAX);
+    /// Needs no login, and reads only what is public.
+    pub const PUBLIC: Self = Self(u32::MAX - 1);
 
     /// Whether it is one of the venue's own roles, for which only a private gateway speaks.
     #[inline]

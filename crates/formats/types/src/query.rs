@@ -1,6 +1,7 @@
 //! Questions about the venue's state, and their answers.
 
 pub mod certificate;
+pub mod market;
 pub mod past;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -54,6 +55,22 @@ pub enum Query {
     /// Operator only.
     Admin(AdminQuery),
     Past(past::PastQuery),
+    Market(market::MarketQuery),
+}
+
+impl Query {
+    /// Whether [`SenderId::PUBLIC`] may ask it.
+    pub fn is_public(&self) -> bool {
+        matches!(
+            self,
+            Self::Markets
+                | Self::Book { .. }
+                | Self::Header { .. }
+                | Self::Status
+                | Self::Risk
+                | Self::Market(_)
+        )
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -83,6 +100,7 @@ pub enum Answer {
     Risk(Vec<MarketRisk>),
     Admin(AdminAnswer),
     Past(past::PastAnswer),
+    Market(market::MarketAnswer),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

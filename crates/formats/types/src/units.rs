@@ -157,6 +157,15 @@ impl MarketSpec {
         format_fixed(i128::from(price.0) * i128::from(tick), decimals)
     }
 
+    /// The money that this many ticks times lots come to.
+    pub fn value_of(&self, turnover: u128) -> Money {
+        Money(
+            i128::try_from(turnover)
+                .unwrap_or(i128::MAX)
+                .saturating_mul(self.tick_value().unwrap_or_default().0),
+        )
+    }
+
     pub fn format_lots(&self, lots: impl Into<i128>) -> String {
         format_micros(lots.into().saturating_mul(self.lot_micros.into()))
     }

@@ -70,6 +70,10 @@ impl Reader<'_> {
             Query::Past(PastQuery::Certificates { height }) if may_read(None) => {
                 self.recent(height).map(|_| None)?
             }
+            Query::Market(query) if query.market().is_some_and(|market| !self.engine.is_listed(market)) => {
+                return Err(QueryError::NotFound);
+            }
+            Query::Market(_) => self.engine.query(asker, query),
             Query::Past(query) if may_read(query.account()) => None,
             Query::Block { .. } | Query::Fills { .. } | Query::Past(_) => return Err(QueryError::Forbidden),
             _ => Some(self.engine.query(asker, query).ok_or(QueryError::NotFound)?),

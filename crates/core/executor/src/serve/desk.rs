@@ -276,6 +276,7 @@ fn answer(
             super::answer::at(height, view.replay(height)?.header)?;
             Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
         }
+        Query::Market(query) => index.market_data(view, query).map(Answer::Market),
         Query::Past(query) => index.answer(view, query).map(Answer::Past),
         _ => Err(QueryError::NotFound),
     }

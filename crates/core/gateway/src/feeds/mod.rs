@@ -9,6 +9,7 @@ mod index;
 mod quota;
 mod shelf;
 mod subscription;
+mod tickers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
@@ -18,12 +19,13 @@ use quota::Quota;
 use shelf::{Need, Shelf};
 pub use subscription::Interest;
 use subscription::{Step, Subscription};
-use tidewater_types::client::{Reply, Topic};
+use tickers::Tickers;
+use tidewater_types::client::{Reply, Topic, Update};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{Height, Micros, NodeId};
+use tidewater_types::{Height, Micros, NodeId, SenderId};
 
-use crate::limits::{CURSOR_EVERY_BLOCKS, SLOW_READER_US};
+use crate::limits::{CURSOR_EVERY_BLOCKS, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION, SLOW_READER_US};
 use crate::queries::{Queries, Question, Waiter};
 use crate::sessions::Sessions;
 use crate::venue::Venue;
@@ -50,6 +52,7 @@ pub struct Context<'a> {
 #[derive(Default)]
 pub struct Feeds {
     pub shelf: Shelf,
+    tickers: Tickers,
     subscriptions: Map<SubscriptionId, Subscription>,
     by_connection: BTreeMap<(ConnectionId, u32), SubscriptionId>,
     quota: Quota,
@@ -84,6 +87,12 @@ impl Feeds {
         if cx.venue.published() == Height(0) && interest.from.is_none() {
             return Err(QueryError::Unavailable);
         }
+        let mut held = self.by_connection.range((interest.connection, 0)..=(interest.connection, u32::MAX));
+        if interest.asker == SenderId::PUBLIC
+            && held.nth(MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION - 1).is_some()
+        {
+            return Err(QueryError::TooManySubscriptions);
+        }
         if let Some(leaver) = self.quota.room_for(&interest)? {
             self.end(leaver, QueryError::TooManySubscriptions, cx.sessions);
         }
@@ -94,6 +103,7 @@ impl Feeds {
         let subscription = Subscription::new(interest, cx.venue.published());
         self.needing[subscription.need() as usize] += 1;
         self.following_accounts += usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
+        self.tickers.followers += usize::from(matches!(subscription.interest.topic, Topic::Tickers(_)));
         if subscription.interest.topic == Topic::Blocks {
             self.reading_whole.insert(id);
         }
@@ -109,6 +119,7 @@ impl Feeds {
         let subscription = self.subscriptions.remove(&id).expect("both maps hold the same subscriptions");
         self.needing[subscription.need() as usize] -= 1;
         self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
+        self.tickers.followers -= usize::from(matches!(subscription.interest.topic, Topic::Tickers(_)));
         self.reading_whole.remove(&id);
         self.quota.remove(id, &subscription.interest);
     }
@@ -132,6 +143,11 @@ impl Feeds {
             }
             Err(reason) => self.end(id, reason, cx.sessions),
         }
+    }
+
+    pub fn tickers_answered(&mut self, answer: Answer) {
+        let woken = self.tickers.answered(answer);
+        self.wake(woken, Height(0));
     }
 
     /// The client has caught up with what it was sent.
@@ -163,6 +179,7 @@ impl Feeds {
         let needs_bodies = self.needing[Need::Body as usize..].iter().any(|&count| count > 0);
         self.shelf.pinned = self.reading_whole.iter().map(|id| self.subscriptions[id].next).min();
         self.shelf.follow(reader, needs_bodies, cx, out);
+        self.tickers.poll(cx);
         self.tidy(cx);
         self.sweep(cx);
         self.serve_waiting(cx);
@@ -192,6 +209,8 @@ impl Feeds {
             self.end(id, QueryError::Busy, cx.sessions);
         }
         if !cx.venue.is_live(cx.now) {
+            let woken = self.tickers.wake_all();
+            self.wake(woken, Height(0));
             self.wake_all_sleepers();
             for (_, ids) in mem::take(&mut self.waiting) {
                 self.wake(ids, Height(0));
@@ -259,10 +278,19 @@ impl Feeds {
             (subscription.next, subscription.need(), subscription.interest.connection);
         let block = self.shelf.get(next, need).filter(|_| next <= cx.venue.published());
 
-        if need > Need::Header && !cx.venue.is_live(cx.now) {
+        if subscription.interest.topic != Topic::Headers && !cx.venue.is_live(cx.now) {
             self.end(id, QueryError::Unavailable, cx.sessions);
         } else if cx.sessions.get(connection).is_some_and(|session| session.congested) {
             self.paused.entry(connection).or_insert((cx.now.mono_us, Vec::new())).1.push(id);
+        } else if let Topic::Tickers(market) = subscription.interest.topic {
+            let news = self.tickers.read(market, subscription.told, next);
+            let work = if let Some((_, Update::Tickers(tickers))) = &news { tickers.len() } else { 0 };
+            if let Some((height, update)) = news {
+                (subscription.told, subscription.next) = (Some(height), Height(height.0 + 1));
+                cx.sessions.reply(connection, Reply::Feed { id: subscription.interest.id, height, update });
+            }
+            self.tickers.sleep(id, market, subscription.told);
+            return work;
         } else if next > self.swept && subscription.may_sleep() {
             self.asleep.entry(subscription.interest.topic).or_default().push(id);
         } else if let Some(block) = block {

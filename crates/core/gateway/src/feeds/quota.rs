@@ -6,7 +6,7 @@ use tidewater_types::{HolderId, SenderId};
 
 use super::{Interest, SubscriptionId};
 use crate::Map;
-use crate::limits::{MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER};
+use crate::limits::{MAX_PUBLIC_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER};
 
 #[derive(Default)]
 pub struct Quota {
@@ -22,7 +22,9 @@ impl Quota {
         &Interest { asker, holder, .. }: &Interest,
     ) -> Result<Option<SubscriptionId>, QueryError> {
         let held = self.holders.count(holder);
-        let leaver = if held >= MAX_SUBSCRIPTIONS_PER_HOLDER as usize && !asker.reads_all() {
+        let most =
+            if asker == SenderId::PUBLIC { MAX_PUBLIC_SUBSCRIPTIONS } else { MAX_SUBSCRIPTIONS_PER_HOLDER };
+        let leaver = if held >= most as usize && !asker.reads_all() {
             self.agents.get(&holder).and_then(|agents| match asker.0 == holder.0 {
                 true => agents.of_largest_above(0)?.last().copied(),
                 false => agents.to_yield_to(agents.count(asker)),

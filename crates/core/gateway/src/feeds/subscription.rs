@@ -32,7 +32,7 @@ pub struct Subscription {
     /// The first block to tell the client of. Earlier ones are read only to watch for a revocation.
     first: Height,
     /// The newest block that the client has been told of.
-    told: Option<Height>,
+    pub told: Option<Height>,
     grant: Option<Grant>,
 }
 
@@ -52,7 +52,7 @@ impl Subscription {
 
     pub fn need(&self) -> Need {
         match self.interest.topic {
-            Topic::Headers => Need::Header,
+            Topic::Headers | Topic::Tickers(_) => Need::Header,
             Topic::Blocks => Need::Body,
             Topic::Book(_) | Topic::Trades(_) | Topic::Account(_) => Need::Index,
         }
@@ -75,8 +75,8 @@ impl Subscription {
     /// The query whose answer says that the topic exists and that the asker may read it.
     pub fn check(&self) -> Option<Query> {
         match self.interest.topic {
-            Topic::Headers | Topic::Blocks => None,
-            Topic::Book(market) | Topic::Trades(market) => {
+            Topic::Headers | Topic::Blocks | Topic::Tickers(None) => None,
+            Topic::Book(market) | Topic::Trades(market) | Topic::Tickers(Some(market)) => {
                 Some(Query::Book { market, depth: if self.wants_snapshot() { u16::MAX } else { 1 } })
             }
             Topic::Account(account) => Some(Query::Account { account }),

@@ -29,6 +29,7 @@ impl Gateway {
         match waiter {
             Waiter::Client { connection, id } => cx.sessions.reply(connection, Reply::Answer { id, answer }),
             Waiter::Subscription(subscription) => feeds.checked(subscription, answer, &mut cx),
+            Waiter::Tickers => feeds.tickers_answered(answer),
             Waiter::Shelf(height) => feeds.shelf.fetched(now.mono_us, height, source, answer),
         }
     }

@@ -1,0 +1,72 @@
+//! Answers queries for a market's trades and candles.
+
+use tidewater_types::MarketId;
+use tidewater_types::query::QueryError;
+use tidewater_types::query::market::{Candle, INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery};
+use tidewater_types::query::past::Span;
+
+use crate::candles::{DAY_MS, HOUR_MS, floor, join, part_of};
+use crate::lists::List;
+use crate::pages::Failure;
+use crate::{Blocks, Index};
+
+impl Index {
+    pub fn market_data(
+        &mut self,
+        blocks: &dyn Blocks,
+        query: MarketQuery,
+    ) -> Result<MarketAnswer, QueryError> {
+        self.serve(blocks, |index| match query {
+            MarketQuery::Trades { market, span } => {
+                let reach = index.reach(blocks, span)?;
+                index.page(&reach, index.rows(List::Trades(market), &reach)?).map(MarketAnswer::Trades)
+            }
+            MarketQuery::Candles { market, minutes, since, until, limit }
+                if INTERVALS.iter().any(|&(_, known)| known == minutes) =>
+            {
+                let length_ms = u64::from(minutes) * MINUTE_MS;
+                let until = until.map(|until| floor(until.saturating_add(length_ms - 1), length_ms));
+                let since = since.map(|since| floor(since, length_ms));
+                let span = Span { since, until, limit: limit.clamp(1, MOST_CANDLES), ..Span::default() };
+                Ok(MarketAnswer::Candles { market, candles: index.candles(blocks, market, length_ms, span)? })
+            }
+            MarketQuery::Days { market } => index.days(blocks, market).map(MarketAnswer::Days),
+            MarketQuery::Candles { .. } | MarketQuery::Tickers { .. } => Err(QueryError::NotFound.into()),
+        })
+    }
+
+    fn candles(
+        &self,
+        blocks: &dyn Blocks,
+        market: MarketId,
+        length_ms: u64,
+        span: Span,
+    ) -> Result<Vec<Candle>, Failure> {
+        let spots = self.reach(blocks, Span { newest_first: true, ..span })?.spots;
+        let (part_ms, limit) = (part_of(length_ms), usize::from(span.limit));
+        // So many parts hold `limit` whole candles, also if the oldest that they reach into is cut.
+        let most = limit * (length_ms / part_ms) as usize;
+        let parts = self.progress.candles.last(&self.lists, (market, part_ms), &spots, most)?;
+        let mut candles = join(parts, |start| floor(start, length_ms));
+        candles.drain(..candles.len().saturating_sub(limit));
+        Ok(candles)
+    }
+
+    /// The day begins on a whole minute. It is read as minutes up to the next whole hour, and as hours from there.
+    fn days(&self, blocks: &dyn Blocks, only: Option<MarketId>) -> Result<Vec<(MarketId, Candle)>, Failure> {
+        let start = floor(blocks.newest().time.saturating_sub(DAY_MS), MINUTE_MS);
+        let hour = start.next_multiple_of(HOUR_MS);
+        let within = |since, until| {
+            let span = Span { since: Some(since), until, newest_first: true, ..Span::default() };
+            self.reach(blocks, span).map(|reach| reach.spots)
+        };
+        let (minutes, hours) = (within(start, Some(hour))?, within(hour, None)?);
+        let (candles, mut days) = (&self.progress.candles, Vec::new());
+        for market in candles.markets().filter(|&market| only.is_none_or(|only| only == market)) {
+            let mut parts = candles.last(&self.lists, (market, MINUTE_MS), &minutes, 60)?;
+            parts.extend(candles.last(&self.lists, (market, HOUR_MS), &hours, 25)?);
+            days.extend(join(parts, |_| start).pop().map(|day| (market, day)));
+        }
+        Ok(days)
+    }
+}
