@@ -6,6 +6,7 @@ use clap::builder::{PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
 use tidewater_config::keys;
 use tidewater_json::{self as json, Action, Decimal, SelfTrade, Side, TimeInForce};
+use tidewater_types::label::Label;
 use tidewater_types::{Key, UnixMillis};
 
 use super::session::{DEFAULT_TRADER, Venue};
@@ -21,8 +22,11 @@ pub enum Command {
     },
     /// Cancel orders by their keys: yours, or any on an account that you own
     Cancel {
-        #[arg(required = true, value_name = "ORDER")]
+        #[arg(required_unless_present = "label", value_name = "ORDER")]
         orders: Vec<Key>,
+        /// Cancel your orders that have this label instead
+        #[arg(long, conflicts_with_all = ["orders", "sender"])]
+        label: Option<Label>,
         /// Whose orders they are: a sender's number, or the name of its key file
         #[arg(long)]
         sender: Option<String>,
@@ -140,6 +144,18 @@ pub enum Command {
         #[command(flatten)]
         sending: Sending,
     },
+    /// Open another account, with no money
+    AddAccount(Sending),
+    /// Move money from your account to another of yours
+    Transfer {
+        amount: String,
+        /// The number of the account that gets it
+        to: u32,
+        #[command(flatten)]
+        on: OnAccount,
+        #[command(flatten)]
+        sending: Sending,
+    },
     /// Take money out of your account
     Withdraw {
         amount: String,
@@ -194,6 +210,9 @@ pub struct Order {
     /// Reject it unless it runs within this many milliseconds
     #[arg(long, value_name = "MS", conflicts_with = "key")]
     within_ms: Option<u32>,
+    /// Your own name for it, which passes to the order that replaces it
+    #[arg(long)]
+    label: Option<Label>,
 }
 
 fn quote(text: &str) -> Result<json::Quote, &'static str> {
@@ -221,6 +240,7 @@ impl Order {
             reduce_only: self.reduce_only,
             self_trade: self.self_trade,
             deadline_ms: self.within_ms.map(|ms| made + u64::from(ms)),
+            label: self.label.map(json::Label),
         }
     }
 }
@@ -240,6 +260,8 @@ impl Command {
             | Self::Revoke { sending, .. }
             | Self::MintAgent { sending, .. }
             | Self::RetireKey { sending, .. }
+            | Self::AddAccount(sending)
+            | Self::Transfer { sending, .. }
             | Self::Withdraw { sending, .. } => sending,
         }
     }
@@ -252,6 +274,7 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
     let made = session.sender.client().now();
     let action = match command {
         Command::Place { order, .. } => Action::Place { order: order.describe(made) },
+        Command::Cancel { label: Some(label), .. } => Action::CancelLabel { label: json::Label(label) },
         Command::Cancel { orders, sender: None, .. } if orders.len() == 1 => {
             Action::Cancel { order: json::Key(orders[0]) }
         }
@@ -307,6 +330,10 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::describe(&mint, &Default::default())?
         }
         Command::RetireKey { agent, .. } => Action::RetireKey { agent: session.sender_number(&agent).await? },
+        Command::AddAccount(_) => Action::AddAccount {},
+        Command::Transfer { amount, to, on, .. } => {
+            Action::Transfer { from: on.account, to, amount: Decimal(amount) }
+        }
         Command::Withdraw { amount, on, .. } => {
             Action::Withdraw { account: on.account, amount: Decimal(amount) }
         }

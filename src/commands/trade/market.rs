@@ -53,7 +53,7 @@ impl Command {
             Self::Tickers(AnyMarket { market, venue }) => (venue, Query::Tickers { market }),
             Self::Volume(AnyMarket { market, venue }) => (venue, Query::Days { market }),
             Self::Trades { market, limit, venue } => {
-                let span = Span { newest_first: Some(true), limit: Some(limit), ..Span::default() };
+                let span = Span { limit: Some(limit), ..Span::default() };
                 (venue, Query::Trades { market, span })
             }
             Self::Candles { market, interval, until, limit, venue } => {

@@ -4,7 +4,7 @@ use std::io;
 
 use serde::Serialize;
 use serde_json::json;
-use tidewater_json::{Account, Answer, Book, Fate, Header, Level, Market, MarketRisk, Status};
+use tidewater_json::{Account, Answer, Book, Details, Fate, Header, Level, Market, MarketRisk, Status};
 
 use super::session::explain;
 use crate::commands::table::{facts, print, table};
@@ -27,7 +27,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
         Answer::Book { book } => show_book(book),
         Answer::Account { account } => show_account(account),
         Answer::OpenOrders { orders, .. } => table(
-            ["key", "sender", "market", "side", "price", "remaining", "reduce only"],
+            ["key", "sender", "market", "side", "price", "remaining", "reduce only", "label"],
             orders.into_iter().map(|open| {
                 let (key, sender) = (open.order.key.0.to_string(), open.order.sender.to_string());
                 [
@@ -38,6 +38,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
                     open.price.0,
                     open.remaining.0,
                     open.reduce_only.to_string(),
+                    open.label.map(|label| label.0.to_string()).unwrap_or_default(),
                 ]
             }),
         ),
@@ -98,8 +99,28 @@ pub fn show(answer: Answer) -> io::Result<()> {
         Answer::Tickers { tickers, .. } => super::market::show_tickers(tickers),
         Answer::Trades { trades } => super::market::show_trades(trades),
         Answer::Days { days: candles } | Answer::Candles { candles } => super::market::show_candles(candles),
+        Answer::Details { details } => detail_lines(details).into_iter().try_for_each(print),
+        Answer::Accounts { accounts, .. } => table(
+            ["account", "balance", "equity"],
+            accounts.into_iter().map(|it| [it.id.to_string(), it.balance.0, it.equity.0]),
+        ),
         Answer::Admin(_) | Answer::Audit { .. } | Answer::Error { .. } => print(json!(answer)),
     }
+}
+
+pub fn detail_lines(details: Details) -> Vec<String> {
+    let traded = details.average_price.zip(details.fee);
+    let band = details.lowest_price.zip(details.highest_price);
+    let lines = [
+        traded.map(|(price, fee)| format!("average price {}, fee {}", price.0, fee.0)),
+        band.map(|(lowest, highest)| format!("the band is from {} to {}", lowest.0, highest.0)),
+        details.margin_lacking.map(|lacking| format!("the account lacks {}", lacking.0)),
+        details.cost.map(|cost| format!("it cost {cost} of your share")),
+    ];
+    let refused = details.refused_prices.into_iter();
+    let refused =
+        refused.map(|it| format!("{}: {}", it.market.unwrap_or_default().escape_debug(), it.message));
+    lines.into_iter().flatten().chain(refused).collect()
 }
 
 /// An enum as the JSON API spells it.

@@ -30,6 +30,8 @@ pub enum Command {
     Market(super::market::Command),
     /// Show an account's money, positions and grants
     Account(OfAccount),
+    /// List the accounts that you own
+    Accounts(Venue),
     /// List an account's open orders
     Orders(OfAccount),
     /// List an account's fills
@@ -131,6 +133,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Fills { from, of } => {
             return fills(of.venue.login(DEFAULT_TRADER).await?, AccountId(of.on.account), from).await;
         }
+        Command::Accounts(venue) => return accounts(venue.login(DEFAULT_TRADER).await?).await,
         Command::History(args) => return super::history::run(args).await,
         Command::Whoami(venue) => return whoami(&venue.login(DEFAULT_TRADER).await?),
         Command::Watch { topic, from, venue } => {
@@ -164,8 +167,13 @@ async fn block(session: Session, height: Option<u64>) -> anyhow::Result<()> {
 }
 
 async fn orders(session: Session, account: AccountId) -> anyhow::Result<()> {
-    let orders = session.sender.open_orders(account).await?;
-    present(&session, query::Answer::OpenOrders { orders, more: false }).await
+    let orders = session.sender.labelled_orders(account).await?;
+    present(&session, query::Answer::LabelledOrders { height: Height(0), orders, more: false }).await
+}
+
+async fn accounts(session: Session) -> anyhow::Result<()> {
+    let accounts = session.sender.accounts().await?;
+    present(&session, query::Answer::Accounts { accounts, more: false }).await
 }
 
 async fn fills(session: Session, account: AccountId, from: u64) -> anyhow::Result<()> {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use ed25519_dalek::SigningKey;
 use tidewater_types::venue::Identity;
-use tidewater_types::{Class, Height, HolderId, Key, SenderId, UnixMillis};
+use tidewater_types::{Class, Height, Key, UnixMillis};
 use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
@@ -68,7 +68,7 @@ impl Client {
 
     /// Asks for public data, and follows it, with no login. The venue refuses its messages.
     pub fn public(&self) -> Sender {
-        Sender::new(self.clone(), Identity { sender: SenderId::PUBLIC, holder: HolderId(SenderId::PUBLIC.0) })
+        Sender::new(self.clone(), Identity::PUBLIC)
     }
 
     /// The venue's time, whatever the local clock says.

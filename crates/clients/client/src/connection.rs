@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use ed25519_dalek::{Signer, SigningKey};
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
+use tidewater_types::detail::Detail;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Height, PublicKey, SenderId, UnixMillis};
 use tokio::io::AsyncWriteExt;
@@ -20,6 +21,8 @@ use crate::wire::{Reader, Writer};
 const FEED_DEPTH: usize = 1024;
 /// While a reply longer than this is arriving, answers wait behind it, and the gateway counts as heard.
 const LONG_REPLY_BYTES: usize = 256 << 10;
+
+pub type Response = (Reply, Vec<Detail>);
 
 pub struct Connection {
     /// What senders sign to log in here.
@@ -41,7 +44,8 @@ struct State {
     newest_outcome: Option<(Height, Instant)>,
     /// Bounded by the client's windows, since each frame has a caller that waits for its reply.
     frames: Vec<u8>,
-    calls: HashMap<u32, oneshot::Sender<Reply>>,
+    /// Each with the details that have come ahead of its reply.
+    calls: HashMap<u32, (oneshot::Sender<Response>, Vec<Detail>)>,
     feeds: HashMap<u32, mpsc::Sender<Reply>>,
     logins: HashMap<PublicKey, Vec<oneshot::Sender<Result<Identity, String>>>>,
 }
@@ -66,9 +70,12 @@ impl State {
         match reply {
             Reply::Copy { verdict: Verdict::Ack, .. } => {}
             Reply::Copy { id, .. } | Reply::Answer { id, .. } | Reply::Pong { id, .. } => {
-                if let Some(caller) = self.calls.remove(&id) {
-                    caller.send(reply).ok();
+                if let Some((caller, details)) = self.calls.remove(&id) {
+                    caller.send((reply, details)).ok();
                 }
+            }
+            Reply::Detail { id, detail } => {
+                _ = self.calls.entry(id).and_modify(|(_, details)| details.push(detail))
             }
             Reply::Feed { id, .. } => {
                 if self.feeds.get(&id).is_some_and(|feed| feed.try_send(reply).is_err()) {
@@ -108,7 +115,7 @@ impl Connection {
     pub fn new(login_message: Vec<u8>) -> Arc<Self> {
         // It goes out with the first request.
         let mut state = State::default();
-        append_frame(&mut state.frames, &Request::Extend);
+        append_frame(&mut state.frames, &Request::Explain);
         Arc::new(Self {
             login_message,
             opened: Instant::now(),
@@ -135,10 +142,10 @@ impl Connection {
     }
 
     /// Sends a request that has one final reply. `None` means that nothing was sent.
-    pub fn call(&self, request: impl FnOnce(u32) -> Request) -> Option<oneshot::Receiver<Reply>> {
+    pub fn call(&self, request: impl FnOnce(u32) -> Request) -> Option<oneshot::Receiver<Response>> {
         self.queue(|state| {
             let (id, (caller, reply)) = (state.next_id(), oneshot::channel());
-            state.calls.insert(id, caller);
+            state.calls.insert(id, (caller, Vec::new()));
             append_frame(&mut state.frames, &request(id));
             reply
         })
@@ -149,7 +156,7 @@ impl Connection {
         let reply = self.call(|id| Request::Ping { id });
         async {
             match reply?.await {
-                Ok(Reply::Pong { height, time, .. }) => Some((height, time)),
+                Ok((Reply::Pong { height, time, .. }, _)) => Some((height, time)),
                 _ => None,
             }
         }

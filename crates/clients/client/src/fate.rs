@@ -8,18 +8,22 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_types::client::{MAX_REQUEST_BYTES, Reply, Request, Verdict};
+use tidewater_types::detail::Detail;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Entry, Fate, Outcome, Refusal};
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
-use crate::connection::Connection;
+use crate::connection::{Connection, Response};
 use crate::sender::Pause;
 use crate::{Failure, Sender};
 
 /// What a `Submit` frame holds besides its entry: a tag and an id.
 const SUBMIT_HEADER_BYTES: usize = 5;
+
+/// An outcome, and the numbers behind it.
+pub type Explained = (Outcome, Vec<Detail>);
 
 pub struct Tracker {
     sender: Sender,
@@ -37,14 +41,18 @@ pub struct Tracker {
 
 struct Copy {
     connection: Arc<Connection>,
-    reply: oneshot::Receiver<Reply>,
+    reply: oneshot::Receiver<Response>,
+    details: Vec<Detail>,
     sent: Instant,
 }
 
 impl Copy {
     async fn verdict(&mut self) -> Verdict {
         match (&mut self.reply).await {
-            Ok(Reply::Copy { verdict, .. }) => verdict,
+            Ok((Reply::Copy { verdict, .. }, details)) => {
+                self.details = details;
+                verdict
+            }
             _ => Verdict::InDoubt,
         }
     }
@@ -77,7 +85,7 @@ impl Tracker {
         tracker
     }
 
-    pub async fn settle(mut self) -> Result<Outcome, Failure> {
+    pub async fn settle(mut self) -> Result<Explained, Failure> {
         let mut backoff = Backoff::new();
         let mut not_before = Instant::now();
         while let Some(copy) = self.next_copy(not_before).await {
@@ -89,7 +97,7 @@ impl Tracker {
             match verdict {
                 Verdict::Outcome { outcome, .. } => {
                     self.sender.client().link.ran(&self.entry.action, outcome.effect, copy.sent.elapsed());
-                    return Ok(outcome);
+                    return Ok((outcome, copy.details));
                 }
                 Verdict::Expired => return Err(Failure::Expired),
                 Verdict::KeyReused => return Err(Failure::KeyReused),
@@ -116,7 +124,7 @@ impl Tracker {
             return Err(Failure::Refused(self.last_refusal));
         }
         let give_up = self.deadline.max(Instant::now()) + self.sender.client().link.options.patience;
-        timeout_at(give_up, self.look_up()).await.unwrap_or(Err(Failure::Unknown))
+        timeout_at(give_up, self.look_up()).await.unwrap_or(Err(Failure::Unknown)).map(|it| (it, Vec::new()))
     }
 
     /// The verdict on `copy` or on an extra one, whichever comes first. The other stays in flight.
@@ -152,7 +160,7 @@ impl Tracker {
 
     fn send(&self, connection: Arc<Connection>) -> Option<Copy> {
         let reply = connection.call(|id| Request::Submit { id, entry: self.entry.clone() })?;
-        Some(Copy { connection, reply, sent: Instant::now() })
+        Some(Copy { connection, reply, details: Vec::new(), sent: Instant::now() })
     }
 
     /// The next copy to wait for, or `None` when sending again is useless or too late.

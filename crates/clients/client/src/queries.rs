@@ -3,7 +3,11 @@
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, Fill};
 use tidewater_types::client::{Reply, Request};
-use tidewater_types::query::{AccountView, Answer, BookView, MarketView, OpenOrder, Query, QueryError};
+use tidewater_types::detail::Detail;
+use tidewater_types::label::LabelledOrder;
+use tidewater_types::query::{
+    AccountSummary, AccountView, Answer, BookView, MarketView, OpenOrder, Query, QueryError,
+};
 use tidewater_types::risk::{MarketRisk, Status};
 use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Class, Fate, Height, Key, MarketId};
@@ -34,7 +38,7 @@ impl Sender {
                 let connection = link.reader(self.id()).await;
                 let request = |id| Request::Query { id, asker: self.id(), query: query.clone() };
                 let Some(reply) = connection.call(request) else { continue };
-                match reply.await {
+                match reply.await.map(|(reply, _)| reply) {
                     Ok(Reply::Answer { answer: Answer::Error(error), .. }) => match error {
                         QueryError::Busy => {}
                         QueryError::Unavailable => connection.unavailable.notify_one(),
@@ -69,15 +73,39 @@ impl Sender {
 
     /// Every open order of an account. Pages are read one after another, not at one instant.
     pub async fn open_orders(&self, account: AccountId) -> Result<Vec<OpenOrder>, Error> {
-        let mut all: Vec<OpenOrder> = Vec::new();
+        Ok(self.labelled_orders(account).await?.into_iter().map(|it| it.open).collect())
+    }
+
+    /// Likewise, with each order's label and what it has filled.
+    pub async fn labelled_orders(&self, account: AccountId) -> Result<Vec<LabelledOrder>, Error> {
+        let mut all: Vec<LabelledOrder> = Vec::new();
         loop {
-            let query = Query::OpenOrders { account, after: all.last().map(|open| open.order) };
-            let (page, more) = ask!(self, query, Answer::OpenOrders { orders, more } => (orders, more))?;
+            let query = Query::LabelledOrders { account, after: all.last().map(|it| it.open.order) };
+            let (page, more) =
+                ask!(self, query, Answer::LabelledOrders { orders, more, .. } => (orders, more))?;
             all.extend(page);
             if !more {
                 return Ok(all);
             }
         }
+    }
+
+    /// The accounts that this sender owns.
+    pub async fn accounts(&self) -> Result<Vec<AccountSummary>, Error> {
+        let mut all: Vec<AccountSummary> = Vec::new();
+        loop {
+            let query = Query::Accounts { after: all.last().map(|it| it.id) };
+            let (page, more) = ask!(self, query, Answer::Accounts { accounts, more } => (accounts, more))?;
+            all.extend(page);
+            if !more {
+                return Ok(all);
+            }
+        }
+    }
+
+    /// The numbers behind the outcome of one of this sender's keys, read from its block.
+    pub async fn details(&self, key: Key) -> Result<Vec<Detail>, Error> {
+        ask!(self, Query::Details { key }, Answer::Details(details) => details)
     }
 
     /// One page of an account's fills from block `from` on, and the block to ask from next.

@@ -10,7 +10,7 @@ use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::fate::Tracker;
+use crate::fate::{Explained, Tracker};
 use crate::link::lock;
 use crate::{Client, Failure};
 
@@ -41,6 +41,16 @@ impl Sender {
     /// Sends a message and waits for its fate.
     pub async fn execute(&self, action: Action) -> Result<Outcome, Failure> {
         self.submit(action).await.await
+    }
+
+    /// Waits for the fate of one of this sender's messages, with the numbers behind an outcome: a taker's turnover
+    /// and fee, the band, or the margin that was lacking. They are empty if it has none, or no gateway could give them.
+    pub async fn explained(&self, pending: Pending) -> Result<Explained, Failure> {
+        let (outcome, mut details) = pending.task.await.unwrap_or(Err(Failure::Unknown))?;
+        if details.is_empty() && outcome.effect.has_details() {
+            details = self.details(pending.key).await.unwrap_or_default();
+        }
+        Ok((outcome, details))
     }
 
     /// Sends many messages without waiting for one another, and returns their fates in the same order.
@@ -106,7 +116,7 @@ pub(crate) struct Pause {
 /// A message on its way. Await it for its fate; dropping it does not stop it.
 pub struct Pending {
     key: Key,
-    task: JoinHandle<Result<Outcome, Failure>>,
+    task: JoinHandle<Result<Explained, Failure>>,
 }
 
 impl Pending {
@@ -120,6 +130,8 @@ impl Future for Pending {
     type Output = Result<Outcome, Failure>;
 
     fn poll(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Self::Output> {
-        Pin::new(&mut self.task).poll(context).map(|joined| joined.unwrap_or(Err(Failure::Unknown)))
+        Pin::new(&mut self.task)
+            .poll(context)
+            .map(|joined| joined.unwrap_or(Err(Failure::Unknown)).map(|(outcome, _)| outcome))
     }
 }

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Engine;
 use crate::bars::{Bar, Bars};
 use crate::fences::{Fence, Fences};
+use crate::labels::{Labels, Tag};
 use crate::notes::Note;
 use crate::order::order_id;
 use crate::protection::{Guard, Guards};
@@ -17,6 +18,7 @@ pub struct FrozenAddenda {
     bars: FrozenTable<Bar>,
     guards: FrozenTable<Guard>,
     notes: FrozenTable<Note>,
+    labels: FrozenTable<Tag>,
     sweeps: Vec<Sweep>,
 }
 
@@ -27,19 +29,32 @@ pub struct Addenda {
     bars: Table<Bar>,
     guards: Table<Guard>,
     notes: Table<Note>,
+    labels: Table<Tag>,
     sweeps: Vec<Sweep>,
 }
 
 impl Addenda {
     pub fn sum(&self) -> Sum {
-        Sum::of(&(self.ladders.sum(), self.bars.sum(), self.guards.sum(), self.notes.sum(), &self.sweeps))
+        Sum::of(&(
+            self.ladders.sum(),
+            self.bars.sum(),
+            self.guards.sum(),
+            (self.notes.sum(), self.labels.sum()),
+            &self.sweeps,
+        ))
     }
 }
 
 impl Engine {
     pub(crate) fn addenda_sum(&self) -> Sum {
-        let Self { ladders, bars, guards, notes, sweeps, .. } = self;
-        Sum::of(&(ladders.table.sum(), bars.table.sum(), guards.table.sum(), notes.sum(), sweeps.list()))
+        let Self { ladders, bars, guards, notes, labels, sweeps, .. } = self;
+        Sum::of(&(
+            ladders.table.sum(),
+            bars.table.sum(),
+            guards.table.sum(),
+            (notes.sum(), labels.table.sum()),
+            sweeps.list(),
+        ))
     }
 
     pub(crate) fn freeze_addenda(&mut self) -> FrozenAddenda {
@@ -48,18 +63,21 @@ impl Engine {
             bars: self.bars.table.freeze(),
             guards: self.guards.table.freeze(),
             notes: self.notes.freeze(),
+            labels: self.labels.table.freeze(),
             sweeps: self.sweeps.list(),
         }
     }
 
     /// The orders must be back on the books.
-    pub(crate) fn restore_addenda(&mut self, Addenda { ladders, bars, guards, notes, sweeps }: Addenda) {
-        let noted = notes
-            .iter()
-            .filter_map(|(_, note)| self.orders.by_id(order_id(note.order.sender, note.order.key)));
+    pub(crate) fn restore_addenda(
+        &mut self,
+        Addenda { ladders, bars, guards, notes, labels, sweeps }: Addenda,
+    ) {
+        let names = notes.iter().map(|(_, note)| note.order).chain(labels.iter().map(|(_, tag)| tag.order));
+        let noted = names.filter_map(|name| self.orders.by_id(order_id(name.sender, name.key)));
         noted.for_each(|order| self.books.expect_notes(order));
         (self.ladders, self.bars, self.guards) =
             (Fences::restore(&ladders), Bars::restore(bars), Guards::restore(guards));
-        (self.notes, self.sweeps) = (notes, Sweeps::restore(sweeps));
+        (self.notes, self.labels, self.sweeps) = (notes, Labels::restore(labels), Sweeps::restore(sweeps));
     }
 }

@@ -22,6 +22,7 @@ use crate::grants::Grants;
 use crate::idle::Hands;
 use crate::insurance::Cover;
 use crate::keys::{Keys, RetiredKeys};
+use crate::labels::Labels;
 use crate::ledger::Ledger;
 use crate::market::Markets;
 use crate::matching::Plan;
@@ -93,6 +94,7 @@ pub struct Engine {
     pub(crate) ledger: Ledger,
     pub(crate) orders: Table<Resting>,
     pub(crate) notes: Table<Note>,
+    pub(crate) labels: Labels,
     pub(crate) sweeps: Sweeps,
     pub(crate) closers: Closers,
     pub(crate) books: Books,
@@ -140,6 +142,7 @@ impl Engine {
             ledger: Ledger::default(),
             orders: Table::default(),
             notes: Table::default(),
+            labels: Labels::default(),
             sweeps: Sweeps::default(),
             closers: Closers::default(),
             books: Books::default(),
@@ -164,6 +167,7 @@ impl Engine {
 
     /// Runs all that waited, and ends the block.
     pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
+        self.block.details.clear();
         let set_back = self.set_back_due();
         // No take may wait for a time that will not come.
         let terms = if set_back.is_some() { Seal { complete: UnixMillis::MAX, ..terms } } else { terms };

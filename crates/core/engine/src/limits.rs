@@ -101,3 +101,6 @@ pub const PAGE: usize = 1000;
 pub fn has_room_for_order(own: u32, all: usize, accounts: usize) -> bool {
     all < MAX_ORDERS / 2 || own as usize * accounts < MAX_ORDERS.saturating_sub(all)
 }
+
+/// An owner that has this many accounts can open no more by itself.
+pub const MAX_OWN_ACCOUNTS: usize = 100;

@@ -101,7 +101,7 @@ impl Engine {
         if only_closes && (firm.may_lose(loss, released) || standing.equity - loss >= margin_left()) {
             Ok(())
         } else {
-            Err(Rejection::Margin)
+            Err(self.lacks_margin(added + loss - standing.free()))
         }
     }
 

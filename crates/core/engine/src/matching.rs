@@ -119,6 +119,7 @@ impl Engine {
     /// Carries out the plan just made for `taker`.
     pub(crate) fn carry_out(&mut self, taker: &Taker) {
         let mut steps = mem::take(&mut self.plan.steps);
+        self.block.traded = Default::default();
         for step in steps.drain(..) {
             match step {
                 Step::Remove(slot, cause) => _ = self.remove(self.orders[slot].id(), cause),
@@ -141,6 +142,7 @@ impl Engine {
             true => (FillKind::Liquidation, Money(0)),
             false => (FillKind::Trade, Money(market.fee(order.price, lots, market.spec.taker_fee_ppm))),
         };
+        self.block.traded.add(taker.market, order.price, size, taker_fee);
         let fill = Fill {
             market: taker.market,
             price: order.price,

@@ -80,8 +80,12 @@ impl Engine {
         if let Some(order) = entry.action.order() {
             claim.guesses = Guesses::of(notes);
             claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
+            let label = self.label_for(entry);
             if let Some(old) = entry.action.predecessor() {
                 self.succeed(entry, order, old, sighting(notes), &mut claim);
+            }
+            if let Some(label) = label {
+                self.attach_label(entry, label, &mut claim);
             }
             let phase = Phase::of_order(order);
             if phase == Phase::Makes && self.senders.check(entry.sender).is_ok() {
@@ -139,6 +143,9 @@ impl Engine {
     fn judge(&mut self, entry: &Entry, claim: Claim, (account, result): Verdict) -> Fate {
         // A stranger must not be able to write to an account's feed.
         let is_stranger = matches!(result, Err(Rejection::NotAuthorised | Rejection::UnknownAccount));
+        if let Err(rejection) = result {
+            self.explain_rejection(entry, claim.gateway, rejection);
+        }
         self.conclude(entry, claim, account.filter(|_| !is_stranger), result.unwrap_or_else(Effect::Rejected))
     }
 
@@ -146,6 +153,9 @@ impl Engine {
     fn conclude(&mut self, entry: &Entry, claim: Claim, account: Option<AccountId>, effect: Effect) -> Fate {
         let outcome = Outcome { height: self.open_height(), effect };
         self.keys.settle(claim.ticket, outcome);
+        if self.labels.any() {
+            self.conclude_label(entry, account);
+        }
         self.block.ran(entry, account, effect);
         Fate::Ran { content: claim.content, outcome }
     }
@@ -159,6 +169,9 @@ impl Engine {
                 (Some(order.account), self.run_queued(entry, order, claim))
             }
             Action::PlaceWith(ref it) => (Some(it.order.account), self.run_queued(entry, &it.order, claim)),
+            Action::PlaceLabelled(ref it) => {
+                (Some(it.placement.order.account), self.run_queued(entry, &it.placement.order, claim))
+            }
             _ if self.totals.controls.disks_full
                 && matches!(Phase::of(action), Some(Phase::Deposits | Phase::Last)) =>
             {
@@ -175,6 +188,12 @@ impl Engine {
                 early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),
             },
             Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
+            Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, **label))),
+            Action::AddAccount => {
+                let opened = self.add_account(sender);
+                (opened.ok(), opened.map(|account| Effect::Opened { account }))
+            }
+            Action::Transfer(ref it) => (Some(it.from), done(self.transfer(sender, **it))),
             Action::Quote(ref ladder) => {
                 let account = Some(ladder.account).filter(|&account| self.may_read(sender, account));
                 (account, self.quote(entry, claim, ladder))
@@ -203,7 +222,9 @@ impl Engine {
             Action::Withdraw { account, amount } => {
                 (Some(account), done(self.withdraw(sender, account, amount)))
             }
-            Action::Prices(ref prices) if sender == SenderId::ORACLE => (None, self.take_prices(prices, key)),
+            Action::Prices(ref prices) if sender == SenderId::ORACLE => {
+                (None, self.take_prices(entry, claim.gateway, prices))
+            }
             Action::Operate(ref operation) if sender == SenderId::OPERATOR => self.operate(key, operation),
             Action::Prices(_) | Action::Operate(_) => (None, Err(Rejection::NotAuthorised)),
         }

@@ -2,6 +2,7 @@
 
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{OrderRef, Record, Removal};
+use tidewater_types::detail::{Detail, Traded};
 use tidewater_types::quick::RAN_TAG;
 use tidewater_types::risk::Control;
 use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, Size, TimeInForce};
@@ -43,7 +44,10 @@ impl Phase {
             | Action::RetireKey { .. }
             | Action::Revoke { .. } => None,
             Action::Grant { .. } | Action::MintAgent { .. } | Action::Withdraw { .. } => Some(Self::Last),
-            Action::GrantWithin(_) => Some(Self::Last),
+            Action::GrantWithin(_) | Action::Transfer(_) => Some(Self::Last),
+            Action::AddAccount => Some(Self::Deposits),
+            Action::PlaceLabelled(it) => Some(Self::of_order(&it.placement.order)),
+            Action::CancelLabelled(_) => None,
             Action::CancelMany { .. } | Action::Quote(_) | Action::Protect(_) => None,
             Action::Prices(_) => Some(Self::Prices),
             Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {
@@ -128,6 +132,12 @@ pub struct OpenBlock {
     pub retries: Vec<(OrderRef, Priority)>,
     /// Later copies of queued keys, whose gateways also want the outcome.
     pub echoes: Vec<(GatewayId, OrderRef)>,
+    /// Not state, and nor are the next two: they pass on the numbers behind outcomes.
+    pub details: Vec<(GatewayId, OrderRef, Detail)>,
+    /// By the last match.
+    pub traded: Traded,
+    /// At the last rejection for margin.
+    pub margin_lacking: i128,
 }
 
 impl OpenBlock {

@@ -158,8 +158,9 @@ impl Engine {
         while self.clear_some_on(account) {}
         self.reclaim_all(account);
         let free = self.ledger.standing(&self.markets, account).free();
-        if amount.0 > free.min(self.ledger.balance(account)).min(self.totals.deposits) {
-            return Err(Rejection::Margin);
+        let most = free.min(self.ledger.balance(account)).min(self.totals.deposits);
+        if amount.0 > most {
+            return Err(self.lacks_margin(amount.0.saturating_sub(most)));
         }
         self.totals.deposits -= amount.0;
         self.credit(account, -amount.0, cause);

@@ -2,7 +2,8 @@
 //! *pending* until a later price bears it out, so that no single price closes a sound position.
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::{Effect, Key, MarketId, Price, Rejection, Side, UnixMillis};
+use tidewater_types::detail::Detail;
+use tidewater_types::{Effect, Entry, GatewayId, Key, MarketId, Price, Rejection, Side, UnixMillis};
 
 use crate::Engine;
 use crate::limits::FAR_PRICE_WAIT_MS;
@@ -119,13 +120,19 @@ impl Engine {
     /// Takes every price that it can. It is rejected only if it can take none.
     pub(crate) fn take_prices(
         &mut self,
+        entry @ &Entry { key, .. }: &Entry,
+        gateway: GatewayId,
         prices: &[(MarketId, Price)],
-        key: Key,
     ) -> Result<Effect, Rejection> {
         self.check_not_future(key)?;
-        let refused: Vec<_> = (prices.iter())
-            .filter_map(|&(market, price)| Some((market, self.take_price(market, price, key).err()?)))
-            .collect();
+        let mut refused = Vec::new();
+        for (place, &(market, price)) in prices.iter().enumerate() {
+            if let Err(reason) = self.take_price(market, price, key) {
+                let place = place.try_into().unwrap_or(u16::MAX);
+                self.explain(entry, gateway, Detail::PriceRefused { place, market, reason });
+                refused.push((market, reason));
+            }
+        }
         match refused.first() {
             None => Ok(Effect::Done),
             Some(&(_, reason)) if refused.len() == prices.len() => Err(reason),

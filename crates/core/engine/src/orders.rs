@@ -36,6 +36,7 @@ impl Engine {
         let order = self.orders.unlist(found);
         if self.books.remove(order) {
             self.notes.take(order.name());
+            self.labels.forget(order.name());
         }
         if order.reduce_only {
             self.closers.reduce(order, order.remaining);

@@ -1,9 +1,10 @@
 //! An order from its commit until it is placed: the order that it takes over from, and all that may stop it.
 
 use tidewater_types::block::{OrderRef, Removal};
+use tidewater_types::detail::Detail;
 use tidewater_types::orders::Predecessor;
 use tidewater_types::{
-    AccountId, Action, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
+    AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
 };
 
 use crate::Engine;
@@ -72,15 +73,20 @@ impl Engine {
 
     /// What has filled of the order that the sender names by this key.
     fn filled_by(&self, sender: SenderId, key: Key) -> Size {
+        self.order_meant(sender, key)
+            .and_then(|name| self.notes.by_id(name))
+            .map_or(Size(0), |note| note.filled)
+    }
+
+    /// The order that the sender names by this key: its own, or else one on an account that it owns.
+    pub(crate) fn order_meant(&self, sender: SenderId, key: Key) -> Option<OrderRef> {
         let is_senders = |name: &OrderRef| {
             let order = self.orders.by_id(order_id(name.sender, key));
             order.is_some_and(|order| name.sender == sender || self.ledger.owner(order.account) == Ok(sender))
         };
         let agents = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED);
         let mut names = std::iter::once(sender).chain(agents).map(|sender| OrderRef { sender, key });
-        let name =
-            names.find(|name| is_senders(name) || name.sender == sender && self.is_queued(sender, key));
-        name.and_then(|name| self.notes.by_id(name)).map_or(Size(0), |note| note.filled)
+        names.find(|name| is_senders(name) || name.sender == sender && self.is_queued(sender, key))
     }
 
     /// Keeps what an amendment has inherited while it is queued, where the next one can find it.
@@ -102,7 +108,11 @@ impl Engine {
         if let Some(Predecessor::Amend(_)) = entry.action.predecessor() {
             claim.filled = self.notes.take(name_of(entry)).map_or(Size(0), |note| note.filled);
         }
-        self.run_order(entry, order, claim, self.keys.is_cancelled(claim.ticket))
+        let result = self.run_order(entry, order, claim, self.keys.is_cancelled(claim.ticket));
+        if let Ok(Effect::Placed { filled: Size(1..), .. }) = result {
+            self.explain(entry, claim.gateway, Detail::Traded(self.block.traded));
+        }
+        result
     }
 
     #[inline(always)]
@@ -132,10 +142,8 @@ impl Engine {
         if order.time_in_force == TimeInForce::PostOnly {
             self.check_unprotected(entry.sender)?;
         }
-        match &entry.action {
-            Action::PlaceWith(it) if it.deadline.is_some_and(|deadline| deadline < self.now) => {
-                Err(Rejection::Late)
-            }
+        match entry.action.placement() {
+            Some(it) if it.deadline.is_some_and(|deadline| deadline < self.now) => Err(Rejection::Late),
             _ => Ok(stake),
         }
     }

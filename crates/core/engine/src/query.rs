@@ -4,6 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::{BTreeMap, BinaryHeap};
 
 use tidewater_types::block::OrderRef;
+use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::market::MarketQuery;
 use tidewater_types::query::{
     AccountView, Answer, Audit, BookView, MarketView, OpenOrder, PositionView, Query, QueryError,
@@ -26,9 +27,14 @@ impl Engine {
             Query::Account { account } => {
                 self.check_reader(asker, account).map(|()| Answer::Account(self.account_view(asker, account)))
             }
-            Query::OpenOrders { account, after } => {
-                self.check_reader(asker, account).map(|()| self.open_orders(account, after))
+            Query::OpenOrders { account, after } => self.check_reader(asker, account).map(|()| {
+                let (orders, more) = self.open_orders(account, after);
+                Answer::OpenOrders { orders, more }
+            }),
+            Query::LabelledOrders { account, after } => {
+                self.check_reader(asker, account).map(|()| self.labelled_orders(account, after))
             }
+            Query::Accounts { after } => Ok(self.accounts_of(asker, after)),
             Query::Audit if asker.reads_all() => Ok(Answer::Audit(self.audit())),
             Query::Admin(ref query) if asker.reads_all() => {
                 self.admin_answer(query).map(Answer::Admin).ok_or(QueryError::NotFound)
@@ -40,6 +46,7 @@ impl Engine {
             Query::Market(MarketQuery::Tickers { market }) => self.tickers(market).map(Answer::Market),
             Query::Fate { .. }
             | Query::Market(_)
+            | Query::Details { .. }
             | Query::Fills { .. }
             | Query::Past(_)
             | Query::Share
@@ -130,8 +137,21 @@ impl Engine {
         exact.iter().map(|(&slot, exact)| initial(&self.ledger.positions[slot]) - initial(exact)).sum()
     }
 
+    fn labelled_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
+        let labelled = |open: OpenOrder| {
+            let filled = self.notes.by_id(open.order).map(|note| note.filled).unwrap_or_default();
+            LabelledOrder { open, label: self.labels.of(open.order), filled }
+        };
+        let (orders, more) = self.open_orders(account, after);
+        Answer::LabelledOrders {
+            height: self.header.height,
+            orders: orders.into_iter().map(labelled).collect(),
+            more,
+        }
+    }
+
     /// Merges the account's stakes, each of which is in order of key.
-    fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
+    fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<OpenOrder>, bool) {
         let head = |from: Option<Slot>| {
             let slot = StakeList::forwards(&self.orders, from)
                 .find(|&slot| !self.orders[slot].is_spent() && !self.sweeps.is_dead(&self.orders[slot]))?;
@@ -156,7 +176,7 @@ impl Engine {
             orders.push(OpenOrder { order, market, side, price, remaining, reduce_only });
             heads.extend(head(self.stakes.slab[stake].orders.after(&self.orders, Some(slot))));
         }
-        Answer::OpenOrders { orders, more: !heads.is_empty() }
+        (orders, !heads.is_empty())
     }
 
     fn audit(&self) -> Audit {

@@ -208,6 +208,7 @@ impl Gateway {
                 self.sessions.reply(connection, Reply::Pong { id, time, height });
             }
             Request::Extend => session.extended = true,
+            Request::Explain => (session.extended, session.wants_details) = (true, true),
         }
     }
 

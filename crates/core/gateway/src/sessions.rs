@@ -40,6 +40,8 @@ pub struct Session {
     pub congested: bool,
     /// The client reads more than the base protocol.
     pub extended: bool,
+    /// It wants the numbers behind its outcomes.
+    pub wants_details: bool,
     /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
     pub can_move: bool,
     pub seen: Seen,
@@ -57,7 +59,7 @@ impl Session {
             return Err(QueryError::Busy);
         }
         self.public_paid_at_us = paid_at_us;
-        Ok(HolderId(SenderId::PUBLIC.0))
+        Ok(Identity::PUBLIC.holder)
     }
 
     #[inline]
@@ -97,6 +99,7 @@ impl Sessions {
             opened_us: now_us,
             congested: false,
             extended: false,
+            wants_details: false,
             can_move: false,
             seen: Seen::default(),
             heard_us: now_us,

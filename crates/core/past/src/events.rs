@@ -4,6 +4,7 @@ use std::io;
 
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
+use tidewater_types::label::Label;
 use tidewater_types::orders::Quoted;
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
 use tidewater_types::{AccountId, Action, Effect, Entry, MarketId, Money, Size};
@@ -14,8 +15,8 @@ pub enum Event {
     Fill(PastFill),
     /// A change of the balance that is not a fill's.
     Balance(BalanceChange),
-    /// With its status when it ran, and what it left resting.
-    Placed(PastOrder, Size),
+    /// With its status when it ran, what it left resting, and its label.
+    Placed(PastOrder, Size, Option<Label>),
     /// A resting order left the book without filling.
     Ended(OrderRef, MarketId, OrderStatus),
     /// A resting order lost this much of its size.
@@ -42,6 +43,7 @@ impl Event {
 
 /// Gives `visit` each event of `block`, in order.
 pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io::Result<()> {
+    let mut labelled = None;
     let mut records = (0..).zip(block.records()).peekable();
     while let Some((place, record)) = records.next() {
         let cursor = Cursor { height: block.header.height, place };
@@ -70,11 +72,14 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 let status = rejection.map_or(OrderStatus::Open, OrderStatus::Rejected);
                 emit(
                     order.account,
-                    Event::Placed(PastOrder { name, order, filled: Size(0), status }, order.size),
+                    Event::Placed(PastOrder { name, order, filled: Size(0), status }, order.size, None),
                 );
             }
+            Record::Labelled { label, .. } => labelled = Some(label),
             Record::Ran { entry, account: Some(account), effect } => {
-                of_message(&entry, effect).into_iter().for_each(|event| emit(account, event));
+                of_message(&entry, effect, labelled.take())
+                    .into_iter()
+                    .for_each(|event| emit(account, event));
             }
             _ => {}
         }
@@ -95,7 +100,11 @@ fn side_of(fill: Fill, party: Party, is_maker: bool, line: Option<Record>) -> Pa
     PastFill { market, side, price, size, is_maker, kind, order: party.order, fee: party.fee, realised }
 }
 
-fn of_message(&Entry { sender, key, ref action }: &Entry, effect: Effect) -> Option<Event> {
+fn of_message(
+    &Entry { sender, key, ref action }: &Entry,
+    effect: Effect,
+    label: Option<Label>,
+) -> Option<Event> {
     if let (&Action::Cancel { order: key }, Effect::Cancelled { market: Some(market), .. }) = (action, effect)
     {
         return Some(Event::Ended(OrderRef { sender, key }, market, OrderStatus::Cancelled));
@@ -108,5 +117,5 @@ fn of_message(&Entry { sender, key, ref action }: &Entry, effect: Effect) -> Opt
         Effect::Rejected(reason) => (Size(0), Size(0), OrderStatus::Rejected(reason)),
         _ => return None,
     };
-    Some(Event::Placed(PastOrder { name: OrderRef { sender, key }, order, filled, status }, resting))
+    Some(Event::Placed(PastOrder { name: OrderRef { sender, key }, order, filled, status }, resting, label))
 }

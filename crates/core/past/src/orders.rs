@@ -7,6 +7,7 @@ use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::OrderRef;
+use tidewater_types::label::Label;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::QueryError;
 use tidewater_types::query::past::{OrderStatus, PastOrder, Row};
@@ -32,7 +33,7 @@ pub enum Change {
 }
 
 impl Change {
-    fn apply(self, (Row { item: order, .. }, resting): &mut Placing) {
+    fn apply(self, (Row { item: (order, _), .. }, resting): &mut Placing) {
         match self {
             Self::Ended(status) => order.status = status,
             Self::Reduced(size) => resting.0 = resting.0.saturating_sub(size.0),
@@ -79,7 +80,8 @@ pub fn note(
 }
 
 /// An order as it ran, and what it left resting.
-pub type Placing = (Row<PastOrder>, Size);
+pub type Placing = (Row<LabelledOrder>, Size);
+pub type LabelledOrder = (PastOrder, Option<Label>);
 
 /// The blocks that a page within `spots` may have to read, in its order.
 pub fn blocks_to_read(
@@ -110,10 +112,10 @@ pub fn read(
         let (block, first) = (blocks.block(number)?, page.len());
         bytes += block.body.len();
         let found = events(&block, |of, Row { cursor, time, item }| {
-            if let (true, Event::Placed(item, resting)) =
+            if let (true, Event::Placed(item, resting, label)) =
                 (of == account && spots.contains(&spot(cursor)), item)
             {
-                page.push((Row { cursor, time, item }, resting));
+                page.push((Row { cursor, time, item: (item, label) }, resting));
             }
         });
         found.map_err(|_| QueryError::Unavailable)?;
@@ -131,12 +133,12 @@ pub fn bring_up_to_date(
     lists: &Lists,
     account: AccountId,
     mut page: Vec<Placing>,
-) -> io::Result<Vec<Row<PastOrder>>> {
+) -> io::Result<Vec<Row<LabelledOrder>>> {
     let (mut periods, mut places) = (BTreeSet::new(), BTreeMap::new());
     for (place, placing) in
-        page.iter_mut().enumerate().filter(|(_, (row, _))| row.item.status == OrderStatus::Open)
+        page.iter_mut().enumerate().filter(|(_, (row, _))| row.item.0.status == OrderStatus::Open)
     {
-        let PastOrder { name, order, .. } = placing.0.item;
+        let PastOrder { name, order, .. } = placing.0.item.0;
         if let Some(list) = slot_list(account, name, order.market) {
             follow_slot(lists, list, placing)?;
         } else {
@@ -156,8 +158,8 @@ pub fn bring_up_to_date(
 
 /// A slot holds one order at a time, so this order's changes are the next in its list.
 fn follow_slot(lists: &Lists, list: List, placing: &mut Placing) -> io::Result<()> {
-    let (name, mut from) = (short_name(placing.0.item.name), spot(placing.0.cursor));
-    while placing.0.item.status == OrderStatus::Open {
+    let (name, mut from) = (short_name(placing.0.item.0.name), spot(placing.0.cursor));
+    while placing.0.item.0.status == OrderStatus::Open {
         let changes: Vec<(Spot, (u64, Change))> =
             lists.rows(list, &(from..EVERYWHERE.end), false, SLOT_ROWS)?;
         let Some(&((number, place), _)) = changes.last() else { break };

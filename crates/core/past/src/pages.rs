@@ -6,9 +6,7 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::block::{Fill, Party};
-use tidewater_types::query::past::{
-    Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Span,
-};
+use tidewater_types::query::past::{Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{AccountId, Height, UnixMillis};
 
@@ -54,7 +52,10 @@ impl Index {
                 index.page(&reach, index.rows(List::Fills(account), &reach)?).map(PastAnswer::Fills)
             }
             PastQuery::Orders { account, span } => {
-                index.orders(blocks, account, span).map(PastAnswer::Orders)
+                Ok(PastAnswer::Orders(index.orders(blocks, account, span)?.map(|(order, _)| order)))
+            }
+            PastQuery::LabelledOrders { account, span } => {
+                index.orders(blocks, account, span).map(PastAnswer::LabelledOrders)
             }
             PastQuery::Ledger { account, lines, span } => {
                 index.ledger(account, lines, &index.reach(blocks, span)?).map(PastAnswer::Ledger)
@@ -191,7 +192,7 @@ impl Index {
         blocks: &dyn Blocks,
         account: AccountId,
         span: Span,
-    ) -> Result<Page<PastOrder>, Failure> {
+    ) -> Result<Page<orders::LabelledOrder>, Failure> {
         if self.last() < blocks.newest().height.number() {
             // An order's status may have changed in any later block.
             return Err(QueryError::Unavailable.into());

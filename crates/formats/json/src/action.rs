@@ -4,13 +4,16 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::action::Operation;
+use tidewater_types::balance::Transfer;
 use tidewater_types::orders::{LimitedGrant, Predecessor};
 use tidewater_types::risk::Control;
 use tidewater_types::units::{Catalog, format_micros, parse_micros};
 use tidewater_types::{self as wire, AccountId, HolderId, PublicKey, SenderId, venue};
 use utoipa::ToSchema;
 
-use crate::{Admin, Decimal, Hex, Key, Ladder, Limits, Order, OrderName, Protection, Result, Terms, each};
+use crate::{
+    Admin, Decimal, Hex, Key, Label, Ladder, Limits, Order, OrderName, Protection, Result, Terms, each,
+};
 
 /// Unknown fields are errors: a misspelt `reduce_only` or `market` must not widen what a message does.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -38,6 +41,10 @@ pub enum Action {
     /// Cancels each of these that is the sender's own, or on an account that it owns.
     CancelMany {
         orders: Vec<OrderName>,
+    },
+    /// Cancels the sender's orders that have this label. It does not stop one that has yet to be committed.
+    CancelLabel {
+        label: Label,
     },
     /// Sets all of the sender's quotes on one account in one market.
     Quote {
@@ -88,6 +95,14 @@ pub enum Action {
     },
     Withdraw {
         account: u32,
+        amount: Decimal,
+    },
+    /// Opens another account, with no money, for a holder that owns one.
+    AddAccount {},
+    /// Moves money between two of the sender's accounts.
+    Transfer {
+        from: u32,
+        to: u32,
         amount: Decimal,
     },
     /// Ends a minted key for good: it loses its orders and its logins. For its minter and the operator.
@@ -200,6 +215,13 @@ impl Action {
             Self::CancelMany { orders } => {
                 A::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }
             }
+            Self::CancelLabel { label } => A::CancelLabelled(Box::new(label.0)),
+            Self::AddAccount {} => A::AddAccount,
+            &Self::Transfer { from, to, ref amount } => A::Transfer(Box::new(Transfer {
+                from: AccountId(from),
+                to: AccountId(to),
+                amount: amount.money()?,
+            })),
             Self::Quote { ladder } => A::Quote(ladder.resolve(catalog)?.into()),
             Self::Protect { protection } => {
                 A::Protect(protection.as_ref().map(Protection::resolve).transpose()?.map(Box::new))
@@ -296,15 +318,11 @@ impl Action {
                 expires_ms: grant.expires,
                 limits: Some(grant.limits.into()),
             },
-            A::PlaceWith(placement) => {
-                let order =
-                    Order { deadline_ms: placement.deadline, ..Order::describe(&placement.order, catalog)? };
-                match placement.after {
-                    None => Self::Place { order },
-                    Some(Predecessor::Replace(old)) => Self::Replace { old: Key(old), order },
-                    Some(Predecessor::Amend(old)) => Self::Amend { old: Key(old), order },
-                }
-            }
+            A::PlaceWith(placement) => Order::describe_placement(placement, None, catalog)?,
+            A::PlaceLabelled(it) => Order::describe_placement(&it.placement, Some(Label(it.label)), catalog)?,
+            A::CancelLabelled(label) => Self::CancelLabel { label: Label(**label) },
+            A::AddAccount => Self::AddAccount {},
+            A::Transfer(it) => Self::Transfer { from: it.from.0, to: it.to.0, amount: it.amount.into() },
             A::CancelMany { orders } => {
                 Self::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }
             }

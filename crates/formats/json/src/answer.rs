@@ -1,6 +1,7 @@
 //! The answers to queries.
 
 use serde::{Deserialize, Serialize};
+use tidewater_types::label::LabelledOrder;
 use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::{self, AccountView, BookView, MarketView, PositionView};
 use tidewater_types::units::Catalog;
@@ -8,9 +9,9 @@ use tidewater_types::{Height, Price, venue};
 use utoipa::ToSchema;
 
 use crate::{
-    AdminAnswer, Block, Budgets, Candle, Certificate, Decimal, Fate, Fill, FillRow, Header, KeyCertificate,
-    LedgerRow, MarketRisk, MarketSpec, OrderName, OrderRow, Page, Problem, Result, Side, Status, Ticker,
-    TradeRow, each,
+    AdminAnswer, Block, Budgets, Candle, Certificate, Decimal, Details, Fate, Fill, FillRow, Header,
+    KeyCertificate, Label, LedgerRow, MarketRisk, MarketSpec, OrderName, OrderRow, Page, Problem, Result,
+    Side, Status, Ticker, TradeRow, each,
 };
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -93,6 +94,14 @@ pub enum Answer {
     Candles {
         candles: Vec<Candle>,
     },
+    /// One page, in order of number. Ask again after the last while `more`.
+    Accounts {
+        accounts: Vec<AccountSummary>,
+        more: bool,
+    },
+    Details {
+        details: Details,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -162,6 +171,15 @@ pub struct OpenOrder {
     pub price: Decimal,
     pub remaining: Decimal,
     pub reduce_only: bool,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<Label>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct AccountSummary {
+    pub id: u32,
+    pub balance: Decimal,
+    pub equity: Decimal,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -235,7 +253,27 @@ impl Answer {
             A::Past(PastAnswer::Fills(page)) => {
                 Self::FillHistory { fill_history: Page::describe(page, catalog, FillRow::describe)? }
             }
+            A::LabelledOrders { orders, more, .. } => {
+                let describe = |it: &LabelledOrder| {
+                    OpenOrder::describe(&it.open, catalog)
+                        .map(|open| OpenOrder { label: it.label.map(Label), ..open })
+                };
+                Self::OpenOrders { orders: each(orders, describe)?, more: *more }
+            }
+            A::Accounts { accounts, more } => {
+                let summary = |it: &query::AccountSummary| AccountSummary {
+                    id: it.id.0,
+                    balance: it.balance.into(),
+                    equity: it.equity.into(),
+                };
+                Self::Accounts { accounts: accounts.iter().map(summary).collect(), more: *more }
+            }
+            A::Details(details) => Self::Details { details: Details::describe(details, catalog)? },
             A::Past(PastAnswer::Orders(page)) => {
+                let page = page.clone().map(|order| (order, None));
+                Self::OrderHistory { order_history: Page::describe(&page, catalog, OrderRow::describe)? }
+            }
+            A::Past(PastAnswer::LabelledOrders(page)) => {
                 Self::OrderHistory { order_history: Page::describe(page, catalog, OrderRow::describe)? }
             }
             A::Past(PastAnswer::Ledger(page)) => {
@@ -348,6 +386,7 @@ impl OpenOrder {
             price: Decimal(spec.format_price(open.price)),
             remaining: Decimal(spec.format_lots(open.remaining.0)),
             reduce_only: open.reduce_only,
+            label: None,
         })
     }
 }

@@ -77,11 +77,17 @@ pub struct Period {
 }
 
 impl Period {
-    pub(crate) fn resolve(&self, market: MarketId) -> Result<MarketQuery> {
+    pub(crate) fn resolve(&self, market: &str, catalog: &Catalog) -> Result<MarketQuery> {
         let name = self.interval.as_deref().unwrap_or("1m");
         let &(_, minutes) = INTERVALS.iter().find(|(known, _)| *known == name).ok_or(NO_INTERVAL)?;
         let limit = self.limit.unwrap_or(DEFAULT_CANDLES).min(MOST_CANDLES.into()) as u16;
-        Ok(MarketQuery::Candles { market, minutes, since: self.since_ms, until: self.until_ms, limit })
+        Ok(MarketQuery::Candles {
+            market: catalog.id(market)?,
+            minutes,
+            since: self.since_ms,
+            until: self.until_ms,
+            limit,
+        })
     }
 }
 

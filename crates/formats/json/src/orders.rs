@@ -1,12 +1,12 @@
 //! Orders, mass quotes, and the limits that a maker or an owner can set.
 
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::units::Catalog;
 use tidewater_types::{self as wire, AccountId, Price, orders};
 use utoipa::ToSchema;
 
-use crate::{Decimal, Invalid, Result, SelfTrade, Side, TimeInForce, each};
+use crate::{Action, Decimal, Invalid, Key, Result, SelfTrade, Side, TimeInForce, each};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -32,11 +32,29 @@ pub struct Order {
     /// If it has not run by this time, by the venue's clock, it is rejected. Once it rests, it stays.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub deadline_ms: Option<u64>,
+    /// The client's own name for it. Left out, it is that of the order which this one replaces.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub label: Option<Label>,
 }
 
 impl Order {
     pub(crate) fn placed(&self, after: Option<Predecessor>, catalog: &Catalog) -> Result<wire::Action> {
-        Ok(Placement { order: self.resolve(catalog)?, after, deadline: self.deadline_ms }.into())
+        let placement = Placement { order: self.resolve(catalog)?, after, deadline: self.deadline_ms };
+        Ok(placement.labelled(self.label.map(|label| label.0)))
+    }
+
+    pub(crate) fn describe_placement(
+        placement: &Placement,
+        label: Option<Label>,
+        catalog: &Catalog,
+    ) -> Result<Action> {
+        let order =
+            Self { deadline_ms: placement.deadline, label, ..Self::describe(&placement.order, catalog)? };
+        Ok(match placement.after {
+            None => Action::Place { order },
+            Some(Predecessor::Replace(old)) => Action::Replace { old: Key(old), order },
+            Some(Predecessor::Amend(old)) => Action::Amend { old: Key(old), order },
+        })
     }
 
     fn resolve(&self, catalog: &Catalog) -> Result<wire::Order> {
@@ -75,6 +93,7 @@ impl Order {
             reduce_only: order.reduce_only,
             self_trade: Some(order.self_trade.into()),
             deadline_ms: None,
+            label: None,
         })
     }
 }
@@ -181,4 +200,21 @@ pub(crate) fn slots(bits: u32) -> Vec<u32> {
 
 pub(crate) fn bits(slots: &[u32]) -> u32 {
     slots.iter().fold(0, |bits, &slot| bits | 1u32.checked_shl(slot).unwrap_or(0))
+}
+
+/// A client's own name for an order: 1 to 36 bytes of text, with no control character.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
+#[schema(value_type = String, example = "bid-1")]
+pub struct Label(pub wire::label::Label);
+
+impl Serialize for Label {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.serialize_str(self.0.as_str())
+    }
+}
+
+impl<'de> Deserialize<'de> for Label {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        String::deserialize(deserializer)?.parse().map(Self).map_err(serde::de::Error::custom)
+    }
 }

@@ -7,7 +7,7 @@ use tidewater_types::{self as wire, AccountId, Height, MarketId, SenderId, Size,
 use utoipa::ToSchema;
 
 use crate::orders::{bits, slots};
-use crate::{Decimal, Problem, Rejection, Result};
+use crate::{Decimal, Details, Problem, Rejection, Result};
 
 /// What the gateway says of one copy of a key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -34,6 +34,8 @@ pub enum Verdict {
 pub struct Outcome {
     pub height: u64,
     pub effect: Effect,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub details: Option<Box<Details>>,
 }
 
 /// What the engine did.
@@ -69,8 +71,8 @@ pub enum Effect {
         reason: Rejection,
         message: String,
     },
-    /// The oracle's prices were taken, except for `refused` of them. The first of those is named: `market`
-    /// is null if no market has its number.
+    /// The oracle's prices were taken, except for `refused` of them. The first of those is named, and the
+    /// outcome's details list them all.
     PartlyPriced {
         refused: u16,
         market_id: u16,
@@ -139,7 +141,11 @@ impl Verdict {
 
 impl Outcome {
     pub fn describe(outcome: wire::Outcome, catalog: &Catalog) -> Result<Self> {
-        Ok(Self { height: outcome.height.0, effect: Effect::describe(outcome.effect, catalog)? })
+        Ok(Self {
+            height: outcome.height.0,
+            effect: Effect::describe(outcome.effect, catalog)?,
+            details: None,
+        })
     }
 
     fn resolve(self, catalog: &Catalog) -> Result<wire::Outcome> {

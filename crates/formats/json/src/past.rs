@@ -2,13 +2,14 @@
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_types::balance::{BalanceChange, FillKind};
+use tidewater_types::label;
 use tidewater_types::query::past::{self, OrderStatus, PastFill, PastOrder, Row};
 use tidewater_types::units::Catalog;
 use utoipa::{IntoParams, ToSchema};
 
 use crate::record::Removal;
 use crate::text::parse_string;
-use crate::{BalanceCause, Decimal, Order, OrderName, Rejection, Result, Side, each};
+use crate::{BalanceCause, Decimal, Label, Order, OrderName, Rejection, Result, Side, each};
 
 /// Names a row, alike at every gateway.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ToSchema)]
@@ -194,7 +195,10 @@ impl FillRow {
 }
 
 impl OrderRow {
-    pub(crate) fn describe(&Row { cursor, time, item }: &Row<PastOrder>, catalog: &Catalog) -> Result<Self> {
+    pub(crate) fn describe(
+        &Row { cursor, time, item: (item, label) }: &Row<(PastOrder, Option<label::Label>)>,
+        catalog: &Catalog,
+    ) -> Result<Self> {
         let status = match item.status {
             OrderStatus::Open => OrderState::Open,
             OrderStatus::Filled => OrderState::Filled,
@@ -205,7 +209,10 @@ impl OrderRow {
         };
         let (order, filled) = match (catalog.spec(item.order.market), item.status) {
             (Err(_), OrderStatus::Rejected(_)) => (None, "0".into()),
-            (spec, _) => (Some(Order::describe(&item.order, catalog)?), spec?.format_lots(item.filled.0)),
+            (spec, _) => {
+                let order = Order { label: label.map(Label), ..Order::describe(&item.order, catalog)? };
+                (Some(order), spec?.format_lots(item.filled.0))
+            }
         };
         Ok(Self {
             cursor: Cursor(cursor),

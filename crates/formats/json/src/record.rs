@@ -6,7 +6,10 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{Digest, Height, SenderId};
 use utoipa::ToSchema;
 
-use crate::{Action, BalanceCause, Decimal, Effect, Hex, Invalid, Key, Order, Rejection, Result, Side, each};
+use crate::{
+    Action, BalanceCause, Decimal, Details, Effect, Hex, Invalid, Key, Label, Order, Rejection, Result, Side,
+    each,
+};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Header {
@@ -115,6 +118,17 @@ pub enum Record {
         name: OrderName,
         order: Order,
         rejection: Option<Rejection>,
+    },
+    /// An order's label, its own or inherited. Its `ran` follows.
+    Labelled {
+        order: OrderName,
+        account: u32,
+        label: Label,
+    },
+    /// A number behind the outcome of a message, whose `ran` follows.
+    Detail {
+        message: OrderName,
+        details: Box<Details>,
     },
 }
 
@@ -278,6 +292,13 @@ impl Record {
                 market: sweep.market.map(|market| catalog.symbol(market)).transpose()?,
                 cause: sweep.cause.into(),
                 pending: sweep.pending,
+            },
+            R::Labelled { order, account, label } => {
+                Self::Labelled { order: order.into(), account: account.0, label: Label(label) }
+            }
+            R::Detail { message, detail } => Self::Detail {
+                message: message.into(),
+                details: Details::describe(&[detail], catalog)?.into(),
             },
             R::Quoted(quoted) => Self::Quoted {
                 name: quoted.name.into(),

@@ -148,6 +148,7 @@ impl Reply {
                 Self::FeedEnded { id, next: (next.0 > 0).then_some(next.0), error: reason.into() }
             }
             R::Pong { id, time, height } => Self::Pong { id, time_ms: time, height: height.0 },
+            R::Detail { .. } => return Err(Invalid::Shape("in JSON a detail is part of its outcome")),
             R::Goodbye { ref reason } => Self::Goodbye { reason: reason.clone() },
         })
     }

@@ -56,7 +56,7 @@ pub enum Request {
     Ping {
         id: u32,
     },
-    /// Asks for the kinds of reply that the base protocol lacks. It has no reply.
+    /// Asks for the kinds of reply that the base protocol lacks, and for outcomes' details. It has no reply.
     Extend,
 }
 
@@ -145,6 +145,7 @@ pub enum Query {
     Days {
         market: Option<String>,
     },
+    /// The newest first, unless `newest_first` is false.
     Trades {
         market: String,
         #[serde(default)]
@@ -154,6 +155,14 @@ pub enum Query {
         market: String,
         #[serde(default)]
         period: Period,
+    },
+    /// The accounts that the sender owns.
+    Accounts {
+        after: Option<u32>,
+    },
+    /// The numbers behind the outcome of one of the sender's own keys.
+    Details {
+        key: Key,
     },
 }
 
@@ -204,7 +213,7 @@ impl Request {
             },
             Self::Unsubscribe { id } => R::Unsubscribe { id },
             Self::Ping { id } => R::Ping { id },
-            Self::Extend => R::Extend,
+            Self::Extend => R::Explain,
         };
         match borsh::object_length(&request) {
             Ok(..=MAX_REQUEST_BYTES) => Ok(request),
@@ -231,7 +240,7 @@ impl Request {
             }
             R::Unsubscribe { id } => Self::Unsubscribe { id },
             R::Ping { id } => Self::Ping { id },
-            R::Extend => Self::Extend,
+            R::Extend | R::Explain => Self::Extend,
         })
     }
 }
@@ -247,7 +256,7 @@ impl Query {
             }
             Self::Account { account } => Q::Account { account: AccountId(account) },
             Self::OpenOrders { account, after } => {
-                Q::OpenOrders { account: AccountId(account), after: after.map(Into::into) }
+                Q::LabelledOrders { account: AccountId(account), after: after.map(Into::into) }
             }
             Self::Fills { account, from } => Q::Fills { account: AccountId(account), from: Height(from) },
             Self::Share => Q::Share,
@@ -257,6 +266,8 @@ impl Query {
             Self::Policy => Q::Policy,
             Self::Status => Q::Status,
             Self::Risk => Q::Risk,
+            Self::Accounts { after } => Q::Accounts { after: after.map(AccountId) },
+            Self::Details { key } => Q::Details { key: key.0 },
             Self::Tickers { ref market } => {
                 Q::Market(MarketQuery::Tickers { market: resolve_any(market, catalog)? })
             }
@@ -264,9 +275,10 @@ impl Query {
                 Q::Market(MarketQuery::Days { market: resolve_any(market, catalog)? })
             }
             Self::Trades { ref market, span } => {
+                let span = Span { newest_first: span.newest_first.or(Some(true)), ..span };
                 Q::Market(MarketQuery::Trades { market: catalog.id(market)?, span: span.into() })
             }
-            Self::Candles { ref market, ref period } => Q::Market(period.resolve(catalog.id(market)?)?),
+            Self::Candles { ref market, ref period } => Q::Market(period.resolve(market, catalog)?),
             Self::Certificate { key, sender } => {
                 Q::Past(PastQuery::Certificate { sender: sender.map(SenderId), key: key.0 })
             }
@@ -275,7 +287,7 @@ impl Query {
                 Q::Past(PastQuery::Fills { account: AccountId(account), span: span.into() })
             }
             Self::OrderHistory { account, span } => {
-                Q::Past(PastQuery::Orders { account: AccountId(account), span: span.into() })
+                Q::Past(PastQuery::LabelledOrders { account: AccountId(account), span: span.into() })
             }
             Self::Ledger { account, lines, span } => Q::Past(PastQuery::Ledger {
                 account: AccountId(account),
@@ -296,7 +308,7 @@ impl Query {
             Q::Markets => Self::Markets,
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
             Q::Account { account } => Self::Account { account: account.0 },
-            Q::OpenOrders { account, after } => {
+            Q::OpenOrders { account, after } | Q::LabelledOrders { account, after } => {
                 Self::OpenOrders { account: account.0, after: after.map(Into::into) }
             }
             Q::Fills { account, from } => Self::Fills { account: account.0, from: from.0 },
@@ -307,6 +319,8 @@ impl Query {
             Q::Policy => Self::Policy,
             Q::Status => Self::Status,
             Q::Risk => Self::Risk,
+            Q::Accounts { after } => Self::Accounts { after: after.map(|account| account.0) },
+            Q::Details { key } => Self::Details { key: Key(key) },
             Q::Market(query) => describe_query(query, catalog)?,
             Q::Past(PastQuery::Certificate { sender, key }) => {
                 Self::Certificate { key: Key(key), sender: sender.map(|sender| sender.0) }
@@ -315,7 +329,7 @@ impl Query {
             Q::Past(PastQuery::Fills { account, span }) => {
                 Self::FillHistory { account: account.0, span: span.into() }
             }
-            Q::Past(PastQuery::Orders { account, span }) => {
+            Q::Past(PastQuery::Orders { account, span } | PastQuery::LabelledOrders { account, span }) => {
                 Self::OrderHistory { account: account.0, span: span.into() }
             }
             Q::Past(PastQuery::Ledger { account, lines, span }) => {

@@ -47,6 +47,10 @@ pub enum BalanceCause {
     Reversal,
     /// The balance that the account had when its venue was upgraded from 0.1.0, which kept no ledger.
     Opening,
+    /// To or from this account of the same owner.
+    Transfer {
+        other: u32,
+    },
 }
 
 /// Changes to a market's terms. A term that is left out stays as it is.
@@ -146,6 +150,7 @@ impl BalanceCause {
                 Self::Funding { market: spec.symbol.clone(), size: Decimal(spec.format_lots(size)), rate_ppb }
             }
             C::Penalty => Self::Penalty,
+            C::Transfer { other } => Self::Transfer { other: other.0 },
             C::Reversal => Self::Reversal,
             C::Opening => Self::Opening,
             C::Insurance => Self::Insurance,

@@ -4,6 +4,8 @@ use borsh::BorshDeserialize;
 use proptest::prelude::*;
 use serde_json::{Value, json};
 use tidewater_json::{Reply, Request};
+use tidewater_types::query::Query;
+use tidewater_types::query::past::PastQuery;
 use tidewater_types::units::Catalog;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{self as wire, Action, MarketId, Price, Size, client};
@@ -142,6 +144,15 @@ proptest! {
     #[test]
     fn queries_and_subscriptions_survive_the_round_trip(request in decoded::<client::Request>(vec![2, 3, 4, 5])) {
         if let Ok(described) = Request::describe(&request, &catalog()) {
+            // JSON always asks for orders with their labels.
+            let mut request = request;
+            if let client::Request::Query { query, .. } = &mut request {
+                *query = match query.clone() {
+                    Query::OpenOrders { account, after } => Query::LabelledOrders { account, after },
+                    Query::Past(PastQuery::Orders { account, span }) => Query::Past(PastQuery::LabelledOrders { account, span }),
+                    other => other,
+                };
+            }
             prop_assert_eq!(resolve(&json!(described)), Ok(request));
         }
     }

@@ -4,7 +4,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::balance::Transfer;
 use crate::block::OrderRef;
+use crate::label::{Label, Labelled};
 use crate::orders::{Ladder, LimitedGrant, Placement, Protection};
 use crate::quick::{Cursor, MOST_BYTES};
 use crate::venue::{Budgets, MarketSpec};
@@ -124,6 +126,13 @@ pub enum Action {
     /// Sets the sender's market-maker protection, and lets it quote again if that had tripped. `None` turns it off.
     Protect(Option<Box<Protection>>),
     GrantWithin(Box<LimitedGrant>),
+    PlaceLabelled(Box<Labelled>),
+    /// Cancels the sender's orders that have this label. It does not stop one that has yet to be committed.
+    CancelLabelled(Box<Label>),
+    /// Opens another account, with no money, for a holder that owns one.
+    AddAccount,
+    /// Moves money between two of the sender's accounts.
+    Transfer(Box<Transfer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -210,11 +219,13 @@ impl Action {
                 Some(Class::Exit)
             }
             Self::Protect(_) => Some(Class::Exit),
-            Self::Cancel { .. } | Self::CancelMany { .. } => Some(Class::Cancel),
+            Self::Cancel { .. } | Self::CancelMany { .. } | Self::CancelLabelled(_) => Some(Class::Cancel),
             Self::Quote(ladder) if ladder.cancels_only || ladder.quotes().next().is_none() => {
                 Some(Class::Cancel)
             }
             Self::Quote(_) => Some(Class::Make),
+            Self::PlaceLabelled(it) => Some(it.placement.order.class()),
+            Self::AddAccount | Self::Transfer(_) => Some(Class::Take),
             Self::PlaceWith(placement) => Some(placement.order.class()),
             Self::Place(order) | Self::Replace { order, .. } => Some(order.class()),
             Self::Grant { .. } | Self::GrantWithin(_) | Self::MintAgent { .. } | Self::Withdraw { .. } => {

@@ -43,6 +43,17 @@ pub enum Cause {
     Reversal,
     /// The balance that the account had when its venue was upgraded from 0.1.0, which kept no ledger.
     Opening,
+    /// The owner moved money to or from this account of its own.
+    Transfer {
+        other: AccountId,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Transfer {
+    pub from: AccountId,
+    pub to: AccountId,
+    pub amount: Money,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

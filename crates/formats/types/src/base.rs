@@ -25,6 +25,7 @@ pub fn reply(reply: Reply) -> Option<Reply> {
         Reply::Answer { id, answer: it } => Reply::Answer { id, answer: answer(it) },
         Reply::Feed { id, height, update: it } => Reply::Feed { id, height, update: update(it) },
         Reply::FeedEnded { id, next, reason } => Reply::FeedEnded { id, next, reason: query_error(reason) },
+        Reply::Detail { .. } => return None,
         Reply::Hello { .. }
         | Reply::LoggedIn { .. }
         | Reply::LoginFailed { .. }
@@ -128,6 +129,9 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Risk(_)
         | Answer::Past(_)
         | Answer::Market(_)
+        | Answer::LabelledOrders { .. }
+        | Answer::Accounts { .. }
+        | Answer::Details(_)
         | Answer::Admin(_)
         | Answer::Policy(_) => answer,
     }
@@ -181,13 +185,22 @@ fn record(record: Record) -> Option<Record> {
             account: Some(it.account),
             effect: Effect::Placed { market: it.market, filled: Size(0), resting: it.size },
         },
+        Record::Labelled { .. } | Record::Detail { .. } => return None,
         Record::Quoted(_) | Record::Reduced { .. } | Record::Sweep(_) => return None,
-        // Whoever adds up an account's feed must see the money leave.
-        Record::Balance(BalanceChange { account, amount, cause: Cause::Reversal, .. }) => Record::Ran {
+        // Whoever adds up an account's feed must see the money move.
+        Record::Balance(BalanceChange {
+            account,
+            amount,
+            cause: Cause::Reversal | Cause::Transfer { .. },
+            ..
+        }) => Record::Ran {
             entry: Entry {
                 sender: SenderId::OPERATOR,
                 key: Key::default(),
-                action: Action::Withdraw { account, amount: Money(-amount.0) },
+                action: match amount.0 {
+                    ..0 => Action::Withdraw { account, amount: Money(-amount.0) },
+                    _ => Action::Operate(Box::new(Operation::Deposit { account, amount })),
+                },
             },
             account: Some(account),
             effect: Effect::Done,
@@ -235,6 +248,8 @@ fn action(action: Action) -> Option<Action> {
             None => Action::Place(order(it.order)),
             Some(old) => Action::Replace { old: old.key(), order: order(it.order) },
         },
+        Action::PlaceLabelled(it) => self::action(it.placement.into())?,
+        Action::CancelLabelled(_) | Action::AddAccount | Action::Transfer(_) => return None,
         Action::GrantWithin(it) => {
             Action::Grant { account: it.account, agent: it.agent, markets: it.markets, expires: it.expires }
         }

@@ -108,6 +108,17 @@ pub enum Record {
     },
     Sweep(crate::orders::Sweep),
     Quoted(crate::orders::Quoted),
+    /// An order's label, its own or inherited. Its `Ran` follows.
+    Labelled {
+        order: OrderRef,
+        account: AccountId,
+        label: crate::label::Label,
+    },
+    /// It comes before the message's `Ran`.
+    Detail {
+        message: OrderRef,
+        detail: crate::detail::Detail,
+    },
 }
 
 /// An order's name.

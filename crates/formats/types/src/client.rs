@@ -9,6 +9,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use sha2::{Digest, Sha256};
 
 use crate::block::{Block, BlockHeader, Record};
+use crate::detail::Detail;
 use crate::query::market::Ticker;
 use crate::query::{Answer, BookView, Query, QueryError};
 use crate::venue::Identity;
@@ -106,6 +107,8 @@ pub enum Request {
     },
     /// Says that the client can read the variants that the [base protocol](crate::base) lacks. It has no reply.
     Extend,
+    /// Asks for a [`Reply::Detail`] for each number behind an outcome. It has no reply, and implies `Extend`.
+    Explain,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -156,6 +159,11 @@ pub enum Reply {
     /// The gateway is closing the connection.
     Goodbye {
         reason: String,
+    },
+    /// Comes before the outcome of the copy `id`, if that is the copy that ran. Otherwise ask [`Query::Details`].
+    Detail {
+        id: u32,
+        detail: Detail,
     },
 }
 

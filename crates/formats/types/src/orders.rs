@@ -162,8 +162,7 @@ impl Action {
     pub fn order(&self) -> Option<&Order> {
         match self {
             Self::Place(order) | Self::Replace { order, .. } => Some(order),
-            Self::PlaceWith(placement) => Some(&placement.order),
-            _ => None,
+            _ => self.placement().map(|placement| &placement.order),
         }
     }
 
@@ -171,7 +170,16 @@ impl Action {
     pub fn predecessor(&self) -> Option<Predecessor> {
         match self {
             Self::Replace { old, .. } => Some(Predecessor::Replace(*old)),
-            Self::PlaceWith(placement) => placement.after,
+            _ => self.placement()?.after,
+        }
+    }
+
+    /// Of the actions that hold one.
+    #[inline(always)]
+    pub fn placement(&self) -> Option<&Placement> {
+        match self {
+            Self::PlaceWith(placement) => Some(placement),
+            Self::PlaceLabelled(labelled) => Some(&labelled.placement),
             _ => None,
         }
     }

@@ -8,6 +8,8 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::{AdminAnswer, AdminQuery};
 use crate::block::{Block, BlockHeader, Fill, OrderRef};
+use crate::detail::Detail;
+use crate::label::LabelledOrder;
 use crate::risk::{MarketRisk, Status};
 use crate::venue::{MarketSpec, Policy};
 use crate::{AccountId, Fate, Height, Key, MarketId, Money, Price, SenderId, Side, Size, UnixMillis};
@@ -56,6 +58,19 @@ pub enum Query {
     Admin(AdminQuery),
     Past(past::PastQuery),
     Market(market::MarketQuery),
+    /// As `OpenOrders`, with each order's label and what it has filled.
+    LabelledOrders {
+        account: AccountId,
+        after: Option<OrderRef>,
+    },
+    /// The accounts that the asker owns.
+    Accounts {
+        after: Option<AccountId>,
+    },
+    /// The numbers behind the outcome of one of the asker's own keys.
+    Details {
+        key: Key,
+    },
 }
 
 impl Query {
@@ -101,6 +116,17 @@ pub enum Answer {
     Admin(AdminAnswer),
     Past(past::PastAnswer),
     Market(market::MarketAnswer),
+    LabelledOrders {
+        height: Height,
+        orders: Vec<LabelledOrder>,
+        more: bool,
+    },
+    /// One page, in order of number. Ask again after the last while `more`.
+    Accounts {
+        accounts: Vec<AccountSummary>,
+        more: bool,
+    },
+    Details(Vec<Detail>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]
@@ -156,6 +182,13 @@ pub struct AccountView {
     pub open_orders: u32,
     pub positions: Vec<PositionView>,
     pub grants: Vec<GrantView>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct AccountSummary {
+    pub id: AccountId,
+    pub balance: Money,
+    pub equity: Money,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -166,6 +166,15 @@ impl MarketSpec {
         )
     }
 
+    /// The average price of trades, rounded down to 12 decimals.
+    pub fn format_average(&self, turnover: u128, lots: u64) -> String {
+        let (lots, tick) = (u128::from(lots.max(1)), self.tick_picos().unsigned_abs());
+        let picos = (turnover / lots)
+            .saturating_mul(tick)
+            .saturating_add((turnover % lots).saturating_mul(tick) / lots);
+        format_fixed(picos.try_into().unwrap_or(i128::MAX), FINE_DECIMALS)
+    }
+
     pub fn format_lots(&self, lots: impl Into<i128>) -> String {
         format_micros(lots.into().saturating_mul(self.lot_micros.into()))
     }

@@ -88,3 +88,8 @@ impl Layout {
         replicas
     }
 }
+
+impl Identity {
+    /// Of all who ask without a login.
+    pub const PUBLIC: Self = Self { sender: SenderId::PUBLIC, holder: HolderId(SenderId::PUBLIC.0) };
+}

@@ -5,7 +5,7 @@ use std::sync::{Arc, RwLock};
 use std::time::Duration;
 
 use tidewater_bridge::Bridge;
-use tidewater_json::{Invalid, Problem, ProblemCode};
+use tidewater_json::{Invalid, Problem};
 use tidewater_types::PublicKey;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::Catalog;
@@ -30,8 +30,8 @@ impl Directory {
         Self { bridge, catalog: RwLock::default(), fetched: Mutex::default() }
     }
 
-    /// Runs `translate`, with a newer catalog if need be. A fetch counts as a query of `asker`, who
-    /// is logged in.
+    /// Runs `translate`, with a newer catalog if need be. A fetch counts as a query of `asker`, or else
+    /// of the public.
     pub async fn translate<T>(
         &self,
         asker: Option<PublicKey>,
@@ -39,7 +39,6 @@ impl Directory {
     ) -> Result<T, Problem> {
         match translate(&self.catalog()) {
             Err(invalid) if invalid.is_unknown_market() => {
-                let asker = asker.ok_or_else(|| Problem::new(ProblemCode::NotLoggedIn, "log in first"))?;
                 // A failed fetch says nothing of the message, which is worth sending again.
                 Box::pin(self.refresh(asker)).await.ok_or_else(unavailable)?;
                 let mut catalog = Catalog::clone(&self.catalog());
@@ -54,7 +53,7 @@ impl Directory {
         self.catalog.read().expect("no holder of this lock panics").clone()
     }
 
-    async fn refresh(&self, asker: PublicKey) -> Option<()> {
+    async fn refresh(&self, asker: Option<PublicKey>) -> Option<()> {
         let missed = Instant::now();
         let mut fetched = self.fetched.lock().await;
         if fetched.is_some_and(|began| began + FRESH_FOR >= missed) {

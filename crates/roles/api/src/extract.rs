@@ -9,6 +9,7 @@ use axum::http::header::AUTHORIZATION;
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use tidewater_json::ProblemCode;
+use tidewater_types::PublicKey;
 use tokio::time::timeout;
 
 use crate::failure::Failure;
@@ -62,32 +63,56 @@ pub struct Caller {
     pub spare: Spare,
 }
 
-impl FromRequestParts<Arc<Api>> for Caller {
-    type Rejection = Failure;
+/// For public data. A token is optional, and gives its holder's limits in place of the public's.
+pub struct Anybody(pub Caller);
 
-    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
-        let refuse = |why| Failure::new(ProblemCode::NotLoggedIn, why);
-        let (_, token) = (parts.headers.get(AUTHORIZATION))
-            .and_then(|header| header.to_str().ok()?.split_once(' '))
-            .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
-            .ok_or_else(|| {
-                refuse("send the header `Authorization: Bearer TOKEN`, with a token from /v1/login")
-            })?;
-        let public_key = (api.notary.bearer(token.trim()))
-            .ok_or_else(|| refuse("the token has expired, or is from another gateway; log in again"))?;
+fn bearer(parts: &Parts, api: &Api) -> Result<PublicKey, Failure> {
+    let refuse = |why| Failure::new(ProblemCode::NotLoggedIn, why);
+    let (_, token) = (parts.headers.get(AUTHORIZATION))
+        .and_then(|header| header.to_str().ok()?.split_once(' '))
+        .filter(|(scheme, _)| scheme.eq_ignore_ascii_case("bearer"))
+        .ok_or_else(|| {
+            refuse("send the header `Authorization: Bearer TOKEN`, with a token from /v1/login")
+        })?;
+    (api.notary.bearer(token.trim()))
+        .ok_or_else(|| refuse("the token has expired, or is from another gateway; log in again"))
+}
+
+impl Caller {
+    async fn new(parts: &mut Parts, api: &Arc<Api>, public_key: Option<PublicKey>) -> Result<Self, Failure> {
         let spare: Spare = parts.extensions.remove().unwrap_or_default();
         let session = match spare.take(public_key) {
             Some(session) => session,
             None => {
                 let session = Session::open(&api.bridge, public_key).await?;
-                parts
-                    .extensions
-                    .get::<Arc<Place>>()
-                    .expect("the listener adds it")
-                    .keep(session.identity.holder);
+                if public_key.is_some() {
+                    parts
+                        .extensions
+                        .get::<Arc<Place>>()
+                        .expect("the listener adds it")
+                        .keep(session.identity.holder);
+                }
                 session
             }
         };
         Ok(Self { api: api.clone(), session, spare })
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Caller {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
+        let public_key = bearer(parts, api)?;
+        Self::new(parts, api, Some(public_key)).await
+    }
+}
+
+impl FromRequestParts<Arc<Api>> for Anybody {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, api: &Arc<Api>) -> Result<Self, Failure> {
+        let public_key = parts.headers.contains_key(AUTHORIZATION).then(|| bearer(parts, api)).transpose()?;
+        Caller::new(parts, api, public_key).await.map(Self)
     }
 }

@@ -9,7 +9,7 @@ use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tidewater_json::{Action, Answer, Hex, Key, OrderName, Problem, ProblemCode, Query, Request, Verdict};
 use tidewater_types::PublicKey;
-use tidewater_types::client::Reply;
+use tidewater_types::client::{self, Reply};
 use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -26,22 +26,19 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(login))
         .routes(routes!(submit))
         .routes(routes!(fate))
-        .routes(routes!(markets))
-        .routes(routes!(book))
         .routes(routes!(account))
+        .routes(routes!(accounts))
+        .routes(routes!(details))
         .routes(routes!(open_orders))
         .routes(routes!(fills))
         .routes(routes!(share))
         .routes(routes!(policy))
-        .routes(routes!(status))
-        .routes(routes!(risk))
-        .routes(routes!(newest_header))
-        .routes(routes!(header))
         .routes(routes!(block))
         .routes(routes!(audit))
         .routes(routes!(key_owner))
         .routes(routes!(websocket::upgrade))
         .merge(crate::past::routes())
+        .merge(crate::public::routes())
         .split_for_parts();
     let description = axum::body::Bytes::from(description.to_json().expect("a description is plain data"));
     router
@@ -110,8 +107,10 @@ async fn login(
     let token = (api.notary.token(public_key, &login.challenge.0, &login.signature.0))
         .inspect_err(|why| note(Err(why)))
         .map_err(|why| Failure::new(ProblemCode::NotLoggedIn, why))?;
-    let identity =
-        Session::open(&api.bridge, public_key).await.inspect_err(|why| note(Err(&why.message)))?.identity;
+    let identity = Session::open(&api.bridge, Some(public_key))
+        .await
+        .inspect_err(|why| note(Err(&why.message)))?
+        .identity;
     note(Ok(identity.sender));
     let expires_in_s = limits::TOKEN_LIFETIME.as_secs();
     Ok(Json(Token { token, expires_in_s, sender: identity.sender.0, holder: identity.holder.0 }))
@@ -146,13 +145,20 @@ async fn submit(
     Caller { api, mut session, spare }: Caller,
     Body(Submission { key, action }): Body<Submission>,
 ) -> Response {
+    let symbols = action.priced_symbols();
     let request = Request::Submit { id: 0, sender: session.identity.sender.0, key, action };
-    let asker = Some(session.public_key);
+    let asker = session.public_key;
     let request = api.directory.translate(asker, |catalog| request.resolve(catalog)).await;
     let (verdict, arrived) = match request {
         Ok(request) => match session.call(request).await {
             Some(Reply::Copy { verdict, arrived, .. }) => {
-                let describe = |catalog: &_| Verdict::describe(&verdict, catalog);
+                let details = match verdict {
+                    client::Verdict::Outcome { outcome, .. } => session.details(key.0, outcome.effect).await,
+                    _ => Vec::new(),
+                };
+                let describe = |catalog: &_| {
+                    Verdict::describe(&verdict, catalog)?.explained(&details, &symbols, catalog)
+                };
                 // An outcome whose market cannot be looked up now is for the next copy to get.
                 (api.directory.translate(asker, describe).await.unwrap_or(Verdict::InDoubt), Some(arrived.0))
             }
@@ -168,10 +174,10 @@ async fn submit(
 pub type Answered = Result<Json<Answer>, Failure>;
 
 pub async fn ask(Caller { api, mut session, spare }: Caller, query: Query) -> Answered {
-    let asker = Some(session.public_key);
-    // The only thing in a query that can be invalid is the market in its path.
+    let asker = session.public_key;
+    let lacks_market = query.resolve(&Default::default()).is_err_and(|invalid| invalid.is_unknown_market());
     let not_found = |problem: Problem| match problem.code {
-        ProblemCode::Invalid => Problem { code: ProblemCode::NotFound, ..problem },
+        ProblemCode::Invalid if lacks_market => Problem { code: ProblemCode::NotFound, ..problem },
         _ => problem,
     };
     let query = api.directory.translate(asker, |catalog| query.resolve(catalog)).await.map_err(not_found)?;
@@ -187,24 +193,24 @@ async fn fate(caller: Caller, Params(key, _): Params<Key>) -> Answered {
     ask(caller, Query::Fate { key }).await
 }
 
-/// Every market
-#[utoipa::path(get, path = "/v1/markets", responses(Answers))]
-async fn markets(caller: Caller) -> Answered {
-    ask(caller, Query::Markets).await
+/// The numbers behind the outcome of one of the caller's keys
+#[utoipa::path(get, path = "/v1/keys/{key}/details", params(("key" = Key, Path)), responses(Answers))]
+async fn details(caller: Caller, Params(key, _): Params<Key>) -> Answered {
+    ask(caller, Query::Details { key }).await
 }
 
 #[derive(Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
 #[into_params(parameter_in = Query)]
-struct Depth {
-    /// Levels on each side. The default is 20.
-    depth: Option<u16>,
+struct AfterAccount {
+    /// The last account of the page before.
+    after: Option<u32>,
 }
 
-/// A market's book
-#[utoipa::path(get, path = "/v1/markets/{market}/book", params(("market" = String, Path), Depth), responses(Answers))]
-async fn book(caller: Caller, Params(market, Depth { depth }): Params<String, Depth>) -> Answered {
-    ask(caller, Query::Book { market, depth }).await
+/// The accounts that the caller owns
+#[utoipa::path(get, path = "/v1/accounts", params(AfterAccount), responses(Answers))]
+async fn accounts(caller: Caller, Params((), AfterAccount { after }): Params<(), AfterAccount>) -> Answered {
+    ask(caller, Query::Accounts { after }).await
 }
 
 /// An account's money, positions and grants
@@ -259,34 +265,10 @@ async fn policy(caller: Caller) -> Answered {
     ask(caller, Query::Policy).await
 }
 
-/// Whether an order can run now, and if not, why
-#[utoipa::path(get, path = "/v1/status", responses(Answers))]
-async fn status(caller: Caller) -> Answered {
-    ask(caller, Query::Status).await
-}
-
-/// Each market's funding rate and limits
-#[utoipa::path(get, path = "/v1/risk", responses(Answers))]
-async fn risk(caller: Caller) -> Answered {
-    ask(caller, Query::Risk).await
-}
-
 /// The sender that has a public key, with its accounts. Operator only
 #[utoipa::path(get, path = "/v1/keys/{public_key}/sender", params(("public_key" = Hex, Path)), responses(Answers))]
 async fn key_owner(caller: Caller, Params(public_key, _): Params<Hex>) -> Answered {
     ask(caller, Query::Admin(tidewater_json::AdminQuery::KeyOwner { public_key })).await
-}
-
-/// The newest block's header
-#[utoipa::path(get, path = "/v1/blocks/newest", responses(Answers))]
-async fn newest_header(caller: Caller) -> Answered {
-    ask(caller, Query::Header { height: None }).await
-}
-
-/// A kept block's header, with its hashes
-#[utoipa::path(get, path = "/v1/blocks/{height}", params(("height" = u64, Path)), responses(Answers))]
-async fn header(caller: Caller, Params(height, _): Params<u64>) -> Answered {
-    ask(caller, Query::Header { height: Some(height) }).await
 }
 
 /// A whole kept block (operator only)

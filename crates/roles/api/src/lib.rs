@@ -19,6 +19,7 @@ mod openapi;
 mod outbox;
 mod past;
 mod places;
+mod public;
 mod session;
 mod websocket;
 

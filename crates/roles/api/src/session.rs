@@ -1,13 +1,14 @@
-//! A bridge connection that carries one request at a time, for one sender.
+//! A bridge connection that carries one request at a time, for one sender or for the public.
 
 use std::sync::{Arc, Mutex};
 
 use tidewater_bridge::{Bridge, Replies, Requests};
 use tidewater_json::{Problem, ProblemCode};
-use tidewater_types::PublicKey;
 use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::detail::Detail;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
+use tidewater_types::{Effect, Key, PublicKey};
 use tokio::time::timeout;
 
 use crate::limits::ANSWER_TIME;
@@ -16,8 +17,11 @@ pub struct Session {
     requests: Requests,
     replies: Replies,
     owes_reply: bool,
-    pub public_key: PublicKey,
+    /// `None` if it has not logged in.
+    pub public_key: Option<PublicKey>,
     pub identity: Identity,
+    /// Those that came ahead of the last reply.
+    details: Vec<Detail>,
 }
 
 /// The session of an HTTP connection's last request. The next is nearly always from the same sender,
@@ -26,7 +30,7 @@ pub struct Session {
 pub struct Spare(Arc<Mutex<Option<Session>>>);
 
 impl Spare {
-    pub fn take(&self, public_key: PublicKey) -> Option<Session> {
+    pub fn take(&self, public_key: Option<PublicKey>) -> Option<Session> {
         let session = self.0.lock().expect("no holder of this lock panics").take();
         // Any reply that waits now is the gateway's goodbye.
         session.filter(|it| it.public_key == public_key && it.replies.is_empty() && !it.replies.is_closed())
@@ -45,10 +49,11 @@ pub fn unavailable() -> Problem {
 }
 
 /// The next reply that ends a request.
-async fn final_reply(replies: &mut Replies) -> Option<Reply> {
+async fn final_reply(replies: &mut Replies, details: &mut Vec<Detail>) -> Option<Reply> {
     loop {
         match timeout(ANSWER_TIME, replies.recv()).await.ok()?? {
             Reply::Hello { .. } | Reply::Copy { verdict: Verdict::Ack, .. } => {}
+            Reply::Detail { detail, .. } => details.push(detail),
             reply => return Some(reply),
         }
     }
@@ -56,26 +61,42 @@ async fn final_reply(replies: &mut Replies) -> Option<Reply> {
 
 impl Session {
     /// The caller has checked that its client holds the secret of `public_key`.
-    pub async fn open(bridge: &Bridge, public_key: PublicKey) -> Result<Self, Problem> {
+    pub async fn open(bridge: &Bridge, public_key: Option<PublicKey>) -> Result<Self, Problem> {
         let (requests, mut replies) = bridge.connect();
-        requests.send(Request::Extend).await.map_err(|_| unavailable())?;
-        requests.vouch(public_key).await.map_err(|_| unavailable())?;
-        match final_reply(&mut replies).await {
-            Some(Reply::LoggedIn { identity, .. }) => {
-                Ok(Self { requests, replies, owes_reply: false, public_key, identity })
-            }
-            Some(Reply::LoginFailed { reason, .. }) => Err(Problem::new(ProblemCode::NotLoggedIn, reason)),
-            _ => Err(unavailable()),
+        requests.send(Request::Explain).await.map_err(|_| unavailable())?;
+        let (mut identity, mut details) = (Identity::PUBLIC, Vec::new());
+        if let Some(public_key) = public_key {
+            requests.vouch(public_key).await.map_err(|_| unavailable())?;
+            identity = match final_reply(&mut replies, &mut details).await {
+                Some(Reply::LoggedIn { identity, .. }) => identity,
+                Some(Reply::LoginFailed { reason, .. }) => {
+                    return Err(Problem::new(ProblemCode::NotLoggedIn, reason));
+                }
+                _ => return Err(unavailable()),
+            };
         }
+        Ok(Self { requests, replies, owes_reply: false, public_key, identity, details })
     }
 
     /// `None` means that the request may have been taken, and was not answered.
     pub async fn call(&mut self, request: Request) -> Option<Reply> {
         self.owes_reply = true;
+        self.details.clear();
         self.requests.send(request).await.ok()?;
-        let reply = final_reply(&mut self.replies).await?;
+        let reply = final_reply(&mut self.replies, &mut self.details).await?;
         self.owes_reply = matches!(reply, Reply::Goodbye { .. });
         Some(reply)
+    }
+
+    /// The numbers behind the outcome that `key` has just got. A retry's are read from its block.
+    pub async fn details(&mut self, key: Key, effect: Effect) -> Vec<Detail> {
+        if self.details.is_empty()
+            && effect.has_details()
+            && let Ok(Answer::Details(details)) = self.query(Query::Details { key }).await
+        {
+            return details;
+        }
+        std::mem::take(&mut self.details)
     }
 
     pub async fn query(&mut self, query: Query) -> Result<Answer, Problem> {

@@ -3,6 +3,7 @@
 //! One task does both directions, so a client that does not read is not read either: it cannot pile
 //! up answers.
 
+use std::collections::HashMap;
 use std::net::SocketAddr;
 use std::sync::Arc;
 
@@ -16,7 +17,8 @@ use serde::Deserialize;
 use serde_json::value::RawValue;
 use tidewater_bridge::{Replies, Requests};
 use tidewater_json::{self as json, Answer, Problem, ProblemCode, Verdict};
-use tidewater_types::client::{Reply, Request, Update};
+use tidewater_types::client::{self, Reply, Request, Update};
+use tidewater_types::detail::Detail;
 use tidewater_types::{Height, PublicKey};
 use tokio::time::timeout;
 use utoipa::IntoParams;
@@ -74,6 +76,7 @@ pub async fn upgrade(
             address,
             asker: None,
             height: Height(0),
+            notes: HashMap::new(),
         };
         let serving = async {
             let Err(reason) = link.translate(replies).await;
@@ -95,6 +98,8 @@ struct Link {
     asker: Option<PublicKey>,
     /// The newest published block that the gateway has mentioned.
     height: Height,
+    /// By the id of a copy that has no verdict yet: its details so far, and the symbols that it priced.
+    notes: HashMap<u32, (Vec<Detail>, Vec<String>)>,
 }
 
 /// The error is why the connection must end.
@@ -163,7 +168,18 @@ impl Link {
 
     async fn pass_request(&mut self, text: &[u8]) -> Flow {
         let request = match serde_json::from_slice::<json::Request>(text) {
-            Ok(request) => self.api.directory.translate(self.asker, |catalog| request.resolve(catalog)).await,
+            Ok(request) => {
+                let resolved =
+                    self.api.directory.translate(self.asker, |catalog| request.resolve(catalog)).await;
+                if let (
+                    json::Request::Submit { id, action: action @ json::Action::Prices { .. }, .. },
+                    Ok(_),
+                ) = (&request, &resolved)
+                {
+                    self.notes.insert(*id, (Vec::new(), action.priced_symbols()));
+                }
+                resolved
+            }
             Err(error) => Err(Problem::new(ProblemCode::Invalid, error)),
         };
         match request {
@@ -225,9 +241,26 @@ impl Link {
                 *id = feed.id;
                 self.feeds.close(*id);
             }
+            Reply::Detail { id, detail } => {
+                self.notes.entry(*id).or_default().0.push(*detail);
+                return Ok(());
+            }
             Reply::LoginFailed { .. } | Reply::Answer { .. } => {}
         }
-        let describe = |catalog: &_| json::Reply::describe(&reply, None, catalog);
+        let (details, symbols) = match &reply {
+            Reply::Copy { id, verdict, .. } if !self.notes.is_empty() && *verdict != client::Verdict::Ack => {
+                self.notes.remove(id).unwrap_or_default()
+            }
+            _ => Default::default(),
+        };
+        let describe = |catalog: &_| match json::Reply::describe(&reply, None, catalog)? {
+            json::Reply::Copy { id, arrived, verdict } => Ok(json::Reply::Copy {
+                id,
+                arrived,
+                verdict: verdict.explained(&details, &symbols, catalog)?,
+            }),
+            described => Ok(described),
+        };
         let described = match (self.api.directory.translate(self.asker, describe).await, &reply) {
             (Ok(described), _) => described,
             (Err(error), &Reply::Answer { id, .. }) => {

@@ -141,6 +141,7 @@ fn ledger_row(
         Cause::Funding { market, .. } => ("funding", Some(market), Cell::Null),
         Cause::Penalty => ("penalty", None, Cell::Null),
         Cause::Opening => ("opening", None, Cell::Null),
+        Cause::Transfer { .. } => ("transfer", None, Cell::Null),
         Cause::Reversal => ("reversal", None, Cell::Null),
         Cause::Insurance => ("insurance", None, Cell::Null),
     };

@@ -43,7 +43,7 @@ enum End {
     Ran {
         sender: SenderId,
         holder: Option<HolderId>,
-        action: Option<json::Action>,
+        action: Option<Box<json::Action>>,
         /// `None` for a block from before the venue kept stamps and certificates.
         arrival: Option<Box<KeyCertificate>>,
         sealed: String,
@@ -116,7 +116,7 @@ async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalo
         arrival,
         sender: entry.sender,
         holder,
-        action: json::Action::describe(&entry.action, catalog).ok(),
+        action: json::Action::describe(&entry.action, catalog).ok().map(Box::new),
         sealed: utc(header.time),
         throttled: holder.and_then(|holder| throttled(session, ThrottleQuery { holder, from_ms, to_ms })),
         outcome: json::Outcome::describe(Outcome { height: header.height, effect: *effect }, catalog)?,

@@ -138,7 +138,7 @@ impl Peer {
                     Request::Ping { id } => {
                         automatic.send(Reply::Pong { id, time: now(), height: HEIGHT }).ok()?
                     }
-                    Request::Extend => {}
+                    Request::Extend | Request::Explain => {}
                     request => {
                         assert!(logged_in, "{request:?} came before a login");
                         read.send(request).ok()?;

@@ -40,6 +40,11 @@ fn kind(record: &Record) -> String {
         Record::Fill(fill) if fill.maker.order.is_none() => "Deleveraged".into(),
         Record::Fill(fill) if fill.taker.order.is_none() => "Liquidated".into(),
         Record::Insurance { amount, .. } if amount.0 < 0 => "Penalty".into(),
+        Record::Detail { detail: detail::Detail::Margin { .. }, .. } => "Lacking".into(),
+        Record::Detail { detail, .. } => variant(detail),
+        Record::Balance(balance::BalanceChange { cause: balance::Cause::Transfer { .. }, .. }) => {
+            "Transfer".into()
+        }
         record => variant(record),
     }
 }
@@ -163,7 +168,8 @@ fn the_engine_agrees_with_the_reference_model() {
         StaleOracle AlreadyExists OutOfRange Superseded RemovedReplaced RemovedCancelAll RemovedDeadMan \
         RemovedRevoked RemovedGrantExpired RemovedSelfTrade RemovedReduceOnly RemovedMargin RemovedLiquidation \
         RemovedDelisted Balance FundingRate PartlyPriced Reopening Stopped DisksFull OpenInterest Delisted KeyInFuture \
-        Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection";
+        Late UnknownOrder CancelsOnly Protected GrantLimit Quoted Reduced RemovedCancelled RemovedProtection \
+        Labelled Band Lacking PriceRefused Transfer";
     for kind in wanted.split_whitespace() {
         assert!(seen.contains(kind), "the traffic never caused {kind}");
     }

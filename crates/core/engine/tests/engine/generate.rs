@@ -3,8 +3,10 @@
 use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::balance::Transfer;
 use tidewater_types::batch::Routed;
 use tidewater_types::block::OrderRef;
+use tidewater_types::label::Label;
 use tidewater_types::orders::{Ladder, LimitedGrant, Limits, Placement, Predecessor, Protection};
 use tidewater_types::risk::{Control, Terms};
 use tidewater_types::seal::Seal;
@@ -289,6 +291,10 @@ impl Traffic {
         }
     }
 
+    fn label(&mut self) -> Label {
+        self.pick(&["a", "b", "é"]).parse().unwrap()
+    }
+
     /// About that of an order.
     fn value(&mut self) -> Money {
         let usual = self.rng.random_range(1..=1i128 << if self.huge { 80 } else { 16 });
@@ -306,7 +312,7 @@ impl Traffic {
         let placement = Placement { order, after, deadline: self.pick(&[None, None, Some(soon), Some(far)]) };
         (
             self.pick(&[old.sender, old.sender, old.sender, SenderId(2 + order.account.0 % OWNERS)]),
-            placement.into(),
+            placement.labelled(self.one_in(4).then(|| self.label())),
         )
     }
 
@@ -330,7 +336,21 @@ impl Traffic {
         let usual = SenderId(2 + OWNERS + account.0 % 2);
         let agent = self.mostly(usual, &[0, 3, 8, 9, 10, u32::MAX].map(SenderId));
         let trader = self.pick(&[owner, owner, agent]);
-        let (sender, action) = match self.rng.random_range(0..125) {
+        let (sender, action) = match self.rng.random_range(0..133) {
+            125..128 => {
+                let placement = Placement { order: self.order(account), after: None, deadline: None };
+                (trader, placement.labelled(Some(self.label())))
+            }
+            128..130 => (trader, Action::CancelLabelled(self.label().into())),
+            130 if self.one_in(4) => (trader, Action::AddAccount),
+            131 => {
+                let (to, usual) = (
+                    self.mostly(account.0.wrapping_add(OWNERS) % ACCOUNTS, &[0, ACCOUNTS, 999]),
+                    self.money(),
+                );
+                let amount = self.mostly(usual, &[0, i128::MIN, i128::MAX].map(Money));
+                (trader, Action::Transfer(Transfer { from: account, to: AccountId(to), amount }.into()))
+            }
             100..110 if !self.made.is_empty() => self.amendment(account),
             110..116 => (trader, Action::Quote(self.ladder(account).into())),
             0..12 if !self.made.is_empty() => {

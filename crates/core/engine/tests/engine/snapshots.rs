@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "b32a27e33aa3f18b28c444444e22ab9ae6ed3bcc443754f574099146048278cf"
+        "f815502fcc26a2383eeb50d2c22a896851974190d67e545b52c712fd9e929c06"
     );
 }
 

@@ -35,10 +35,14 @@ impl Reader<'_> {
         answer
     }
 
-    /// What the engine knows of the key whose certificate is asked for.
+    /// What the engine knows of the key whose certificate or details are asked for.
     pub(super) fn known_fate(&self, asker: SenderId, query: &Query) -> Option<Fate> {
-        let &Query::Past(PastQuery::Certificate { sender, key }) = query else { return None };
-        Some(self.engine.fate(sender.unwrap_or(asker), key)).filter(|fate| *fate != Fate::TooOld)
+        let (sender, key) = match *query {
+            Query::Past(PastQuery::Certificate { sender, key }) => (sender.unwrap_or(asker), key),
+            Query::Details { key } => (asker, key),
+            _ => return None,
+        };
+        Some(self.engine.fate(sender, key)).filter(|fate| *fate != Fate::TooOld)
     }
 
     fn look(&self, asker: SenderId, query: &Query) -> Result<Option<Answer>, QueryError> {
@@ -73,6 +77,13 @@ impl Reader<'_> {
             Query::Market(query) if query.market().is_some_and(|market| !self.engine.is_listed(market)) => {
                 return Err(QueryError::NotFound);
             }
+            Query::Details { key } => match self.engine.fate(asker, key) {
+                // Its block is still open, so there is none to read.
+                Fate::Ran { outcome, .. } if outcome.height > self.engine.header().height => {
+                    return Err(QueryError::Busy);
+                }
+                _ => None,
+            },
             Query::Market(_) => self.engine.query(asker, query),
             Query::Past(query) if may_read(query.account()) => None,
             Query::Block { .. } | Query::Fills { .. } | Query::Past(_) => return Err(QueryError::Forbidden),

@@ -8,7 +8,7 @@ use tidewater_archive::Piece;
 use tidewater_engine::{Engine, FrozenAudit};
 use tidewater_past::Index;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
-use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Outbox, Status};
 use tidewater_types::peer::{Message, Notice, Repair, Replay, ToExecutor, ToGateway};
@@ -276,6 +276,14 @@ fn answer(
             super::answer::at(height, view.replay(height)?.header)?;
             Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
         }
+        Query::Details { key } => match fate.map_or_else(|| view.fate(asker, key), Ok)? {
+            Fate::Ran { outcome, .. } => {
+                let details = view.block(outcome.height)?.details(OrderRef { sender: asker, key });
+                details.map(Answer::Details).map_err(|_| QueryError::Unavailable)
+            }
+            Fate::TooOld => Err(QueryError::TooOld),
+            Fate::Committed { .. } | Fate::Unseen | Fate::NeverRan => Err(QueryError::NotFound),
+        },
         Query::Market(query) => index.market_data(view, query).map(Answer::Market),
         Query::Past(query) => index.answer(view, query).map(Answer::Past),
         _ => Err(QueryError::NotFound),

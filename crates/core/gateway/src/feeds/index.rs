@@ -64,6 +64,7 @@ impl Index {
                     Record::Ran { account: Some(account), .. }
                     | Record::Removed { account, .. }
                     | Record::Reduced { account, .. }
+                    | Record::Labelled { account, .. }
                     | Record::Sweep(Sweep { account: Some(account), .. })
                     | Record::Insurance { account, .. },
                 ) => accounts.push((account, offset)),

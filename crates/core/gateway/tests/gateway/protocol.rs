@@ -125,7 +125,11 @@ impl<'a> Builder<'a> {
                 self.overran = true;
             }
             Layout::Variants(variants) => {
-                let number = self.draw(variants.len());
+                // A variant that holds another enum gets three chances, or else the deepest would seldom be met.
+                let draws = [(); 3].map(|()| self.draw(variants.len()));
+                let is_deep =
+                    |&it: &usize| matches!(self.layouts.get(&variants[it].1), Some(Layout::Variants(_)));
+                let number = draws.into_iter().find(is_deep).unwrap_or(draws[0]);
                 let (name, fields) = &variants[number];
                 self.bytes.push(number as u8);
                 self.words.push(name.clone());

@@ -8,6 +8,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use super::certificate::{Certificate, KeyCertificate};
 use crate::balance::{BalanceChange, FillKind};
 use crate::block::{OrderRef, Removal};
+use crate::label::Label;
 use crate::{
     AccountId, Height, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size, UnixMillis,
 };
@@ -93,14 +94,20 @@ pub enum PastQuery {
     Certificates {
         height: Height,
     },
+    /// As `Orders`, with each order's label.
+    LabelledOrders {
+        account: AccountId,
+        span: Span,
+    },
 }
 
 impl PastQuery {
     pub fn account(self) -> Option<AccountId> {
         match self {
-            Self::Fills { account, .. } | Self::Orders { account, .. } | Self::Ledger { account, .. } => {
-                Some(account)
-            }
+            Self::Fills { account, .. }
+            | Self::Orders { account, .. }
+            | Self::Ledger { account, .. }
+            | Self::LabelledOrders { account, .. } => Some(account),
             Self::Withdrawals { .. } | Self::Certificate { .. } | Self::Certificates { .. } => None,
         }
     }
@@ -124,6 +131,7 @@ pub enum PastAnswer {
     Ledger(Page<BalanceChange>),
     Certificate(KeyCertificate),
     Certificates(Vec<Certificate>),
+    LabelledOrders(Page<(PastOrder, Option<Label>)>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -141,6 +149,14 @@ pub struct Row<T> {
     /// When its block was sealed.
     pub time: UnixMillis,
     pub item: T,
+}
+
+impl<T> Page<T> {
+    pub fn map<U>(self, change: impl Fn(T) -> U) -> Page<U> {
+        let rows =
+            self.rows.into_iter().map(|Row { cursor, time, item }| Row { cursor, time, item: change(item) });
+        Page { rows: rows.collect(), more: self.more, incomplete: self.incomplete }
+    }
 }
 
 /// One account's side of a fill.

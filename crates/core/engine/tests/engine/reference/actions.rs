@@ -76,6 +76,16 @@ impl Exchange {
         }
     }
 
+    fn check_spare(&mut self, account: AccountId, amount: i128) -> Result<(), Rejection> {
+        self.check_open()?;
+        ensure(amount > 0, OutOfRange)?;
+        ensure(self.account(account).positions.keys().all(|&market| !self.is_stale(market)), StaleOracle)?;
+        let limits =
+            [self.equity(account) - self.initial(account), self.account(account).balance, self.deposits];
+        self.lacking = amount.saturating_sub(limits.into_iter().min().unwrap());
+        ensure(self.lacking <= 0, Margin)
+    }
+
     pub fn act(&mut self, entry: &Entry, concerned: &mut Option<AccountId>) -> Result<Effect, Rejection> {
         let (sender, key) = (entry.sender, entry.key);
         if let Action::GrantWithin(grant) = &entry.action {
@@ -152,16 +162,29 @@ impl Exchange {
                 ensure(self.senders[sender.0 as usize].1.0 == sender.0, NotAuthorised)?;
                 return self.register(public_key, sender.0);
             }
+            Action::AddAccount => {
+                let is_holder = self.senders[sender.0 as usize].1.0 == sender.0;
+                ensure(
+                    is_holder && self.accounts.iter().any(|account| account.owner == sender),
+                    NotAuthorised,
+                )?;
+                let account = *concerned.insert(AccountId(self.accounts.len() as u32));
+                self.accounts.push(Account { owner: sender, balance: 0, positions: Default::default() });
+                self.credit(account, 0, Cause::Deposit);
+                return Ok(Effect::Opened { account });
+            }
+            Action::Transfer(transfer) => {
+                let balance::Transfer { from, to, amount: Money(amount) } = *transfer;
+                *concerned = Some(from);
+                ensure(self.owner(from)? == sender && self.owner(to)? == sender, NotAuthorised)?;
+                ensure(from != to, OutOfRange)?;
+                self.check_spare(from, amount)?;
+                self.credit(from, -amount, Cause::Transfer { other: to });
+                self.credit(to, amount, Cause::Transfer { other: from });
+            }
             Action::RetireKey { .. } => unreachable!("`admin.rs` tests it, and nothing generates it"),
             Action::Withdraw { account, amount: Money(amount) } => {
-                self.check_open()?;
-                ensure(amount > 0, OutOfRange)?;
-                ensure(
-                    self.account(account).positions.keys().all(|&market| !self.is_stale(market)),
-                    StaleOracle,
-                )?;
-                ensure(amount <= self.equity(account) - self.initial(account), Margin)?;
-                ensure(amount <= self.account(account).balance && amount <= self.deposits, Margin)?;
+                self.check_spare(account, amount)?;
                 self.withdrawals += 1;
                 self.credit(account, -amount, Cause::Withdrawal { number: self.withdrawals });
                 self.deposits -= amount;

@@ -242,9 +242,14 @@ impl Exchange {
     }
 
     pub fn take_prices(&mut self, prices: &[(MarketId, Price)], key: Key) -> Result<Effect, Rejection> {
+        let message = block::OrderRef { sender: SenderId::ORACLE, key };
         self.check_not_future(key)?;
         let results: Vec<_> =
             prices.iter().map(|&(market, price)| self.take_price(market, price, key)).collect();
+        for (place, (&(market, _), result)) in (0..).zip(prices.iter().zip(&results)) {
+            let detail = result.err().map(|reason| detail::Detail::PriceRefused { place, market, reason });
+            self.records.extend(detail.map(|detail| Record::Detail { message, detail }));
+        }
         let Some(first) = results.iter().position(Result::is_err) else { return Ok(Effect::Done) };
         let (reason, refused) =
             (results[first].unwrap_err(), results.iter().filter(|it| it.is_err()).count());

@@ -7,6 +7,7 @@
 mod actions;
 mod aftermath;
 mod arrival;
+mod labels;
 mod markets;
 mod orders;
 mod risk;
@@ -73,6 +74,8 @@ struct Exchange {
     reserve: i128,
     withdrawals: u64,
     controls: Controls,
+    /// The margin that the last check found lacking.
+    lacking: i128,
     records: Vec<Record>,
 }
 
@@ -86,6 +89,7 @@ pub struct Reference {
     /// By their owners, whoever sends them.
     barred: BTreeSet<OrderRef>,
     vetoes: BTreeMap<OrderRef, Rejection>,
+    labels: BTreeMap<OrderRef, label::Label>,
     waited: BTreeSet<OrderRef>,
     ladders: BTreeMap<(SenderId, AccountId, MarketId), Key>,
     echoes: Vec<(GatewayId, OrderRef)>,
@@ -111,6 +115,7 @@ fn step(action: &Action) -> u8 {
     use tidewater_types::risk::Control::{Delist, Reopen};
     match action {
         Action::Prices(_) => 1,
+        Action::AddAccount => 2,
         Action::Operate(op) if matches!(**op, Control(Reopen { .. } | Delist { .. })) => 1,
         Action::Operate(op) if matches!(**op, OpenAccount { .. } | Deposit { .. } | FundInsurance { .. }) => {
             2
@@ -120,6 +125,7 @@ fn step(action: &Action) -> u8 {
         Action::Withdraw { .. }
         | Action::Grant { .. }
         | Action::GrantWithin(_)
+        | Action::Transfer(_)
         | Action::MintAgent { .. } => 5,
         _ => 0,
     }
@@ -172,6 +178,7 @@ impl Reference {
                     if matches!(step(&entry.action), 3 | 4) {
                         self.exchange.arrivals.note(routed, self.exchange.now);
                     }
+                    self.label(entry);
                     if let Some(after) = entry.action.predecessor() {
                         self.succeed(entry, after);
                     }
@@ -238,6 +245,7 @@ impl Reference {
                 Effect::Cancelled { market, size: open.map_or(Size(0), |open| open.order.size) }
             }),
             Action::CancelMany { ref orders } => self.cancel_many(name, orders),
+            Action::CancelLabelled(ref label) => Ok(self.cancel_labelled(entry.sender, **label)),
             Action::Quote(ref ladder) => {
                 account =
                     Some(ladder.account).filter(|&account| self.exchange.may_read(entry.sender, account));
@@ -264,6 +272,7 @@ impl Reference {
 
     fn conclude(&mut self, entry: &Entry, account: Option<AccountId>, effect: Effect) {
         let name = name(entry);
+        self.annotate(entry, account, effect);
         let outcome = Outcome { height: Height(self.height + 1), effect };
         self.fates.insert(name, Fate::Ran { content: entry.action.fingerprint(), outcome });
         self.exchange.records.push(Record::Ran { entry: entry.clone(), account, effect });

@@ -22,7 +22,7 @@ impl Reference {
         ensure(may_run && self.cancelled_early.insert(target), OrderGone)
     }
 
-    fn is_queued(&self, name: OrderRef) -> bool {
+    pub fn is_queued(&self, name: OrderRef) -> bool {
         matches!(self.fate(name), Fate::Committed { .. })
     }
 
@@ -206,8 +206,7 @@ impl Reference {
             order.time_in_force != TimeInForce::PostOnly || !self.exchange.has_tripped(name.sender),
             Protected,
         )?;
-        let deadline =
-            if let Action::PlaceWith(placement) = &entry.action { placement.deadline } else { None };
+        let deadline = entry.action.placement().and_then(|placement| placement.deadline);
         ensure(self.exchange.now <= deadline.unwrap_or(u64::MAX), Late)
     }
 

@@ -118,7 +118,8 @@ impl Exchange {
             if time_in_force == PostOnly { 0 } else { self.fee(market, limit, size, spec.taker_fee_ppm) };
         let loss = (sign * (limit - mark)).max(0) * size * self.market(market).tick() + fee;
         self.open.push(Open { name, order });
-        let has_margin = self.equity(account) - loss >= self.initial(account);
+        self.lacking = self.initial(account) - (self.equity(account) - loss);
+        let has_margin = self.lacking <= 0;
         let only_closes = order.reduce_only || self.open_size(account, market, side) <= against;
         self.open.pop();
         let margin_left = self.position_margin(account) - size * self.market(market).initial();
