@@ -35,6 +35,7 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     browser.await_text("#totals", "leads · 7 of 7 hashes agree");
     browser.await_text("#book", "0.2\t49990");
     browser.await_text("#trades", "sells\t49990\t0.1");
+    browser.await_text("#finances", "fees\t2.50\nopen interest\t5,000.00");
     let key = key_of(&placed);
     browser.run(&format!(
         "const it = document.forms[0]; it.sender.value = 2; it.key.value = '{key}'; it.requestSubmit()"
@@ -86,5 +87,6 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
         venue.cluster.kill(Target::Node(NodeId::Primary(replica))).unwrap();
     }
     browser.await_text("#verdict.bad", "there is no quorum");
+    browser.await_text("#totals", "3 of 3 hashes agree · down: 0, 1, 2, 3");
     browser.screenshot("no-quorum");
 }

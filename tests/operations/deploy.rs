@@ -119,6 +119,9 @@ fn every_metric_that_the_alerts_and_the_manual_name_is_exported() {
     for name in names.into_iter().filter(|name| !name.starts_with("tidewater_archive_store_")) {
         assert!(exported.contains(&format!("\n{name}{{")), "{name}");
     }
+    let helps = exported.lines().filter_map(|line| line.strip_prefix("# HELP ")?.split_once(' '));
+    let unexplained: BTreeMap<_, _> = helps.filter(|(_, help)| help.len() < 8).collect();
+    assert!(unexplained.is_empty(), "add these to the node's metrics/help.rs: {unexplained:?}");
     for line in ["seconds histogram\n", "seconds_count{", "seconds_bucket{le=\"+Inf\","] {
         assert!(exported.contains(&format!("tidewater_gateway_latency_{line}")), "{line}");
     }

@@ -41,6 +41,8 @@ pub struct Ledger {
     pub distressed: BTreeSet<Rank>,
     /// How many of those have negative equity.
     pub bankrupt: u32,
+    /// Not state: for [`crate::Engine::liquidations`].
+    pub liquidations: u64,
     tallies: Pages<Tally>,
     holdings: Pages<Holdings>,
 }
@@ -70,6 +72,11 @@ impl Ledger {
         self.tallies.push(Tally::default());
         self.holdings.push(Holdings::default());
         id
+    }
+
+    /// Long and short, in all markets.
+    pub fn lots_held(&self, account: AccountId) -> u128 {
+        self.open_positions(account).map(|(_, position)| u128::from(position.lots.unsigned_abs())).sum()
     }
 
     pub fn owner(&self, account: AccountId) -> Result<SenderId, Rejection> {

@@ -99,6 +99,7 @@ impl Engine {
             .copied()
             .filter(|&slot| self.liquidates_in(self.ledger.positions[slot].market))
             .collect();
+        let lots_before = self.ledger.lots_held(account);
         let mut turn = Turn { account, orders_left: most, closings_left: most, bankrupted };
         let (standing, mut swept) = (self.standing(account), 0);
         if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
@@ -112,6 +113,7 @@ impl Engine {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
             }
         }
+        self.ledger.liquidations += u64::from(self.ledger.lots_held(account) < lots_before);
         let positions = self.ledger.review(&self.markets, account);
         positions + swept.min(SMALL_SWEEP as usize) / MESSAGES_PER_STEP + 2 * most
             - turn.orders_left

@@ -58,6 +58,17 @@ impl Engine {
         Ok(MarketAnswer::Tickers { height: self.header.height, time: self.header.time, tickers })
     }
 
+    /// What all long positions are worth at their mark prices.
+    pub fn open_interest(&self) -> Money {
+        let markets = self.markets.table.iter();
+        Money(markets.map(|(_, it)| i128::from(self.ledger.watch.open_interest(it.id)) * it.worth()).sum())
+    }
+
+    /// The turns in which an account lost some of a position by force, since this engine was loaded.
+    pub fn liquidations(&self) -> u64 {
+        self.ledger.liquidations
+    }
+
     pub(crate) fn market_risks(&self) -> Vec<MarketRisk> {
         let risks = self.markets.table.iter().map(|(_, market)| MarketRisk {
             market: market.id,

@@ -19,6 +19,8 @@ pub fn report(engine: &Engine, status: &mut Status) {
         ("markets_stale", (closed - venue.halted.len()) as f64),
         ("insurance_fund", whole(venue.insurance)),
         ("fees_collected", whole(venue.fees)),
+        ("open_interest", whole(engine.open_interest())),
+        ("liquidations_total", engine.liquidations() as f64),
         ("negative_equity_accounts", venue.negative_equity.into()),
     ] {
         status.add(name, &[], value);

@@ -21,6 +21,7 @@ function element(tag, children, className = "") {
 
 const judged = (text, good) => element("span", text, good ? "good" : "bad");
 const hash = (hex, digits) => element("span", hex?.slice(0, digits), "hash");
+const figure = (value, digits) => value?.toLocaleString("en", { minimumFractionDigits: digits, maximumFractionDigits: digits });
 const sum = (items, key) => items.reduce((total, item) => total + item[key], 0);
 
 function fill(id, rows) {
@@ -41,10 +42,14 @@ function showOverview(venue) {
   const divergence = venue.diverged.length ? `. State hashes differ at block ${venue.diverged[0]}` : "";
   announce(venue.orders.text + divergence, venue.orders.can_run && !divergence);
   const leader = venue.replicas.find((replica) => replica.state === "leader");
-  const hashes = venue.replicas.filter((replica) => replica.hash).length;
+  const inState = (state) => venue.replicas.filter((replica) => replica.state === state).map((it) => it.replica);
+  const [down, disagreeing] = ["down", "disagrees"].map(inState);
+  const agreeing = venue.replicas.filter((replica) => replica.hash && replica.state !== "disagrees").length;
   byId("totals").textContent = [
     leader ? `replica ${leader.replica} leads` : "no leader",
-    `${hashes} of ${venue.replicas.length} hashes ${divergence ? "shown" : "agree"}`,
+    `${agreeing} of ${venue.replicas.length - down.length} hashes agree`,
+    ...disagreeing.map((replica) => `replica ${replica} disagrees`),
+    ...(down.length ? [`down: ${down.join(", ")}`] : []),
     `${venue.ready_nodes} of ${venue.nodes} nodes ready`,
     `${venue.connections} connections`,
     `venue ${venue.venue.slice(0, 8)}`,
@@ -58,7 +63,7 @@ function showOverview(venue) {
   fill("replicas", venue.replicas.map((it) => [
     it.replica,
     it.region,
-    judged(it.state, it.state === "leader" || it.state === "ready"),
+    it.state === "disagrees" ? element("span", it.state, "alarm") : judged(it.state, ["leader", "ready"].includes(it.state)),
     it.height,
     it.lag_blocks,
     hash(it.hash, 16),
@@ -66,6 +71,14 @@ function showOverview(venue) {
     it.cpu_cores.toFixed(1),
     `${Math.round(it.rss_bytes / 1e6)} MB`,
   ]));
+  const money = venue.finances ?? {};
+  fill("finances", [
+    ["insurance fund", figure(money.insurance_fund, 2)],
+    ["fees", figure(money.fees, 2)],
+    ["open interest", figure(money.open_interest, 2)],
+    ["liquidations since the oldest node started", figure(money.liquidations, 0)],
+    ["accounts with negative equity", figure(money.negative_equity_accounts, 0)],
+  ]);
   fill("classes", venue.classes.map((it) => [
     it.class,
     compact(it.admitted_per_s),

@@ -1,5 +1,7 @@
 //! The operator's view of a whole venue, gathered from its nodes' admin endpoints.
 
+mod finances;
+mod hashes;
 mod load;
 mod market;
 mod overview;
@@ -9,6 +11,7 @@ mod sample;
 mod tape;
 mod verdict;
 
+pub use finances::Finances;
 pub use load::{ClassLoad, Latency};
 pub use overview::{Lanes, Overview, ReplicaView};
 pub use page::Dashboard;

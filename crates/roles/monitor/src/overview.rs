@@ -1,11 +1,10 @@
-use std::collections::{BTreeMap, BTreeSet};
-
 use serde::Serialize;
 use tidewater_config::{ClusterFile, Gateway, NodeName};
 use tidewater_types::machine::HolderLoad;
 use tidewater_types::{Height, NodeId, ReplicaId, Shard};
 
-use crate::{ClassLoad, Latency, Sample, Verdict, load};
+use crate::hashes::Hashes;
+use crate::{ClassLoad, Finances, Latency, Sample, Verdict, load};
 
 const CLOCK_TOLERANCE_S: f64 = 5.0;
 
@@ -21,6 +20,7 @@ pub struct Overview {
     pub hash_height: Option<Height>,
     /// Heights at which two nodes showed different state hashes. It must always be empty.
     pub diverged: Vec<Height>,
+    pub finances: Option<Finances>,
     pub classes: [ClassLoad; 4],
     pub capacity_per_s: Option<f64>,
     pub holders: Vec<HolderLoad>,
@@ -37,7 +37,7 @@ pub struct Overview {
 pub struct ReplicaView {
     pub replica: ReplicaId,
     pub region: u8,
-    /// "leader", "ready", "waiting" or "down".
+    /// "leader", "ready", "waiting", "down", or "disagrees" if its state differs from the majority's.
     pub state: &'static str,
     pub height: Option<u64>,
     /// Blocks behind the highest replica.
@@ -60,13 +60,7 @@ pub struct Lanes {
 impl Overview {
     /// Rates are those between the two samples.
     pub fn new(cluster: &ClusterFile, before: &Sample, now: &Sample) -> Self {
-        let mut hashes = BTreeMap::<Height, Vec<&str>>::new();
-        for (height, hash) in now.reports.values().flat_map(|report| &report.status.hashes) {
-            hashes.entry(*height).or_default().push(hash);
-        }
-        let hash_height = hashes.iter().max_by_key(|(_, shown)| shown.len()).map(|(&height, _)| height);
-        hashes.retain(|_, shown| shown.iter().collect::<BTreeSet<_>>().len() > 1);
-
+        let hashes = Hashes::compare(now);
         let silent =
             now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
         let waiting = now.reports.values().filter_map(|report| {
@@ -77,10 +71,11 @@ impl Overview {
             venue: cluster.venue_id().to_string(),
             warnings: warnings(cluster, now),
             replicas: ReplicaId::all()
-                .map(|it| ReplicaView::new(cluster, it, before, now, hash_height))
+                .map(|it| ReplicaView::new(cluster, it, before, now, &hashes))
                 .collect(),
-            hash_height,
-            diverged: hashes.into_keys().collect(),
+            hash_height: hashes.height,
+            diverged: hashes.diverged.into_iter().collect(),
+            finances: Finances::of(now),
             classes: load::classes(before, now),
             capacity_per_s: now
                 .metrics("admission_capacity_per_s", &[])
@@ -137,13 +132,14 @@ impl ReplicaView {
         replica: ReplicaId,
         before: &Sample,
         now: &Sample,
-        hash_height: Option<Height>,
+        compared: &Hashes,
     ) -> Self {
         let (primary, executor) = (NodeId::Primary(replica), NodeId::Executor(replica));
         let workers = (0..cluster.shards).map(|shard| NodeId::Worker(replica, Shard(shard)));
         let is_ready =
             |node| now.reports.get(&node).is_some_and(|report| report.status.waiting_for.is_none());
         let state = match now.gauge(primary, "leading") {
+            _ if compared.disagreeing.contains(&executor) => "disagrees",
             _ if !now.reports.contains_key(&primary) => "down",
             _ if !is_ready(primary) || !is_ready(executor) => "waiting",
             Some(1.0) => "leader",
@@ -172,7 +168,7 @@ impl ReplicaView {
             height: height.map(|height| height as u64),
             lag_blocks: height.map(|height| (highest - height) as u64),
             hash: hashes
-                .filter(|(height, _)| Some(*height) == hash_height)
+                .filter(|(height, _)| Some(*height) == compared.height)
                 .map(|(_, hash)| hash.clone())
                 .next(),
             lanes: workers.map(lanes).collect(),

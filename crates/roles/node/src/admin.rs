@@ -1,5 +1,6 @@
 //! The admin endpoints. They only read, and reach a machine by asking its own thread.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,7 +20,7 @@ use tokio::sync::Mutex;
 use tokio::time::{sleep, timeout};
 
 use crate::driver::Remote;
-use crate::throttles::{ThrottleLog, ThrottleQuery, Throttles};
+use crate::throttles::{ThrottleFile, ThrottleLog, ThrottleQuery, Throttles};
 use crate::{Usage, metrics, remote_admin};
 
 const PATIENCE: Duration = Duration::from_secs(1);
@@ -69,7 +70,7 @@ pub(crate) fn open(
         throttles: Mutex::new(ThrottleLog::new(now().wall_ms)),
     });
     if let NodeId::Worker(..) = node {
-        tokio::spawn(watch_throttles(admin.clone()));
+        tokio::spawn(watch_throttles(admin.clone(), cluster.folder.log(node).with_extension("throttles")));
     }
     let routes = Router::new()
         .route("/health", get(health))
@@ -90,11 +91,19 @@ pub(crate) fn open(
     Ok(async { axum::serve(listener, routes).await.context("the admin endpoint failed") })
 }
 
-async fn watch_throttles(admin: Arc<Admin>) {
+async fn watch_throttles(admin: Arc<Admin>, path: PathBuf) {
+    let warn = |error: std::io::Error| tracing::warn!(%error, "a restart will forget who was throttled");
+    let opened = tokio::task::spawn_blocking(|| ThrottleFile::open(path, now().wall_ms)).await;
+    let mut file = None;
+    if let Ok((opened, log)) = opened.expect("opening does not panic").map_err(warn) {
+        (file, *admin.throttles.lock().await) = (Some(opened), log);
+    }
     loop {
         sleep(THROTTLES_EVERY).await;
         let (responsive, status) = ask(&admin.remotes[0]).await;
-        admin.throttles.lock().await.note(now().wall_ms, responsive.then_some(&status));
+        let mut log = admin.throttles.lock().await;
+        let added = log.note(now().wall_ms, responsive.then_some(&status));
+        file = file.and_then(|file| file.append(&added, &log).map_err(warn).ok());
     }
 }
 

@@ -1,5 +1,7 @@
 //! Reports in the OpenMetrics text format, which Prometheus reads.
 
+mod help;
+
 use std::collections::BTreeMap;
 use std::fmt;
 
@@ -47,8 +49,7 @@ impl Families {
         sums: &[(Labels, f64)],
         encoder: &mut DescriptorEncoder,
     ) -> fmt::Result {
-        let help = name.replace('_', " ");
-        let mut family = encoder.encode_descriptor(name, &help, None, MetricType::Histogram)?;
+        let mut family = encoder.encode_descriptor(name, help::of(name), None, MetricType::Histogram)?;
         for (labels, sum) in sums {
             let (mut buckets, mut count) = (Vec::new(), 0);
             for (its_labels, within) in self.0.get(&format!("{name}_bucket")).into_iter().flatten() {
@@ -76,8 +77,7 @@ impl Collector for Families {
             let counter = name.strip_suffix("_total");
             let kind = if counter.is_some() { MetricType::Counter } else { MetricType::Gauge };
             let name = counter.unwrap_or(name);
-            let help = name.replace('_', " ");
-            let mut family = encoder.encode_descriptor(name, &help, None, kind)?;
+            let mut family = encoder.encode_descriptor(name, help::of(name), None, kind)?;
             for (labels, value) in samples {
                 let mut sample = family.encode_family(labels)?;
                 match counter {

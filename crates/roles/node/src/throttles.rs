@@ -1,15 +1,17 @@
 //! A worker's memory of whom it throttled and when, for settling a customer's complaint.
 
+mod file;
+
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
 use tidewater_types::machine::Status;
 use tidewater_types::{Class, HolderId, UnixMillis};
 
+pub(crate) use self::file::ThrottleFile;
+
 /// About 24 MB, which lasts for hours of unbroken overload.
 const MOST_ENTRIES: usize = 1 << 20;
-/// A status shows the last whole second, so it tells of a throttle up to this much later.
-const DELAY_MS: UnixMillis = 2_500;
 
 /// What `/throttles` is asked.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -28,50 +30,84 @@ pub struct Throttles {
     pub complete: bool,
 }
 
-/// So many copies in a second.
-type Refused = (HolderId, Class, u32);
+impl ThrottleQuery {
+    /// A status shows the last whole second, so it tells of a throttle up to this much later.
+    pub const DELAY_MS: UnixMillis = 2_500;
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+#[serde(untagged)]
+pub(crate) enum Entry {
+    Refused {
+        at_ms: UnixMillis,
+        holder: HolderId,
+        class: Class,
+        per_s: u32,
+    },
+    /// Holders may have been throttled then, and are not listed.
+    Unknown {
+        from_ms: UnixMillis,
+        to_ms: UnixMillis,
+    },
+}
+
+impl Entry {
+    fn end_ms(&self) -> UnixMillis {
+        let (Self::Refused { at_ms: end_ms, .. } | Self::Unknown { to_ms: end_ms, .. }) = *self;
+        end_ms
+    }
+}
 
 pub(crate) struct ThrottleLog {
-    /// All from this time on is there.
-    since_ms: UnixMillis,
-    /// `None` stands for holders that were not listed.
-    entries: VecDeque<(UnixMillis, Option<Refused>)>,
+    /// The first stands for all that is not kept.
+    entries: VecDeque<Entry>,
 }
 
 impl ThrottleLog {
     pub(crate) fn new(now_ms: UnixMillis) -> Self {
-        Self { since_ms: now_ms, entries: VecDeque::new() }
+        Self { entries: [Entry::Unknown { from_ms: 0, to_ms: now_ms }].into() }
     }
 
-    /// Call at least once a second, with `None` if the worker did not answer.
-    pub(crate) fn note(&mut self, now_ms: UnixMillis, status: Option<&Status>) {
+    /// Call at least once a second, with `None` if the worker did not answer. Returns what it added.
+    pub(crate) fn note(&mut self, at_ms: UnixMillis, status: Option<&Status>) -> Vec<Entry> {
         let listed = status.iter().flat_map(|status| &status.holders).filter(|it| it.throttled_per_s > 0.0);
-        self.entries
-            .extend(listed.map(|it| (now_ms, Some((it.holder, it.class, it.throttled_per_s as u32)))));
+        let mut added: Vec<_> = listed
+            .map(|it| Entry::Refused {
+                at_ms,
+                holder: it.holder,
+                class: it.class,
+                per_s: it.throttled_per_s as u32,
+            })
+            .collect();
         if status.is_none_or(|it| {
             it.metrics.iter().any(|it| it.name == "admission_unlisted_holders" && it.value > 0.0)
         }) {
-            self.entries.push_back((now_ms, None));
+            added.push(Entry::Unknown { from_ms: at_ms, to_ms: at_ms });
         }
-        while self.entries.len() > MOST_ENTRIES {
-            self.since_ms = self.entries.pop_front().map_or(now_ms, |(at_ms, _)| at_ms + 1);
+        added.iter().for_each(|&entry| self.push(entry));
+        added
+    }
+
+    fn push(&mut self, entry: Entry) {
+        self.entries.push_back(entry);
+        if self.entries.len() > MOST_ENTRIES {
+            self.entries.pop_front();
+            self.entries[0] = Entry::Unknown { from_ms: 0, to_ms: self.entries[0].end_ms() };
         }
     }
 
-    pub(crate) fn find(
-        &self,
-        now_ms: UnixMillis,
-        ThrottleQuery { holder, from_ms, to_ms }: ThrottleQuery,
-    ) -> Throttles {
-        let times = from_ms..to_ms.saturating_add(DELAY_MS);
-        let (mut most, mut complete) = ([0; 4], self.since_ms <= times.start && times.end <= now_ms);
-        for (_, entry) in self.entries.iter().filter(|(at_ms, _)| times.contains(at_ms)) {
-            match *entry {
-                Some((its, class, refused)) if its == holder => {
-                    most[class as usize] = refused.max(most[class as usize])
+    pub(crate) fn find(&self, now_ms: UnixMillis, query: ThrottleQuery) -> Throttles {
+        let times = query.from_ms..query.to_ms.saturating_add(ThrottleQuery::DELAY_MS);
+        let (mut most, mut complete) = ([0; 4], times.end <= now_ms);
+        for &entry in &self.entries {
+            match entry {
+                Entry::Refused { at_ms, holder, class, per_s }
+                    if holder == query.holder && times.contains(&at_ms) =>
+                {
+                    most[class as usize] = per_s.max(most[class as usize])
                 }
-                Some(_) => {}
-                None => complete = false,
+                Entry::Refused { .. } => {}
+                Entry::Unknown { from_ms, to_ms } => complete &= to_ms < times.start || from_ms >= times.end,
             }
         }
         Throttles {
@@ -103,5 +139,29 @@ mod tests {
         {
             assert_eq!(find(holder, at_ms), Throttles { refused_per_s: Vec::new(), complete }, "{at_ms}");
         }
+    }
+
+    #[test]
+    fn a_restart_forgets_only_the_time_around_it_and_damage_only_what_follows() {
+        let (dir, now_ms) = (tempfile::tempdir().unwrap(), tidewater_net::now().wall_ms);
+        let (path, ago) = (dir.path().join("logs/throttles"), |minutes: u64| now_ms - 60_000 * minutes);
+        let (holder, class) = (HolderId(7), Class::Make);
+        let load = HolderLoad { holder, class, offered_per_s: 9.0, throttled_per_s: 4.0, share_per_s: 5.0 };
+        let (file, mut log) = ThrottleFile::open(path.clone(), ago(30)).unwrap();
+        let added = log.note(ago(20), Some(&Status { holders: vec![load], ..Status::default() }));
+        file.append(&added, &log).unwrap();
+        let text = std::fs::read_to_string(&path).unwrap();
+
+        let after_restart = || {
+            let (_, log) = ThrottleFile::open(path.clone(), now_ms).unwrap();
+            [40, 25, 20, 10, 0].map(|minutes| {
+                let query = ThrottleQuery { holder, from_ms: ago(minutes), to_ms: ago(minutes) };
+                let found = log.find(now_ms + 10_000, query);
+                found.refused_per_s.first().map(|&(_, per_s)| per_s).or(found.complete.then_some(0))
+            })
+        };
+        assert_eq!(after_restart(), [None, Some(0), Some(4), Some(0), None]);
+        std::fs::write(&path, text + "{\"at_ms\":1").unwrap();
+        assert_eq!(after_restart(), [None, Some(0), Some(4), None, None]);
     }
 }

@@ -125,6 +125,10 @@ async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalo
 
 /// The copies a second that workers refused the holder, by class.
 fn throttled(session: &Session, query: ThrottleQuery) -> Option<Vec<(Class, u32)>> {
+    // Workers do not know about the last moments yet.
+    let known_in_ms = (query.to_ms + ThrottleQuery::DELAY_MS)
+        .saturating_sub(jiff::Timestamp::now().as_millisecond() as u64);
+    std::thread::sleep(Duration::from_millis(known_in_ms.min(2 * ThrottleQuery::DELAY_MS)));
     let (mut refused, mut complete) = (BTreeMap::new(), true);
     for answer in status::throttles(&session.cluster, query, PATIENCE) {
         let answer = answer.unwrap_or_default();

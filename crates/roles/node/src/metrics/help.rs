@@ -1,0 +1,112 @@
+//! What each metric means. Names lack the prefix `tidewater_`, and a counter's `_total`.
+
+const HELP: &str = "
+admission_admitted           Copies that this worker admitted
+admission_admitted_per_s     Cost admitted a second, over the whole venue
+admission_capacity_per_s     The cost a second that the venue now admits at most
+admission_level_per_s        A holder's share of a class, at weight 1
+admission_limited            1 while a class is overloaded, and holders are held to their shares
+admission_offered_per_s      Cost offered a second, over the whole venue
+admission_throttled          Copies that this worker throttled
+admission_unlisted_holders   Holders throttled in the last second beyond those that /status lists
+anchor                       The index of the newest anchor executed
+archive_backlog_bytes        Blocks held in memory by the archive's writer
+archive_damage_found         Archive files that failed their checksum
+archive_damaged_pieces       Damaged archive files that await repair
+archive_deferred_blocks      Blocks whose records were left to be rebuilt later, because of load
+archive_fetched_pieces       Archive files fetched from a peer or the store
+archive_gaps                 Ranges of blocks that the archive lacks
+archive_lag_seconds          The span of executed blocks that are not archived yet
+archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's
+archive_replayed_blocks      Blocks run again to rebuild their records
+archive_store_lag_seconds    How far the copy in the object store trails the archive
+archive_store_up             1 unless the last call to the object store failed
+authority_violations         Messages that a gateway had no right to send
+cached_batch_bytes           Batches held in memory until their commit is executed
+caught_up                    1 once this replica's votes count
+clock_error_seconds          The difference between the venue's clock and the replicas' wall clocks
+commit_idle_seconds          Time since the last commit
+committed_height             The newest committed block
+committed_index              The index of the newest committed anchor
+consensus_message_bytes_max  The size of the largest vertex sent
+consensus_message_bytes_p50  The median size of the vertices sent
+disk_free_bytes              Free space on the data volume
+disk_low                     1 while free space is under the reserve
+duplicates                   Block entries that repeated a key, and did not run again
+duplicates_filtered          Copies left out of a batch because another batch held their key
+engine_rows                  Rows in the engine's tables
+epoch                        The epoch, which a restore or a forced start raises
+executed                     Messages that the engine ran, rejections included
+execution_backlog_seconds    How far this replica's executor trails its commits
+fees_collected               Fees that have not been paid out, in the quote currency
+gateway_connections          Open client connections
+gateway_copies               Copies received from clients
+gateway_goodbyes             Connections that the gateway closed with a reason
+gateway_hedged               Cancels that were also sent to a second worker
+gateway_latency_seconds      Time from a copy's arrival to its outcome
+gateway_logins               Successful logins
+gateway_lookups              Keys whose fate the gateway asked an executor for
+gateway_moves                Failovers to another worker, executor or follower
+gateway_patience_seconds     How long the gateway waits for a block before it answers unavailable
+gateway_pending_copies       Copies that await a verdict
+gateway_pending_queries      Queries that await an answer
+gateway_resent               Copies sent again because their worker was left
+gateway_shed                 Copies throttled here, without asking a worker
+gateway_subscriptions        Open feed subscriptions
+gateway_using                1 for each worker, executor and follower in use
+gateway_verdicts             Final replies to copies
+height                       The newest block executed, or at a gateway published
+history_bytes                The archive's size on disk
+index_lag_blocks             Blocks that the index by account has yet to cover
+insurance_fund               The insurance fund, in the quote currency
+lag_anchors                  Committed anchors that are not executed yet
+lag_blocks                   Blocks by which this follower trails its upstream
+lane_lag_seconds             The age of this worker's oldest cancel batch that is not committed
+lanes_healthy                1 while this worker's batches are committed in time
+late_gateways                Gateways whose watermarks this worker no longer waits for
+late_lanes                   Workers whose watermarks the seal no longer waits for
+leading                      1 while this replica leads
+link_sent_bytes              Bytes sent to other nodes
+links                        Peers with a link up
+liquidations                 Turns in which an account was liquidated, since this node loaded its state
+live_replicas                Replicas heard lately, this one included
+log_bytes                    The size of this node's log on disk
+loop_busy_seconds            Time for which the node's thread has worked
+loop_long_turns              Times that it worked for over 2 ms without looking at its sockets
+loop_turns                   Turns of its event loop
+markets_halted               Markets that the operator has halted
+markets_open                 Markets that are not halted, and have a fresh price
+markets_stale                Markets that are not halted, and lack a fresh price
+missing_batches              Committed batches that this worker has yet to fetch
+negative_equity_accounts     Accounts that owe more than they hold
+oldest_anchor                The index of the oldest anchor in the log
+open_interest                The value of all long positions at their mark prices, in the quote currency
+outvoted                     The block at which a replica's hash differed from the majority's, until it agrees again
+peers_with_other_settings    Linked peers whose cluster file has other settings
+process_cpu_seconds          CPU time that the process has used
+process_resident_memory_bytes  The process's resident memory
+queries                      Queries answered
+ready                        1 if the node is caught up and serving
+refused_links                Greetings refused from replaced, removed or duplicate nodes
+resting_orders               Orders on the books
+serving                      1 while this node is caught up, and answers gateways
+snapshot_bytes               The size of the newest snapshot
+snapshot_height              The block of the newest snapshot
+source_changes               Times that the executor turned to another worker for batches
+stall_seconds                The longest recent time for which this primary's thread did not run
+taking_traders               1 while this gateway for traders is ready
+term                         The highest term that this replica has promised
+trading_disks_full           1 while nearly full disks allow only cancels
+trading_reopening            1 while orders may rest, and none trades
+trading_stopped              1 while the operator has stopped trading
+turn_lateness_seconds        How late this worker's turns run, for want of CPU
+venue_time_seconds           The venue's clock at the newest commit, as Unix time
+vertices                     Vertices that this primary has sent
+";
+
+/// Empty for a metric that the table lacks.
+pub(super) fn of(name: &str) -> &'static str {
+    let name = name.trim_start_matches("tidewater_");
+    let mut rows = HELP.lines().filter_map(|row| row.split_once(' '));
+    rows.find(|&(listed, _)| listed == name).map_or("", |(_, help)| help.trim())
+}
