@@ -9,7 +9,7 @@ use tidewater_types::peer::Replay;
 use tidewater_types::{Fate, Height, Key, SenderId};
 
 use crate::table::Table;
-use crate::{Catalog, InputBytes, Kind, Piece, fates, input, records};
+use crate::{Catalog, Filed, InputBytes, Kind, Piece, fates, input, records};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -56,11 +56,14 @@ impl Archive {
 
     /// [`Fate::Ran`] or [`Fate::NeverRan`], for a key that the engine has retired.
     pub fn fate(&self, sender: SenderId, key: Key) -> Result<Fate, ReadError> {
-        self.fate_at(key.created(), sender, key)
+        Ok(match self.filed(key.created(), sender, key)? {
+            Filed::Whole(fate) => fate,
+            Filed::In(height) => fates::fate_in(&self.block(height)?, height, sender, key),
+        })
     }
 
     /// `place` is the key's creation time, plus its [`shift`](tidewater_types::key::shift).
-    pub fn fate_at(&self, place: u64, sender: SenderId, key: Key) -> Result<Fate, ReadError> {
+    pub fn filed(&self, place: u64, sender: SenderId, key: Key) -> Result<Filed, ReadError> {
         self.read(Kind::Fates, place, |table, _| fates::find(table, sender, key))
     }
 

@@ -188,15 +188,6 @@ pub fn decompress(bytes: &[u8]) -> io::Result<Vec<u8>> {
     Ok(rows)
 }
 
-/// Cuts `bytes` into values of `T`. What does not parse is one row, so any bytes come back as they were.
-pub fn rows_of<T: BorshDeserialize>(mut bytes: &[u8]) -> impl Iterator<Item = &[u8]> {
-    std::iter::from_fn(move || {
-        let mut rest = bytes;
-        let length = if T::deserialize(&mut rest).is_ok() { bytes.len() - rest.len() } else { bytes.len() };
-        bytes.split_off(..length).filter(|row| !row.is_empty())
-    })
-}
-
 /// Rows that are made, not borrowed.
 #[derive(Clone, Default)]
 pub struct Rows {
@@ -208,6 +199,11 @@ impl Rows {
     /// What has been added to `bytes` since the last row is the next.
     pub fn end_row(&mut self) {
         self.ends.push(self.bytes.len());
+    }
+
+    pub fn push(&mut self, row: &[u8]) {
+        self.bytes.extend_from_slice(row);
+        self.end_row();
     }
 
     /// Leaves it empty.

@@ -1,44 +1,130 @@
 //! The outcomes of keys that the engine has retired.
 //!
 //! A piece holds every key that ran and was created in its range of times, so a key that is absent from it
-//! never ran. Its parts are hash buckets of [`Notice`]s, as [`columns`].
+//! never ran. A block already says what each of its keys did, so a piece mostly says only which block to read.
+//! Its parts are hash buckets, as [`columns`]. A row's length tells its kind:
+//!
+//! | bytes | row |
+//! |---|---|
+//! | 3 | A pointer: the top 16 bits of the key's hash, and its height less the last (zigzag) |
+//! | 8 | The height that the next pointer counts from |
+//! | more | A whole [`Notice`] |
+//!
+//! A key is whole if its block was not kept, or if its bucket has a pointer with the same bits. So a look-up reads
+//! one block at most, whatever keys a client chooses.
 
 use std::io;
 
+use tidewater_types::block::{Block, Record};
 use tidewater_types::peer::Notice;
-use tidewater_types::{Fate, Key, SenderId, codec};
+use tidewater_types::quick::RAN_TAG;
+use tidewater_types::{Fate, Height, Key, Outcome, SenderId, codec};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::columns::{self, Compressor, Rows};
 use crate::piece::Pause;
 use crate::table::Table;
+use crate::{Ranges, record_rows};
 
-/// More would compress a little better, and slow each look-up.
-const KEYS_PER_PART: usize = 4_096;
+/// With more, more keys would share their bits.
+const KEYS_PER_PART: usize = 1_024;
 
-fn bucket(sender: SenderId, key: Key, parts: usize) -> usize {
-    (xxh3_64_with_seed(&key.0, sender.0.into()) % parts as u64) as usize
+/// What a piece says of a key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Filed {
+    Whole(Fate),
+    /// If it ran at all, it was in this block.
+    In(Height),
 }
 
-pub fn encode(keys: impl Iterator<Item = Notice>, pause: Pause) -> io::Result<Vec<Vec<u8>>> {
-    let keys: Vec<Notice> = keys.collect();
-    let parts = keys.len() / KEYS_PER_PART + 1;
-    let (mut buckets, mut compressor) = (vec![Rows::default(); parts], Compressor::new()?);
-    for notice in keys {
-        let rows = &mut buckets[bucket(notice.sender, notice.key, parts)];
-        codec::append(&mut rows.bytes, &notice);
-        rows.end_row();
-    }
-    buckets.into_iter().map(|mut rows| pause().and_then(|()| rows.compress(&mut compressor))).collect()
+/// The key's bucket, and the bits that its pointer has.
+fn hash(sender: SenderId, key: Key, parts: usize) -> (usize, u16) {
+    let hash = xxh3_64_with_seed(&key.0, sender.0.into());
+    ((hash % parts as u64) as usize, (hash >> 48) as u16)
 }
 
-pub fn find(table: &Table, sender: SenderId, key: Key) -> io::Result<Fate> {
-    let part = table.part(bucket(sender, key, table.count as usize) as u64)?;
-    for notice in codec::sequence::<Notice>(&columns::decompress(&part)?) {
-        let notice = notice?;
-        if (notice.sender, notice.key) == (sender, key) {
-            return Ok(notice.fate);
+#[derive(Clone)]
+struct Bucket {
+    rows: Rows,
+    last: Height,
+    /// A bit for each value of a pointer's bits.
+    taken: Vec<u64>,
+}
+
+impl Bucket {
+    /// Says whether those bits were free.
+    fn point(&mut self, bits: u16, height: Height) -> bool {
+        let (word, bit) = (&mut self.taken[usize::from(bits / 64)], 1 << (bits % 64));
+        if std::mem::replace(word, *word | bit) & bit != 0 {
+            return false;
         }
+        let last = std::mem::replace(&mut self.last, height);
+        let step = i8::try_from(height.0.wrapping_sub(last.0) as i64).unwrap_or_else(|_| {
+            self.rows.push(&height.0.to_le_bytes());
+            0
+        });
+        let [low, high] = bits.to_le_bytes();
+        self.rows.push(&[low, high, (step << 1 ^ step >> 7) as u8]);
+        true
     }
-    Ok(Fate::NeverRan)
+}
+
+/// There are about `count` keys. `blocks` are the numbers of those that may be pointed at.
+pub fn encode(
+    keys: impl Iterator<Item = Notice>,
+    count: usize,
+    blocks: &Ranges,
+    pause: Pause,
+) -> io::Result<Vec<Vec<u8>>> {
+    let parts = count / KEYS_PER_PART + 1;
+    let mut buckets = vec![Bucket { rows: Rows::default(), last: Height(0), taken: vec![0; 1 << 10] }; parts];
+    let mut held = 0..0;
+    for (place, notice) in keys.enumerate() {
+        if place.is_multiple_of(16 * KEYS_PER_PART) {
+            pause()?;
+        }
+        let (number, bits) = hash(notice.sender, notice.key, parts);
+        let bucket = &mut buckets[number];
+        if let Fate::Ran { outcome: Outcome { height, .. }, .. } = notice.fate {
+            if !held.contains(&height.number()) {
+                held = blocks.get(&height.number()).cloned().unwrap_or_default();
+            }
+            if !held.is_empty() && bucket.point(bits, height) {
+                continue;
+            }
+        }
+        codec::with_encoding(&notice, |row| bucket.rows.push(row));
+    }
+    let mut compressor = Compressor::new()?;
+    buckets.into_iter().map(|mut it| pause().and_then(|()| it.rows.compress(&mut compressor))).collect()
+}
+
+pub fn find(table: &Table, sender: SenderId, key: Key) -> io::Result<Filed> {
+    let (number, bits) = hash(sender, key, table.count as usize);
+    let (mut last, mut pointer, mut whole) = (0u64, None, None);
+    columns::each_row(&table.part(number as u64)?, |row| {
+        if let [low, high, step] = *row {
+            last = last.wrapping_add_signed(i64::from(step >> 1) ^ -i64::from(step & 1));
+            pointer = pointer.or((bits == u16::from_le_bytes([low, high])).then_some(Height(last)));
+        } else if let Ok(height) = row.try_into() {
+            last = u64::from_le_bytes(height);
+        } else {
+            let notice: Notice = borsh::from_slice(row)?;
+            whole = whole.or(((notice.sender, notice.key) == (sender, key)).then_some(notice.fate));
+        }
+        Ok(())
+    })?;
+    Ok(whole.map(Filed::Whole).or(pointer.map(Filed::In)).unwrap_or(Filed::Whole(Fate::NeverRan)))
+}
+
+/// The fate of a key that is [`Filed::In`] `height`, whose block this is.
+pub fn fate_in(block: &Block, height: Height, sender: SenderId, key: Key) -> Fate {
+    let start = codec::encode(&(RAN_TAG, sender, key));
+    let row = record_rows::split(&block.body).find(|row| row.starts_with(&start));
+    match row.and_then(|row| borsh::from_slice(row).ok()) {
+        Some(Record::Ran { entry, effect, .. }) => {
+            Fate::Ran { content: entry.action.fingerprint(), outcome: Outcome { height, effect } }
+        }
+        _ => Fate::NeverRan,
+    }
 }

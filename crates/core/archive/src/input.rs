@@ -3,12 +3,12 @@
 //! | part | content |
 //! |---|---|
 //! | entries | the entries of all its batches, as [`columns`] |
-//! | outline | zstd of the [`Replay`] with its batches and its DAG left empty, and each batch's length |
+//! | outline | zstd of the [`Replay`] with its batches and its DAG left empty, and each batch's length. The DAG's last 16 KiB are its prefix |
 //! | DAG | zstd of [`Replay::dag`] |
 //!
 //! The entries can be read whatever becomes of the other types, since the block's records rest on them.
 
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use crate::piece::Pause;
 use crate::table::{Table, invalid};
 
 const PARTS: u64 = 3;
+const PREFIX_BYTES: usize = 16 << 10;
 
 /// The room that input takes in the archive.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -43,13 +44,21 @@ pub fn bodies(replay: &Replay) -> impl Iterator<Item = &Bytes> {
     replay.steps.iter().filter_map(|step| if let Step::Apply(body) = step { Some(body) } else { None })
 }
 
+/// Cuts a batch into entries. What does not parse is one row, so any bytes come back as they were.
+pub fn split(mut batch: &[u8]) -> impl Iterator<Item = &[u8]> {
+    std::iter::from_fn(move || {
+        let row = Routed::split_off(&mut batch).map_or_else(|| std::mem::take(&mut batch), |(_, row)| row);
+        (!row.is_empty()).then_some(row)
+    })
+}
+
 pub fn encode(replays: &[Arc<Replay>], pause: Pause) -> io::Result<Vec<Vec<u8>>> {
     let (mut by_column, mut plainly) = (Compressor::new()?, zstd::bulk::Compressor::new(LEVEL)?);
     let (mut parts, mut rows) = (Vec::new(), Vec::new());
     for replay in replays {
         pause()?;
         rows.clear();
-        rows.extend(bodies(replay).flat_map(|body| columns::rows_of::<Routed>(body)));
+        rows.extend(bodies(replay).flat_map(|body| split(body)));
         let lengths: Vec<u32> = bodies(replay).map(|body| body.len() as u32).collect();
         let mut outline = Replay { dag: Bytes::new(), ..Replay::clone(replay) };
         for step in &mut outline.steps {
@@ -58,10 +67,17 @@ pub fn encode(replays: &[Arc<Replay>], pause: Pause) -> io::Result<Vec<Vec<u8>>>
             }
         }
         parts.push(by_column.compress(&rows)?);
-        parts.push(plainly.compress(&codec::encode(&(outline, lengths)))?);
+        let mut after_dag = zstd::bulk::Compressor::new(LEVEL)?;
+        after_dag.context_mut().ref_prefix(tail(&replay.dag)).map_err(|_| invalid("zstd takes no prefix"))?;
+        parts.push(after_dag.compress(&codec::encode(&(outline, lengths)))?);
         parts.push(plainly.compress(&replay.dag)?);
     }
     Ok(parts)
+}
+
+/// The end of a block's DAG, which holds its last anchor's history and digests.
+fn tail(dag: &[u8]) -> &[u8] {
+    &dag[dag.len().saturating_sub(PREFIX_BYTES)..]
 }
 
 /// The batches of the block at this place in the piece, laid end to end.
@@ -70,8 +86,10 @@ pub fn entries(table: &Table, place: u64) -> io::Result<Vec<u8>> {
 }
 
 pub fn decode(table: &Table, place: u64) -> io::Result<Replay> {
-    let plain = |part| zstd::decode_all(&table.part(place * PARTS + part)?[..]);
-    let (mut replay, lengths): (Replay, Vec<u32>) = borsh::from_slice(&plain(1)?)?;
+    let dag = zstd::decode_all(&table.part(place * PARTS + 2)?[..])?;
+    let (packed, mut outline) = (table.part(place * PARTS + 1)?, Vec::new());
+    zstd::Decoder::with_ref_prefix(&packed[..], tail(&dag))?.read_to_end(&mut outline)?;
+    let (mut replay, lengths): (Replay, Vec<u32>) = borsh::from_slice(&outline)?;
     let (mut entries, mut lengths) = (Bytes::from(entries(table, place)?), lengths.into_iter());
     for step in &mut replay.steps {
         if let Step::Apply(body) = step {
@@ -80,7 +98,7 @@ pub fn decode(table: &Table, place: u64) -> io::Result<Replay> {
             *body = entries.split_to(length.ok_or_else(|| invalid("a batch is longer than its entries"))?);
         }
     }
-    replay.dag = plain(2)?.into();
+    replay.dag = dag.into();
     Ok(replay)
 }
 

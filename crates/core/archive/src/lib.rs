@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | `input-START-END` | what the engine was given for each block | it is gone |
 //! | `records-START-END` | the blocks themselves | a replay makes it again |
-//! | `fates-START-END` | the outcome of each key that was created in a span of time | a replay makes it again |
+//! | `fates-START-END` | the block in which each key of a span of time ran | a replay makes it again |
 //!
 //! Nodes cut their pieces at different heights, so pieces may overlap. Any union of nodes' pieces is an archive.
 //! Nothing here knows a thread or a clock: the executor decides when to write, and on which queue.
@@ -15,12 +15,14 @@ mod columns;
 mod fates;
 mod input;
 mod piece;
+mod record_rows;
 mod records;
 mod store;
 mod table;
 
 pub use archive::{Archive, ReadError};
 pub use catalog::{Catalog, Ranges};
+pub use fates::{Filed, fate_in};
 pub use input::InputBytes;
 pub use piece::{Kind, NewPiece, Piece};
 pub use store::Store;

@@ -9,7 +9,7 @@ use tidewater_types::UnixMillis;
 use tidewater_types::block::Block;
 use tidewater_types::peer::{Notice, Replay};
 
-use crate::{fates, input, records, table};
+use crate::{Ranges, fates, input, records, table};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Kind {
@@ -99,12 +99,25 @@ impl NewPiece {
         Self::records(blocks.into_iter().map(|block| (block, None)).collect())
     }
 
-    /// Every key that ran and was created in `times`. The iterator is run by [`Self::write`].
-    pub fn fates(times: Range<UnixMillis>, keys: impl Iterator<Item = Notice> + Send + 'static) -> Self {
+    /// Every key that ran and was created in `times`, of which there are about `count`. One that ran in one of
+    /// `blocks` takes far less room, and can be read only where that block is archived too. The iterator is run by
+    /// [`Self::write`].
+    pub fn fates(
+        times: Range<UnixMillis>,
+        keys: impl Iterator<Item = Notice> + Send + 'static,
+        count: usize,
+        blocks: Ranges,
+    ) -> Self {
         Self {
             piece: Piece::new(Kind::Fates, times),
-            parts: Box::new(move |pause| fates::encode(keys, pause)),
+            parts: Box::new(move |pause| fates::encode(keys, count, &blocks, pause)),
         }
+    }
+
+    /// The same, for keys whose blocks may not have been kept.
+    pub fn fates_alone(times: Range<UnixMillis>, keys: Vec<Notice>) -> Self {
+        let count = keys.len();
+        Self::fates(times, keys.into_iter(), count, Ranges::new())
     }
 
     /// Returns the length of the file. It flushes `output` about every millisecond, so that it can be held up.

@@ -7,26 +7,28 @@
 //! |---|---|
 //! | [`WHOLE`] | the record |
 //! | [`POINTING`] | how far the copy begins after the last one's end (`i32`), its length (`u8`), and the record without it |
+//!
+//! In both, fields that repeat others have been [toggled](record_rows::toggle_repeats).
 
 use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::batch::Routed;
-use tidewater_types::block::{Block, BlockHeader, Record};
+use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::codec;
 use tidewater_types::peer::Replay;
+use tidewater_types::quick::RAN_TAG;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::columns::{self, Compressor, Rows};
-use crate::input;
 use crate::piece::Pause;
 use crate::table::{Table, invalid};
+use crate::{input, record_rows};
 
 const PARTS: u64 = 2;
 const WHOLE: u8 = 0;
 const POINTING: u8 = 1;
-/// A [`Routed`] is a gateway, a stamp and an entry. An entry begins with its name: a sender and a key.
+/// An archived entry has a gateway and a stamp before it, and begins with its name: a sender and a key.
 const ROUTE_BYTES: usize = 4;
 const NAME_BYTES: usize = 20;
 
@@ -52,7 +54,7 @@ impl Entries {
         self.slots.clear();
         self.slots.resize((self.bytes.len() / 8).next_power_of_two(), (0, 0));
         let mut end = 0;
-        for row in columns::rows_of::<Routed>(&self.bytes) {
+        for row in input::split(&self.bytes) {
             let entry = row.get(ROUTE_BYTES..).unwrap_or_default();
             end += row.len();
             if let (Some(slot), Ok(length)) = (self.slot(entry), u8::try_from(entry.len())) {
@@ -79,13 +81,20 @@ impl Entries {
 
 pub fn encode(blocks: &[(Block, Option<Arc<Replay>>)], pause: Pause) -> io::Result<Vec<Vec<u8>>> {
     let (mut compressor, mut entries, mut rows) = (Compressor::new()?, Entries::default(), Rows::default());
-    let mut parts = Vec::new();
+    let (mut parts, mut toggled, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for (Block { header, body }, replay) in blocks {
         pause()?;
         entries.load(replay.as_deref());
-        let mut end = 0u32;
-        for record in columns::rows_of::<Record>(body) {
-            if let Some((offset, length)) = entries.find(&record[1..]) {
+        ends.clear();
+        record_rows::split(body).for_each(|row| ends.push(ends.last().unwrap_or(&0) + row.len()));
+        body[..].clone_into(&mut toggled);
+        record_rows::toggle_repeats(&mut toggled, &ends);
+        let (mut start, mut end) = (0, 0u32);
+        for &record_end in &ends {
+            let record = &toggled[std::mem::replace(&mut start, record_end)..record_end];
+            if let Some((offset, length)) =
+                (record[0] == RAN_TAG).then(|| entries.find(&record[1..])).flatten()
+            {
                 let [a, b, c, d] = offset.wrapping_sub(end).to_le_bytes();
                 rows.bytes.extend_from_slice(&[POINTING, a, b, c, d, length, record[0]]);
                 rows.bytes.extend_from_slice(&record[1 + usize::from(length)..]);
@@ -110,7 +119,7 @@ pub fn head(table: &Table, place: u64) -> io::Result<Head> {
 
 /// Fails unless the body has the hash that its header gives.
 pub fn decode(table: &Table, place: u64, head: &Head, entries: &[u8]) -> io::Result<Block> {
-    let (mut body, mut end) = (Vec::with_capacity(2 * entries.len()), 0u32);
+    let (mut body, mut ends, mut end) = (Vec::with_capacity(2 * entries.len()), Vec::new(), 0u32);
     columns::each_row(&table.part(place * PARTS + 1)?, |row| {
         match *row {
             [POINTING, a, b, c, d, length, tag, ref rest @ ..] => {
@@ -127,8 +136,10 @@ pub fn decode(table: &Table, place: u64, head: &Head, entries: &[u8]) -> io::Res
             [WHOLE, ref record @ ..] => body.extend_from_slice(record),
             _ => return Err(invalid("a row is of no kind")),
         }
+        ends.push(body.len());
         Ok(())
     })?;
+    record_rows::toggle_repeats(&mut body, &ends);
     if tidewater_types::Digest::of(&body) != head.header.body {
         return Err(invalid("a block's body does not have the hash in its header"));
     }

@@ -1,13 +1,15 @@
 //! What is written comes back, in little room, and damage is never read as data.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus as Random;
-use tidewater_archive::{Archive, Catalog, Kind, NewPiece, Piece, Ranges, ReadError, check};
+use tidewater_archive::{Archive, Catalog, Filed, Kind, NewPiece, Piece, Ranges, ReadError, check};
 use tidewater_store::FakeDisk;
+use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::batch::Routed;
-use tidewater_types::block::{Block, BlockHeader, Record};
+use tidewater_types::block::{Block, BlockHeader, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::Files;
 use tidewater_types::peer::{Notice, Replay, Step};
@@ -67,6 +69,25 @@ fn notice(random: &mut Random) -> Notice {
     Notice { sender, key, fate: Fate::Ran { content: action.fingerprint(), outcome } }
 }
 
+fn notices(blocks: &[(Block, Arc<Replay>)]) -> Vec<Notice> {
+    let of_block = |block: &Block| -> Vec<Notice> {
+        let ran = |record| {
+            let Ok(Record::Ran { entry: Entry { sender, key, action }, effect, .. }) = record else {
+                return None;
+            };
+            let outcome = Outcome { height: block.header.height, effect };
+            Some(Notice { sender, key, fate: Fate::Ran { content: action.fingerprint(), outcome } })
+        };
+        block.records().filter_map(ran).collect()
+    };
+    blocks.iter().flat_map(|(block, _)| of_block(block)).collect()
+}
+
+fn fates(keys: Vec<Notice>, kept_blocks: Range<u64>) -> NewPiece {
+    let count = keys.len();
+    NewPiece::fates(NOW_MS..NOW_MS + 30, keys.into_iter(), count, [kept_blocks].into_iter().collect())
+}
+
 fn archive(pieces: impl IntoIterator<Item = NewPiece>) -> Archive {
     let folder = FakeDisk::default();
     let mut disk = folder.handle();
@@ -111,25 +132,97 @@ fn records_that_came_without_input_need_none() {
 #[test]
 fn a_message_with_random_keys_takes_25_bytes_or_less() {
     const MESSAGES: usize = 2_400;
-    let random = &mut Random::seed_from_u64(3);
-    let keys: Vec<Notice> = (0..MESSAGES).map(|_| notice(random)).collect();
-    let fates = NewPiece::fates(NOW_MS..NOW_MS + 30, keys.into_iter());
-    let archive = archive(both(&[block(1, MESSAGES)]).into_iter().chain([fates]));
+    let blocks = [block(1, MESSAGES)];
+    let archive = archive(both(&blocks).into_iter().chain([fates(notices(&blocks), 1..2)]));
     let each = |kind| archive.catalog.bytes(kind) as f64 / MESSAGES as f64;
     Kind::ALL.into_iter().for_each(|kind| println!("{}: {:.1} bytes a message", kind.name(), each(kind)));
-    assert!(each(Kind::Input) <= 25.0 && each(Kind::Records) <= 12.0 && each(Kind::Fates) <= 20.0);
+    assert!(each(Kind::Input) <= 25.0 && each(Kind::Records) <= 12.0 && each(Kind::Fates) <= 3.0);
 }
 
 #[test]
 fn a_key_is_found_or_never_ran_only_within_a_pieces_times() {
     let random = &mut Random::seed_from_u64(1);
     let keys: Vec<Notice> = (0..10_000).map(|_| notice(random)).collect();
-    let archive = archive([NewPiece::fates(NOW_MS..NOW_MS + 30, keys.clone().into_iter())]);
+    let archive = archive([NewPiece::fates_alone(NOW_MS..NOW_MS + 30, keys.clone())]);
     for Notice { sender, key, fate } in keys.into_iter().step_by(97) {
         assert_eq!(archive.fate(sender, key).unwrap(), fate);
         assert_eq!(archive.fate(SenderId(sender.0 + 1), key).unwrap(), Fate::NeverRan);
     }
     assert!(matches!(archive.fate(SenderId(1), Key::new(NOW_MS + 30, 0)), Err(ReadError::Missing(..))));
+}
+
+#[test]
+fn a_key_is_found_in_its_block_or_is_kept_whole_if_that_block_was_not() {
+    let blocks = [2, 900, 901, 3, 5_000].map(|height| block(height, 600));
+    let kept = blocks[1..].iter().flat_map(|block| both(std::slice::from_ref(block)));
+    let archive = archive(kept.chain([fates(notices(&blocks), 3..5_001)]));
+    let mut pointers = [0, 0];
+    for Notice { sender, key, fate } in notices(&blocks) {
+        let stranger = SenderId(sender.0 + 60_000);
+        assert_eq!(archive.fate(sender, key).unwrap(), fate);
+        assert_eq!(archive.fate(stranger, key).unwrap(), Fate::NeverRan);
+        for (count, sender) in pointers.iter_mut().zip([sender, stranger]) {
+            *count += usize::from(matches!(archive.filed(key.created(), sender, key), Ok(Filed::In(_))));
+        }
+    }
+    // Some keys shared their bits with others that ran, and some with strangers.
+    assert!((2_300..2_400).contains(&pointers[0]) && pointers[1] > 0, "{pointers:?}");
+}
+
+/// A replace that fills once, as the engine records it.
+fn trade(random: &mut Random) -> (Entry, [Record; 6]) {
+    let Some((sender, key, order)) = std::iter::repeat_with(|| entry(random))
+        .find_map(|Entry { sender, key, action }| Some((sender, key, *action.order()?)))
+    else {
+        unreachable!()
+    };
+    let (Order { account, market, side, price, size, .. }, old) = (order, Key::new(NOW_MS, random.random()));
+    let entry = Entry { sender, key, action: Action::Replace { old, order } };
+    let maker = Party {
+        account: AccountId(7),
+        order: Some(OrderRef { sender: SenderId(7), key: Key::new(1, 1) }),
+        fee: Money(0),
+    };
+    let taker =
+        Party { account, order: Some(OrderRef { sender, key }), fee: Money(random.random_range(0..256)) };
+    let line = |Party { account, fee, .. }| {
+        let cause = Cause::Fill { market, kind: FillKind::Trade, profit: Money(5) };
+        Record::Balance(BalanceChange { account, amount: Money(5 - fee.0), balance: Money(9), cause })
+    };
+    let (size, cause, effect) =
+        (Size(1), Removal::Replaced { by: key }, Effect::Placed { market, filled: Size(0), resting: size });
+    let records = [
+        Record::Removed { order: OrderRef { sender, key: old }, account, market, size, cause },
+        Record::Fill(Fill { market, price, size, taker_side: side, maker, taker }),
+        line(maker),
+        line(taker),
+        Record::Ran { entry: entry.clone(), account: Some(account), effect },
+        Record::Level { market: MarketId(0), side: Side::Buy, price: Price(1), size: 0 },
+    ];
+    (entry, records)
+}
+
+#[test]
+fn what_records_repeat_of_their_message_takes_no_room_and_comes_back_however_they_are_mangled() {
+    const MESSAGES: usize = 1_000;
+    let random = &mut Random::seed_from_u64(4);
+    let (mut batch, mut body) = (Vec::new(), Vec::new());
+    for (entry, records) in std::iter::repeat_with(|| trade(random)).take(MESSAGES) {
+        codec::append(&mut batch, &Routed { gateway: GatewayId(0), stamp: Stamp(0), entry });
+        records.iter().for_each(|record| codec::append(&mut body, record));
+    }
+    let replay = Arc::new(Replay { steps: vec![Step::Apply(batch.into())], ..Replay::clone(&block(1, 0).1) });
+    for round in 0..200 {
+        let header = BlockHeader { body: Digest::of(&body), ..replay.header };
+        let block = Block { header, body: body.clone().into() };
+        let archive = archive(both(&[(block.clone(), replay.clone())]));
+        assert!(archive.block(Height(1)).unwrap() == block, "round {round}");
+        // The price, the side and the fee are left.
+        assert!(round > 0 || archive.catalog.bytes(Kind::Records) < 4 * MESSAGES as u64);
+        body.truncate(body.len() * 49 / 50);
+        let place = random.random_range(body.len() / 2..body.len());
+        body[place] = random.random_range(0..9);
+    }
 }
 
 #[test]

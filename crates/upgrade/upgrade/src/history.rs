@@ -80,5 +80,5 @@ fn keys(times: Range<u64>, parts: &Parts) -> io::Result<Vec<NewPiece>> {
     }
     let rows = parts.iter().flatten().flat_map(|part| codec::sequence::<(SenderId, Key, Fate)>(part));
     let notices = rows.map(|row| row.map(|(sender, key, fate)| Notice { sender, key, fate }));
-    Ok(vec![NewPiece::fates(times, notices.collect::<io::Result<Vec<_>>>()?.into_iter())])
+    Ok(vec![NewPiece::fates_alone(times, notices.collect::<io::Result<_>>()?)])
 }

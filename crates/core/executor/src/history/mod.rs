@@ -13,9 +13,10 @@ mod shelf;
 mod view;
 mod writer;
 
+use std::collections::VecDeque;
 use std::io::{self, Write};
-use std::sync::Arc;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
+use std::sync::{Arc, Mutex};
 
 use tidewater_archive::{Archive, Catalog, Kind, Piece, Ranges};
 use tidewater_types::block::{Block, BlockHeader};
@@ -44,6 +45,7 @@ pub struct History {
     limit_bytes: Option<u64>,
     damage: (SyncSender<Piece>, Receiver<Piece>),
     damaged_total: u64,
+    searched: Arc<Mutex<VecDeque<Block>>>,
     /// Whether what is lacking may yet be fetched or made again.
     pub is_repairing: bool,
     /// The last round of repairs looked for the fates below this. After a jump, later ones may be lacking unnoticed.
@@ -65,6 +67,7 @@ impl History {
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
             damage: sync_channel(MOST_DAMAGE_REPORTS),
             damaged_total: 0,
+            searched: Arc::default(),
             is_repairing: true,
             fates_sought_below: 0,
             has_new_loss: false,
@@ -93,6 +96,7 @@ impl History {
                 QueryError::TooOld
             },
             damage: self.damage.0.clone(),
+            searched: self.searched.clone(),
         }
     }
 

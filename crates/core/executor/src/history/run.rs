@@ -83,7 +83,10 @@ impl Run {
                     keys.iter().map(|(sender, key, fate)| Notice { sender, key, fate }).collect()
                 };
                 let retired: Vec<_> = self.retired.iter().cloned().collect();
-                NewPiece::fates(piece.range(), retired.into_iter().flat_map(notices))
+                let (count, mut blocks) =
+                    (retired.iter().map(|keys| keys.len()).sum(), catalog.held(Kind::Records).clone());
+                blocks.extend(self.piece(Kind::Records).map(Piece::range));
+                NewPiece::fates(piece.range(), retired.into_iter().flat_map(notices), count, blocks)
             }
         })
     }

@@ -72,14 +72,14 @@ impl Shelf {
     }
 
     /// Takes out the oldest piece while there are more than `limit_bytes`, if `may_go` lets it. Input goes
-    /// after the records that rest on it, and fates keep a third of the room.
+    /// after the records that rest on it, and fates keep a tenth of the room.
     pub fn next_to_discard(&mut self, limit_bytes: u64, may_go: impl Fn(Piece) -> bool) -> Option<Piece> {
         if Kind::ALL.map(|kind| self.sound.bytes(kind)).iter().sum::<u64>() <= limit_bytes {
             return None;
         }
         let [input, records, fates] = Kind::ALL.map(|kind| Some(self.sound.pieces(kind).next()?.0));
         let oldest = match (input, records) {
-            _ if self.sound.bytes(Kind::Fates) > limit_bytes / 3 => fates,
+            _ if self.sound.bytes(Kind::Fates) > limit_bytes / 10 => fates,
             (Some(input), Some(records)) if input.end <= records.start => Some(input),
             _ => records.or(input),
         };

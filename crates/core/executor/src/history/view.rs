@@ -1,9 +1,10 @@
 //! All of the past that this node had at one moment, for another thread to read.
 
-use std::sync::Arc;
+use std::collections::VecDeque;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, Mutex};
 
-use tidewater_archive::{Archive, Kind, Piece, ReadError};
+use tidewater_archive::{Archive, Filed, Kind, Piece, ReadError, fate_in};
 use tidewater_past::Blocks;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::key::shift;
@@ -13,6 +14,9 @@ use tidewater_types::{Fate, Height, Key, SenderId};
 
 use super::Item;
 use super::run::Run;
+
+/// A client that comes back asks about many keys of a few blocks.
+const SEARCHED_BLOCKS: usize = 4;
 
 /// Blocks are found by their numbers, whatever the epoch.
 pub struct View {
@@ -25,6 +29,8 @@ pub struct View {
     /// Only fates below this can be known to be gone.
     pub(super) fates_sought_below: u64,
     pub(super) damage: SyncSender<Piece>,
+    /// The last blocks in which keys were sought, newest first. All views share them.
+    pub(super) searched: Arc<Mutex<VecDeque<Block>>>,
 }
 
 impl View {
@@ -51,7 +57,7 @@ impl View {
         let end = retired.clone().map(|keys| keys.created().end).chain(filed).max().unwrap_or(0);
         let at = |place: u64| match retired.clone().find(|keys| keys.created().contains(&place)) {
             Some(keys) => Ok(keys.get(sender, key).unwrap_or(Fate::NeverRan)),
-            None => match self.read(|archive| archive.fate_at(place, sender, key)) {
+            None => match self.archived_fate(place, sender, key) {
                 Err(QueryError::TooOld) if place < self.fates_sought_below => Ok(Fate::TooOld),
                 Err(QueryError::TooOld) => Err(QueryError::Unavailable),
                 found => found,
@@ -63,6 +69,20 @@ impl View {
             at(key.created())?,
             |fate, place| if fate == Fate::NeverRan { at(place) } else { Ok(fate) },
         )
+    }
+
+    fn archived_fate(&self, place: u64, sender: SenderId, key: Key) -> Result<Fate, QueryError> {
+        let height = match self.read(|archive| archive.filed(place, sender, key))? {
+            Filed::Whole(fate) => return Ok(fate),
+            Filed::In(height) => height,
+        };
+        let mut searched = self.searched.lock().expect("no reader has panicked");
+        let kept = searched.iter().position(|block| block.header.height.number() == height.number());
+        let block = kept.and_then(|at| searched.remove(at)).map_or_else(|| self.block(height), Ok)?;
+        let fate = fate_in(&block, height, sender, key);
+        searched.push_front(block);
+        searched.truncate(SEARCHED_BLOCKS);
+        Ok(fate)
     }
 
     fn unwritten<T: Item>(&self, height: Height, items: fn(&Run) -> &imbl::Vector<T>) -> Option<T> {
