@@ -37,12 +37,12 @@ pub enum Harm {
 
 /// The faults in force. They add up, and each heals alone.
 #[derive(Default)]
-pub(crate) struct Weather {
+pub(crate) struct ActiveFaults {
     faults: BTreeMap<FaultId, (Target, Harm)>,
     issued: u64,
 }
 
-impl Weather {
+impl ActiveFaults {
     pub(crate) fn add(&mut self, target: Target, harm: Harm) -> FaultId {
         self.issued += 1;
         self.faults.insert(FaultId(self.issued), (target, harm));

@@ -12,7 +12,7 @@ use tidewater_types::machine::WRONG_CLOCKS;
 use tidewater_types::{NodeId, REPLICAS, ReplicaId};
 
 use crate::cores::Cores;
-use crate::faults::{Harm, Weather};
+use crate::faults::{ActiveFaults, Harm};
 use crate::ports::Ports;
 use crate::process::{Process, Spawner};
 use crate::{Disk, FaultId, Options, Target, disks, setup, status};
@@ -32,7 +32,7 @@ pub struct LocalCluster {
 struct State {
     spawner: Spawner,
     processes: Vec<Process>,
-    weather: Weather,
+    active_faults: ActiveFaults,
 }
 
 impl LocalCluster {
@@ -50,7 +50,7 @@ impl LocalCluster {
         let state = State {
             spawner,
             processes: file.processes().map(Process::new).collect(),
-            weather: Weather::default(),
+            active_faults: ActiveFaults::default(),
         };
         let cluster = Self { file, cores, state: Mutex::new(state), _ports: ports, _folder_lock: lock };
         cluster.restart(Target::All, Disk::Kept)?;
@@ -218,23 +218,23 @@ impl LocalCluster {
     pub fn harm(&self, target: Target, harm: Harm) -> Result<FaultId> {
         let target = self.resolve(target)?;
         let mut state = self.state();
-        let fault = state.weather.add(target, harm);
+        let fault = state.active_faults.add(target, harm);
         self.broadcast(&mut state);
         Ok(fault)
     }
 
     pub fn heal(&self, fault: FaultId) {
         let mut state = self.state();
-        state.weather.heal(fault);
+        state.active_faults.heal(fault);
         self.broadcast(&mut state);
     }
 
     fn broadcast(&self, state: &mut State) {
         for process in &mut state.processes {
-            let faults = |node| (node, state.weather.faults_of(&self.file, node));
+            let faults = |node| (node, state.active_faults.faults_of(&self.file, node));
             process.order(Orders {
                 faults: process.nodes().into_iter().map(faults).collect(),
-                disk_delay_us: state.weather.disk_delay_us(&self.file, process.node),
+                disk_delay_us: state.active_faults.disk_delay_us(&self.file, process.node),
             });
         }
     }

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_config::{ClusterFile, Folder, NodeName};
 use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard};
 
-use crate::faults::{Harm, Weather};
+use crate::faults::{ActiveFaults, Harm};
 use crate::ports::Ports;
 use crate::{Direction, Options, Target, setup};
 
@@ -15,9 +15,9 @@ fn venue() -> ClusterFile {
 }
 
 /// What becomes of traffic from one node to another, which both ends must agree on.
-fn fate(cluster: &ClusterFile, weather: &Weather, from: &str, to: &str) -> String {
+fn fate(cluster: &ClusterFile, active_faults: &ActiveFaults, from: &str, to: &str) -> String {
     let [from, to] = [from, to].map(|name| name.parse::<NodeName>().unwrap().0);
-    let (sender, receiver) = (weather.faults_of(cluster, from), weather.faults_of(cluster, to));
+    let (sender, receiver) = (active_faults.faults_of(cluster, from), active_faults.faults_of(cluster, to));
     assert_eq!(sender.unheard_by.contains(&to), receiver.deaf_to.contains(&from));
     match sender.lag_us.get(&to) {
         _ if receiver.deaf_to.contains(&from) => "cut".to_owned(),
@@ -56,10 +56,10 @@ fn each_fault_touches_the_links_that_it_should() {
         ("region:1", Harm::Partition, "gateway-0", "executor-3", ["ok", "ok"]),
         ("region:1", Harm::Partition, "gateway-3", "worker-0-0", ["ok", "ok"]),
     ] {
-        let mut weather = Weather::default();
-        weather.add(target.parse().unwrap(), harm);
+        let mut active_faults = ActiveFaults::default();
+        active_faults.add(target.parse().unwrap(), harm);
         assert_eq!(
-            [fate(&cluster, &weather, a, b), fate(&cluster, &weather, b, a)],
+            [fate(&cluster, &active_faults, a, b), fate(&cluster, &active_faults, b, a)],
             there_and_back,
             "{target}: {a} and {b}"
         );
@@ -68,26 +68,29 @@ fn each_fault_touches_the_links_that_it_should() {
 
 #[test]
 fn a_limp_strikes_one_node_of_a_process_and_a_slow_disk_the_whole() {
-    let (cluster, mut weather) = (venue(), Weather::default());
+    let (cluster, mut active_faults) = (venue(), ActiveFaults::default());
     let (primary, executor) = (NodeId::Primary(ReplicaId(2)), NodeId::Executor(ReplicaId(2)));
     let limp = crate::Limp { run_us: 1, stop_us: 2 };
-    weather.add(Target::Node(executor), Harm::Limp(limp));
-    weather.add(Target::Replica(ReplicaId(2)), Harm::SlowDisk(9));
-    assert_eq!([primary, executor].map(|node| weather.faults_of(&cluster, node).limp), [None, Some(limp)]);
+    active_faults.add(Target::Node(executor), Harm::Limp(limp));
+    active_faults.add(Target::Replica(ReplicaId(2)), Harm::SlowDisk(9));
+    assert_eq!(
+        [primary, executor].map(|node| active_faults.faults_of(&cluster, node).limp),
+        [None, Some(limp)]
+    );
     let other = NodeId::Primary(ReplicaId(3));
-    assert_eq!([primary, other].map(|process| weather.disk_delay_us(&cluster, process)), [9, 0]);
+    assert_eq!([primary, other].map(|process| active_faults.disk_delay_us(&cluster, process)), [9, 0]);
 }
 
 #[test]
 fn faults_add_up_and_heal_one_by_one() {
-    let (cluster, mut weather) = (venue(), Weather::default());
+    let (cluster, mut active_faults) = (venue(), ActiveFaults::default());
     let faults = [Harm::Isolate(Direction::Out), Harm::Lag(5), Harm::Lag(20)]
-        .map(|harm| weather.add(Target::All, harm));
+        .map(|harm| active_faults.add(Target::All, harm));
     for (fault, before) in faults.into_iter().zip(["cut", "+25", "+20"]) {
-        assert_eq!(fate(&cluster, &weather, "primary-0", "primary-6"), before);
-        weather.heal(fault);
+        assert_eq!(fate(&cluster, &active_faults, "primary-0", "primary-6"), before);
+        active_faults.heal(fault);
     }
-    assert_eq!(fate(&cluster, &weather, "primary-0", "primary-6"), "ok");
+    assert_eq!(fate(&cluster, &active_faults, "primary-0", "primary-6"), "ok");
 }
 
 #[test]

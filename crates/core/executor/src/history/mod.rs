@@ -4,12 +4,12 @@
 //! |---|---|
 //! | `recent` | the newest blocks, for streams |
 //! | `writer`, `run` | from memory into the archive |
-//! | `shelf` | which pieces are on the disk, and which are damaged |
+//! | `local` | which pieces are on the disk, and which are damaged |
 //! | `view` | reading, on another thread |
 
+mod local;
 mod recent;
 mod run;
-mod shelf;
 mod view;
 mod writer;
 
@@ -25,9 +25,9 @@ use tidewater_types::machine::Status;
 use tidewater_types::peer::Replay;
 use tidewater_types::query::QueryError;
 
+use self::local::LocalPieces;
 pub use self::recent::{Item, Recent};
 pub use self::run::{Run, Sealed};
-use self::shelf::Shelf;
 pub use self::view::View;
 pub use self::writer::Backlog;
 use self::writer::Writer;
@@ -39,7 +39,7 @@ pub struct History {
     pub blocks: Recent<Block>,
     pub replays: Recent<Arc<Replay>>,
     pub writer: Writer,
-    shelf: Shelf,
+    local: LocalPieces,
     /// For all that may wait: records, fates, repairs and checks.
     pub background: Box<dyn Disk>,
     limit_bytes: Option<u64>,
@@ -62,7 +62,7 @@ impl History {
             blocks,
             replays: Recent::new(),
             writer: Writer::new(disk),
-            shelf: Shelf { sound: Catalog::of(listing), damaged: Catalog::default() },
+            local: LocalPieces { sound: Catalog::of(listing), damaged: Catalog::default() },
             background: disk.background_queue(),
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
             damage: sync_channel(MOST_DAMAGE_REPORTS),
@@ -75,20 +75,20 @@ impl History {
     }
 
     pub fn catalog(&self) -> &Catalog {
-        &self.shelf.sound
+        &self.local.sound
     }
 
     pub fn archive(&self) -> Archive {
-        Archive { files: self.background.files(), catalog: self.shelf.sound.clone() }
+        Archive { files: self.background.files(), catalog: self.local.sound.clone() }
     }
 
     pub fn view(&self, newest: BlockHeader) -> View {
-        let first_kept = self.shelf.sound.held(Kind::Fates).first().filter(|_| self.discards());
+        let first_kept = self.local.sound.held(Kind::Fates).first().filter(|_| self.discards());
         View {
             fates_sought_below: self.fates_sought_below.max(first_kept.map_or(0, |first| first.start)),
             newest,
             sound: self.archive(),
-            damaged: Archive { files: self.background.files(), catalog: self.shelf.damaged.clone() },
+            damaged: Archive { files: self.background.files(), catalog: self.local.damaged.clone() },
             unwritten: self.writer.runs().cloned().collect(),
             lacking: if self.is_repairing || self.writer.has_given_up {
                 QueryError::Unavailable
@@ -101,12 +101,12 @@ impl History {
     }
 
     pub fn push(&mut self, disk: &mut dyn Disk, sealed: Sealed) {
-        self.writer.push(disk, &self.shelf.sound, sealed);
+        self.writer.push(disk, &self.local.sound, sealed);
     }
 
     /// Queues the input that is only in memory. This must come before each snapshot, on the same `disk`.
     pub fn flush(&mut self, disk: &mut dyn Disk) {
-        self.writer.cut(disk, &self.shelf.sound);
+        self.writer.cut(disk, &self.local.sound);
     }
 
     /// Stores a piece from elsewhere. `write` returns its length.
@@ -120,7 +120,7 @@ impl History {
 
     /// Stores the records and fates that a replay has made again.
     pub fn adopt_run(&mut self, run: Run) {
-        self.writer.write_derived(&mut *self.background, &self.shelf.sound, run);
+        self.writer.write_derived(&mut *self.background, &self.local.sound, run);
     }
 
     /// The node has just come to lack something.
@@ -129,7 +129,7 @@ impl History {
     }
 
     pub fn note_damage(&mut self, piece: Piece) {
-        if self.shelf.note_damage(piece) {
+        if self.local.note_damage(piece) {
             self.damaged_total += 1;
             self.note_loss();
         }
@@ -143,13 +143,13 @@ impl History {
         while let Some((piece, bytes)) =
             self.writer.input.next_done(completed).or_else(|| self.writer.derived.next_done(done))
         {
-            for spare in self.shelf.add(piece, bytes) {
+            for spare in self.local.add(piece, bytes) {
                 self.remove(spare);
             }
         }
         self.writer.settle_derived(done, &mut *self.background);
         if !is_surging {
-            self.writer.settle_input(completed, &mut *self.background, &self.shelf.sound);
+            self.writer.settle_input(completed, &mut *self.background, &self.local.sound);
             if self.writer.is_due() {
                 self.flush(disk);
             }
@@ -169,7 +169,7 @@ impl History {
 
     /// Obeys the operator's limit, if there is one, with the pieces that `may_go`.
     pub fn discard(&mut self, may_go: impl Fn(Piece) -> bool) {
-        while let Some(piece) = self.limit_bytes.and_then(|limit| self.shelf.next_to_discard(limit, &may_go))
+        while let Some(piece) = self.limit_bytes.and_then(|limit| self.local.next_to_discard(limit, &may_go))
         {
             self.remove(piece);
         }
@@ -182,7 +182,7 @@ impl History {
     /// The number of the newest block up to `last` whose input is not on the disk, or 0. What the operator's limit
     /// has discarded does not count.
     pub fn newest_unarchived(&self, last: u64) -> u64 {
-        let held = self.shelf.sound.held(Kind::Input);
+        let held = self.local.sound.held(Kind::Input);
         let lacking = held.get(&last).map_or(last, |run| run.start - 1);
         let is_discarded = self.discards() && held.first().is_none_or(|first| lacking < first.start);
         if is_discarded { 0 } else { lacking }
@@ -209,7 +209,7 @@ impl History {
 
     /// What is stored, or about to be.
     pub fn held(&self, kind: Kind) -> Ranges {
-        let mut held = self.shelf.sound.held(kind).clone();
+        let mut held = self.local.sound.held(kind).clone();
         let coming = self.writer.runs().filter_map(|run| run.piece(kind));
         held.extend(coming.filter(|piece| piece.start < piece.end).map(Piece::range));
         held
@@ -219,10 +219,10 @@ impl History {
         let gaps = self.gaps(newest);
         for kind in Kind::ALL {
             let label = [("kind", kind.name())];
-            status.add("history_bytes", &label, self.shelf.sound.bytes(kind) as f64);
+            status.add("history_bytes", &label, self.local.sound.bytes(kind) as f64);
             status.add("archive_gaps", &label, gaps.iter().filter(|gap| gap.kind == kind).count() as f64);
         }
-        let damaged: usize = Kind::ALL.map(|kind| self.shelf.damaged.pieces(kind).count()).iter().sum();
+        let damaged: usize = Kind::ALL.map(|kind| self.local.damaged.pieces(kind).count()).iter().sum();
         let waiting_ms =
             self.writer.unarchived().filter_map(|run| run.replays.front().zip(run.replays.back()));
         let waiting_ms: u64 = waiting_ms.map(|(a, b)| b.header.time.saturating_sub(a.header.time)).sum();

@@ -14,8 +14,8 @@ use std::{io, mem};
 use tidewater_archive::{Catalog, Kind, NewPiece};
 use tidewater_types::disk::{Disk, Ticket};
 
+use super::local::Writes;
 use super::run::{Run, Sealed};
-use super::shelf::Writes;
 
 /// In bytes of memory.
 #[derive(Clone, Copy, Debug)]

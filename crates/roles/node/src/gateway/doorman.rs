@@ -31,12 +31,12 @@ const TURN_TIMEOUT_US: Micros = 1_000_000;
 const ACCEPTS_PER_TURN: usize = 64;
 const GREETINGS_PER_TURN: usize = 8;
 const TICK_US: Micros = 100_000;
-/// How often a full house is asked again.
+/// How often a full backend is asked again.
 const KNOCK_US: Micros = 2_000;
 const LISTENER: Token = Token(0);
 
-/// Where a doorman's clients go.
-pub trait House: Send + 'static {
+/// Where an acceptor's clients go.
+pub trait Backend: Send + 'static {
     fn has_room(&self) -> bool;
     /// Whether the port is to be closed. Handshakes under way go on.
     fn is_closed(&self) -> bool {
@@ -46,13 +46,21 @@ pub trait House: Send + 'static {
     fn receive(&self, stream: TlsStream) -> io::Result<()>;
 }
 
-pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, house: impl House) -> io::Result<()> {
+pub fn spawn(mut listener: TcpListener, tls: Arc<ServerConfig>, backend: impl Backend) -> io::Result<()> {
     let poller = Poller::new()?;
     poller.registry().register(&mut listener, LISTENER, Interest::READABLE)?;
     let (handshakes, callers, waiting) = Default::default();
-    let doorman =
-        Doorman { poller, listener: Some(listener), tls, house, handshakes, callers, waiting, accepted: 0 };
-    thread::Builder::new().name("gateway-door".to_owned()).spawn(|| doorman.run()).map(drop)
+    let acceptor = Acceptor {
+        poller,
+        listener: Some(listener),
+        tls,
+        backend,
+        handshakes,
+        callers,
+        waiting,
+        accepted: 0,
+    };
+    thread::Builder::new().name("gateway-door".to_owned()).spawn(|| acceptor.run()).map(drop)
 }
 
 /// One IPv6 customer has a whole /64.
@@ -72,11 +80,11 @@ struct Handshake {
     greeted: bool,
 }
 
-struct Doorman<H> {
+struct Acceptor<H> {
     poller: Poller,
     listener: Option<TcpListener>,
     tls: Arc<ServerConfig>,
-    house: H,
+    backend: H,
     /// Oldest first.
     handshakes: BTreeMap<Token, Handshake>,
     /// Those that have not been greeted, and those that have.
@@ -86,7 +94,7 @@ struct Doorman<H> {
     accepted: usize,
 }
 
-impl<H: House> Doorman<H> {
+impl<H: Backend> Acceptor<H> {
     fn run(mut self) {
         give_way();
         let mut ready = Vec::new();
@@ -99,11 +107,11 @@ impl<H: House> Doorman<H> {
                 self.close(token);
             }
             let more = (0..ACCEPTS_PER_TURN).all(|_| self.accept(now_us));
-            self.listener.take_if(|_| !more && self.house.is_closed());
+            self.listener.take_if(|_| !more && self.backend.is_closed());
             let deadline_us = match self.waiting.is_empty() {
                 _ if more => 0,
                 true => now_us + TICK_US,
-                false if self.house.has_room() => 0,
+                false if self.backend.has_room() => 0,
                 false => now_us + KNOCK_US,
             };
             self.poller.wait(deadline_us, &mut ready).expect("waiting on an open poller cannot fail");
@@ -169,7 +177,7 @@ impl<H: House> Doorman<H> {
     /// Answers a few of those who wait, and closes those who have waited too long.
     fn greet(&mut self, now_us: Micros) {
         for _ in 0..GREETINGS_PER_TURN {
-            let Some((token, _)) = self.waiting.pop_front_if(|_| self.house.has_room()) else { break };
+            let Some((token, _)) = self.waiting.pop_front_if(|_| self.backend.has_room()) else { break };
             if let Some(handshake) = self.handshakes.get_mut(&token) {
                 handshake.waiting = false;
                 self.advance(token);
@@ -200,7 +208,7 @@ impl<H: House> Doorman<H> {
         if !stream.is_handshaking() {
             self.poller.registry().deregister(stream)?;
             let stream = self.close(token).expect("just found").stream;
-            return self.house.receive(stream);
+            return self.backend.receive(stream);
         } else if has_answer {
             let handshake = self.close(token).expect("just found");
             self.enter(token, Handshake { greeted: true, ..handshake });

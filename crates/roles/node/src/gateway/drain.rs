@@ -32,7 +32,7 @@ impl Flag {
 
 pub struct Drain {
     shutdown: Shutdown,
-    /// Tells the JSON API's doorman to close its port.
+    /// Tells the JSON API's acceptor to close its port.
     pub closed: Flag,
     began_us: Option<Micros>,
 }

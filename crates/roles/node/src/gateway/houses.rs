@@ -1,4 +1,4 @@
-//! Where the doormen send clients: to the gateway's own thread, or to the JSON API. Neither has room while
+//! Where the acceptors send clients: to the gateway's own thread, or to the JSON API. Neither has room while
 //! the gateway is behind, or while those sent before still wait to be taken in.
 
 use std::io;
@@ -7,7 +7,7 @@ use tidewater_api::Caller;
 use tidewater_net::{TlsStream, Wake};
 use tokio::sync::mpsc::Sender;
 
-use super::doorman::House;
+use super::doorman::Backend;
 use super::drain::Flag;
 use super::pressure::Behind;
 
@@ -31,7 +31,7 @@ fn not_taken<E>(_: E) -> io::Error {
     io::Error::other("the gateway takes no more")
 }
 
-impl House for Binary {
+impl Backend for Binary {
     fn has_room(&self) -> bool {
         self.arrivals.len() < ROOM && !self.behind.get()
     }
@@ -43,7 +43,7 @@ impl House for Binary {
     }
 }
 
-impl House for Json {
+impl Backend for Json {
     fn is_closed(&self) -> bool {
         self.closed.is_set()
     }
@@ -54,7 +54,7 @@ impl House for Json {
 
     fn receive(&self, stream: TlsStream) -> io::Result<()> {
         let (socket, rustls::Connection::Server(tls), received) = stream.into_parts() else {
-            unreachable!("a doorman only accepts")
+            unreachable!("an acceptor only accepts")
         };
         self.arrivals.try_send(Caller { socket: socket.into(), tls, received }).map_err(not_taken)
     }

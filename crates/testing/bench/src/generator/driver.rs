@@ -9,9 +9,9 @@ use tidewater_check::history::Recorder;
 use tidewater_types::{Effect, Entry, Micros};
 use tidewater_workload::{Intent, Retry, RetryTo, RetryUntil, Schedule};
 
+use super::connections::Connections;
 use super::crew::{Crew, Cue};
 use super::ledger::{End, Ledger};
-use super::switchboard::Switchboard;
 use super::trader::{Message, Traders};
 use super::{DRAIN_US, Progress, Shared};
 use crate::clock;
@@ -31,7 +31,7 @@ pub(super) struct Driver {
     schedule: Schedule,
     senders: usize,
     traders: Traders,
-    board: Switchboard,
+    connections: Connections,
     cues: VecDeque<(Micros, Cue)>,
     to_hang_up: Vec<u32>,
     turn_us: Micros,
@@ -53,7 +53,7 @@ impl Driver {
             schedule: Schedule::new(shared.population.clone(), &crew.members),
             senders: crew.members.len(),
             traders: Traders::new(shared.roster.clone(), crew.traders, thread),
-            board: Switchboard::new(crew.lines, ledger, shared.gateways.clone(), recorder)?,
+            connections: Connections::new(crew.lines, ledger, shared.gateways.clone(), recorder)?,
             cues: crew.cues.into(),
             to_hang_up: Vec::new(),
             turn_us: crew.turn_us,
@@ -64,12 +64,12 @@ impl Driver {
     }
 
     pub fn run(mut self) -> Result<()> {
-        while !self.board.all_up() {
+        while !self.connections.all_up() {
             self.turn(clock::now_us(), Micros::MAX)?;
         }
         self.place_resting_quotes()?;
-        self.board.start_failovers(clock::now_us());
-        self.board.progress = Progress { ready: true, ..Progress::default() };
+        self.connections.start_failovers(clock::now_us());
+        self.connections.progress = Progress { ready: true, ..Progress::default() };
         let start_us = loop {
             let (now_us, start_us) = (clock::now_us(), self.shared.start_us.get().copied());
             match start_us {
@@ -77,10 +77,10 @@ impl Driver {
                 _ => self.turn(now_us, start_us.unwrap_or(Micros::MAX))?,
             }
         };
-        self.board.measuring = true;
+        self.connections.measuring = true;
         self.play(start_us)?;
         self.publish();
-        self.board.finish()
+        self.connections.finish()
     }
 
     fn place_resting_quotes(&mut self) -> Result<()> {
@@ -94,7 +94,7 @@ impl Driver {
                 in_flight += 1;
             }
             self.turn(now_us, Micros::MAX)?;
-            for (_, end) in self.board.ledger.ended.drain(..) {
+            for (_, end) in self.connections.ledger.ended.drain(..) {
                 match end {
                     End::Ran(Effect::Rejected(cause)) => bail!("a resting quote was rejected: {cause}"),
                     End::Ran(_) => in_flight -= 1,
@@ -108,7 +108,7 @@ impl Driver {
     fn play(&mut self, start_us: Micros) -> Result<()> {
         let give_up_us = start_us + self.shared.population.workload.duration_us + DRAIN_US;
         // Every key has expired by then, and the venue is owed time to answer whatever is sent.
-        self.board.last_send_us = give_up_us - DRAIN_US / 2;
+        self.connections.last_send_us = give_up_us - DRAIN_US / 2;
         loop {
             let now_us = clock::now_us();
             self.take_cues(start_us, now_us);
@@ -123,7 +123,7 @@ impl Driver {
             }
             let next_cue_us = self.cues.front().map(|&(at_us, _)| at_us);
             let next_us = self.schedule.next_due_us().into_iter().chain(next_cue_us).min();
-            if now_us >= give_up_us || next_us.is_none() && self.board.ledger.is_empty() {
+            if now_us >= give_up_us || next_us.is_none() && self.connections.ledger.is_empty() {
                 ensure!(next_us.is_none(), "this machine cannot generate the workload's load");
                 return Ok(());
             }
@@ -137,18 +137,18 @@ impl Driver {
         self.follow_up(now_us);
         if now_us >= self.next_tending_us {
             self.next_tending_us = now_us + TENDING_US;
-            self.board.tend(now_us);
+            self.connections.tend(now_us);
             self.publish();
         }
-        self.board.write()?;
+        self.connections.write()?;
         // A thread that is behind reads for as long as it wrote, or its replies would wait in its sockets.
         let reading_us = clock::now_us().saturating_sub(now_us).max(self.turn_us / 2);
-        let wanted_us = wanted_us.min(self.board.next_timer_us()).min(self.next_tending_us);
+        let wanted_us = wanted_us.min(self.connections.next_timer_us()).min(self.next_tending_us);
         loop {
-            let urgent = self.board.has_work() || !self.to_hang_up.is_empty();
+            let urgent = self.connections.has_work() || !self.to_hang_up.is_empty();
             let deadline_us = (now_us + self.turn_us).max(if urgent { 0 } else { wanted_us });
-            self.board.wait(deadline_us)?;
-            self.board.read(deadline_us.max(clock::now_us() + reading_us))?;
+            self.connections.wait(deadline_us)?;
+            self.connections.read(deadline_us.max(clock::now_us() + reading_us))?;
             if clock::now_us() >= deadline_us {
                 return Ok(());
             }
@@ -158,19 +158,19 @@ impl Driver {
     #[inline]
     fn act(&mut self, intent: Intent, due_us: Micros) {
         self.traders.act(intent, &self.schedule, due_us, |message| {
-            send(&self.shared, &mut self.board, message, due_us)
+            send(&self.shared, &mut self.connections, message, due_us)
         });
     }
 
     fn take_cues(&mut self, start_us: Micros, now_us: Micros) {
         while let Some((at_us, cue)) = self.cues.pop_front_if(|(at_us, _)| start_us + *at_us <= now_us) {
             match cue {
-                Cue::Reconnect { group } => self.to_hang_up.extend(self.board.group_lines(group)),
+                Cue::Reconnect { group } => self.to_hang_up.extend(self.connections.group_lines(group)),
                 Cue::Send { line, sender, action } => {
                     let entry = Entry { sender, key: self.traders.fresh_key(start_us + at_us), action };
                     send(
                         &self.shared,
-                        &mut self.board,
+                        &mut self.connections,
                         Message { entry, line, removes: None },
                         start_us + at_us,
                     );
@@ -179,26 +179,26 @@ impl Driver {
         }
         // From the end, so that every sender dials its main connection before any dials a spare.
         for line in self.to_hang_up.drain(self.to_hang_up.len().saturating_sub(HANG_UPS_PER_TURN)..) {
-            self.board.hang_up(line);
+            self.connections.hang_up(line);
         }
     }
 
     fn follow_up(&mut self, now_us: Micros) {
-        self.board.tend_failovers(now_us);
-        while let Some((slot, due_us)) = self.board.ledger.next_retry(now_us) {
-            let first = self.board.ledger.message(slot).line;
-            let line = self.board.usable(self.board.line(first).partner.unwrap_or(first));
-            self.board.queue(line, slot, due_us);
+        self.connections.tend_failovers(now_us);
+        while let Some((slot, due_us)) = self.connections.ledger.next_retry(now_us) {
+            let first = self.connections.ledger.message(slot).line;
+            let line = self.connections.usable(self.connections.line(first).partner.unwrap_or(first));
+            self.connections.queue(line, slot, due_us);
         }
         for _ in 0..LOOK_UPS_PER_TURN {
-            let Some(slot) = self.board.ledger.next_look_up(now_us) else { break };
-            self.board.look_up(slot);
+            let Some(slot) = self.connections.ledger.next_look_up(now_us) else { break };
+            self.connections.look_up(slot);
         }
     }
 
     /// Tells the senders which of their orders are not live after all.
     fn learn(&mut self) {
-        for (message, end) in self.board.ledger.ended.drain(..) {
+        for (message, end) in self.connections.ledger.ended.drain(..) {
             match end {
                 End::NeverRan => self.traders.never_ran(&message),
                 End::Ran(effect) => self.traders.ran(&message.entry, effect),
@@ -208,15 +208,16 @@ impl Driver {
     }
 
     fn publish(&self) {
-        *self.published.lock().expect("no holder panics") = self.board.progress;
+        *self.published.lock().expect("no holder panics") = self.connections.progress;
     }
 }
 
 #[inline]
-fn send(shared: &Shared, board: &mut Switchboard, message: Message, due_us: Micros) {
+fn send(shared: &Shared, connections: &mut Connections, message: Message, due_us: Micros) {
     let insist = shared.population.workload.groups.len();
-    let policy = board.line(message.line).group.filter(|_| board.measuring).unwrap_or(insist);
-    let (line, meant_for) = (board.usable(message.line), board.usual_gateway(message.line, due_us));
-    let slot = board.ledger.open(message, policy, meant_for);
-    board.queue(line, slot, due_us);
+    let policy = connections.line(message.line).group.filter(|_| connections.measuring).unwrap_or(insist);
+    let (line, meant_for) =
+        (connections.usable(message.line), connections.usual_gateway(message.line, due_us));
+    let slot = connections.ledger.open(message, policy, meant_for);
+    connections.queue(line, slot, due_us);
 }

@@ -3,6 +3,7 @@
 //! Each [`driver`] thread owns some senders and their connections outright, and writes its own stream of
 //! the history. While the clock runs it takes no shared lock and does no checking.
 
+mod connections;
 mod crew;
 mod deafness;
 mod driver;
@@ -12,7 +13,6 @@ mod ledger;
 mod line;
 mod link;
 mod requote;
-mod switchboard;
 mod trader;
 mod websocket;
 

@@ -22,7 +22,7 @@ use crate::{Site, Slice};
 pub const GENERATOR_COMMAND: &str = "bench-generator";
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(super) struct Briefing {
+pub(super) struct GeneratorOptions {
     pub text: String,
     pub seed: u64,
     pub cluster: PathBuf,
@@ -41,12 +41,12 @@ struct Generator {
 pub(super) struct Children(Vec<Generator>);
 
 impl Children {
-    pub fn spawn(briefing: &Briefing, count: usize) -> Result<Self> {
+    pub fn spawn(options: &GeneratorOptions, count: usize) -> Result<Self> {
         let executable = env::current_exe()?;
         let mut children = Self(Vec::new());
         for index in 0..count {
             children.0.push(spawn(&executable)?);
-            children.0[index].tell(&(briefing, index, count))?;
+            children.0[index].tell(&(options, index, count))?;
         }
         Ok(children)
     }
@@ -110,11 +110,11 @@ fn spawn(executable: &Path) -> Result<Generator> {
 
 pub fn serve_as_generator() -> Result<()> {
     let line = io::stdin().lines().next().context("this command is started by `tidewater bench`")??;
-    let (briefing, index, count): (Briefing, _, _) = serde_json::from_str(&line)?;
-    if !briefing.spare_cores.is_empty() {
-        tidewater_cluster::confine(&briefing.spare_cores)?;
+    let (options, index, count): (GeneratorOptions, _, _) = serde_json::from_str(&line)?;
+    if !options.spare_cores.is_empty() {
+        tidewater_cluster::confine(&options.spare_cores)?;
     }
-    let workload = Workload { seed: briefing.seed, ..Workload::parse("the workload", &briefing.text)? };
+    let workload = Workload { seed: options.seed, ..Workload::parse("the workload", &options.text)? };
     let start_us = Arc::new(OnceLock::new());
     let told = start_us.clone();
     thread::spawn(move || {
@@ -124,12 +124,12 @@ pub fn serve_as_generator() -> Result<()> {
         process::exit(2)
     });
     let job = Job {
-        site: Arc::new(Site::open(&briefing.cluster)?.with_observer()?),
+        site: Arc::new(Site::open(&options.cluster)?.with_observer()?),
         population: Arc::new(Population::new(workload)),
         slice: Slice { index, count },
-        history: &briefing.history,
+        history: &options.history,
         start_us,
-        cores: briefing.cores,
+        cores: options.cores,
     };
     generator::run(job, |progress| Ok(writeln!(io::stdout(), "{}", serde_json::to_string(&progress)?)?))
 }

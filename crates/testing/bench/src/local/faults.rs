@@ -16,7 +16,7 @@ use crate::{Meter, Site, clock, facts};
 /// How long a node has to stop, and again to be ready.
 const RESTARTING: Duration = Duration::from_secs(60);
 
-pub(super) struct Saboteur<'a> {
+pub(super) struct FaultInjector<'a> {
     pub cluster: &'a LocalCluster,
     pub site: &'a Site,
     pub workload: &'a Workload,
@@ -32,7 +32,7 @@ struct Holds {
     disks: BTreeMap<NodeId, Disk>,
 }
 
-impl Saboteur<'_> {
+impl FaultInjector<'_> {
     /// Saves the disks that a fault will roll back to.
     pub fn prepare(&self) -> Result<()> {
         for (_, fault) in self.workload.faults().filter(|(_, fault)| fault.harm == Harm::Kill(Disk::Old)) {

@@ -17,9 +17,9 @@ use tidewater_cluster::{LocalCluster, Options, Usage, status};
 use tidewater_types::{Height, Micros, NodeId, REPLICAS, ReplicaId};
 use tidewater_workload::{Placement, Population, Workload};
 
-use self::children::{Briefing, Children};
+use self::children::{Children, GeneratorOptions};
 pub use self::children::{GENERATOR_COMMAND, serve_as_generator};
-use self::faults::Saboteur;
+use self::faults::FaultInjector;
 use self::scratch::Scratch;
 use crate::conductor::{Conductor, LEAD_IN_US};
 use crate::generator::{SPARE_FILES, most_open_files};
@@ -98,7 +98,7 @@ fn play(
     let mut conductor = Conductor::start(&site, workload, &roster, &scratch.history, run.history.is_some())?;
 
     step(meter, "connecting the senders and placing their resting quotes");
-    let briefing = Briefing {
+    let options = GeneratorOptions {
         text: workload.text.clone(),
         seed: workload.seed,
         cluster: scratch.cluster.clone(),
@@ -106,13 +106,13 @@ fn play(
         cores: thread::available_parallelism()?.get().div_ceil(slices.div_ceil(2)),
         spare_cores: cluster.spare_cores().to_vec(),
     };
-    let mut children = Children::spawn(&briefing, slices)?;
+    let mut children = Children::spawn(&options, slices)?;
     while !children.have_finished()? && !children.progress().ready {
         thread::sleep(WATCHING);
     }
     let policy = conductor.set_capacity()?;
-    let saboteur = Saboteur { cluster, site: &site, workload, meter };
-    saboteur.prepare()?;
+    let injector = FaultInjector { cluster, site: &site, workload, meter };
+    injector.prepare()?;
 
     let start_us = clock::now_us() + LEAD_IN_US;
     conductor.begin_at(start_us);
@@ -120,7 +120,7 @@ fn play(
     let mut facts = facts::of_run(&site, population, &roster, &policy, start_us);
     step(meter, &format!("playing `{}` with seed {}", workload.name, workload.seed));
     (facts.faults, facts.takeovers_us, facts.resources) = thread::scope(|scope| {
-        let faults = scope.spawn(|| saboteur.run(start_us));
+        let faults = scope.spawn(|| injector.run(start_us));
         let takeovers = scope.spawn(|| takeovers::watch(cluster, workload, start_us));
         let resources = watch(cluster, &mut children, meter, start_us, facts.end_us)?;
         let takeovers_us = takeovers.join().expect("asking does not panic");

@@ -43,13 +43,13 @@ impl Writes {
 }
 
 #[derive(Clone, Default)]
-pub struct Shelf {
+pub struct LocalPieces {
     pub sound: Catalog,
     /// Each stays until all of it is held anew, since its other parts may be the last copies.
     pub damaged: Catalog,
 }
 
-impl Shelf {
+impl LocalPieces {
     /// Returns the files that are no longer needed.
     pub fn add(&mut self, piece: Piece, bytes: u64) -> Vec<Piece> {
         let mut spare = self.sound.insert(piece, bytes);

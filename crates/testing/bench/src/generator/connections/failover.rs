@@ -9,7 +9,7 @@ use tidewater_types::client::Request;
 use tidewater_types::failover::{Advice, Line as Role, Pair, Probation, Step};
 use tidewater_types::{Height, Micros};
 
-use super::Switchboard;
+use super::Connections;
 use crate::generator::ledger::Connection;
 use crate::generator::line::{GONE_US, Line};
 
@@ -91,7 +91,7 @@ impl Failover {
     }
 }
 
-impl Switchboard {
+impl Connections {
     /// Comes after set-up, whose flood is no reason to leave a gateway.
     pub fn start_failovers(&mut self, now_us: Micros) {
         for index in 0..self.lines.len() as u32 {

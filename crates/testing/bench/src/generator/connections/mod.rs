@@ -23,12 +23,12 @@ use super::line::{Health, Line, Session};
 use super::link::Link;
 use crate::clock;
 
-/// Every line is tended once in this many calls of [`Switchboard::tend`].
+/// Every line is tended once in this many calls of [`Connections::tend`].
 const TENDING_STEPS: usize = 100;
 
 type Connected = (u32, GatewayId, Link);
 
-pub(super) struct Switchboard {
+pub(super) struct Connections {
     pub ledger: Ledger,
     pub progress: Progress,
     /// While the venue is being set up, a line stays at its own gateway and always reads.
@@ -55,14 +55,14 @@ pub(super) struct Switchboard {
     replies: Vec<Reply>,
 }
 
-impl Switchboard {
+impl Connections {
     pub fn new(
         lines: Vec<Line>,
         ledger: Ledger,
         gateways: Arc<Gateways>,
         recorder: Recorder,
     ) -> Result<Self> {
-        let mut board = Self {
+        let mut connections = Self {
             ledger,
             progress: Progress::default(),
             measuring: false,
@@ -84,8 +84,8 @@ impl Switchboard {
             ready: Vec::new(),
             replies: Vec::new(),
         };
-        (0..board.lines.len() as u32).for_each(|line| board.connect(line));
-        Ok(board)
+        (0..connections.lines.len() as u32).for_each(|line| connections.connect(line));
+        Ok(connections)
     }
 
     pub fn all_up(&self) -> bool {

@@ -6,7 +6,7 @@ use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{Action, Height, Micros};
 
-use super::Switchboard;
+use super::Connections;
 use super::failover::PING_ID;
 use crate::clock;
 use crate::generator::ledger::Connection;
@@ -14,7 +14,7 @@ use crate::generator::ledger::Connection;
 /// Copies beyond this stay queued, so that time spent behind a full socket shows as generator lag.
 const UNSENT_BYTES: usize = 128 * 1024;
 
-impl Switchboard {
+impl Connections {
     pub(super) fn write_line(&mut self, index: u32) {
         let line = &mut self.lines[index as usize];
         line.queued_to_write = false;
