@@ -1,0 +1,120 @@
+//! Times one executor from batches to notices, with its archive, index and snapshots, but no sockets:
+//! `MIMALLOC_PURGE_DELAY=-1 taskset -c 0-3 cargo bench -p tidewater-executor [-- WORKLOAD[:SECONDS]...]`.
+//!
+//! A workload with bursts is played in real time, and any other as fast as the executor takes it.
+
+mod replica;
+mod traffic;
+
+use std::hint::black_box;
+use std::path::Path;
+use std::thread;
+use std::time::{Duration, Instant};
+
+use nix::time::{ClockId, clock_gettime};
+use replica::Replica;
+use tidewater_workload::Workload;
+use traffic::{BEAT_US, Commit};
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const WORKLOADS: [&str; 3] = ["sustained", "signal-burst", "many-accounts"];
+/// A node touches memory before it needs it, which on a virtual machine is slow. So does this.
+const TOUCHED_MB: usize = 2_500;
+/// A commit with more cancels than this, and few other entries, is part of a burst.
+const BURST_CANCELS: usize = 1_000;
+
+fn main() {
+    let mut chosen: Vec<String> = std::env::args().skip(1).filter(|word| !word.starts_with('-')).collect();
+    if chosen.is_empty() {
+        chosen = WORKLOADS.map(String::from).into();
+    }
+    for word in chosen {
+        let (name, seconds) = word.split_once(':').map_or((&*word, None), |(name, it)| (name, Some(it)));
+        let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("../../../workloads/{name}.toml"));
+        let mut workload = Workload::load(&file).expect("the workload exists");
+        if let Some(seconds) = seconds {
+            workload.duration_us = seconds.parse::<u64>().expect("seconds are a number") * 1_000_000;
+        }
+        println!("{name}");
+        measure(workload);
+    }
+}
+
+fn cpu(clock: ClockId) -> Duration {
+    clock_gettime(clock).expect("the clock exists").into()
+}
+
+/// The work of the executor's own thread on some commits.
+#[derive(Default)]
+struct Part {
+    entries: usize,
+    cpu: Duration,
+    longest: Duration,
+    /// How long after it was due each commit was answered, and its entries.
+    delays: Vec<(Duration, usize)>,
+}
+
+impl Part {
+    fn print(mut self, name: &str, is_paced: bool) {
+        let Some(each_ns) = self.cpu.as_nanos().checked_div(self.entries as u128) else { return };
+        print!("  {name}: {} entries, {each_ns} ns each, longest commit {:.1?}", self.entries, self.longest);
+        self.delays.sort_unstable();
+        let mut below = 0;
+        let p99 = self.delays.iter().find(|(_, entries)| {
+            below += entries;
+            below >= self.entries * 99 / 100
+        });
+        match p99.filter(|_| is_paced) {
+            Some((delay, _)) => println!(", p99 from commit to notice {delay:.1?}"),
+            None => println!(),
+        }
+    }
+}
+
+fn measure(workload: Workload) {
+    let is_paced = workload.bursts().next().is_some();
+    let (setup, commits) = traffic::commits(workload);
+    drop(black_box((0..TOUCHED_MB).map(|_| vec![1u8; 1 << 20]).collect::<Vec<_>>()));
+    let folder = tempfile::tempdir().expect("there is a folder for temporary files");
+    let mut replica = Replica::open(folder.path());
+    setup.iter().for_each(|commit| replica.run(commit));
+    assert_eq!(replica.rejections, 0, "the set-up failed");
+    replica.outcomes = 0;
+
+    let (began, began_cpu) = (Instant::now(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID));
+    let [burst, rest] = play(&mut replica, &commits, is_paced);
+    let (took, all_cpu) = (began.elapsed(), cpu(ClockId::CLOCK_PROCESS_CPUTIME_ID) - began_cpu);
+    let entries = burst.entries + rest.entries;
+    burst.print("its thread, in bursts", is_paced);
+    rest.print("its thread", is_paced);
+    println!(
+        "  all threads: {} ns each; {:.0} entries a second; {:.1}% rejected; state {}",
+        all_cpu.as_nanos() / entries as u128,
+        entries as f64 / took.as_secs_f64(),
+        100.0 * replica.rejections as f64 / replica.outcomes as f64,
+        &replica.executor.header().state.to_string()[..8],
+    );
+}
+
+/// Returns the commits of bursts, and the rest.
+#[inline(never)]
+fn play(replica: &mut Replica, commits: &[Commit], is_paced: bool) -> [Part; 2] {
+    let (mut parts, began) = (<[Part; 2]>::default(), Instant::now());
+    for (commit, beat) in commits.iter().zip(0..) {
+        let due = began + Duration::from_micros(beat * BEAT_US);
+        if is_paced {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+        }
+        let is_burst = commit.cancels > BURST_CANCELS.max(commit.entries * 3 / 4);
+        let (start, start_cpu) = (Instant::now(), cpu(ClockId::CLOCK_THREAD_CPUTIME_ID));
+        replica.run(commit);
+        let part = &mut parts[usize::from(!is_burst)];
+        part.entries += commit.entries;
+        part.cpu += cpu(ClockId::CLOCK_THREAD_CPUTIME_ID) - start_cpu;
+        part.longest = part.longest.max(start.elapsed());
+        part.delays.push((due.elapsed(), commit.entries));
+    }
+    parts
+}

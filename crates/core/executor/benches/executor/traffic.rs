@@ -1,0 +1,224 @@
+//! A workload's messages, as the batches and anchors that would reach an executor.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use tidewater_types::action::{Operation, SelfTrade};
+use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
+use tidewater_types::dag::Anchor;
+use tidewater_types::seal::Seal;
+use tidewater_types::stamp::Stamp;
+use tidewater_types::venue::{Genesis, MarketSpec};
+use tidewater_types::*;
+use tidewater_workload::{Intent, Kind, Member, OPENING_PRICE, Population, Role, Schedule, Workload};
+
+pub const SHARDS: u8 = 2;
+pub const BEAT_US: Micros = 2_000;
+const START_MS: UnixMillis = 1_800_000_000_000;
+const BEATS_PER_BLOCK: u64 = 12;
+/// From arrival to commit, beyond that of a cancel in the leader's region: for the other regions, and for orders.
+const FAR_US: Micros = 8_000;
+const ORDER_US: Micros = 10_000;
+const ORACLE_US: Micros = 500_000;
+/// The rate at which the venue is set up, and the pause after each step of that.
+const SETUP_GAP_US: Micros = 5;
+const SETTLE_US: Micros = 100_000;
+/// A sender of a group this small has its cancels in the heavy lane.
+const FEW_SENDERS: u32 = 100;
+
+pub fn genesis() -> Genesis {
+    Genesis { operator: public_key(0), oracle: public_key(1) }
+}
+
+fn public_key(number: u32) -> PublicKey {
+    PublicKey(Digest::of(&number.to_le_bytes()).0)
+}
+
+pub struct Commit {
+    pub anchor: Arc<Anchor>,
+    pub batches: Vec<Batch>,
+    pub entries: usize,
+    pub cancels: usize,
+}
+
+#[derive(Default)]
+struct Beat {
+    bodies: BTreeMap<LaneId, Vec<u8>>,
+    entries: usize,
+    cancels: usize,
+}
+
+struct Trader {
+    sender: SenderId,
+    is_heavy: bool,
+    live: Vec<(Key, Order)>,
+}
+
+#[derive(Default)]
+struct Traffic {
+    beats: Vec<Beat>,
+    now_us: Micros,
+    keys: u128,
+    senders: u32,
+    traders: Vec<Trader>,
+}
+
+/// The commits that set the venue up, and those of the measured time. Quotes stay behind the opening price,
+/// and every mark moves by a tick twice a second.
+pub fn commits(workload: Workload) -> (Vec<Commit>, Vec<Commit>) {
+    let population = Arc::new(Population::new(workload));
+    let members: Vec<Member> = population.members().collect();
+    let schedule = Schedule::new(population.clone(), &members);
+    let mut traffic = Traffic { senders: 2, ..Traffic::default() };
+    traffic.open_venue(&population);
+    let markets = population.workload.venue.markets;
+    for intent in (0..members.len()).flat_map(|sender| schedule.resting(sender)) {
+        traffic.advance(traffic.now_us + SETUP_GAP_US, markets);
+        traffic.act(intent);
+    }
+    let start_us = traffic.now_us + SETTLE_US;
+    for intent in schedule {
+        traffic.advance(start_us + intent.due_us, markets);
+        traffic.act(intent);
+    }
+    let mut setup = traffic.into_commits();
+    let measured = setup.split_off((start_us / BEAT_US) as usize);
+    (setup, measured)
+}
+
+impl Traffic {
+    fn open_venue(&mut self, population: &Population) {
+        for market in 0..population.workload.venue.markets {
+            self.operate(Operation::ListMarket(MarketSpec {
+                symbol: format!("M{market}"),
+                tick_micros: 1_000,
+                lot_micros: 10_000,
+                min_size: Size(1),
+                band_bps: 5_000,
+                max_leverage: 25,
+                maker_fee_ppm: 100,
+                taker_fee_ppm: 300,
+                price: OPENING_PRICE,
+            }));
+        }
+        let mut grants = Vec::new();
+        for member in population.members() {
+            let (group, sender) = (population.group(member), self.onboard());
+            self.traders.push(Trader { sender, is_heavy: group.senders < FEW_SENDERS, live: Vec::new() });
+            for account in population.accounts(member).map(AccountId) {
+                let owner = if group.role == Role::Agent { self.onboard() } else { sender };
+                self.operate(Operation::OpenAccount { owner, deposit: Money(1 << 60) });
+                let grant = Action::Grant { account, agent: sender, markets: Vec::new(), expires: None };
+                grants.extend((owner != sender).then_some((owner, grant)));
+            }
+        }
+        self.now_us += SETTLE_US;
+        for (owner, grant) in grants {
+            self.now_us += SETUP_GAP_US;
+            self.send(owner, grant, false);
+        }
+        self.now_us += SETTLE_US;
+        self.send_prices(population.workload.venue.markets);
+        self.now_us += SETTLE_US;
+    }
+
+    fn onboard(&mut self) -> SenderId {
+        self.operate(Operation::Onboard { public_key: public_key(self.senders), weight: 1 });
+        self.senders += 1;
+        SenderId(self.senders - 1)
+    }
+
+    fn operate(&mut self, operation: Operation) {
+        self.now_us += SETUP_GAP_US;
+        self.send(SenderId::OPERATOR, Action::Operate(operation.into()), false);
+    }
+
+    fn advance(&mut self, now_us: Micros, markets: u16) {
+        if std::mem::replace(&mut self.now_us, now_us) / ORACLE_US != now_us / ORACLE_US {
+            self.send_prices(markets);
+        }
+    }
+
+    fn send_prices(&mut self, markets: u16) {
+        let price = Price(OPENING_PRICE.0 + (self.now_us / ORACLE_US % 2) as u32);
+        self.send(SenderId::ORACLE, Action::Prices((0..markets).map(|it| (MarketId(it), price)).collect()), false);
+    }
+
+    fn act(&mut self, intent: Intent) {
+        let Trader { sender, is_heavy, ref mut live } = self.traders[intent.sender];
+        let removes = matches!(intent.kind, Kind::Cancel | Kind::Replace) && !live.is_empty();
+        let old = removes.then(|| live.swap_remove(intent.pick as usize % live.len()));
+        let drawn = (AccountId(intent.account), intent.market, intent.side);
+        let (account, market, side) = old.map_or(drawn, |(_, old)| (old.account, old.market, old.side));
+        let order = Order {
+            account,
+            market,
+            side,
+            time_in_force: match intent.kind {
+                Kind::Take => TimeInForce::ImmediateOrCancel,
+                Kind::Limit => TimeInForce::GoodTillCancelled,
+                _ => TimeInForce::PostOnly,
+            },
+            reduce_only: false,
+            self_trade: SelfTrade::default(),
+            price: intent.price(side, OPENING_PRICE),
+            size: intent.size,
+        };
+        let action = match (intent.kind, old) {
+            (Kind::Cancel, old) => Action::Cancel { order: old.map_or_else(Key::default, |(key, _)| key) },
+            (Kind::Replace, Some((old, _))) => Action::Replace { old, order },
+            (Kind::Quote | Kind::Replace | Kind::Limit | Kind::Take, _) => Action::Place(order),
+            (kind, _) => panic!("this benchmark does not send {kind:?}"),
+        };
+        let key = self.send(sender, action, is_heavy);
+        if !matches!(intent.kind, Kind::Cancel | Kind::Take) {
+            self.traders[intent.sender].live.push((key, order));
+        }
+    }
+
+    fn send(&mut self, sender: SenderId, action: Action, is_heavy: bool) -> Key {
+        let time = START_MS + self.now_us / 1_000;
+        self.keys += 1;
+        let (key, replica) = (Key::new(time, self.keys), (sender.0 % REPLICAS as u32) as u8);
+        let kind = match LaneKind::of(action.class()) {
+            LaneKind::Cancels if is_heavy => LaneKind::HeavyCancels,
+            kind => kind,
+        };
+        let delay_us = Micros::from(replica > 2) * FAR_US + Micros::from(kind == LaneKind::Orders) * ORDER_US;
+        let number = ((self.now_us + delay_us) / BEAT_US) as usize;
+        self.beats.resize_with(self.beats.len().max(number + 1), Beat::default);
+        let beat = &mut self.beats[number];
+        beat.entries += 1;
+        beat.cancels += usize::from(matches!(action, Action::Cancel { .. }));
+        let shard = HolderId(sender.0).shard(SHARDS);
+        let lane = LaneId { shard, replica: ReplicaId(replica), kind, incarnation: Incarnation(1) };
+        let entry = Entry { sender, key, action };
+        let routed = Routed { gateway: GatewayId(replica.into()), stamp: Stamp::at(time), entry };
+        codec::append(beat.bodies.entry(lane).or_default(), &routed);
+        key
+    }
+
+    /// The first commit only opens the lanes.
+    fn into_commits(self) -> Vec<Commit> {
+        let mut anchor = Anchor::genesis(SHARDS);
+        anchor.cut.0.iter_mut().for_each(|worker| worker.incarnation = Incarnation(1));
+        let commit = |Beat { bodies, entries, cancels }| {
+            anchor.id.index += 1;
+            anchor.time = START_MS + anchor.id.index * BEAT_US / 1_000;
+            if anchor.id.index.is_multiple_of(BEATS_PER_BLOCK) {
+                anchor.height.0 += 1;
+                let complete = anchor.time - (FAR_US + ORDER_US) / 1_000;
+                anchor.seal = Seal { complete, draw: anchor.id.index, ..Seal::default() };
+            }
+            let batch = |(lane, body): (LaneId, Vec<u8>)| {
+                let previous = anchor.cut.tip(lane).expect("every lane is open");
+                let batch = Batch::new(lane, 0, previous, None, body.into_boxed_slice().into());
+                anchor.cut.raise(lane, batch.tip);
+                batch
+            };
+            let batches = bodies.into_iter().map(batch).collect();
+            Commit { anchor: Arc::new(anchor.clone()), batches, entries, cancels }
+        };
+        std::iter::once(Beat::default()).chain(self.beats).map(commit).collect()
+    }
+}
