@@ -7,7 +7,6 @@ use crate::bars::{Bar, Bars};
 use crate::fences::{Fence, Fences};
 use crate::labels::{Labels, Tag};
 use crate::notes::Note;
-use crate::order::order_id;
 use crate::protection::{Guard, Guards};
 use crate::store::{FrozenTable, Sum, Table};
 use crate::sweeps::{Sweep, Sweeps};
@@ -74,8 +73,7 @@ impl Engine {
         Addenda { ladders, bars, guards, notes, labels, sweeps }: Addenda,
     ) {
         let names = notes.iter().map(|(_, note)| note.order).chain(labels.iter().map(|(_, tag)| tag.order));
-        let noted = names.filter_map(|name| self.orders.by_id(order_id(name.sender, name.key)));
-        noted.for_each(|order| self.books.expect_notes(order));
+        names.for_each(|name| _ = self.mark_noted(name));
         (self.ladders, self.bars, self.guards) =
             (Fences::restore(&ladders), Bars::restore(bars), Guards::restore(guards));
         (self.notes, self.labels, self.sweeps) = (notes, Labels::restore(labels), Sweeps::restore(sweeps));

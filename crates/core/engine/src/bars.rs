@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
 use tidewater_types::{Key, SenderId, UnixMillis};
 
 use crate::store::{Keyed, Row, Table};
@@ -29,25 +30,27 @@ pub struct Bars {
     pub table: Table<Bar>,
     /// By key, and so by deadline.
     sorted: BTreeSet<Bar>,
+    /// Every order looks here, which is quicker than the tree.
+    keys: HashSet<Key>,
 }
 
 impl Bars {
     pub fn restore(table: Table<Bar>) -> Self {
-        Self { sorted: table.iter().map(|(_, &bar)| bar).collect(), table }
+        let bars = || table.iter().map(|(_, &bar)| bar);
+        Self { sorted: bars().collect(), keys: bars().map(|bar| bar.key).collect(), table }
     }
 
     pub fn raise(&mut self, owner: SenderId, key: Key) {
         if self.sorted.insert(Bar { key, owner }) {
             self.table.insert(Bar { key, owner });
+            self.keys.insert(key);
         }
     }
 
     /// Finding the owner misses the cache, so that is left until some bar has the key.
     #[inline(always)]
     pub fn stops(&self, key: Key, owner: impl FnOnce() -> SenderId) -> bool {
-        !self.sorted.is_empty()
-            && self.sorted.range(Bar { key, owner: SenderId(0) }..).next().is_some_and(|bar| bar.key == key)
-            && self.sorted.contains(&Bar { key, owner: owner() })
+        self.keys.contains(&key) && self.sorted.contains(&Bar { key, owner: owner() })
     }
 
     /// Call only between blocks: a queued order runs even if its deadline passes before the seal.
@@ -55,6 +58,7 @@ impl Bars {
         while let Some(&bar) = self.sorted.first().filter(|bar| bar.key.deadline() < now) {
             self.sorted.pop_first();
             self.table.take(bar);
+            self.keys.remove(&bar.key);
         }
     }
 }

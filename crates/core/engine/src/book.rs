@@ -6,6 +6,7 @@
 //! Orders join the back of their level whatever their priority. Most are cancelled before anything trades there, so a
 //! level is put in order only when a take reaches it.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use tidewater_types::block::Record;
@@ -42,8 +43,6 @@ pub struct Level {
     newest: Priority,
     /// The least priority of an order that joined behind a greater one. Those with less are in order, at the front.
     unsorted_from: Option<Priority>,
-    /// Some order here has had a note, so each that leaves looks for its own.
-    has_notes: bool,
     /// It is in `Books::changed`.
     changed: bool,
 }
@@ -109,13 +108,23 @@ impl Books {
 
     /// Sorts the level's orders from this priority on. They are at its back.
     fn sort(&mut self, orders: &mut Table<Resting>, level: Slot, from: Priority) {
-        let back = self.queues.backwards(self.slab[level].orders);
-        let (seats, mut slots): (Vec<_>, Vec<_>) =
-            back.take_while(|&(_, slot)| orders[slot].priority >= from).unzip();
-        slots.sort_unstable_by_key(|&slot| orders[slot].priority);
-        for (seat, slot) in seats.into_iter().rev().zip(slots) {
-            self.queues.reseat(seat, slot);
-            orders.derived_mut(slot).sit(level, seat);
+        let (mut seats, mut ranked) = (Vec::new(), Vec::new());
+        for run in self.queues.runs_backwards(self.slab[level].orders) {
+            run.clone().for_each(|(_, slot)| orders.prefetch_row(slot));
+            seats.extend(run);
+            let loaded = &seats[ranked.len()..];
+            let priorities = loaded.iter().map(|&(_, slot)| (orders[slot].priority, slot));
+            ranked.extend(priorities.take_while(|&(priority, _)| priority >= from));
+            if ranked.len() < seats.len() {
+                break;
+            }
+        }
+        ranked.sort_unstable_by_key(|&(priority, _)| Reverse(priority));
+        for ((seat, before), (_, slot)) in seats.into_iter().zip(ranked) {
+            if slot != before {
+                self.queues.reseat(seat, slot);
+                orders.derived_mut(slot).reseat(seat);
+            }
         }
     }
 
@@ -149,21 +158,13 @@ impl Books {
         });
     }
 
-    /// Says whether the order may have a note.
     #[inline(always)]
-    pub fn remove(&mut self, order: &Resting) -> bool {
+    pub fn remove(&mut self, order: &Resting) {
         let (at, seat) = order.seat();
-        let mut has_notes = false;
         self.change(at, |level, queues| {
-            has_notes = level.has_notes;
             level.lots -= u64::from(order.remaining.0);
             queues.leave(&mut level.orders, seat);
         });
-        has_notes
-    }
-
-    pub fn expect_notes(&mut self, order: &Resting) {
-        self.slab[order.seat().0].has_notes = true;
     }
 
     pub fn reduce(&mut self, order: &Resting, by: Size) {
@@ -200,7 +201,6 @@ impl Books {
             lots: 0,
             newest: Priority::default(),
             unsorted_from: None,
-            has_notes: false,
             changed: false,
         });
         self.set_rung(id, Some(slot));

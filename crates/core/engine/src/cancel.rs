@@ -31,7 +31,7 @@ impl Engine {
             self.check_cancellable(key, order)?;
             self.cancel_early(sender, order)?;
             // The order may be of an agent whose grant is on its way too.
-            if !self.is_queued(sender, order) && self.registry.accounts(sender).next().is_some() {
+            if self.registry.owns_any(sender) && !self.is_queued(sender, order) {
                 self.bars.raise(sender, order);
             }
             return Ok(None);

@@ -11,7 +11,7 @@ use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, U
 
 use crate::limits::MAX_GRANTS_PER_ACCOUNT;
 use crate::set_back::SetBack;
-use crate::store::{Keyed, Row, Table};
+use crate::store::{Bits, Keyed, Row, Table};
 use crate::timers::Timers;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -63,6 +63,8 @@ pub struct Grants {
     counts: BTreeMap<AccountId, u32>,
     /// How many rows there are for each owner and agent.
     agents: BTreeMap<(SenderId, SenderId), u32>,
+    /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
+    owners: Bits,
     version: u64,
 }
 
@@ -121,9 +123,8 @@ impl Grants {
     /// Those that have a grant on any of the owner's accounts, or have just lost one. In order.
     #[inline]
     pub fn agents(&self, owner: SenderId) -> impl Iterator<Item = SenderId> {
-        self.agents
-            .range((owner, SenderId(0))..)
-            .map_while(move |(&(of, agent), _)| (of == owner).then_some(agent))
+        let rows = self.owners.contains(owner.0).then(|| self.agents.range((owner, SenderId(0))..));
+        rows.into_iter().flatten().map_while(move |(&(of, agent), _)| (of == owner).then_some(agent))
     }
 
     /// In order of agent.
@@ -194,6 +195,7 @@ impl Grants {
             self.ended.insert((grant.latest.deadline(), account, agent));
         }
         *self.agents.entry((grant.owner, agent)).or_default() += 1;
+        self.owners.insert(grant.owner.0);
         self.table.insert(grant);
     }
 

@@ -13,8 +13,9 @@ const MOST_ROWS: usize = 1 << ROW_BITS;
 const LEAST_ROWS: usize = 64;
 /// Of eight cells. At this load one group in fourteen overflows.
 const ROWS_PER_GROUP: usize = 5;
-/// How much larger each table is than the one before.
-const GROWTH: usize = 4;
+/// How much larger each table is than the one before. A burst brings twenty times the usual keys, and each
+/// table that a bucket has costs each of them a cache miss.
+const GROWTH: usize = 16;
 
 #[derive(Clone, Copy, Default)]
 #[repr(align(32))]

@@ -100,9 +100,8 @@ impl Engine {
         if let Some(account) = account {
             self.block.record(&Record::Labelled { order, account, label });
         }
-        match self.orders.by_id(order_id(order.sender, order.key)) {
-            Some(resting) => self.books.expect_notes(resting),
-            None => self.labels.forget(order),
+        if !self.mark_noted(order) {
+            self.labels.forget(order);
         }
     }
 

@@ -11,18 +11,10 @@ use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
 use crate::account::{Account, Guard, Position, Standing};
 use crate::distress::Rank;
+use crate::margin_cache::MarginCache;
 use crate::market::{MILLION, Market, Markets};
 use crate::store::{Pages, Slot, Table, prefetch};
 use crate::watch::Watch;
-
-/// What every order reads of its account: one cache line.
-#[derive(Clone, Default)]
-#[repr(align(64))]
-struct Tally {
-    /// Exact if `epoch` is that of the markets.
-    standing: Standing,
-    epoch: u64,
-}
 
 #[derive(Clone, Default)]
 struct Holdings {
@@ -43,7 +35,7 @@ pub struct Ledger {
     pub bankrupt: u32,
     /// Not state: for [`crate::Engine::liquidations`].
     pub liquidations: u64,
-    tallies: Pages<Tally>,
+    margins: Pages<MarginCache>,
     holdings: Pages<Holdings>,
 }
 
@@ -52,7 +44,7 @@ impl Ledger {
         let mut ledger = Self::default();
         markets.ids().for_each(|_| ledger.watch.add_market());
         for (_, account) in accounts.iter() {
-            ledger.tallies.push(Tally { epoch: u64::MAX, ..Tally::default() });
+            ledger.margins.push(MarginCache::default());
             ledger.holdings.push(Holdings { slack_at_triggers: account.balance, positions: Vec::new() });
             ledger.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
             ledger.bankrupt += u32::from(account.is_bankrupt());
@@ -69,7 +61,7 @@ impl Ledger {
     pub fn open(&mut self, owner: SenderId) -> AccountId {
         let id = AccountId(self.accounts.len() as u32);
         self.accounts.insert(Account { id, owner, balance: 0, distress: None });
-        self.tallies.push(Tally::default());
+        self.margins.push(MarginCache::default());
         self.holdings.push(Holdings::default());
         id
     }
@@ -121,23 +113,36 @@ impl Ledger {
     /// Costs a pass over the account's positions only on the first call after a price has changed.
     #[inline]
     pub fn standing(&mut self, markets: &Markets, account: AccountId) -> Standing {
-        if self.tallies[account.0].epoch != markets.epoch() {
-            let standing = self.appraise(markets, account);
-            let tally = &mut self.tallies[account.0];
-            (tally.standing, tally.epoch) = (standing, markets.epoch());
-        }
-        self.tallies[account.0].standing
+        self.margins[account.0].standing(markets).unwrap_or_else(|| {
+            let (standing, least_free) = self.add_up(markets, account);
+            self.margins[account.0] = MarginCache::new(markets, standing, least_free);
+            standing
+        })
     }
 
-    /// The account's standing, worked out from its positions.
+    /// No more than the account's free margin, and exactly that if it is below `wanted`. It seldom reads a position.
+    #[inline(always)]
+    pub fn least_free(&mut self, markets: &Markets, account: AccountId, wanted: i128) -> i128 {
+        let known = self.margins[account.0].least_free(markets).filter(|&free| free >= wanted);
+        known.unwrap_or_else(|| self.standing(markets, account).free())
+    }
+
+    /// The account's standing, for a caller that cannot keep it.
     pub fn appraise(&self, markets: &Markets, account: AccountId) -> Standing {
+        self.margins[account.0].standing(markets).unwrap_or_else(|| self.add_up(markets, account).0)
+    }
+
+    /// The account's standing, and its least free margin within the markets' bounds.
+    fn add_up(&self, markets: &Markets, account: AccountId) -> (Standing, i128) {
         let held = &self.holdings[account.0].positions;
         held.iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot));
-        let mut standing = Standing { equity: self.balance(account), ..Standing::default() };
+        let mut least_free = self.balance(account);
+        let mut standing = Standing { equity: least_free, ..Standing::default() };
         for &(market, slot) in held {
             standing += self.positions[slot].standing(&markets[market]);
+            least_free += markets.bounds(market).least_free(&self.positions[slot]);
         }
-        standing
+        (standing, least_free)
     }
 
     /// Follows a change in the resting orders behind a position.
@@ -146,20 +151,13 @@ impl Ledger {
         let position = self.positions.derived_mut(slot);
         let before = position.worst_lots();
         position.open_lots[side as usize] += lots;
-        let tally = &mut self.tallies[position.account.0];
-        if tally.epoch == markets.epoch() {
-            let per_lot = markets[position.market].initial;
-            tally.standing.initial += i128::from(position.worst_lots() - before) * i128::from(per_lot);
-        }
+        self.margins[position.account.0].expose(markets, position, position.worst_lots() - before);
     }
 
     /// Pays `amount` to the account, or takes it if negative.
     pub fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
         self.accounts.update(account.0, |account| account.balance += amount);
-        let tally = &mut self.tallies[account.0];
-        if tally.epoch == markets.epoch() {
-            tally.standing.equity += amount;
-        }
+        self.margins[account.0].credit(markets, amount);
         let holdings = &mut self.holdings[account.0];
         holdings.slack_at_triggers += amount;
         let is_unguarded = holdings.slack_at_triggers < 0;
@@ -191,11 +189,7 @@ impl Ledger {
             after.funding_round = market.funding.round;
         }
         self.store(market, slot, after);
-        let tally = &mut self.tallies[account.0];
-        if tally.epoch == markets.epoch() {
-            tally.standing -= before.standing(market);
-            tally.standing += after.standing(market);
-        }
+        self.margins[account.0].trade(markets, &before, &after);
         self.credit(markets, account, profit - fee);
         profit
     }
@@ -243,10 +237,12 @@ impl Ledger {
             after.slack_at_trigger() - before.slack_at_trigger();
     }
 
-    /// Whether [`standing`](Self::standing) would have to appraise the account.
+    /// Whether a check of the account's margin will most likely have to read its positions.
     #[inline(always)]
     pub fn is_stale(&self, markets: &Markets, account: AccountId) -> bool {
-        self.tallies.get(account.0).is_some_and(|tally| tally.epoch != markets.epoch())
+        self.margins.get(account.0).is_some_and(|cache| {
+            cache.standing(markets).is_none() && cache.least_free(markets).is_none_or(|free| free <= 0)
+        })
     }
 
     /// Starts loading step number `stage`, from 1 to 3, of what an appraisal will read.
@@ -261,14 +257,14 @@ impl Ledger {
 
     /// Starts loading what a fill changes in an account.
     pub fn prefetch_account(&self, account: AccountId) {
-        self.prefetch_tally(account);
+        self.prefetch_margin(account);
         self.accounts.prefetch_row(account.0);
         self.holdings.prefetch(account.0);
     }
 
     #[inline(always)]
-    pub fn prefetch_tally(&self, account: AccountId) {
-        self.tallies.prefetch(account.0);
+    pub fn prefetch_margin(&self, account: AccountId) {
+        self.margins.prefetch(account.0);
     }
 }
 

@@ -39,6 +39,7 @@ mod liquidation;
 mod listing;
 mod logins;
 mod margin;
+mod margin_cache;
 mod market;
 mod matching;
 mod messages;

@@ -19,13 +19,16 @@ pub struct Maker {
     /// Its position, and what that was before the plan.
     pub lots: i64,
     first_lots: i64,
-    /// `initial` stays as it was. It counts the resting orders, so no fill of them needs more.
-    standing: Standing,
+    /// What those steps lose, and no more than its free margin before them.
+    lost: i128,
+    least_free: i128,
+    /// Before the plan, once a step has needed it.
+    standing: Option<Standing>,
 }
 
 impl Maker {
-    pub fn new(lots: i64, standing: Standing) -> Self {
-        Self { lots, first_lots: lots, standing }
+    pub fn new(lots: i64, least_free: i128) -> Self {
+        Self { lots, first_lots: lots, lost: 0, least_free, standing: None }
     }
 
     /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
@@ -44,23 +47,39 @@ impl Maker {
         let (market, bought) = (&markets[order.market], order.side.sign() * lots as i64);
         let fee = market.maker_fee(order.price, lots, taker.order.is_none());
         let loss = i128::from(bought) * (market.lot_value(order.price) - market.worth()) + fee;
-        let lots_after = self.lots + bought;
-        let released = i128::from(self.lots.abs() - lots_after.abs()) * i128::from(market.maintenance);
-        let Standing { equity, initial, maintenance } = self.standing;
-        let after = Standing { equity: equity - loss, initial, maintenance: maintenance - released };
+        // Initial margin counts the resting orders, so no fill of them needs more.
+        if self.lost + loss > self.least_free && !self.affords((ledger, markets), order, lots, loss, fee) {
+            return Err(Removal::Margin);
+        }
+        (self.lots, self.lost) = (self.lots + bought, self.lost + loss);
+        Ok(Size(lots as u32))
+    }
+
+    #[cold]
+    fn affords(
+        &mut self,
+        (ledger, markets): (&Ledger, &Markets),
+        order: &Resting,
+        lots: u64,
+        loss: i128,
+        fee: i128,
+    ) -> bool {
+        let (market, lots_after) = (&markets[order.market], self.lots + order.side.sign() * lots as i64);
+        let first = *self.standing.get_or_insert_with(|| ledger.appraise(markets, order.account));
+        let grown = |lots: i64, per_lot: i64| i128::from(lots.abs() - self.first_lots.abs()) * i128::from(per_lot);
+        let [before, after] = [(self.lots, self.lost), (lots_after, self.lost + loss)].map(|(lots, lost)| Standing {
+            equity: first.equity - lost,
+            initial: first.initial,
+            maintenance: first.maintenance + grown(lots, market.maintenance),
+        });
 
         // The fee is left out, as it was when a post-only order was accepted.
         let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0;
-        let growth = i128::from(lots_after.abs() - self.first_lots.abs()) * i128::from(market.initial);
-        let firm = || ledger.without_doubt(markets, order.account, self.standing, |it| it != order.market);
-        let is_affordable = covers(initial)
-            || lots <= closable(self.lots, order.side) && firm().may_lose(loss, released)
-            || covers(ledger.position_margin(markets, order.account) + growth);
-        if !is_affordable {
-            return Err(Removal::Margin);
-        }
-        (self.lots, self.standing) = (lots_after, after);
-        Ok(Size(lots as u32))
+        let firm = || ledger.without_doubt(markets, order.account, before, |it| it != order.market);
+        covers(first.initial)
+            || lots <= closable(self.lots, order.side)
+                && firm().may_lose(loss, before.maintenance - after.maintenance)
+            || covers(ledger.position_margin(markets, order.account) + grown(lots_after, market.initial))
     }
 }
 
@@ -73,8 +92,7 @@ impl Engine {
         price: Price,
         size: Size,
     ) -> Result<(), Rejection> {
-        let standing = self.ledger.standing(&self.markets, order.account);
-        let (market, before) = (&self.markets[order.market], &self.ledger.positions[position]);
+        let (market, before) = (&self.markets[order.market], self.ledger.positions[position]);
         let (side, lots) = (order.side, i64::from(size.0));
 
         // What the order would lose at once if all of it traded at its limit. The band bounds it.
@@ -84,12 +102,13 @@ impl Engine {
             loss += market.fee(price, size.0.into(), market.spec.taker_fee_ppm);
         }
 
-        let mut after = *before;
+        let mut after = before;
         after.open_lots[side as usize] += lots;
         let added = i128::from(after.worst_lots() - before.worst_lots()) * i128::from(market.initial);
-        if standing.free() >= added + loss {
+        if self.ledger.least_free(&self.markets, order.account, added + loss) >= added + loss {
             return Ok(());
         }
+        let standing = self.ledger.standing(&self.markets, order.account);
         let only_closes =
             order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
         let margin_left = || {

@@ -9,6 +9,7 @@ use tidewater_types::{MarketId, Price, Rejection, Side, UnixMillis};
 
 use crate::funding::Funding;
 use crate::limits::*;
+use crate::margin_cache::Bounds;
 use crate::oracle::Prices;
 use crate::store::{Keyed, Row, Table};
 
@@ -205,11 +206,19 @@ fn is_visible(character: char) -> bool {
 }
 
 /// A market's number is its slot.
-#[derive(Default)]
 pub struct Markets {
     pub table: Table<Market>,
-    /// Changes whenever the worth or margin of some lot does.
-    epoch: u64,
+    /// Rises whenever the worth or margin of some lot changes.
+    version: u64,
+    bounds: Vec<Bounds>,
+    /// The version at which a market last left its bounds, and got new ones.
+    bounded_since: u64,
+}
+
+impl Default for Markets {
+    fn default() -> Self {
+        Self::restore(Table::default())
+    }
 }
 
 impl Index<MarketId> for Markets {
@@ -223,12 +232,23 @@ impl Index<MarketId> for Markets {
 
 impl Markets {
     pub fn restore(table: Table<Market>) -> Self {
-        Self { table, epoch: 0 }
+        let bounds = table.iter().map(|(_, market)| Bounds::around(market)).collect();
+        Self { table, version: 1, bounds, bounded_since: 1 }
     }
 
     #[inline]
-    pub fn epoch(&self) -> u64 {
-        self.epoch
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    #[inline]
+    pub fn bounded_since(&self) -> u64 {
+        self.bounded_since
+    }
+
+    #[inline(always)]
+    pub fn bounds(&self, market: MarketId) -> &Bounds {
+        &self.bounds[usize::from(market.0)]
     }
 
     #[inline]
@@ -254,6 +274,7 @@ impl Markets {
         if self.table.iter().any(|(_, listed)| listed.spec.symbol == spec.symbol) {
             return Err(Rejection::AlreadyExists);
         }
+        self.bounds.push(Bounds::around(&market));
         Ok(MarketId(self.table.insert(market) as u16))
     }
 
@@ -263,7 +284,11 @@ impl Markets {
             let before = (market.mark, market.initial, market.maintenance);
             let result = change(market);
             market.set_margins();
-            self.epoch += u64::from(before != (market.mark, market.initial, market.maintenance));
+            self.version += u64::from(before != (market.mark, market.initial, market.maintenance));
+            let bounds = &mut self.bounds[usize::from(market.id.0)];
+            if !bounds.hold(market) {
+                (*bounds, self.bounded_since) = (Bounds::around(market), self.version);
+            }
             result
         })
     }

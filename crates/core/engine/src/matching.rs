@@ -91,7 +91,7 @@ impl Engine {
                 } else {
                     let maker = makers.entry(order.account).or_insert_with(|| {
                         let lots = self.ledger.positions[self.stakes.slab[order.stake].position].lots;
-                        Maker::new(lots, self.ledger.standing(&self.markets, order.account))
+                        Maker::new(lots, self.ledger.least_free(&self.markets, order.account, 1))
                     });
                     match maker.fill((&self.ledger, &self.markets), taker, order, taker.lots - reach.lots) {
                         Err(cause) => steps.push(Step::Remove(slot, cause)),

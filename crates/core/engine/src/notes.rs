@@ -5,7 +5,7 @@ use tidewater_types::Size;
 use tidewater_types::block::OrderRef;
 
 use crate::Engine;
-use crate::order::Resting;
+use crate::order::{Resting, order_id};
 use crate::store::{Keyed, Row};
 
 /// Of an order that rests, or of an amendment that is queued.
@@ -44,6 +44,12 @@ impl Engine {
         let slot =
             self.notes.find(order.name()).unwrap_or_else(|| self.notes.insert(Note::blank(order.name())));
         self.notes.update(slot, change);
-        self.books.expect_notes(order);
+        self.mark_noted(order.name());
+    }
+
+    /// Has the order drop its note and label when it leaves the book. False if it does not rest.
+    pub(crate) fn mark_noted(&mut self, OrderRef { sender, key }: OrderRef) -> bool {
+        let slot = self.orders.find(order_id(sender, key));
+        slot.map(|slot| self.orders.derived_mut(slot).mark_noted()).is_some()
     }
 }

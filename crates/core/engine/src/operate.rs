@@ -103,7 +103,7 @@ impl Engine {
         }
         self.check_opening(deposit)?;
         let account = self.ledger.open(owner);
-        self.registry.owned.insert((owner, account));
+        self.registry.add_account(owner, account);
         self.fit_piles();
         self.deposit(account, deposit).map(|()| account)
     }

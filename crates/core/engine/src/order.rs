@@ -35,11 +35,14 @@ pub struct Resting {
 
 #[derive(Clone, Copy, Default)]
 pub struct Whereabouts {
-    /// For a spent row, the one below it on its pile.
+    /// The level, with [`NOTED`]. For a spent row, the one below it on its pile.
     level_or_below: Slot,
     /// `None` for a spent row.
     seat: Option<Seat>,
 }
+
+/// The order has a note. The row has no room for another field, and no level has so high a slot.
+const NOTED: Slot = 1 << 31;
 
 const _: () = assert!(size_of::<Option<Resting>>() == 64);
 
@@ -63,10 +66,25 @@ impl Resting {
         self.whereabouts = Whereabouts { level_or_below: level, seat: Some(seat) };
     }
 
+    /// Moves it to another place in its level.
+    #[inline(always)]
+    pub fn reseat(&mut self, seat: Seat) {
+        self.whereabouts.seat = Some(seat);
+    }
+
+    pub fn mark_noted(&mut self) {
+        self.whereabouts.level_or_below |= NOTED;
+    }
+
+    #[inline(always)]
+    pub fn is_noted(&self) -> bool {
+        self.whereabouts.level_or_below & NOTED != 0
+    }
+
     /// Its level and its place there.
     #[inline(always)]
     pub fn seat(&self) -> (Slot, Seat) {
-        (self.whereabouts.level_or_below, self.whereabouts.seat.expect("the order is on the book"))
+        (self.whereabouts.level_or_below & !NOTED, self.whereabouts.seat.expect("the order is on the book"))
     }
 
     #[inline(always)]

@@ -34,7 +34,8 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn unrest(&mut self, found: Sighting) {
         let order = self.orders.unlist(found);
-        if self.books.remove(order) {
+        self.books.remove(order);
+        if order.is_noted() {
             self.notes.take(order.name());
             self.labels.forget(order.name());
         }

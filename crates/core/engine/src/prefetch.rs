@@ -167,7 +167,7 @@ impl Engine {
                 *stake = look_up(&self.stakes.slab, (order.account, entry.sender, order.market));
                 *level = look_up(&self.books.slab, level_id(order.market, order.side, order.price));
                 self.piles.prefetch(order.account, entry.sender);
-                self.ledger.prefetch_tally(order.account);
+                self.ledger.prefetch_margin(order.account);
             }
             1 => {
                 (*stake, *level) = (guess(&self.stakes.slab, *stake), guess(&self.books.slab, *level));
@@ -308,7 +308,7 @@ impl Prefetch for Resting {
                 *stake = look_up(&engine.stakes.slab, (self.account, self.sender, self.market));
                 *level = look_up(&engine.books.slab, level_id(self.market, self.side, self.price));
                 engine.piles.prefetch(self.account, self.sender);
-                engine.ledger.prefetch_tally(self.account);
+                engine.ledger.prefetch_margin(self.account);
             }
             1 => {
                 guess(&engine.ledger.positions, *position);
@@ -337,7 +337,7 @@ impl Prefetch for Slot {
                 if let Some(order) = engine.orders.get(*self).filter(|order| !order.is_spent()) {
                     look_up(&engine.orders, order.id());
                     engine.prefetch_removal(order);
-                    engine.ledger.prefetch_tally(order.account);
+                    engine.ledger.prefetch_margin(order.account);
                 }
             }
         }

@@ -89,11 +89,15 @@ impl Queues {
         })
     }
 
-    /// From the back, with their seats.
-    pub fn backwards(&self, queue: Queue) -> impl Iterator<Item = (Seat, Slot)> {
-        iter::successors(some(queue.last), |&run| some(self.runs[run].previous)).flat_map(move |run| {
-            let cells = (0..CELLS).rev().filter(move |cell| self.runs[run].in_use >> cell & 1 == 1);
-            cells.map(move |cell| (Seat::new(run, cell), self.cells[run][cell as usize]))
+    /// Each run's orders and their seats, from the back.
+    pub fn runs_backwards(
+        &self,
+        queue: Queue,
+    ) -> impl Iterator<Item = impl Iterator<Item = (Seat, Slot)> + Clone> {
+        iter::successors(some(queue.last), |&run| some(self.runs[run].previous)).map(move |run| {
+            let rest = |bits: &u32| Some(bits ^ 1 << bits.ilog2()).filter(|&bits| bits != 0);
+            let (cells, slots) = (iter::successors(Some(self.runs[run].in_use), rest), &self.cells[run]);
+            cells.map(move |bits| (Seat::new(run, bits.ilog2()), slots[bits.ilog2() as usize]))
         })
     }
 

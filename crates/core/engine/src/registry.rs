@@ -8,7 +8,7 @@ use tidewater_types::admin::{Activity, Logout, Payment};
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
 use crate::set_back::SetBack;
-use crate::store::{Keyed, Row, Table};
+use crate::store::{Bits, Keyed, Row, Table};
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Fact {
@@ -79,7 +79,8 @@ pub struct Registry {
     pub restrictions: BTreeMap<HolderId, u32>,
     activity: BTreeMap<(UnixMillis, Height), PublicKey>,
     /// Derived from the accounts.
-    pub owned: BTreeSet<(SenderId, AccountId)>,
+    owned: BTreeSet<(SenderId, AccountId)>,
+    owners: Bits,
     /// Not state: what this node has yet to tell its gateways.
     pub logouts: Vec<Logout>,
 }
@@ -87,6 +88,7 @@ pub struct Registry {
 impl Registry {
     pub fn restore(table: &Table<Fact>, owned: impl Iterator<Item = (SenderId, AccountId)>) -> Self {
         let mut registry = Self { owned: owned.collect(), ..Self::default() };
+        registry.owned.iter().for_each(|(owner, _)| registry.owners.insert(owner.0));
         table.iter().for_each(|(_, &fact)| registry.put(fact));
         registry
     }
@@ -138,6 +140,16 @@ impl Registry {
     #[inline]
     pub fn is_retired(&self, sender: SenderId) -> bool {
         self.retired.contains(&sender)
+    }
+
+    pub fn add_account(&mut self, owner: SenderId, account: AccountId) {
+        self.owned.insert((owner, account));
+        self.owners.insert(owner.0);
+    }
+
+    #[inline]
+    pub fn owns_any(&self, sender: SenderId) -> bool {
+        self.owners.contains(sender.0)
     }
 
     pub fn accounts(&self, owner: SenderId) -> impl Iterator<Item = AccountId> {

@@ -31,8 +31,9 @@ struct Change {
     after: Option<Side>,
     /// Before and after.
     guards: [Guard; 2],
-    trigger: i128,
-    entry_ticks: i64,
+    /// `None` for a rank that stays as it is.
+    trigger: Option<i128>,
+    entry_ticks: Option<i64>,
 }
 
 #[derive(Default)]
@@ -54,7 +55,17 @@ impl Watch {
     pub fn update(&mut self, market: &Market, position: Slot, before: &Position, after: &Position) {
         let longs = &mut self.markets[usize::from(market.id.0)][Side::Buy as usize].lots;
         *longs = *longs - before.lots.max(0) as u64 + after.lots.max(0) as u64;
-        let value = i128::from(after.lots.abs()) * i128::from(market.tick_value);
+        let entry_ticks = |position: &Position| {
+            let value = i128::from(position.lots.abs()) * i128::from(market.tick_value);
+            position.cost.checked_div(value).unwrap_or(0) as i64
+        };
+        let has_turned = before.side() != after.side();
+        let is_retriggered = has_turned || (before.guard, before.trigger) != (after.guard, after.trigger);
+        let trigger = is_retriggered.then_some(after.trigger);
+        let entry_ticks = Some(entry_ticks(after)).filter(|&ticks| has_turned || ticks != entry_ticks(before));
+        if trigger.is_none() && entry_ticks.is_none() {
+            return;
+        }
         self.changes.push_back(Change {
             position,
             account: after.account,
@@ -62,8 +73,8 @@ impl Watch {
             before: before.side(),
             after: after.side(),
             guards: [before.guard, after.guard],
-            trigger: after.trigger,
-            entry_ticks: after.cost.checked_div(value).unwrap_or(0) as i64,
+            trigger,
+            entry_ticks,
         });
     }
 
@@ -89,12 +100,13 @@ impl Watch {
             }
         }
         if let Some(holders) = after.map(|side| &mut sides[side as usize]) {
-            holders.by_trigger[new as usize].set(
-                &mut self.trigger_places,
-                position,
-                Reverse((trigger, account)),
-            );
-            holders.by_entry.set(&mut self.entry_places, position, (change.entry_ticks, account));
+            if let Some(trigger) = trigger {
+                let rank = Reverse((trigger, account));
+                holders.by_trigger[new as usize].set(&mut self.trigger_places, position, rank);
+            }
+            if let Some(ticks) = change.entry_ticks {
+                holders.by_entry.set(&mut self.entry_places, position, (ticks, account));
+            }
         }
     }
 

@@ -1,10 +1,12 @@
 //! Containers that grow without pausing, keep a running hash, and can be frozen for a snapshot.
 
+mod bits;
 mod heap;
 mod index;
 mod pages;
 mod table;
 
+pub use bits::Bits;
 pub use heap::{Heap, Places};
 pub use pages::{Frozen, Pages};
 pub use table::{FrozenTable, Keyed, Row, Sighting, Slab, Sum, Table};
