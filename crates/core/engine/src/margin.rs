@@ -66,12 +66,14 @@ impl Maker {
     ) -> bool {
         let (market, lots_after) = (&markets[order.market], self.lots + order.side.sign() * lots as i64);
         let first = *self.standing.get_or_insert_with(|| ledger.appraise(markets, order.account));
-        let grown = |lots: i64, per_lot: i64| i128::from(lots.abs() - self.first_lots.abs()) * i128::from(per_lot);
-        let [before, after] = [(self.lots, self.lost), (lots_after, self.lost + loss)].map(|(lots, lost)| Standing {
-            equity: first.equity - lost,
-            initial: first.initial,
-            maintenance: first.maintenance + grown(lots, market.maintenance),
-        });
+        let grown =
+            |lots: i64, per_lot: i64| i128::from(lots.abs() - self.first_lots.abs()) * i128::from(per_lot);
+        let [before, after] =
+            [(self.lots, self.lost), (lots_after, self.lost + loss)].map(|(lots, lost)| Standing {
+                equity: first.equity - lost,
+                initial: first.initial,
+                maintenance: first.maintenance + grown(lots, market.maintenance),
+            });
 
         // The fee is left out, as it was when a post-only order was accepted.
         let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0;

@@ -41,7 +41,9 @@ impl Bounds {
     #[inline]
     pub fn least_free(&self, position: &Position) -> i128 {
         let worth = if position.lots > 0 { self.least_worth } else { self.most_worth };
-        i128::from(position.lots) * worth - position.cost - i128::from(position.worst_lots()) * self.most_margin
+        i128::from(position.lots) * worth
+            - position.cost
+            - i128::from(position.worst_lots()) * self.most_margin
     }
 }
 

@@ -62,7 +62,8 @@ impl Watch {
         let has_turned = before.side() != after.side();
         let is_retriggered = has_turned || (before.guard, before.trigger) != (after.guard, after.trigger);
         let trigger = is_retriggered.then_some(after.trigger);
-        let entry_ticks = Some(entry_ticks(after)).filter(|&ticks| has_turned || ticks != entry_ticks(before));
+        let entry_ticks =
+            Some(entry_ticks(after)).filter(|&ticks| has_turned || ticks != entry_ticks(before));
         if trigger.is_none() && entry_ticks.is_none() {
             return;
         }

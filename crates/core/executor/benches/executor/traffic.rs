@@ -52,6 +52,8 @@ struct Trader {
     sender: SenderId,
     is_heavy: bool,
     live: Vec<(Key, Order)>,
+    /// With no order live, it cancels this one again.
+    last_sent: Key,
 }
 
 #[derive(Default)]
@@ -104,7 +106,12 @@ impl Traffic {
         let mut grants = Vec::new();
         for member in population.members() {
             let (group, sender) = (population.group(member), self.onboard());
-            self.traders.push(Trader { sender, is_heavy: group.senders < FEW_SENDERS, live: Vec::new() });
+            self.traders.push(Trader {
+                sender,
+                is_heavy: group.senders < FEW_SENDERS,
+                live: Vec::new(),
+                last_sent: Key::default(),
+            });
             for account in population.accounts(member).map(AccountId) {
                 let owner = if group.role == Role::Agent { self.onboard() } else { sender };
                 self.operate(Operation::OpenAccount { owner, deposit: Money(1 << 60) });
@@ -141,11 +148,15 @@ impl Traffic {
 
     fn send_prices(&mut self, markets: u16) {
         let price = Price(OPENING_PRICE.0 + (self.now_us / ORACLE_US % 2) as u32);
-        self.send(SenderId::ORACLE, Action::Prices((0..markets).map(|it| (MarketId(it), price)).collect()), false);
+        self.send(
+            SenderId::ORACLE,
+            Action::Prices((0..markets).map(|it| (MarketId(it), price)).collect()),
+            false,
+        );
     }
 
     fn act(&mut self, intent: Intent) {
-        let Trader { sender, is_heavy, ref mut live } = self.traders[intent.sender];
+        let Trader { sender, is_heavy, ref mut live, last_sent } = self.traders[intent.sender];
         let removes = matches!(intent.kind, Kind::Cancel | Kind::Replace) && !live.is_empty();
         let old = removes.then(|| live.swap_remove(intent.pick as usize % live.len()));
         let drawn = (AccountId(intent.account), intent.market, intent.side);
@@ -165,7 +176,7 @@ impl Traffic {
             size: intent.size,
         };
         let action = match (intent.kind, old) {
-            (Kind::Cancel, old) => Action::Cancel { order: old.map_or_else(Key::default, |(key, _)| key) },
+            (Kind::Cancel, old) => Action::Cancel { order: old.map_or(last_sent, |(key, _)| key) },
             (Kind::Replace, Some((old, _))) => Action::Replace { old, order },
             (Kind::Quote | Kind::Replace | Kind::Limit | Kind::Take, _) => Action::Place(order),
             (kind, _) => panic!("this benchmark does not send {kind:?}"),
@@ -173,6 +184,7 @@ impl Traffic {
         let key = self.send(sender, action, is_heavy);
         if !matches!(intent.kind, Kind::Cancel | Kind::Take) {
             self.traders[intent.sender].live.push((key, order));
+            self.traders[intent.sender].last_sent = key;
         }
     }
 
