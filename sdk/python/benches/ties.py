@@ -9,12 +9,11 @@ import time
 from contextlib import AsyncExitStack
 from decimal import Decimal
 from pathlib import Path
-from uuid import UUID
 
 from tidewater import Client, Options, Order, Place, Sender, SigningKey, actions, streams
 
 PAIRS = 400
-MARKET, PRICE, LOT = "RACE", Decimal(100), Decimal(1)
+MARKET, PRICE, LOT = "RACE", Decimal(100), Decimal("0.001")
 # Alice and Bob are on different shards. Gateways 0 to 2 share a region, as do 3 and 4, and 5 and 6.
 ACCOUNTS = {"alice": 0, "bob": 1, "maker": 2}
 RACES = [
@@ -28,49 +27,51 @@ RACES = [
 Side = tuple[Sender, int]
 
 
-async def send_pairs(sides: list[Side], takes: bool, lead_s: float) -> list[list[UUID]]:
-    """The two sides take turns at sending first. Each pair has its keys in the order of `sides`."""
-    pairs = []
-    for turn in range(PAIRS):
-        sent = {}
-        for side in (turn % 2, 1 - turn % 2):
+def size(pair: int, side: int) -> Decimal:
+    """A fill does not name the other party, so each order has a size of its own."""
+    return (1 + 2 * pair + side) * LOT
+
+
+async def send_pairs(sides: list[Side], takes: bool, lead_s: float) -> None:
+    """The two sides take turns at sending first."""
+    sent = []
+    for pair in range(PAIRS):
+        for side in (pair % 2, 1 - pair % 2):
             sender, account = sides[side]
             order = Order(
-                account, MARKET, "sell", LOT, PRICE, "immediate_or_cancel" if takes else "post_only"
+                account,
+                MARKET,
+                "sell",
+                size(pair, side),
+                PRICE,
+                "immediate_or_cancel" if takes else "post_only",
             )
-            sent[side] = await sender.submit(Place(order))
+            sent.append(await sender.submit(Place(order)))
             await asyncio.sleep(0)
             until = time.perf_counter() + lead_s
             while time.perf_counter() < until:
                 pass
-        pairs.append([sent[0], sent[1]])
         await asyncio.sleep(0.005)
-    for pair in pairs:
-        await pair[0], await pair[1]
-    return [[it.key for it in pair] for pair in pairs]
+    for pending in sent:
+        await pending
 
 
 async def race(maker: Sender, sides: list[Side], takes: bool, lead_s: float) -> float:
     """The part of the pairs that the side with the head start won, or in a tie the first side."""
-    buy = Place(Order(ACCOUNTS["maker"], MARKET, "buy", 2 * PAIRS * LOT, PRICE))
+    buy = Place(Order(ACCOUNTS["maker"], MARKET, "buy", PAIRS * (2 * PAIRS + 1) * LOT, PRICE))
     if takes:
         height = (await maker.execute(buy)).height
-    pairs = await send_pairs(sides, takes, lead_s)
+    await send_pairs(sides, takes, lead_s)
     if not takes:
         height = (await maker.execute(buy)).height
-    places: dict[UUID, int] = {}
+    places: dict[Decimal, int] = {}
     with await maker.watch_account(ACCOUNTS["maker"], height) as feed:
         while len(places) < 2 * PAIRS:
             for record in getattr((await anext(feed))[1], "records", []):
                 if isinstance(record, streams.Fill) and record.fill.market == MARKET:
-                    seller = record.fill.taker if takes else record.fill.maker
-                    assert seller and seller.order
-                    places[seller.order.key] = len(places)
-    firsts = [turn % 2 if lead_s else 0 for turn in range(PAIRS)]
-    return (
-        sum(places[it[first]] < places[it[1 - first]] for first, it in zip(firsts, pairs, strict=True))
-        / PAIRS
-    )
+                    places[record.fill.size] = len(places)
+    firsts = [pair % 2 if lead_s else 0 for pair in range(PAIRS)]
+    return sum(places[size(pair, it)] < places[size(pair, 1 - it)] for pair, it in enumerate(firsts)) / PAIRS
 
 
 async def main(folder: Path) -> bool:
