@@ -27,6 +27,8 @@ struct Successor {
     is_handicapped: bool,
     rank: usize,
     term: Term,
+    /// One before it in the order suspects too, and would not be elected as it last spoke.
+    passes_over: bool,
 }
 
 #[derive(Default)]
@@ -157,7 +159,9 @@ impl Election {
         let links_us =
             view.peers.quorum_round_trip_us(now_us).unwrap_or(0).max(view.layout.longest_round_trip_us());
         let turn_us = |round_trip_us| round_trip_us + 2 * view.timers.heartbeat_us;
+        // A suspicion can overtake its author's last vote. Replicas that did not wait for that would split.
         let wait_us = (place * turn_us(view.timers.round_trip_us))
+            .max(u64::from(successor.passes_over) * 2 * view.timers.pace_us)
             .max(u64::from(successor.is_handicapped) * turn_us(links_us.min(view.timers.round_trip_us)));
         (now_us >= *self.viable_since_us.get_or_insert(now_us) + wait_us).then_some(successor.term)
     }
@@ -180,6 +184,9 @@ impl Election {
         let own_offer = own.filter(|_| may_lead).map(|own| (view.me, own, self.cost_us(now_us, view)));
         let offers = others.clone().map(|it| (it.author, it.ballot(), it.gossip.cost)).chain(own_offer);
         let order = view.chain.committed().successors;
+        let rank = |replica| order.iter().position(|&it| it == replica).unwrap_or(REPLICAS);
+        let first = offers.clone().filter(|&(.., cost_us)| Micros::from(cost_us) < HANDICAP_US);
+        let first = first.map(|(replica, ..)| rank(replica)).min();
         let successor = |(leader, ballot, cost_us): (ReplicaId, Ballot, u32)| {
             let mut supporters = [None; REPLICAS];
             let candidate = view.peers.newest(leader);
@@ -194,7 +201,8 @@ impl Election {
             (start != Start::Warm || ballot.standing == Standing::Active).then(|| Successor {
                 is_cold: start != Start::Warm,
                 is_handicapped: Micros::from(cost_us) >= HANDICAP_US,
-                rank: order.iter().position(|&it| it == leader).unwrap_or(REPLICAS),
+                rank: rank(leader),
+                passes_over: first.is_some_and(|first| first < rank(leader)),
                 term: Term { number: term.number + 1, leader, incarnation: ballot.incarnation },
             })
         };

@@ -2,10 +2,13 @@
 
 use tidewater_sim::{Blow, Kind, time};
 
+/// The limits are for a quiet host and a crowded one.
 #[track_caller]
-fn assert_cancels_within(blow: Blow, limit_ms: f64) {
-    let p99_ms = time(Some(blow), false, 0).unwrap().percentile_ms(Kind::Cancel, 99);
-    assert!(p99_ms <= limit_ms, "{p99_ms} ms");
+fn assert_cancels_within(blow: Blow, limits_ms: [f64; 2]) {
+    for (is_crowded, limit_ms) in [false, true].into_iter().zip(limits_ms) {
+        let p99_ms = time(Some(blow), is_crowded, 0).unwrap().percentile_ms(Kind::Cancel, 99);
+        assert!(p99_ms <= limit_ms, "{p99_ms} ms, crowded: {is_crowded}");
+    }
 }
 
 #[test]
@@ -19,26 +22,26 @@ fn with_no_fault() {
 
 #[test]
 fn the_leader_is_killed() {
-    assert_cancels_within(Blow::KillTheLeader, 55.0);
+    assert_cancels_within(Blow::KillTheLeader, [40.0, 55.0]);
 }
 
 /// Gateways beside the other replicas must keep their own workers meanwhile.
 #[test]
 fn the_leader_freezes() {
-    assert_cancels_within(Blow::FreezeTheLeader, 55.0);
+    assert_cancels_within(Blow::FreezeTheLeader, [55.0, 75.0]);
 }
 
 #[test]
 fn the_leader_cannot_send() {
-    assert_cancels_within(Blow::MuteTheLeader, 60.0);
+    assert_cancels_within(Blow::MuteTheLeader, [60.0, 90.0]);
 }
 
 #[test]
 fn another_replica_freezes() {
-    assert_cancels_within(Blow::FreezeAFarReplica, 35.0);
+    assert_cancels_within(Blow::FreezeAFarReplica, [35.0, 55.0]);
 }
 
 #[test]
 fn the_largest_region_freezes() {
-    assert_cancels_within(Blow::FreezeTheLargestRegion, 80.0);
+    assert_cancels_within(Blow::FreezeTheLargestRegion, [80.0, 100.0]);
 }

@@ -152,6 +152,23 @@ fn and_one_that_lacks_a_vote_which_may_have_committed() {
     );
 }
 
+/// Or else `f` promises `c`, while those that heard the vote first promise `b`.
+#[test]
+fn a_successor_whose_last_vote_trails_its_suspicion_is_waited_for() {
+    check(
+        "
+        a  | [a1.2] | ? handicapped
+        b  | ?      | then then a1.2
+        c  | a1.2   | then ?
+        d  | a1.2   | then ?
+        e  |
+        f* |
+        g  |
+        ",
+        "b2, votes a1.2, commits a1.2",
+    );
+}
+
 /// Or else promises can split for good.
 #[test]
 fn a_promise_of_a_higher_term_is_joined_at_once() {

@@ -21,11 +21,8 @@ impl Nemesis {
         match blow {
             Blow::KillTheLeader => self.kill(world, &leader, Disk::Kept, false, span_us),
             Blow::FreezeTheLeader => self.pause(world, &leader, span_us),
-            Blow::MuteTheLeader => {
-                let others =
-                    Target::of(world, "all".into(), |node| node.id.replica() != Some(world.witness.leader()));
-                self.cut(world, &leader, &others, false, span_us);
-            }
+            // The gateway beside it still hears it, and is told that it is well.
+            Blow::MuteTheLeader => self.cut(world, &leader, &leader.elsewhere(world), false, span_us),
             Blow::FreezeAFarReplica => self.pause(world, &Target::replicas(world, &[ReplicaId(5)]), span_us),
             Blow::FreezeTheLargestRegion => {
                 let region = Vec::from_iter(ReplicaId::all().take(3));

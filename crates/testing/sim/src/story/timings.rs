@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use rand::{Rng, SeedableRng};
 use tidewater_config::Topology;
 use tidewater_types::retention::Retention;
-use tidewater_types::{Entry, GatewayId, Micros, ReplicaId};
+use tidewater_types::{Entry, GatewayId, Micros, NodeId, ReplicaId};
 
 use super::Story;
 use crate::clients::{Kind, Traders};
@@ -16,6 +16,7 @@ use crate::world::{Failure, World};
 use crate::{MS, Random};
 
 const SYNC_US: Micros = 700;
+const STALL_US: Micros = 20 * MS;
 /// Each gateway gets a message about this often, so every lane is as busy as the pace lets it be.
 const EVERY_US: Micros = 500;
 /// By then the best placed replica leads, and the gateways know their usual waits.
@@ -35,14 +36,16 @@ impl Timings {
     }
 }
 
-/// Measures the second after `blow`, at the gateways that outlive it.
-pub fn run(blow: Option<Blow>, is_strict: bool, seed: u64) -> Result<Timings, Failure> {
+/// Measures the second after `blow`, at the gateways that outlive it. On a host that `is_crowded`, packets and
+/// syncs are uneven, and every primary has lately stalled, so that leaders get the longest patience.
+pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, Failure> {
     let mut random = Random::seed_from_u64(seed);
     let mut scenario = Scenario {
         retention: Retention::default(),
         homes: ReplicaId::all().collect(),
         followers: 0,
-        is_strict,
+        is_strict: false,
+        jitter_us: if is_crowded { 2 * MS } else { 300 },
         ..Scenario::draw(seed, Profile::Calm, &mut random)
     };
     scenario.set_topology(Topology::Continental);
@@ -52,6 +55,11 @@ pub fn run(blow: Option<Blow>, is_strict: bool, seed: u64) -> Result<Timings, Fa
     story.world.nodes.iter_mut().for_each(|node| node.slow_disk = (SYNC_US, Micros::MAX));
     story.found()?;
     let mut traders = Traders::new(0, &scenario, &mut story.world.random);
+    for primary in ReplicaId::all().filter(|_| is_crowded).map(NodeId::Primary) {
+        story.send_steadily(&mut traders, 2 * STALL_US)?;
+        let index = story.world.index(primary);
+        story.world.nodes[index].paused_until_us = story.world.now_us() + STALL_US;
+    }
     let lead_us = WARM_UP_US + story.world.random.random_range(0..100 * MS);
     story.send_steadily(&mut traders, lead_us)?;
     let down = blow.map_or(Vec::new(), |blow| story.nemesis.deal(&mut story.world, blow, 2 * MEASURED_US));
