@@ -48,6 +48,8 @@ pub struct Index {
     pub(crate) progress: Progress,
     /// `Progress::last` as the store has it. `None` until that has been read.
     flushed: Option<u64>,
+    /// The size of the next write.
+    flush_bytes: usize,
     /// The accounts that have placed an order in the block that is being filed.
     placers: foldhash::HashSet<AccountId>,
 }
@@ -59,8 +61,15 @@ impl Index {
             lists: Lists::new(store),
             progress: Progress::default(),
             flushed: None,
+            flush_bytes: FLUSH_BYTES,
             placers: Default::default(),
         }
+    }
+
+    /// Makes its first write early, by `turn` parts in `turns`. Replicas that wrote at the same blocks would all
+    /// keep their logs' syncs waiting at once.
+    pub fn staggered(self, turn: usize, turns: usize) -> Self {
+        Self { flush_bytes: FLUSH_BYTES - FLUSH_BYTES * turn / turns, ..self }
     }
 
     /// The number of the newest block that it covers.
@@ -93,6 +102,7 @@ impl Index {
             self.lists.each(List::Progress, |progress| self.progress = progress)?;
             self.flushed = Some(self.progress.last);
         }
+        self.lists.settle()?;
         let has_turned_up =
             |&(start, end): &(u64, u64)| blocks.first_from(start).is_some_and(|first| first < end);
         if self.progress.holes.iter().any(has_turned_up) {
@@ -115,11 +125,11 @@ impl Index {
                 }
                 _ => break,
             }
-            if self.lists.pending_bytes() >= FLUSH_BYTES
+            if self.lists.pending_bytes() >= self.flush_bytes
                 || Some(self.progress.last.saturating_sub(FLUSH_BLOCKS)) > self.flushed
             {
                 self.lists.flush(&self.progress)?;
-                self.flushed = Some(self.progress.last);
+                (self.flushed, self.flush_bytes) = (Some(self.progress.last), FLUSH_BYTES);
             }
         }
         Ok(false)
@@ -144,7 +154,13 @@ impl Index {
                         self.progress.last_without_ledger = number;
                     }
                     if let Some(order) = item.order.filter(|_| item.is_maker) {
-                        orders::note(lists, account, spot, (order, item.market), Change::Filled(item.size));
+                        orders::note(
+                            lists,
+                            account,
+                            (spot, time),
+                            (order, item.market),
+                            Change::Filled(item.size),
+                        );
                     }
                 }
                 Event::Balance(item) => {
@@ -165,10 +181,10 @@ impl Index {
                 }
                 Event::Placed(..) => {}
                 Event::Ended(order, market, status) => {
-                    orders::note(lists, account, spot, (order, market), Change::Ended(status))
+                    orders::note(lists, account, (spot, time), (order, market), Change::Ended(status))
                 }
                 Event::Reduced(order, market, size) => {
-                    orders::note(lists, account, spot, (order, market), Change::Reduced(size))
+                    orders::note(lists, account, (spot, time), (order, market), Change::Reduced(size))
                 }
             }
         });

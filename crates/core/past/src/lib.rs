@@ -4,6 +4,7 @@
 //! thrown away. Rows gather in memory, and each list's new rows go to a sorted [`Store`] as one value. So the
 //! store sees a write for each active account every few seconds, not one for each message.
 
+mod batch;
 mod candles;
 mod events;
 mod index;
@@ -13,6 +14,7 @@ mod orders;
 mod pages;
 mod store;
 
+pub use batch::Batch;
 pub use events::{Event, events};
 pub use index::{Blocks, Index};
-pub use store::{Entries, Memory, Store, StoreKey};
+pub use store::{BULKY_BELOW, Entries, LIST_BYTES, Memory, Store, StoreKey};

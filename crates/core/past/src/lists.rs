@@ -2,20 +2,15 @@
 
 use std::io;
 use std::ops::Range;
+use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
 use tidewater_types::query::past::{Cursor, Row};
 use tidewater_types::{AccountId, MarketId, codec};
 
-use crate::{Store, StoreKey};
+use crate::{BULKY_BELOW, Batch, LIST_BYTES, Store, StoreKey};
 
-/// A page reads at most two chunks beyond its rows.
-const CHUNK_BYTES: usize = 8 << 10;
-/// What a list takes in memory besides its rows.
-const LIST_BYTES: usize = 24;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum List {
     /// One value: how far the index reaches.
     Progress,
@@ -29,8 +24,10 @@ pub enum List {
     Transfers(AccountId),
     /// The blocks in which the account placed orders.
     Placings(AccountId),
-    /// What became of the account's resting orders whose keys were made in one period.
+    /// What became of the account's resting orders whose keys were made in one period, soon after it.
     OrderChanges(AccountId, u32),
+    /// And what became of them later.
+    LateChanges(AccountId, u32),
     /// What became of the account's orders in one slot of mass quotes. Their keys have no time.
     SlotChanges(AccountId, u32),
     Trades(MarketId),
@@ -70,151 +67,84 @@ impl Placed for u64 {
     }
 }
 
+/// A tag, and 64 bits more.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub struct ListId(pub u128);
+
 impl List {
-    /// A chunk is filed under its last row.
-    fn key(self, (number, place): Spot) -> StoreKey {
+    /// A store merges files whose keys overlap. So what is new lies together, with the changes of the newest period
+    /// straight after the small lists.
+    #[inline]
+    pub fn id(self) -> ListId {
         let of = |account: AccountId| u64::from(account.0) << 32;
         let (tag, id) = match self {
-            Self::Progress => (0, 0),
-            Self::Clock => (1, 0),
-            Self::Withdrawals => (2, 0),
-            Self::Withdrawal(number) => (3, number),
-            Self::Fills(account) => (4, of(account)),
-            Self::Funding(account) => (5, of(account)),
-            Self::Transfers(account) => (6, of(account)),
-            Self::Placings(account) => (7, of(account)),
-            Self::OrderChanges(account, period) => (8, of(account) | u64::from(period)),
-            Self::SlotChanges(account, slot) => (9, of(account) | u64::from(slot)),
-            Self::Trades(market) => (20, market.0.into()),
-            Self::Candles(market, minutes) => (21, u64::from(market.0) << 32 | u64::from(minutes)),
+            Self::Fills(account) => (0, of(account)),
+            Self::Placings(account) => (1, of(account)),
+            Self::SlotChanges(account, slot) => (2, of(account) | u64::from(slot)),
+            Self::Trades(market) => (3, market.0.into()),
+            Self::Clock => (BULKY_BELOW, 0),
+            Self::Progress => (17, 0),
+            Self::Withdrawals => (18, 0),
+            Self::Withdrawal(number) => (19, number),
+            Self::Funding(account) => (20, of(account)),
+            Self::Transfers(account) => (21, of(account)),
+            Self::Candles(market, minutes) => (22, u64::from(market.0) << 32 | u64::from(minutes)),
+            Self::LateChanges(account, period) => (23, of(account) | u64::from(period)),
+            Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };
-        let mut key = [tag; 21];
-        key[1..9].copy_from_slice(&id.to_be_bytes());
-        key[9..17].copy_from_slice(&number.to_be_bytes());
+        ListId(u128::from(tag) << 64 | u128::from(id))
+    }
+}
+
+impl ListId {
+    /// A chunk is filed under its last row.
+    pub fn key(self, (number, place): Spot) -> StoreKey {
+        let mut key = [0; 21];
+        key[..LIST_BYTES].copy_from_slice(&self.0.to_be_bytes()[16 - LIST_BYTES..]);
+        key[LIST_BYTES..17].copy_from_slice(&number.to_be_bytes());
         key[17..].copy_from_slice(&place.to_be_bytes());
         key
     }
 }
 
-/// Comes before each row in memory.
-#[derive(BorshSerialize, BorshDeserialize)]
-struct Link {
-    /// The place of its list in [`Lists::names`].
-    list: u32,
-    /// The offset of that list's row before, or its own if there is none.
-    previous: u32,
-    spot: Spot,
-    length: u16,
-}
-
-const LINK_BYTES: usize = 22;
-
 pub struct Lists {
     store: Box<dyn Store>,
-    /// The rows that are not in the store, in the order that they came. So adding one touches little memory.
-    log: Vec<u8>,
-    /// Each list that has some, with its place in `names` and the offset of its last.
-    lasts: HashMap<List, (u32, u32)>,
-    names: Vec<List>,
-}
-
-/// A list's rows, cut into chunks that are each filed under their last spot.
-#[derive(Clone, Default)]
-struct Chunks {
-    full: Vec<(Spot, Vec<u8>)>,
-    open: (Spot, Vec<u8>),
-}
-
-impl Chunks {
-    fn push(&mut self, spot: Spot, row: &[u8]) {
-        if self.open.1.len() >= CHUNK_BYTES && spot != self.open.0 {
-            self.full.push(std::mem::take(&mut self.open));
-        }
-        self.open.0 = spot;
-        self.open.1.extend_from_slice(row);
-    }
-
-    fn finish(self) -> impl DoubleEndedIterator<Item = (Spot, Vec<u8>)> {
-        self.full.into_iter().chain([self.open]).filter(|(_, rows)| !rows.is_empty())
-    }
+    /// The store may have these rows by now, or not.
+    writing: Option<Arc<Batch>>,
+    open: Batch,
 }
 
 impl Lists {
     pub fn new(store: Box<dyn Store>) -> Self {
-        Self { store, log: Vec::new(), lasts: HashMap::default(), names: Vec::new() }
+        Self { store, writing: None, open: Batch::default() }
     }
 
     pub fn pending_bytes(&self) -> usize {
-        self.log.len() + self.names.len() * LIST_BYTES
+        self.open.bytes()
     }
 
+    #[inline]
     pub fn push(&mut self, list: List, spot: Spot, row: &impl BorshSerialize) {
-        let offset = self.log.len() as u32;
-        let (place, last) = self.lasts.entry(list).or_insert_with(|| {
-            self.names.push(list);
-            (self.names.len() as u32 - 1, offset)
-        });
-        let (list, previous) = (*place, std::mem::replace(last, offset));
-        codec::with_encoding(row, |row| {
-            codec::with_encoding(&Link { list, previous, spot, length: row.len() as u16 }, |link| {
-                self.log.extend_from_slice(link)
-            });
-            self.log.extend_from_slice(row);
-        });
+        self.open.push(list, spot, row);
     }
 
-    fn row_at(&self, offset: usize) -> (Link, &[u8]) {
-        let link: Link =
-            borsh::from_slice(&self.log[offset..][..LINK_BYTES]).expect("a row begins with its link");
-        let row = &self.log[offset + LINK_BYTES..][..link.length.into()];
-        (link, row)
-    }
-
-    /// Stores what is in memory, and `progress` with it.
+    /// Starts to store what is in memory, and `progress` with it.
     pub fn flush(&mut self, progress: &impl BorshSerialize) -> io::Result<()> {
-        let (mut lists, mut offset) = (vec![Chunks::default(); self.names.len()], 0);
-        while offset < self.log.len() {
-            let (link, row) = self.row_at(offset);
-            lists[link.list as usize].push(link.spot, row);
-            offset += LINK_BYTES + row.len();
-        }
-        let chunks = self
-            .names
-            .iter()
-            .zip(lists)
-            .flat_map(|(list, chunks)| chunks.finish().map(|(last, rows)| (list.key(last), rows)));
-        let mut entries: Vec<_> =
-            chunks.chain([(List::Progress.key((0, 0)), codec::encode(progress))]).collect();
-        entries.sort_unstable_by_key(|(key, _)| *key);
-        self.forget_pending();
-        self.store.write(entries)
+        self.open.push(List::Progress, EVERYWHERE.start, progress);
+        self.store.write(self.writing.insert(Arc::new(std::mem::take(&mut self.open))).clone())
     }
 
-    fn forget_pending(&mut self) {
-        self.log.clear();
-        self.lasts.clear();
-        self.names.clear();
+    /// Frees the rows that the store has taken.
+    pub fn settle(&mut self) -> io::Result<()> {
+        if self.store.has_written()? {
+            self.writing = None;
+        }
+        Ok(())
     }
 
     pub fn clear(&mut self) -> io::Result<()> {
-        self.forget_pending();
+        (self.writing, self.open) = (None, Batch::default());
         self.store.clear()
-    }
-
-    /// A list's rows in memory.
-    fn pending(&self, list: List) -> Chunks {
-        let earlier = |&offset: &usize| {
-            Some(self.row_at(offset).0.previous as usize).filter(|&previous| previous != offset)
-        };
-        let offsets: Vec<usize> =
-            std::iter::successors(self.lasts.get(&list).map(|&(_, last)| last as usize), earlier).collect();
-        let mut chunks = Chunks::default();
-        offsets
-            .into_iter()
-            .rev()
-            .map(|offset| self.row_at(offset))
-            .for_each(|(link, row)| chunks.push(link.spot, row));
-        chunks
     }
 
     /// The chunks whose last rows lie from `first` to `last`. Those in memory are gathered only if they are reached.
@@ -224,9 +154,15 @@ impl Lists {
         first: Spot,
         last: Spot,
     ) -> impl DoubleEndedIterator<Item = io::Result<Vec<u8>>> {
-        let pending = std::iter::once(list).flat_map(|list| self.pending(list).finish());
+        let unsure = self.writing.as_ref().and_then(|batch| batch.first(list));
+        let stored = unsure.is_none_or(|unsure| first < unsure).then(|| {
+            let last = unsure.map_or(last, |unsure| last.min(before(unsure)));
+            self.store.scan(list.id().key(first)..=list.id().key(last))
+        });
+        let batches = self.writing.as_deref().into_iter().chain([&self.open]);
+        let pending = batches.flat_map(move |batch| batch.chunks_of(list));
         let pending = pending.filter(move |(spot, _)| (first..=last).contains(spot));
-        self.store.scan(list.key(first)..=list.key(last)).chain(pending.map(|(_, rows)| Ok(rows)))
+        stored.into_iter().flatten().chain(pending.map(|(_, rows)| Ok(rows)))
     }
 
     /// Gives `visit` every row of a list.

@@ -11,7 +11,7 @@ use tidewater_types::label::Label;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::QueryError;
 use tidewater_types::query::past::{OrderStatus, PastOrder, Row};
-use tidewater_types::{AccountId, MarketId, Size, codec};
+use tidewater_types::{AccountId, MarketId, Size, UnixMillis, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::lists::{EVERYWHERE, List, Lists, Spot, spot};
@@ -19,6 +19,8 @@ use crate::{Blocks, Event, events};
 
 /// Changes are filed by when their order's key was made, in periods of 16 s.
 const PERIOD_BITS: u32 = 14;
+/// Most orders end within this many. The few changes after that are kept apart, so that old files stay as they are.
+const SOON_PERIODS: u32 = 4;
 /// A page that has a row ends after reading this much.
 const PAGE_BLOCKS: usize = 16;
 const PAGE_BYTES: usize = 2 << 20;
@@ -68,13 +70,16 @@ fn slot_list(account: AccountId, order: OrderRef, market: MarketId) -> Option<Li
 pub fn note(
     lists: &mut Lists,
     account: AccountId,
-    spot: Spot,
+    (spot, time): (Spot, UnixMillis),
     (order, market): (OrderRef, MarketId),
     change: Change,
 ) {
     let row = (short_name(order), change);
     match slot_list(account, order, market) {
         Some(list) => lists.push(list, spot, &(spot, row)),
+        None if period(order).abs_diff((time >> PERIOD_BITS) as u32) > SOON_PERIODS => {
+            lists.push(List::LateChanges(account, period(order)), spot, &row)
+        }
         None => lists.push(List::OrderChanges(account, period(order)), spot, &row),
     }
 }
@@ -146,8 +151,9 @@ pub fn bring_up_to_date(
             places.insert(short_name(name), place);
         }
     }
-    for period in periods {
-        lists.each(List::OrderChanges(account, period), |(name, change): (u64, Change)| {
+    let of_period = |period| [List::OrderChanges(account, period), List::LateChanges(account, period)];
+    for list in periods.into_iter().flat_map(of_period) {
+        lists.each(list, |(name, change): (u64, Change)| {
             if let Some(&place) = places.get(&name) {
                 change.apply(&mut page[place]);
             }

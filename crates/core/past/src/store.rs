@@ -3,16 +3,27 @@
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 
+use crate::Batch;
+
+/// A list's name, of [`LIST_BYTES`], and then a place in it. A list only grows at its end.
 pub type StoreKey = [u8; 21];
+pub const LIST_BYTES: usize = 9;
+/// Lists whose first byte is below this grow with the traffic, for ever. They are most of the index.
+pub const BULKY_BELOW: u8 = 16;
+
 pub type Entries<'a> = Box<dyn DoubleEndedIterator<Item = io::Result<Vec<u8>>> + 'a>;
 
 /// Every call may block.
 pub trait Store: Send {
-    /// Writes all of these or none. They are in order of key.
-    fn write(&mut self, entries: Vec<(StoreKey, Vec<u8>)>) -> io::Result<()>;
+    /// Waits for the last write, and starts to write all of `batch` or none.
+    fn write(&mut self, batch: Arc<Batch>) -> io::Result<()>;
 
-    /// The values of a range of keys that is not empty.
+    /// Whether scans show the last write.
+    fn has_written(&mut self) -> io::Result<bool>;
+
+    /// The values of a range of one list's keys that is not empty.
     fn scan(&self, keys: RangeInclusive<StoreKey>) -> Entries<'_>;
 
     /// Forgets everything, also if it is damaged.
@@ -24,9 +35,15 @@ pub trait Store: Send {
 pub struct Memory(BTreeMap<StoreKey, Vec<u8>>);
 
 impl Store for Memory {
-    fn write(&mut self, entries: Vec<(StoreKey, Vec<u8>)>) -> io::Result<()> {
-        self.0.extend(entries);
-        Ok(())
+    fn write(&mut self, batch: Arc<Batch>) -> io::Result<()> {
+        batch.each_chunk(|key, rows| {
+            self.0.insert(key, rows.to_vec());
+            Ok(())
+        })
+    }
+
+    fn has_written(&mut self) -> io::Result<bool> {
+        Ok(true)
     }
 
     fn scan(&self, keys: RangeInclusive<StoreKey>) -> Entries<'_> {

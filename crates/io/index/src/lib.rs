@@ -1,77 +1,127 @@
-//! The index of the past, in [fjall](https://docs.rs/fjall), a log-structured merge tree.
+//! The index of the past, in a log-structured merge tree.
+//!
+//! Such a tree rewrites each byte about five times for each tenfold of its size, if new keys fall among the old. So
+//! the bulky lists are cut into *eras* of a few minutes' traffic, and an era's files are merged only with each other.
+//!
+//! | key | value |
+//! |---|---|
+//! | 0, an era and a bulky list's key | Its rows |
+//! | 1, and a bulky list's first key in an era | That era |
+//! | 1 and 255 | The newest era |
+//! | 2, and any other list's key | Its rows |
+
+mod eras;
+mod tree;
 
 use std::cell::OnceCell;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::thread::JoinHandle;
 use std::{fs, io, iter};
 
-use fjall::compaction::Leveled;
-use fjall::config::{CompressionPolicy, FilterPolicy};
-use fjall::{CompressionType, Database, Keyspace, KeyspaceCreateOptions};
-use tidewater_past::{Entries, Store, StoreKey};
+use tidewater_past::{Batch, Entries, Store, StoreKey};
 
-/// A table is synced whole, and the logs' syncs queue behind it.
-const TABLE_BYTES: u64 = 4 << 20;
-const CACHE_BYTES: u64 = 16 << 20;
+use self::eras::Era;
+use self::tree::{Tree, spawn};
+
 /// Raised with each change to what the index holds, which is then made again.
-const KEYSPACE: &str = "past-1";
+const VERSION: &str = "past-2";
+/// An era ends with the first merge that finds it this large.
+const ERA_BYTES: usize = 128 << 20;
+/// Each write is a file that every scan must look in, until this many are merged.
+const WRITES_PER_MERGE: u64 = 16;
 
-/// It opens at its first use, so that the store's threads take their low priority from the reader's.
+/// It opens at its first use, so that its threads take their low priority from the reader's.
 pub struct OnDisk {
     folder: PathBuf,
-    open: OnceCell<(Keyspace, Database)>,
+    era_bytes: usize,
+    tree: OnceCell<Tree>,
+    /// `None` during a write, and before the first.
+    era: Option<Era>,
+    writes: u64,
+    writing: Option<JoinHandle<io::Result<Era>>>,
+    merging: Option<JoinHandle<io::Result<()>>>,
 }
 
 impl OnDisk {
     pub fn new(folder: PathBuf) -> Self {
-        Self { folder, open: OnceCell::new() }
+        let tree = OnceCell::new();
+        Self { folder, era_bytes: ERA_BYTES, tree, era: None, writes: 0, writing: None, merging: None }
     }
 
-    fn keyspace(&self) -> fjall::Result<&Keyspace> {
-        if let Some((keyspace, _)) = self.open.get() {
-            return Ok(keyspace);
+    pub fn with_era_bytes(mut self, bytes: usize) -> Self {
+        self.era_bytes = bytes;
+        self
+    }
+
+    fn tree(&self) -> io::Result<&Tree> {
+        if let Some(tree) = self.tree.get() {
+            return Ok(tree);
         }
-        let database = Database::builder(&self.folder).worker_threads(1).cache_size(CACHE_BYTES).open()?;
-        if database.list_keyspace_names().iter().any(|name| **name != *KEYSPACE) {
-            return Err(io::Error::other("it is of another version").into());
+        fs::create_dir_all(&self.folder)?;
+        if fs::read_dir(&self.folder)?.flatten().any(|entry| entry.file_name() != VERSION) {
+            return Err(io::Error::other("it is of another version"));
         }
-        let keyspace = database.keyspace(KEYSPACE, || {
-            KeyspaceCreateOptions::default()
-                .compaction_strategy(Arc::new(
-                    Leveled::default().with_table_target_size(TABLE_BYTES).with_l0_threshold(8),
-                ))
-                .data_block_compression_policy(CompressionPolicy::all(CompressionType::Lz4))
-                .filter_policy(FilterPolicy::disabled())
-        })?;
-        Ok(&self.open.get_or_init(|| (keyspace, database)).0)
+        let tree = Tree::open(&self.folder.join(VERSION))?;
+        Ok(self.tree.get_or_init(|| tree))
+    }
+
+    /// Waits for the write, and starts a merge if one is due. The first is, since a restart may have left one undone.
+    fn finish_write(&mut self) -> io::Result<()> {
+        let Some(era) = self.writing.take().map(join).transpose()? else { return Ok(()) };
+        let is_due = self.writes.is_multiple_of(WRITES_PER_MERGE);
+        self.writes += 1;
+        self.era = Some(if is_due && era.bytes >= self.era_bytes { era.next() } else { era });
+        if is_due {
+            self.merging.take().map(join).transpose()?;
+            let tree = self.tree()?.clone();
+            self.merging = Some(spawn("index-merge", move || tree.merge())?);
+        }
+        Ok(())
+    }
+
+    fn wait_for_threads(&mut self) {
+        let _ = (self.writing.take().map(join), self.merging.take().map(join));
+    }
+}
+
+fn join<T>(thread: JoinHandle<io::Result<T>>) -> io::Result<T> {
+    thread.join().unwrap_or_else(|_| Err(io::Error::other("one of its threads panicked")))
+}
+
+impl Drop for OnDisk {
+    fn drop(&mut self) {
+        self.wait_for_threads();
     }
 }
 
 impl Store for OnDisk {
-    /// Sorted entries go straight into tables, with no journal.
-    fn write(&mut self, entries: Vec<(StoreKey, Vec<u8>)>) -> io::Result<()> {
-        let write = || {
-            let mut tables = self.keyspace()?.start_ingestion()?;
-            entries.into_iter().try_for_each(|(key, value)| tables.write(key, value))?;
-            tables.finish()
-        };
-        write().map_err(io::Error::other)
+    fn write(&mut self, batch: Arc<Batch>) -> io::Result<()> {
+        self.finish_write()?;
+        let tree = self.tree()?.clone();
+        let mut era = self.era.take().map_or_else(|| Era::after_newest(&tree), Ok)?;
+        self.writing = Some(spawn("index-write", move || era.write(&tree, &batch).map(|()| era))?);
+        Ok(())
+    }
+
+    fn has_written(&mut self) -> io::Result<bool> {
+        self.merging.take_if(|thread| thread.is_finished()).map(join).transpose()?;
+        if self.writing.as_ref().is_some_and(JoinHandle::is_finished) {
+            self.finish_write()?;
+        }
+        Ok(self.writing.is_none())
     }
 
     fn scan(&self, keys: RangeInclusive<StoreKey>) -> Entries<'_> {
-        match self.keyspace() {
-            Ok(keyspace) => Box::new(
-                keyspace
-                    .range(keys)
-                    .map(|entry| entry.value().map(|value| value.to_vec()).map_err(io::Error::other)),
-            ),
-            Err(error) => Box::new(iter::once(Err(io::Error::other(error)))),
-        }
+        self.tree()
+            .and_then(|tree| eras::scan(tree, keys))
+            .unwrap_or_else(|error| Box::new(iter::once(Err(error))))
     }
 
     fn clear(&mut self) -> io::Result<()> {
-        self.open.take();
+        self.wait_for_threads();
+        (self.tree, self.era) = (OnceCell::new(), None);
         if self.folder.exists() { fs::remove_dir_all(&self.folder) } else { Ok(()) }
     }
 }

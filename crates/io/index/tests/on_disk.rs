@@ -7,15 +7,18 @@ use std::path::Path;
 
 use support::{BLOCK_MS, MadeUp, START_MS};
 use tidewater_index::OnDisk;
-use tidewater_past::{Index, Memory};
+use tidewater_past::{Blocks, Index, Memory};
 use tidewater_types::AccountId;
+use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{PastAnswer, PastQuery, Span};
+use tidewater_types::query::past::{OrderStatus, PastAnswer, PastQuery, Span};
 
 const BLOCKS: MadeUp = MadeUp { newest: 7_000, accounts: 200, orders: 10 };
+/// Enough writes for three merges and four eras.
+const MANY_BLOCKS: MadeUp = MadeUp { newest: 72_000, accounts: 3_000, orders: 2 };
 
 fn open(folder: &Path) -> Index {
-    Index::new(Box::new(OnDisk::new(folder.join("index"))))
+    Index::new(Box::new(OnDisk::new(folder.join("index")).with_era_bytes(1)))
 }
 
 /// Asks again after an error, as a client does.
@@ -68,4 +71,58 @@ fn it_carries_on_after_a_restart_and_is_made_again_after_damage() {
     damaged.advance(&BLOCKS, 0);
     assert_eq!(damaged.last(), 0);
     assert!(pages(&mut damaged) == expected);
+}
+
+#[test]
+fn pages_cross_eras_and_restarts_at_any_cursor_and_old_files_are_merged() {
+    let folder = tempfile::tempdir().unwrap();
+    let (mut expected, mut index) = (Index::new(Box::new(Memory::default())), open(folder.path()));
+    for newest in [5_000, 5_100, MANY_BLOCKS.newest] {
+        let blocks = MadeUp { newest, ..MANY_BLOCKS };
+        drop(index);
+        index = open(folder.path());
+        while index.advance(&blocks, usize::MAX) | expected.advance(&blocks, usize::MAX) {}
+        for (account, newest_first) in [0, 1_234, 3_000].map(AccountId).into_iter().zip([false, true, true]) {
+            for since in (0..newest).step_by(1_021).map(|number| Some(START_MS + number * BLOCK_MS)) {
+                let (since, until) = if newest_first { (None, since) } else { (since, None) };
+                let span = Span { since, until, newest_first, limit: 30, ..Span::default() };
+                for query in [PastQuery::Fills { account, span }, PastQuery::Orders { account, span }] {
+                    assert!(
+                        index.answer(&blocks, query).unwrap() == expected.answer(&blocks, query).unwrap()
+                    );
+                }
+            }
+        }
+    }
+    drop(index);
+    let files = fs::read_dir(folder.path().join("index/past-2/tables")).unwrap().count();
+    assert!(files < 16, "{files} files for 35 writes");
+}
+
+#[test]
+fn an_order_has_its_status_however_long_it_rested() {
+    struct Slow(MadeUp, u64);
+    impl Blocks for Slow {
+        fn newest(&self) -> BlockHeader {
+            self.0.newest()
+        }
+
+        fn block(&self, number: u64) -> Result<Block, QueryError> {
+            let mut block = self.0.block(number)?;
+            block.header.time += self.1;
+            Ok(block)
+        }
+
+        fn first_from(&self, number: u64) -> Option<u64> {
+            self.0.first_from(number)
+        }
+    }
+    for rested_ms in [0, 3_600_000] {
+        let (folder, blocks) = (tempfile::tempdir().unwrap(), Slow(BLOCKS, rested_ms));
+        let mut index = open(folder.path());
+        while index.advance(&blocks, usize::MAX) {}
+        let query = PastQuery::Orders { account: AccountId(0), span: Span::default() };
+        let Ok(PastAnswer::Orders(page)) = index.answer(&blocks, query) else { panic!("no page") };
+        assert!(page.rows.len() > 20 && page.rows.iter().all(|row| row.item.status != OrderStatus::Open));
+    }
 }

@@ -57,11 +57,26 @@ impl MadeUp {
         }
     }
 
+    /// Accounts take turns to make a withdrawal, and to pay funding.
+    fn payments(&self, number: u64) -> impl Iterator<Item = BalanceChange> {
+        let funding = Cause::Funding { market: MarketId(0), size: 1, rate_ppb: 5 };
+        let causes = [Cause::Withdrawal { number }, funding, funding, funding, funding];
+        (number * 5..).zip(causes).map(move |(turn, cause)| BalanceChange {
+            account: AccountId((turn % self.accounts) as u32),
+            amount: Money(-1),
+            balance: Money(number.into()),
+            cause,
+        })
+    }
+
     fn ended(&self, number: u64, place: u64) -> Vec<Record> {
         let ((account, order), market, size) = (self.order(number, place), MarketId(0), Size(1));
         if place % 20 != (number % 20) {
-            let entry =
-                Entry { sender: order.sender, key: order.key, action: Action::Cancel { order: order.key } };
+            let entry = Entry {
+                sender: order.sender,
+                key: self.order(number + LIFE_BLOCKS, place ^ 1).1.key,
+                action: Action::Cancel { order: order.key },
+            };
             return vec![Record::Ran {
                 entry,
                 account: Some(account),
@@ -69,7 +84,11 @@ impl MadeUp {
             }];
         }
         let maker = Party { account, order: Some(order), fee: Money(7) };
-        let taker = Party { account: AccountId(self.accounts as u32), order: None, ..maker };
+        let taker = Party {
+            account: AccountId(self.accounts as u32),
+            order: Some(self.order(number + LIFE_BLOCKS, place).1),
+            ..maker
+        };
         let line = |party: Party| {
             let cause = Cause::Fill { market, kind: FillKind::Trade, profit: Money(0) };
             Record::Balance(BalanceChange {
@@ -102,7 +121,11 @@ impl Blocks for MadeUp {
                     .for_each(|record| codec::append(&mut body, record));
             }
         }
-        Ok(Block { header: self.header(number), body: body.into() })
+        self.payments(number).for_each(|line| codec::append(&mut body, &Record::Balance(line)));
+        Ok(Block {
+            header: BlockHeader { body: Digest::of(&body), ..self.header(number) },
+            body: body.into(),
+        })
     }
 
     fn first_from(&self, number: u64) -> Option<u64> {
