@@ -157,3 +157,9 @@ tests:
     promql_expr_test:
       - { eval_time: 5m, expr: 'count(ALERTS{alertname="IndexBehind", alertstate="firing"})' }
       - { eval_time: 11m, expr: 'count(ALERTS{alertname="IndexBehind", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
+      - { series: 'tidewater_outvoted{node="primary-0", replica="5"}', values: _x5 48x5 }
+    promql_expr_test:
+      - { eval_time: 3m, expr: 'count(ALERTS{alertname="ReplicaOutvoted", alertstate="firing"})' }
+      - { eval_time: 6m, expr: 'count(ALERTS{alertname="ReplicaOutvoted", alertstate="firing"})', exp_samples: [value: 1] }

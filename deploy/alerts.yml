@@ -215,3 +215,9 @@ groups:
         labels: { severity: ticket }
         annotations:
           summary: "Accounts' histories at {{ $labels.node }} are {{ $value }} blocks behind."
+
+      - alert: ReplicaOutvoted
+        expr: min by (replica) (tidewater_outvoted) > 0
+        labels: { severity: page }
+        annotations:
+          summary: "Replica {{ $labels.replica }} computed another state than the others at block {{ $value }}."

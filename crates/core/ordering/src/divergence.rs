@@ -14,11 +14,12 @@ pub struct Divergence {
     me: ReplicaId,
     newest: (Height, Digest),
     reported: BTreeMap<Height, [Option<Digest>; REPLICAS]>,
+    outvoted: [Option<Height>; REPLICAS],
 }
 
 impl Divergence {
     pub fn new(me: ReplicaId) -> Self {
-        Self { me, newest: Default::default(), reported: BTreeMap::new() }
+        Self { me, newest: Default::default(), reported: BTreeMap::new(), outvoted: [None; REPLICAS] }
     }
 
     /// What this replica's vertices carry.
@@ -39,17 +40,56 @@ impl Divergence {
         }
         let digests = self.reported.entry(height).or_default();
         digests[replica.index()] = Some(digest);
-        let Some(own) = digests[self.me.index()] else { return Ok(()) };
         let count = |digest: Digest| digests.iter().filter(|&&other| other == Some(digest)).count();
         // Three against one is enough: the other three may be dead.
-        let needed = if count(own) == 1 { QUORUM - 1 } else { QUORUM };
-        match digests.iter().flatten().find(|&&other| other != own && count(other) >= needed) {
-            Some(other) => Err(Halt::Unsafe(format!(
+        let winner_over = |own: Digest| {
+            let needed = if count(own) == 1 { QUORUM - 1 } else { QUORUM };
+            digests.iter().flatten().copied().find(|&other| other != own && count(other) >= needed)
+        };
+        for (outvoted, shown) in self.outvoted.iter_mut().zip(*digests) {
+            let Some(shown) = shown else { continue };
+            if winner_over(shown).is_some() {
+                outvoted.get_or_insert(height);
+            } else if count(shown) >= QUORUM - 1 {
+                outvoted.take_if(|since| *since < height);
+            }
+        }
+        let Some(own) = digests[self.me.index()] else { return Ok(()) };
+        winner_over(own).map_or(Ok(()), |other| {
+            Err(Halt::Unsafe(format!(
                 "outvoted: block {height} hashes to {own} here and to {other} on {} other replicas; check this \
                  machine and its build, then start it with an empty data folder",
-                count(*other)
-            ))),
-            None => Ok(()),
-        }
+                count(other)
+            )))
+        })
+    }
+
+    /// The replicas that were outvoted and have not agreed since, each with the block where that was first seen.
+    pub fn outvoted(&self) -> impl Iterator<Item = (ReplicaId, Height)> {
+        ReplicaId::all().zip(self.outvoted).filter_map(|(replica, height)| Some((replica, height?)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_outvoted_replica_stops_and_the_others_remember_it_until_it_agrees() {
+        let (good, bad) = (Digest::of(b"good"), Digest::of(b"bad"));
+        let mut witness = Divergence::new(ReplicaId(0));
+        let mut hear = |height, hashes: &[(u8, Digest)]| {
+            hashes
+                .iter()
+                .for_each(|&(by, hash)| witness.record(ReplicaId(by), Height(height), hash).unwrap());
+            witness.outvoted().collect::<Vec<_>>()
+        };
+        assert_eq!(hear(4, &[(5, bad), (0, good), (1, good)]), []);
+        assert_eq!(hear(4, &[(2, good)]), [(ReplicaId(5), Height(4))]);
+        assert_eq!(hear(8, &[(0, good), (1, good), (2, good), (3, good)]), [(ReplicaId(5), Height(4))]);
+        assert_eq!(hear(8, &[(5, good)]), []);
+
+        hear(12, &[(1, good), (2, good), (3, good)]);
+        assert!(matches!(witness.record(ReplicaId(0), Height(12), bad), Err(Halt::Unsafe(_))));
     }
 }

@@ -38,6 +38,9 @@ impl Primary {
         ] {
             status.add(name, &[], value as f64);
         }
+        for (replica, height) in self.divergence.outvoted() {
+            status.add("outvoted", &[("replica", &replica.to_string())], height.0 as f64);
+        }
         status.add("clock_error_seconds", &[], self.clock.error_seconds());
         status.add("venue_time_seconds", &[], chain.committed().time as f64 / 1e3);
         status.add("stall_seconds", &[], view.stalls.recent_us(now_us) as f64 / 1e6);

@@ -31,9 +31,10 @@ fn outage(venue: &mut Venue, gap_ms: u64) {
 
 /// Ends a block every 100 ms at a price of 93, and returns how long it takes until Ann is liquidated.
 fn time_to_liquidation(venue: &mut Venue, ann: Trader) -> u64 {
-    let start = venue.now;
+    let (start, before) = (venue.now, venue.engine.liquidations());
     loop {
         venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_300))]));
+        assert_eq!(venue.engine.liquidations() - before, u64::from(venue.lots(ann, A) == 0));
         if venue.lots(ann, A) == 0 {
             return venue.now - start;
         }
