@@ -7,6 +7,7 @@ mod cli;
 mod customers;
 mod failover;
 mod http;
+mod hyperliquid;
 mod page;
 mod past;
 mod public_certificate;

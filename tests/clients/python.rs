@@ -10,7 +10,7 @@ use tokio::process::Command;
 use crate::failover::{assert_maker_holds, trade_while_gateways_die};
 use crate::support::Venue;
 
-async fn succeeds(command: &mut Command) {
+pub async fn succeeds(command: &mut Command) {
     let output = command.output().await.unwrap();
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
     assert!(output.status.success(), "{command:?}\n{said}");

@@ -2,6 +2,7 @@
 
 mod actions;
 mod history;
+mod link;
 mod market;
 mod operator;
 mod session;
@@ -27,6 +28,8 @@ pub enum Command {
         #[command(flatten)]
         sending: actions::Sending,
     },
+    /// Make a URL and a wallet with which Hyperliquid's clients can trade an account
+    Link(link::Args),
     /// Make a key pair, and print its public key
     Keygen {
         /// A name for the venue folder's secrets/NAME.key, or a path that ends in .key
@@ -42,6 +45,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Action(command) => actions::run(command).await,
             Command::View(command) => views::run(command).await.map(|()| ExitCode::SUCCESS),
             Command::Operator { command, sending } => operator::run(command, sending).await,
+            Command::Link(args) => link::run(args).await.map(|()| ExitCode::SUCCESS),
             Command::Keygen { name, dir } => {
                 let (key, path) = (keys::generate(), dir.key_file(&name));
                 keys::write(&path, &key)?;

@@ -52,7 +52,7 @@ pub struct Venue {
     signer: Option<String>,
     /// The gateway to try first
     #[arg(long, value_name = "NUMBER", default_value_t = 0, global = true)]
-    gateway: usize,
+    pub gateway: usize,
     /// Print JSON, in the forms of the JSON API
     #[arg(long, global = true)]
     pub json: bool,

@@ -99,6 +99,7 @@ pub fn show(answer: Answer) -> io::Result<()> {
         Answer::Tickers { tickers, .. } => super::market::show_tickers(tickers),
         Answer::Trades { trades } => super::market::show_trades(trades),
         Answer::Days { days: candles } | Answer::Candles { candles } => super::market::show_candles(candles),
+        Answer::Signers { signers } => signers.iter().try_for_each(|it| print(hex::encode(it.address.0))),
         Answer::Details { details } => detail_lines(details).into_iter().try_for_each(print),
         Answer::Accounts { accounts, .. } => table(
             ["account", "balance", "equity"],

@@ -6,6 +6,7 @@ use crate::Engine;
 use crate::bars::{Bar, Bars};
 use crate::fences::{Fence, Fences};
 use crate::labels::{Labels, Tag};
+use crate::links::{LinkRow, Links};
 use crate::notes::Note;
 use crate::protection::{Guard, Guards};
 use crate::store::{FrozenTable, Sum, Table};
@@ -18,6 +19,7 @@ pub struct FrozenAddenda {
     guards: FrozenTable<Guard>,
     notes: FrozenTable<Note>,
     labels: FrozenTable<Tag>,
+    links: FrozenTable<LinkRow>,
     sweeps: Vec<Sweep>,
 }
 
@@ -29,6 +31,7 @@ pub struct Addenda {
     guards: Table<Guard>,
     notes: Table<Note>,
     labels: Table<Tag>,
+    links: Table<LinkRow>,
     sweeps: Vec<Sweep>,
 }
 
@@ -38,7 +41,7 @@ impl Addenda {
             self.ladders.sum(),
             self.bars.sum(),
             self.guards.sum(),
-            (self.notes.sum(), self.labels.sum()),
+            (self.notes.sum(), self.labels.sum(), self.links.sum()),
             &self.sweeps,
         ))
     }
@@ -51,7 +54,7 @@ impl Engine {
             ladders.table.sum(),
             bars.table.sum(),
             guards.table.sum(),
-            (notes.sum(), labels.table.sum()),
+            (notes.sum(), labels.table.sum(), self.links.table.sum()),
             sweeps.list(),
         ))
     }
@@ -63,6 +66,7 @@ impl Engine {
             guards: self.guards.table.freeze(),
             notes: self.notes.freeze(),
             labels: self.labels.table.freeze(),
+            links: self.links.table.freeze(),
             sweeps: self.sweeps.list(),
         }
     }
@@ -70,12 +74,13 @@ impl Engine {
     /// The orders must be back on the books.
     pub(crate) fn restore_addenda(
         &mut self,
-        Addenda { ladders, bars, guards, notes, labels, sweeps }: Addenda,
+        Addenda { ladders, bars, guards, notes, labels, links, sweeps }: Addenda,
     ) {
         let names = notes.iter().map(|(_, note)| note.order).chain(labels.iter().map(|(_, tag)| tag.order));
         names.for_each(|name| _ = self.mark_noted(name));
         (self.ladders, self.bars, self.guards) =
             (Fences::restore(&ladders), Bars::restore(bars), Guards::restore(guards));
+        self.links = Links::restore(&links);
         (self.notes, self.labels, self.sweeps) = (notes, Labels::restore(labels), Sweeps::restore(sweeps));
     }
 }

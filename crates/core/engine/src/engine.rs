@@ -24,6 +24,7 @@ use crate::insurance::Cover;
 use crate::keys::{Keys, RetiredKeys};
 use crate::labels::Labels;
 use crate::ledger::Ledger;
+use crate::links::Links;
 use crate::market::Markets;
 use crate::matching::Plan;
 use crate::notes::Note;
@@ -95,6 +96,7 @@ pub struct Engine {
     pub(crate) orders: Table<Resting>,
     pub(crate) notes: Table<Note>,
     pub(crate) labels: Labels,
+    pub(crate) links: Links,
     pub(crate) sweeps: Sweeps,
     pub(crate) closers: Closers,
     pub(crate) books: Books,
@@ -143,6 +145,7 @@ impl Engine {
             orders: Table::default(),
             notes: Table::default(),
             labels: Labels::default(),
+            links: Links::default(),
             sweeps: Sweeps::default(),
             closers: Closers::default(),
             books: Books::default(),
@@ -200,6 +203,7 @@ impl Engine {
         self.fences.forget(self.now);
         self.ladders.forget(self.now);
         self.bars.forget(self.now);
+        self.links.forget(self.now);
         self.grants.forget(self.now);
         self.tidy();
         set_back.into_iter().for_each(|back| self.set_back(back));

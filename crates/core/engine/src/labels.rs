@@ -83,7 +83,9 @@ impl Engine {
 
     /// One message can cancel all that share a label, so they are no more than a cancel-many may name.
     pub(crate) fn attach_label(&mut self, entry: &Entry, label: Label, claim: &mut Claim) {
-        if self.labels.keys(entry.sender, label).nth(MAX_CANCELS - 1).is_some() {
+        if self.repeats_label(entry, label) {
+            claim.veto = claim.veto.or(Some(Rejection::AlreadyExists));
+        } else if self.labels.keys(entry.sender, label).nth(MAX_CANCELS - 1).is_some() {
             claim.veto = claim.veto.or(Some(Rejection::TooManyOrders));
         } else {
             self.labels.sorted.insert((entry.sender, label, entry.key));

@@ -35,6 +35,7 @@ mod keys;
 mod labels;
 mod ledger;
 pub mod limits;
+mod links;
 mod liquidation;
 mod listing;
 mod logins;

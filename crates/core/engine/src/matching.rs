@@ -134,6 +134,9 @@ impl Engine {
         let ends_early = order.reduce_only
             && size == order.remaining
             && self.notes.by_id(order.name()).is_some_and(|note| note.is_cut);
+        if self.labels.any() {
+            taker.order.into_iter().chain([order.name()]).for_each(|name| self.hold_label(name));
+        }
         self.reduce(slot, size);
         let market = &self.markets[taker.market];
         self.guards.note_fill(order.sender, market.lot_value(order.price) * i128::from(size.0), self.now);

@@ -217,6 +217,7 @@ impl Engine {
                 )
             }
             Action::Revoke { account, agent } => (Some(account), self.revoke(sender, key, account, agent)),
+            Action::SetSigner(ref signer) => (None, done(self.set_signer(sender, key, **signer))),
             Action::RetireKey { agent } => (None, self.retire_key(sender, agent)),
             Action::MintAgent { public_key, .. } => (None, self.mint(sender, public_key)),
             Action::Withdraw { account, amount } => {

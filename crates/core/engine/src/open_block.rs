@@ -47,7 +47,7 @@ impl Phase {
             Action::GrantWithin(_) | Action::Transfer(_) => Some(Self::Last),
             Action::AddAccount => Some(Self::Deposits),
             Action::PlaceLabelled(it) => Some(Self::of_order(&it.placement.order)),
-            Action::CancelLabelled(_) => None,
+            Action::CancelLabelled(_) | Action::SetSigner(_) => None,
             Action::CancelMany { .. } | Action::Quote(_) | Action::Protect(_) => None,
             Action::Prices(_) => Some(Self::Prices),
             Action::Operate(operation) if let Operation::Admin(admin) = &**operation => {

@@ -40,6 +40,7 @@ impl Engine {
                 self.admin_answer(query).map(Answer::Admin).ok_or(QueryError::NotFound)
             }
             Query::Audit | Query::Admin(_) => Err(QueryError::Forbidden),
+            Query::Signers => Ok(Answer::Signers(self.links.signers(asker).iter().map(|it| it.0).collect())),
             Query::Policy => Ok(Answer::Policy(self.policy_view(asker))),
             Query::Status => Ok(Answer::Status(self.status())),
             Query::Risk => Ok(Answer::Risk(self.market_risks())),

@@ -120,6 +120,7 @@ impl Engine {
         self.senders.set_back(back);
         self.grants.set_back(back);
         self.registry.set_back(back);
+        self.links.set_back(back);
         for id in self.markets.ids() {
             self.markets.change(id, |market| {
                 market.prices.set_back(back);

@@ -148,7 +148,8 @@ impl Gateway {
         session.heard_us = now.mono_us;
         match request {
             Request::Submit { id, ref entry }
-                if let Action::MintAgent { public_key, proof } = &entry.action =>
+                if let Action::MintAgent { public_key, proof } = &entry.action
+                    && !public_key.is_link() =>
             {
                 let (public_key, signature, message) = (*public_key, **proof, mint_message(entry.sender));
                 let Some(&holder) = session.senders.get(&entry.sender) else {

@@ -99,6 +99,10 @@ pub enum Action {
     },
     /// Opens another account, with no money, for a holder that owns one.
     AddAccount {},
+    /// A gateway sends it for a link, when the link's wallet approves an agent.
+    SetSigner {
+        signer: crate::link::Signer,
+    },
     /// Moves money between two of the sender's accounts.
     Transfer {
         from: u32,
@@ -217,6 +221,7 @@ impl Action {
             }
             Self::CancelLabel { label } => A::CancelLabelled(Box::new(label.0)),
             Self::AddAccount {} => A::AddAccount,
+            &Self::SetSigner { signer } => A::SetSigner(Box::new(signer.into())),
             &Self::Transfer { from, to, ref amount } => A::Transfer(Box::new(Transfer {
                 from: AccountId(from),
                 to: AccountId(to),
@@ -322,6 +327,7 @@ impl Action {
             A::PlaceLabelled(it) => Order::describe_placement(&it.placement, Some(Label(it.label)), catalog)?,
             A::CancelLabelled(label) => Self::CancelLabel { label: Label(**label) },
             A::AddAccount => Self::AddAccount {},
+            A::SetSigner(signer) => Self::SetSigner { signer: (**signer).into() },
             A::Transfer(it) => Self::Transfer { from: it.from.0, to: it.to.0, amount: it.amount.into() },
             A::CancelMany { orders } => {
                 Self::CancelMany { orders: orders.iter().map(|&name| name.into()).collect() }

@@ -99,6 +99,9 @@ pub enum Answer {
         accounts: Vec<AccountSummary>,
         more: bool,
     },
+    Signers {
+        signers: Vec<crate::link::Signer>,
+    },
     Details {
         details: Details,
     },
@@ -268,6 +271,7 @@ impl Answer {
                 };
                 Self::Accounts { accounts: accounts.iter().map(summary).collect(), more: *more }
             }
+            A::Signers(signers) => Self::Signers { signers: signers.iter().map(|&it| it.into()).collect() },
             A::Details(details) => Self::Details { details: Details::describe(details, catalog)? },
             A::Past(PastAnswer::Orders(page)) => {
                 let page = page.clone().map(|order| (order, None));

@@ -9,6 +9,7 @@ mod admin;
 mod answer;
 mod certificate;
 mod details;
+mod link;
 mod market;
 mod names;
 mod orders;

@@ -156,6 +156,8 @@ pub enum Query {
         #[serde(default)]
         period: Period,
     },
+    /// Of the sender, if it is a link.
+    Signers,
     /// The accounts that the sender owns.
     Accounts {
         after: Option<u32>,
@@ -266,6 +268,7 @@ impl Query {
             Self::Policy => Q::Policy,
             Self::Status => Q::Status,
             Self::Risk => Q::Risk,
+            Self::Signers => Q::Signers,
             Self::Accounts { after } => Q::Accounts { after: after.map(AccountId) },
             Self::Details { key } => Q::Details { key: key.0 },
             Self::Tickers { ref market } => {
@@ -319,6 +322,7 @@ impl Query {
             Q::Policy => Self::Policy,
             Q::Status => Self::Status,
             Q::Risk => Self::Risk,
+            Q::Signers => Self::Signers,
             Q::Accounts { after } => Self::Accounts { after: after.map(|account| account.0) },
             Q::Details { key } => Self::Details { key: Key(key) },
             Q::Market(query) => describe_query(query, catalog)?,

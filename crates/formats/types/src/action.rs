@@ -133,6 +133,8 @@ pub enum Action {
     AddAccount,
     /// Moves money between two of the sender's accounts.
     Transfer(Box<Transfer>),
+    /// For a [link](crate::link) only.
+    SetSigner(Box<crate::link::Signer>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -218,7 +220,7 @@ impl Action {
             Self::Revoke { .. } | Self::RetireKey { .. } | Self::CancelAll { .. } | Self::DeadMan { .. } => {
                 Some(Class::Exit)
             }
-            Self::Protect(_) => Some(Class::Exit),
+            Self::Protect(_) | Self::SetSigner(_) => Some(Class::Exit),
             Self::Cancel { .. } | Self::CancelMany { .. } | Self::CancelLabelled(_) => Some(Class::Cancel),
             Self::Quote(ladder) if ladder.cancels_only || ladder.quotes().next().is_none() => {
                 Some(Class::Cancel)

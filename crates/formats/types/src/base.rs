@@ -131,6 +131,7 @@ fn answer(answer: Answer) -> Answer {
         | Answer::Market(_)
         | Answer::LabelledOrders { .. }
         | Answer::Accounts { .. }
+        | Answer::Signers(_)
         | Answer::Details(_)
         | Answer::Admin(_)
         | Answer::Policy(_) => answer,
@@ -249,6 +250,7 @@ fn action(action: Action) -> Option<Action> {
             Some(old) => Action::Replace { old: old.key(), order: order(it.order) },
         },
         Action::PlaceLabelled(it) => self::action(it.placement.into())?,
+        Action::SetSigner(_) => return None,
         Action::CancelLabelled(_) | Action::AddAccount | Action::Transfer(_) => return None,
         Action::GrantWithin(it) => {
             Action::Grant { account: it.account, agent: it.agent, markets: it.markets, expires: it.expires }

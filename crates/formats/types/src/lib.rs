@@ -22,6 +22,7 @@ pub mod followed_clock;
 pub mod ids;
 pub mod key;
 pub mod label;
+pub mod link;
 pub mod machine;
 pub mod marks;
 pub mod occupancy;

@@ -71,6 +71,8 @@ pub enum Query {
     Details {
         key: Key,
     },
+    /// Of the asker, if it is a [link](crate::link).
+    Signers,
 }
 
 impl Query {
@@ -127,6 +129,7 @@ pub enum Answer {
         more: bool,
     },
     Details(Vec<Detail>),
+    Signers(Vec<crate::link::Signer>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use thiserror::Error;
 
 use crate::venue::MarketSpec;
-use crate::{MarketId, Money, Price, Size};
+use crate::{MarketId, Money, Price, Side, Size};
 
 const DECIMALS: usize = 6;
 /// Of a tick that is no whole number of millionths.
@@ -61,8 +61,9 @@ pub fn format_micros(micros: impl Into<i128>) -> String {
     format_fixed(micros.into(), DECIMALS)
 }
 
+/// The shortest decimal text for `value` with the point this many digits from its end.
 #[inline]
-fn format_fixed(value: i128, decimals: usize) -> String {
+pub fn format_fixed(value: i128, decimals: usize) -> String {
     // The text is cut from the digits, since dividing an `i128` and `format!` each cost more than all this.
     let mut buffer = itoa::Buffer::new();
     let digits = buffer.format(value.unsigned_abs());
@@ -137,6 +138,14 @@ impl MarketSpec {
             symbol: quoted(&self.symbol),
             tick: self.format_price(Price(1)),
         })
+    }
+
+    /// The price nearest to `text` that is no worse for an order on this side.
+    pub fn parse_limit(&self, text: &str, side: Side) -> Result<Price, UnitError> {
+        let (picos, tick) =
+            (parse_fixed::<u128>(text, FINE_DECIMALS)?, self.tick_picos().unsigned_abs().max(1));
+        let ticks = if side == Side::Buy { picos / tick } else { picos.div_ceil(tick) };
+        ticks.try_into().map(Price).map_err(|_| UnitError::OutOfRange(quoted(text)))
     }
 
     pub fn parse_size(&self, text: &str) -> Result<Size, UnitError> {

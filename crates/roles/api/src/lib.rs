@@ -72,12 +72,14 @@ impl Drop for Server {
 /// The certificates that a client may have been shown, and so may sign when it logs in.
 pub type Certificates = Box<dyn Fn() -> Vec<CertificateHash> + Send + Sync>;
 
-/// Serves the API to `callers`, whose sessions are made from `tls`.
+/// Serves the API to `callers`, whose sessions are made from `tls`. The `guest` routes share its connections, and
+/// find each one's [`Place`] and address among a request's extensions.
 pub fn serve(
     callers: Receiver<Caller>,
     tls: Arc<rustls::ServerConfig>,
     certificates: Certificates,
     bridge: Bridge,
+    guest: axum::Router,
 ) -> io::Result<Server> {
     let threads = std::thread::available_parallelism()?.get().min(limits::THREADS);
     let runtime = tokio::runtime::Builder::new_multi_thread()
@@ -92,6 +94,6 @@ pub fn serve(
         notary: auth::Notary::new(certificates),
     };
     let closing = Closing::default();
-    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api)), closing.clone()));
+    runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api)).merge(guest), closing.clone()));
     Ok(Server(Some(runtime), closing))
 }

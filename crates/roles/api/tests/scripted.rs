@@ -150,9 +150,14 @@ impl Rig {
         let wake = woken.clone();
         let (bridge, port) = tidewater_bridge::new(move || wake.notify_one());
         let ((callers, arrivals), server) = (mpsc::channel(1), Arc::new(server));
-        let _server =
-            tidewater_api::serve(arrivals, server.clone(), Box::new(|| vec![Default::default()]), bridge)
-                .unwrap();
+        let _server = tidewater_api::serve(
+            arrivals,
+            server.clone(),
+            Box::new(|| vec![Default::default()]),
+            bridge,
+            Default::default(),
+        )
+        .unwrap();
         let door = Door { listener, server, client, callers };
         let socket = door.websocket().await;
         let mut gateway = Gateway { port, woken };

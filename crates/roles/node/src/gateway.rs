@@ -56,7 +56,8 @@ pub(crate) fn run(
     let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id);
     let shown = Box::new(move || [vec![certificate], public.hashes()].concat());
     doorman::spawn(listen(&config.http)?, tls.clone(), house)?;
-    let api = tidewater_api::serve(callers, tls, shown, bridge)?;
+    let api =
+        tidewater_api::serve(callers, tls, shown, bridge.clone(), tidewater_hyperliquid::router(bridge))?;
 
     let (mut deadline_us, mut caught_up_us, mut written_us) = (0, 0, 0);
     loop {

@@ -15,7 +15,7 @@ fn admin(admin: Admin) -> Action {
     Action::Operate(Box::new(Operation::Admin(admin)))
 }
 
-fn run_entry(venue: &mut Venue, entry: Entry) -> Effect {
+pub fn run_entry(venue: &mut Venue, entry: Entry) -> Effect {
     let sender = entry.sender;
     let key = venue.commit(entry);
     venue.seal();
@@ -24,7 +24,7 @@ fn run_entry(venue: &mut Venue, entry: Entry) -> Effect {
     venue.effect(sender, key)
 }
 
-fn run(venue: &mut Venue, sender: SenderId, action: Action) -> Effect {
+pub fn run(venue: &mut Venue, sender: SenderId, action: Action) -> Effect {
     let entry = venue.entry(sender, action);
     run_entry(venue, entry)
 }

@@ -6,6 +6,7 @@ mod crashes;
 mod desk;
 mod equivalence;
 mod generate;
+mod links;
 mod money;
 mod reference;
 mod reopening;

@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "f815502fcc26a2383eeb50d2c22a896851974190d67e545b52c712fd9e929c06"
+        "c7fdbb351643c40e69e0af6ebda0735ddd3ed5232bac175490b183d4b11ecc62"
     );
 }
 

@@ -1,0 +1,262 @@
+//! The private channels: an account's orders and fills, from its feed. They go on after an outage with no gap.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+
+use axum::extract::ws::Utf8Bytes;
+use serde_json::json;
+use tidewater_types::balance::{BalanceChange, Cause, FillKind};
+use tidewater_types::block::{Fill, OrderRef, Record};
+use tidewater_types::client::{Topic, Update};
+use tidewater_types::orders::Quoted;
+use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, Realised, Row};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::{AccountId, Action, Effect, Height, Size, UnixMillis};
+use tokio::time::sleep;
+
+use crate::accounts::Account;
+use crate::channel::unpack;
+use crate::failure::{Failure, Result};
+use crate::feed::Feed;
+use crate::history::FillRow;
+use crate::http::Caller;
+use crate::names::TradeIds;
+use crate::shapes::Standing;
+use crate::socket::{Outbox, RESUME_AFTER, error, message};
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub enum Private {
+    Orders,
+    Fills,
+    /// Fills again, under another name and with no snapshot.
+    Events,
+}
+
+/// The account's open orders, since the records of their fills and removals do not describe them. Each has the last
+/// block whose fills are already in it.
+#[derive(Default)]
+struct Open(HashMap<OrderRef, (Standing, Height)>);
+
+pub struct Follower {
+    private: Private,
+    account: Account,
+    /// The last block that has been sent.
+    height: Height,
+    snapshot: Option<Utf8Bytes>,
+    open: Open,
+}
+
+impl Private {
+    /// Fixes where the channel begins, before the subscription is confirmed.
+    pub async fn start(self, account: Account) -> Result<Follower> {
+        let (height, mut open, mut snapshot) = (account.view().await?.height, Open::default(), None);
+        match self {
+            Self::Orders => {
+                for (as_of, orders) in account.open_pages().await? {
+                    open.0
+                        .extend(orders.into_iter().map(|it| (it.open.order, (Standing::of_open(it), as_of))));
+                }
+            }
+            Self::Fills => {
+                let fills = account.recent_fills().await?;
+                let fills =
+                    account.show_fills(fills.iter().filter(|(_, row)| row.cursor.height <= height)).await?;
+                let user = account.link.token.wallet;
+                snapshot =
+                    Some(message("userFills", &json!({ "isSnapshot": true, "user": user, "fills": fills })));
+            }
+            Self::Events => {}
+        }
+        Ok(Follower { private: self, account, height, snapshot, open })
+    }
+}
+
+impl Follower {
+    pub async fn follow(mut self, caller: Caller, out: Outbox) -> Failure {
+        if let Some(snapshot) = self.snapshot.take() {
+            _ = out.send(snapshot).await;
+        }
+        loop {
+            let Err(failure) = self.pass_on(&caller, &out).await;
+            if !failure.is_passing() {
+                return failure;
+            }
+            _ = out.send(error(&failure)).await;
+            sleep(RESUME_AFTER).await;
+        }
+    }
+
+    async fn pass_on(&mut self, caller: &Caller, out: &Outbox) -> Result<Infallible> {
+        let (token, from) = (self.account.link.token, Some(Height(self.height.0 + 1)));
+        let mut feed =
+            Feed::open(&caller.service.bridge, Some(token.public_key()), Topic::Account(token.account), from)
+                .await?;
+        loop {
+            let (height, update, time) = feed.next().await?;
+            if let Update::Account(records) = update
+                && !records.is_empty()
+            {
+                if !self.account.link.channel.is_usable() {
+                    self.account.link = caller.link().await?;
+                }
+                let text = match self.private {
+                    Private::Orders => self.orders(height, &records, time).await?,
+                    Private::Fills | Private::Events => self.fills(height, &records).await?,
+                };
+                if let Some(text) = text {
+                    _ = out.send(text).await;
+                }
+            }
+            self.height = height;
+        }
+    }
+
+    async fn orders(
+        &mut self,
+        height: Height,
+        records: &[Record],
+        time: UnixMillis,
+    ) -> Result<Option<Utf8Bytes>> {
+        // What can fail comes first, since a block must not be applied twice. A rejected order may name any market.
+        let traded = records.iter().filter_map(|record| match *record {
+            Record::Ran { effect: Effect::Placed { market, .. }, .. } => Some(market),
+            Record::Quoted(Quoted { order, .. }) => Some(order.market),
+            _ => None,
+        });
+        let coins = self.account.coins(traded).await?;
+        let changes = self.open.apply(height, records).into_iter();
+        let updates: Vec<_> = changes
+            .filter_map(|(order, status)| self.account.update(&coins, &(order, status, time)).ok())
+            .collect();
+        Ok((!updates.is_empty()).then(|| message("orderUpdates", &updates)))
+    }
+
+    async fn fills(&self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
+        let fills = fills(self.account.id(), records);
+        if fills.is_empty() {
+            return Ok(None);
+        }
+        // The block's own time, so that a fill is the same here as in the history.
+        let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
+        let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
+        let (cursor, mut ids) = (Cursor { height, place: 0 }, TradeIds::default());
+        let rows: Vec<FillRow> =
+            fills.into_iter().map(|item| (ids.next(height), Row { cursor, time, item })).collect();
+        let fills = self.account.show_fills(rows.iter()).await?;
+        Ok(Some(match self.private {
+            Private::Events => message("user", &json!({ "fills": fills })),
+            _ => message("userFills", &json!({ "user": self.account.link.token.wallet, "fills": fills })),
+        }))
+    }
+}
+
+/// The account's side of each of a block's fills.
+fn fills(account: AccountId, records: &[Record]) -> Vec<PastFill> {
+    let mut fills: Vec<PastFill> = Vec::new();
+    for record in records {
+        match *record {
+            Record::Fill(Fill { market, price, size, taker_side, maker, taker }) => {
+                let is_maker = maker.account == account;
+                let (party, side) =
+                    if is_maker { (maker, taker_side.opposite()) } else { (taker, taker_side) };
+                let (kind, order, fee) = (FillKind::Trade, party.order, party.fee);
+                fills.push(PastFill {
+                    market,
+                    side,
+                    price,
+                    size,
+                    is_maker,
+                    kind,
+                    order,
+                    fee,
+                    realised: None,
+                });
+            }
+            Record::Balance(BalanceChange { balance, cause: Cause::Fill { kind, profit, .. }, .. })
+                if let Some(fill) = fills.last_mut() =>
+            {
+                (fill.kind, fill.realised) = (kind, Some(Realised { profit, balance }));
+            }
+            _ => {}
+        }
+    }
+    fills
+}
+
+impl Open {
+    /// Each change that a block makes to an order.
+    fn apply(&mut self, height: Height, records: &[Record]) -> Vec<(Standing, OrderStatus)> {
+        let (mut changes, mut labelled) = (Vec::new(), None);
+        for record in records {
+            changes.extend(match *record {
+                Record::Labelled { order, label, .. } => {
+                    labelled = Some((order, label));
+                    None
+                }
+                Record::Ran { ref entry, effect, .. } if let Some(order) = entry.action.order() => {
+                    let name = OrderRef { sender: entry.sender, key: entry.key };
+                    let label = labelled.filter(|(of, _)| *of == name).map(|(_, label)| label);
+                    Some(self.place(Standing::of(name, order, Size(0), label), effect))
+                }
+                Record::Quoted(Quoted { name, ref order, rejection }) => {
+                    let rested =
+                        Effect::Placed { market: order.market, filled: Size(0), resting: order.size };
+                    Some(self.place(
+                        Standing::of(name, order, Size(0), None),
+                        rejection.map_or(rested, Effect::Rejected),
+                    ))
+                }
+                Record::Ran { ref entry, effect: Effect::Cancelled { .. }, .. }
+                    if let Action::Cancel { order: key } = entry.action =>
+                {
+                    self.0
+                        .remove(&OrderRef { sender: entry.sender, key })
+                        .map(|(it, _)| (it, OrderStatus::Cancelled))
+                }
+                Record::Removed { order, cause, .. } => {
+                    self.0.remove(&order).map(|(it, _)| (it, OrderStatus::Removed(cause)))
+                }
+                Record::Fill(fill) => {
+                    fill.maker.order.and_then(|name| self.shrink(name, height, fill.size, Size(0)))
+                }
+                Record::Reduced { order, size, .. } => self.shrink(order, height, size, size),
+                _ => None,
+            });
+        }
+        changes
+    }
+
+    fn place(&mut self, mut order: Standing, effect: Effect) -> (Standing, OrderStatus) {
+        let status = match effect {
+            Effect::Placed { filled, resting: resting @ Size(1..), .. } => {
+                (order.size, order.unfilled) = (Size(filled.0 + resting.0), resting);
+                self.0.insert(order.name, (order, Height(0)));
+                OrderStatus::Open
+            }
+            Effect::Placed { filled, .. } => {
+                order.unfilled.0 = order.size.0.saturating_sub(filled.0);
+                if order.unfilled.0 == 0 { OrderStatus::Filled } else { OrderStatus::Lapsed }
+            }
+            Effect::Rejected(rejection) => OrderStatus::Rejected(rejection),
+            _ => OrderStatus::Lapsed,
+        };
+        (order, status)
+    }
+
+    /// The order has `less` left, of which `cut` did not fill.
+    fn shrink(
+        &mut self,
+        name: OrderRef,
+        height: Height,
+        less: Size,
+        cut: Size,
+    ) -> Option<(Standing, OrderStatus)> {
+        let (order, _) = self.0.get_mut(&name).filter(|(_, as_of)| *as_of < height)?;
+        (order.unfilled.0, order.size.0) =
+            (order.unfilled.0.saturating_sub(less.0), order.size.0.saturating_sub(cut.0));
+        match order.unfilled.0 {
+            0 => self.0.remove(&name).map(|(order, _)| (order, OrderStatus::Filled)),
+            _ => Some((*order, OrderStatus::Open)),
+        }
+    }
+}

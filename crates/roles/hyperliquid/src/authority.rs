@@ -1,0 +1,132 @@
+//! Checks a request's signature against its link, without letting bad ones take the time of good ones.
+//!
+//! A request with no valid token never gets here. A connection whose last signature was good is checked at once.
+//! The others queue, first by holder and network address and then by holder, and a failure keeps its turn for a
+//! while. So bad signatures use a few percent of a core for each holder, and only requests wait behind them that
+//! are of the same holder, and the first on their connection.
+
+use std::future::ready;
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures_util::future::Either;
+use tidewater_types::HolderId;
+use tokio::time::sleep;
+
+use crate::Address;
+use crate::failure::{Failure, Result, phrase};
+use crate::links::Link;
+use crate::signature::{Signature, Word, action_digest};
+use crate::turns::Turns;
+
+/// How long a failure holds up its holder's queue, for each KiB that had to be read and hashed.
+const PAUSE_PER_KIB: Duration = Duration::from_millis(2);
+/// How much longer it holds up that holder's requests from the same address.
+const ADDRESS_PAUSE: Duration = Duration::from_millis(10);
+
+#[derive(Default)]
+pub struct Gates {
+    by_address: Turns<(HolderId, IpAddr)>,
+    by_holder: Turns<HolderId>,
+}
+
+impl Gates {
+    /// Runs `check` on a request of so many bytes. `is_proven` belongs to the connection.
+    pub async fn pass<T>(
+        &self,
+        (holder, from): (HolderId, IpAddr),
+        is_proven: &AtomicBool,
+        bytes: usize,
+        check: impl Future<Output = Result<T>>,
+    ) -> Result<T> {
+        let check = match is_proven.load(Ordering::Relaxed) {
+            true => match check.await {
+                Ok(checked) => return Ok(checked),
+                // It pays like any other, or else a flood would only have to send a good one in between.
+                failed => Either::Left(ready(failed)),
+            },
+            false => Either::Right(check),
+        };
+        let in_turn = pause_on_failure(check, PAUSE_PER_KIB * bytes.div_ceil(1024) as u32);
+        let queued = pause_on_failure(self.by_holder.run(holder, in_turn), ADDRESS_PAUSE);
+        let checked = Box::pin(self.by_address.run((holder, from), queued)).await;
+        is_proven.store(checked.is_ok(), Ordering::Relaxed);
+        checked
+    }
+}
+
+async fn pause_on_failure<T>(check: impl Future<Output = Result<T>>, pause: Duration) -> Result<T> {
+    let checked = check.await;
+    if checked.is_err() {
+        sleep(pause).await;
+    }
+    checked
+}
+
+/// The wallet or agent of `link` that signed the trading action with this hash.
+pub async fn trader(link: &Arc<Link>, signature: &Signature, hash: &Word) -> Result<Address> {
+    let usual = link.signs_as_mainnet.load(Ordering::Relaxed);
+    let first = signature.signer(action_digest(hash, usual));
+    if let Some(signer) = first.filter(|&signer| link.knows(signer)) {
+        return Ok(signer);
+    }
+    let signers = [first, signature.signer(action_digest(hash, !usual))];
+    let found = match signers[1].is_some_and(|signer| link.knows(signer)) {
+        true => Some(1),
+        false => link.has_agent(&signers).await?,
+    };
+    link.signs_as_mainnet.store(usual != (found == Some(1)), Ordering::Relaxed);
+    found.and_then(|at| signers[at]).ok_or_else(|| {
+        let wallet = link.token.wallet;
+        Failure::declined(format!(
+            "{}is unknown: the signer is neither {wallet} nor its agent",
+            phrase::UNKNOWN_SIGNER
+        ))
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicU32;
+
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_bad_signatures_is_checked_slowly_and_waits_for_itself() {
+        let (gates, checks) = (Arc::new(Gates::default()), Arc::new(AtomicU32::new(0)));
+        let (flooder, other) = (IpAddr::from([10, 0, 0, 1]), IpAddr::from([10, 0, 0, 2]));
+        for _ in 0..1_000 {
+            let (gates, checks) = (gates.clone(), checks.clone());
+            tokio::spawn(async move {
+                loop {
+                    // As if it had just sent a good signature.
+                    let is_proven = AtomicBool::new(true);
+                    let check = async {
+                        checks.fetch_add(1, Ordering::Relaxed);
+                        Err::<(), _>(Failure::declined("bad"))
+                    };
+                    _ = gates.pass((HolderId(2), flooder), &is_proven, 300, check).await;
+                }
+            });
+        }
+        sleep(Duration::from_secs(1)).await;
+        assert!((1_000..1_100).contains(&checks.load(Ordering::Relaxed)), "{checks:?}");
+
+        // The clock is simulated, and moves only while every task sleeps.
+        let wait = async |holder, from, is_proven| {
+            let began = Instant::now();
+            gates
+                .pass((HolderId(holder), from), &AtomicBool::new(is_proven), 300, async { Ok(()) })
+                .await
+                .unwrap();
+            began.elapsed()
+        };
+        assert_eq!(wait(3, flooder, false).await, Duration::ZERO);
+        assert_eq!(wait(2, flooder, true).await, Duration::ZERO);
+        assert!(wait(2, other, false).await <= PAUSE_PER_KIB);
+    }
+}

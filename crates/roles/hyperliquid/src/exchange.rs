@@ -1,0 +1,164 @@
+//! `POST /exchange`: from a signed request to a status for each of its items.
+
+use std::sync::Arc;
+
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use serde_json::value::RawValue;
+use tidewater_types::link::{MAX_SIGNERS, Signer};
+use tidewater_types::{Action, Effect, Rejection, UnixMillis};
+
+use crate::accounts::Account;
+use crate::actions::{Approval, Request};
+use crate::failure::{Failure, Result};
+use crate::http::Caller;
+use crate::links::{AGENTS_FRESH_FOR, Link};
+use crate::names::{Keys, MAX_ITEMS};
+use crate::shapes::text;
+use crate::signature::{Signature, action_hash, approval_digest};
+use crate::submit::Signed;
+use crate::trading::{Status, Trader};
+use crate::{Address, authority};
+
+const DONE: &str = r#"{"status":"ok","response":{"type":"default"}}"#;
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct Envelope<'a> {
+    #[serde(borrow)]
+    action: &'a RawValue,
+    nonce: u64,
+    signature: Signature,
+    vault_address: Option<&'a RawValue>,
+    expires_after: Option<UnixMillis>,
+}
+
+/// The request with its keys and its own deadline, or `None` if it changes nothing.
+async fn authenticate(link: &Arc<Link>, body: &str) -> Result<Option<(Request, Keys, Option<UnixMillis>)>> {
+    let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
+    if vault_address.is_some() {
+        return Err(Failure::invalid(
+            "vaults and sub-accounts are not offered at this venue: link each account",
+        ));
+    }
+    let request = serde_json::from_str(action.get())?;
+    let (keys, expires_after) = match &request {
+        Request::ApproveBuilderFee(_) => return Ok(None),
+        // Only what is inside this action is signed.
+        Request::ApproveAgent(it) => {
+            let name = it.agent_name.as_deref().unwrap_or_default();
+            let digest = approval_digest(
+                it.signature_chain_id.0,
+                &it.hyperliquid_chain,
+                it.agent_address,
+                name,
+                it.nonce,
+            );
+            let wallet = link.token.wallet;
+            if signature.signer(digest) != Some(wallet) {
+                return Err(Failure::declined(format!("only {wallet} may approve an agent at this URL")));
+            }
+            (Keys::new(it.nonce, &digest, wallet), None)
+        }
+        _ => {
+            let hash = action_hash(action.get(), nonce, expires_after)?;
+            (Keys::new(nonce, &hash, authority::trader(link, &signature, &hash).await?), expires_after)
+        }
+    };
+    let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
+    Ok(Some((request, keys, expires_after)))
+}
+
+impl Caller {
+    /// The JSON that answers `body`.
+    pub async fn exchange(&self, body: &str) -> Result<String> {
+        let link = self.link().await?;
+        let (party, is_proven) = ((link.channel.identity.holder, self.from), &self.connection().is_proven);
+        let checked =
+            self.service.gates.pass(party, is_proven, body.len(), authenticate(&link, body)).await?;
+        let Some((request, keys, expires_after)) = checked else { return Ok(DONE.into()) };
+        let signed = Signed { channel: &link.channel, keys, expires_after };
+        let account = Account { service: self.service.clone(), link: link.clone() };
+        let trader = Trader::new(&signed, &account);
+        match request {
+            Request::Order { orders, .. } => each("order", &orders, |at, it| trader.place(at, it)).await,
+            Request::BatchModify { modifies } => {
+                each("order", &modifies, |at, it| trader.modify(at, it)).await
+            }
+            Request::Modify(modify) => Box::pin(trader.modify(0, &modify)).await.map(|_| DONE.into()),
+            Request::Cancel { cancels, .. } => {
+                each("cancel", &cancels, |at, it| trader.cancel(at, it.oid)).await
+            }
+            Request::CancelByCloid { cancels, .. } => {
+                each("cancel", &cancels, |at, it| trader.cancel_by_cloid(at, it.cloid)).await
+            }
+            // ccxt sends the nonce itself to turn the switch off, and the SDK could to fire it now.
+            Request::ScheduleCancel { time: Some(time) } if time <= keys.nonce => {
+                Err(Failure::declined("the time must be in the future. To turn the switch off, leave it out"))
+            }
+            Request::ScheduleCancel { time } => {
+                signed.other(0, Action::DeadMan { at: time }).await.map(|_| DONE.into())
+            }
+            Request::ApproveAgent(approval) => approve(&signed, &approval).await.map(|()| DONE.into()),
+            Request::ApproveBuilderFee(_) => Ok(DONE.into()),
+        }
+    }
+}
+
+/// An agent replaces the one that has its name, and the address 0 only removes that one.
+async fn approve(signed: &Signed<'_>, approval: &Approval) -> Result<()> {
+    let name = approval.agent_name.as_deref().unwrap_or_default();
+    let (name, expires) = match name.split_once("valid_until") {
+        Some((name, time)) => {
+            let time =
+                time.trim().parse().map_err(|_| Failure::declined("valid_until takes Unix milliseconds"))?;
+            (name.trim_end(), Some(time))
+        }
+        None => (name, None),
+    };
+    let name = (!name.is_empty()).then(|| name.parse()).transpose();
+    let name = name.map_err(|why| Failure::declined(format!("an agent's name is a label: {why}")))?;
+    let expires = if approval.agent_address == Address::default() { Some(0) } else { expires };
+    let signer = Box::new(Signer { name, address: approval.agent_address.0, expires });
+    match signed.send([signed.keys.of_other(0)], Action::SetSigner(signer)).await?.effect {
+        Effect::Rejected(Rejection::OutOfRange) => {
+            Err(Failure::declined(format!("a wallet may have {MAX_SIGNERS} agents. Reuse the name of one")))
+        }
+        Effect::Rejected(rejection) => Err(rejection.into()),
+        _ => {
+            tokio::time::sleep(AGENTS_FRESH_FOR).await;
+            Ok(())
+        }
+    }
+}
+
+#[derive(Serialize)]
+struct Statuses {
+    statuses: Vec<Status>,
+}
+
+/// Runs the items side by side. They stand or fall one by one.
+async fn each<'a, T, F: Future<Output = Result<Status>>>(
+    kind: &str,
+    items: &'a [T],
+    run: impl Fn(usize, &'a T) -> F,
+) -> Result<String> {
+    if !(1..=MAX_ITEMS).contains(&items.len()) {
+        return Err(Failure::invalid(format!("a request has 1 to {MAX_ITEMS} items")));
+    }
+    let results = join_all(items.iter().enumerate().map(|(at, item)| run(at, item))).await;
+    let failures = || results.iter().filter_map(|result| result.as_ref().err());
+    // A client takes an item's error as final, so one that is in doubt must fail the whole request.
+    let whole = failures().find(|failure| failure.is_in_doubt()).or_else(|| {
+        failures().next().filter(|_| failures().filter(|failure| failure.is_passing()).count() == items.len())
+    });
+    let whole = whole.cloned();
+    let statuses =
+        results.into_iter().map(|result| result.unwrap_or_else(|failure| Status::Error(failure.message)));
+    let data = Statuses { statuses: statuses.collect() };
+    match whole {
+        Some(failure) => Err(failure.with_data(json!(data))),
+        None => Ok(format!(r#"{{"status":"ok","response":{{"type":"{kind}","data":{}}}}}"#, text(&data))),
+    }
+}

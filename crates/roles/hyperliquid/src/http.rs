@@ -1,0 +1,133 @@
+//! The routes, and who is calling.
+
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex};
+
+use axum::Router;
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Path, Request};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::http::request::Parts;
+use axum::response::IntoResponse;
+use axum::routing::{get, post};
+use tidewater_api::{Place, limits};
+use tokio::time::timeout;
+
+use crate::accounts::Account;
+use crate::channel::Channel;
+use crate::failure::{Failure, Result};
+use crate::links::Link;
+use crate::{Address, PATH, Service, Token, lock, socket};
+
+pub fn router(service: Arc<Service>) -> Router {
+    let json = |text: String| ([(CONTENT_TYPE, "application/json")], text).into_response();
+    let routes = |router: Router<Arc<Service>>, prefix: String| {
+        router
+            .route(
+                &format!("{prefix}/info"),
+                post(async move |it: Caller, Body(body)| it.info(&body).await.map(json)),
+            )
+            .route(
+                &format!("{prefix}/exchange"),
+                post(async move |it: Caller, Body(body)| it.exchange(&body).await.map(json)),
+            )
+            .route(&format!("{prefix}/ws"), get(socket::upgrade))
+    };
+    let router = [String::new(), format!("{PATH}/{{token}}")].into_iter().fold(Router::new(), routes);
+    router.layer(DefaultBodyLimit::max(limits::MESSAGE_BYTES)).with_state(service)
+}
+
+struct Body(String);
+
+impl<S: Send + Sync> FromRequest<S> for Body {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self> {
+        match timeout(limits::READ_TIME, String::from_request(request, state)).await {
+            Ok(read) => read.map(Self).map_err(|error| Failure::new(error.status(), error.body_text())),
+            Err(_) => Err(Failure::new(StatusCode::REQUEST_TIMEOUT, "the body did not arrive in time")),
+        }
+    }
+}
+
+/// What is kept for each connection.
+#[derive(Default)]
+pub struct Connection {
+    /// Its last signature was good.
+    pub is_proven: AtomicBool,
+    /// Its own way to the gateway while it has no token, so that it meets the public's limits by itself.
+    public: Mutex<Option<Arc<Channel>>>,
+}
+
+impl Connection {
+    pub fn is_proven(&self) -> bool {
+        self.is_proven.load(Ordering::Relaxed)
+    }
+}
+
+#[derive(Clone)]
+pub struct Caller {
+    pub service: Arc<Service>,
+    pub place: Arc<Place>,
+    /// Of an IPv6 address, only the network: one user has all of it.
+    pub from: IpAddr,
+    token: Option<Token>,
+}
+
+impl FromRequestParts<Arc<Service>> for Caller {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, service: &Arc<Service>) -> Result<Self> {
+        let path =
+            Option::<Path<String>>::from_request_parts(parts, service).await.map_err(Failure::invalid)?;
+        let token = path.map(|Path(text)| text.parse()).transpose();
+        let token = token.map_err(|why| Failure::new(StatusCode::UNAUTHORIZED, why))?;
+        let from =
+            match parts.extensions.get::<SocketAddr>().expect("the listener adds it").ip().to_canonical() {
+                IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+                address => address,
+            };
+        let place = parts.extensions.remove().expect("the listener adds it");
+        Ok(Self { service: service.clone(), place, from, token })
+    }
+}
+
+impl Caller {
+    pub fn connection(&self) -> &Connection {
+        self.place.guest_state()
+    }
+
+    pub async fn link(&self) -> Result<Arc<Link>> {
+        let token = self.token.ok_or_else(|| {
+            let why = "accounts are private at this venue: use the URL that `tidewater link` printed, with its token";
+            Failure::new(StatusCode::UNAUTHORIZED, why)
+        })?;
+        let link = self.service.link(token, self.from).await?;
+        self.place.keep(link.channel.identity.holder);
+        Ok(link)
+    }
+
+    pub async fn account(&self, user: Address) -> Result<Account> {
+        let link = self.link().await?;
+        if user != link.token.wallet {
+            let why =
+                format!("accounts are private at this venue: this URL shows only {}", link.token.wallet);
+            return Err(Failure::new(StatusCode::FORBIDDEN, why));
+        }
+        Ok(Account { service: self.service.clone(), link })
+    }
+
+    /// Where to ask about the markets.
+    pub async fn channel(&self) -> Result<Arc<Channel>> {
+        if self.token.is_some() {
+            return Ok(self.link().await?.channel.clone());
+        }
+        let kept = &self.connection().public;
+        if let Some(channel) = lock(kept).clone().filter(|channel| channel.is_usable()) {
+            return Ok(channel);
+        }
+        let channel = Arc::new(Channel::open(&self.service.bridge, None, || ()).await?);
+        Ok(lock(kept).insert(channel).clone())
+    }
+}

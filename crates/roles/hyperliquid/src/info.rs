@@ -1,0 +1,117 @@
+//! `POST /info`: which query is which, and who may ask it.
+
+use serde::Deserialize;
+use serde_json::json;
+use tidewater_types::UnixMillis;
+
+use crate::Address;
+use crate::failure::{Failure, Result};
+use crate::http::Caller;
+use crate::market_data::MarketData;
+use crate::names::OrderName;
+use crate::shapes::{CURRENCY, text};
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
+enum Question {
+    Meta(Dex),
+    MetaAndAssetCtxs(Dex),
+    AllMids(Dex),
+    L2Book(BookName),
+    RecentTrades { coin: String },
+    CandleSnapshot { req: CandleRange },
+    ExchangeStatus {},
+    PerpDexs {},
+    SpotMeta {},
+    SpotMetaAndAssetCtxs {},
+    UserAbstraction {},
+    SpotClearinghouseState {},
+    ClearinghouseState { user: Address },
+    OpenOrders { user: Address },
+    FrontendOpenOrders { user: Address },
+    OrderStatus { user: Address, oid: OrderName },
+    HistoricalOrders { user: Address },
+    UserFills { user: Address },
+    UserFillsByTime { user: Address, start_time: UnixMillis, end_time: Option<UnixMillis> },
+    ExtraAgents { user: Address },
+}
+
+/// Which of Hyperliquid's exchanges is meant.
+#[derive(Deserialize)]
+pub struct Dex {
+    dex: Option<String>,
+}
+
+impl Dex {
+    pub fn check(&self) -> Result<()> {
+        let is_first = self.dex.as_deref().is_none_or(str::is_empty);
+        is_first.then_some(()).ok_or_else(|| Failure::invalid("this venue has only the default dex"))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+pub struct BookName {
+    coin: String,
+    n_sig_figs: Option<u8>,
+}
+
+impl BookName {
+    pub fn coin(&self) -> Result<&str> {
+        let coin = self.n_sig_figs.is_none().then_some(self.coin.as_str());
+        coin.ok_or_else(|| Failure::invalid("nSigFigs is not offered at this venue"))
+    }
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "camelCase")]
+struct CandleRange {
+    coin: String,
+    interval: String,
+    start_time: Option<UnixMillis>,
+    end_time: Option<UnixMillis>,
+}
+
+impl Caller {
+    /// The JSON that answers `body`.
+    pub async fn info(&self, body: &str) -> Result<String> {
+        let (question, channel) = (serde_json::from_str(body)?, self.channel().await?);
+        let public = MarketData { markets: &self.service.markets, channel: &channel };
+        // Both clients look for spot markets as they start. There are none.
+        let spot = || {
+            let currency = json!({ "name": CURRENCY, "index": 0, "szDecimals": 6, "weiDecimals": 6 });
+            json!({ "universe": [], "tokens": [currency] })
+        };
+        Ok(match question {
+            Question::Meta(dex) => text(&dex.check().and(public.meta().await)?),
+            Question::MetaAndAssetCtxs(dex) => text(&dex.check().and(public.meta_and_contexts().await)?),
+            Question::AllMids(dex) => text(&dex.check().and(public.mids().await)?),
+            Question::L2Book(book) => public.book(book.coin()?).await?,
+            Question::RecentTrades { coin } => public.trades(&coin).await?,
+            Question::CandleSnapshot { req } => {
+                text(&public.candles(&req.coin, &req.interval, (req.start_time, req.end_time)).await?)
+            }
+            Question::ExchangeStatus {} => text(&public.status().await?),
+            Question::PerpDexs {} => text(&json!([null])),
+            Question::SpotMeta {} => text(&spot()),
+            Question::SpotMetaAndAssetCtxs {} => text(&json!([spot(), []])),
+            Question::UserAbstraction {} => text(&"disabled"),
+            Question::SpotClearinghouseState {} => text(&json!({ "balances": [] })),
+            Question::ClearinghouseState { user } => text(&self.account(user).await?.state().await?),
+            Question::OpenOrders { user } | Question::FrontendOpenOrders { user } => {
+                self.account(user).await?.open_orders().await?
+            }
+            Question::OrderStatus { user, oid } => text(&self.account(user).await?.order_status(oid).await?),
+            Question::HistoricalOrders { user } => self.account(user).await?.past_orders().await?,
+            Question::UserFills { user } => {
+                let account = self.account(user).await?;
+                text(&account.show_fills(account.recent_fills().await?.iter().rev()).await?)
+            }
+            Question::UserFillsByTime { user, start_time, end_time } => {
+                let account = self.account(user).await?;
+                text(&account.show_fills(account.fills_between(start_time, end_time).await?.iter()).await?)
+            }
+            Question::ExtraAgents { user } => text(&self.account(user).await?.agents().await?),
+        })
+    }
+}

@@ -1,0 +1,60 @@
+//! Hyperliquid's API for perpetuals, on a gateway's JSON port, so that clients written for it can trade here.
+//!
+//! It only translates: every request goes on over the [`Bridge`], and meets the same admission as any other.
+//! An account is reached through a *link*: a minted key that its owner has granted, and that a secret
+//! [`Token`] in the URL stands for. The token alone reads. To trade also takes the signature of the token's wallet,
+//! or of an agent that the wallet has approved. All of them act as the link's one sender.
+
+mod account_feeds;
+mod accounts;
+mod actions;
+mod authority;
+mod channel;
+mod exchange;
+mod failure;
+mod feed;
+mod history;
+mod http;
+mod info;
+mod links;
+mod market_data;
+mod market_feeds;
+mod markets;
+mod names;
+mod shapes;
+mod signature;
+mod socket;
+mod submit;
+mod token;
+mod trading;
+mod turns;
+
+use std::sync::{Arc, Mutex, MutexGuard};
+
+use axum::Router;
+use tidewater_bridge::Bridge;
+
+pub use signature::{Address, Wallet};
+pub use token::Token;
+
+/// The part of a URL's path that comes before the token.
+pub const PATH: &str = "/hyperliquid";
+
+/// What all requests share.
+struct Service {
+    bridge: Bridge,
+    links: links::Links,
+    gates: authority::Gates,
+    markets: markets::Markets,
+    feeds: market_feeds::Hub,
+}
+
+/// The routes to give to [`tidewater_api::serve`].
+pub fn router(bridge: Bridge) -> Router {
+    let (links, gates, markets, feeds) = Default::default();
+    http::router(Arc::new(Service { bridge, links, gates, markets, feeds }))
+}
+
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("no holder of a lock panics")
+}

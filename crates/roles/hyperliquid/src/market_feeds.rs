@@ -1,0 +1,207 @@
+//! The public channels. Each is followed and written once, by one task, for all of its subscribers.
+
+use std::collections::{BTreeMap, HashMap};
+use std::convert::Infallible;
+use std::sync::{Arc, Mutex, Weak};
+use std::time::Duration;
+
+use axum::extract::ws::Utf8Bytes;
+use serde::Serialize;
+use serde_json::json;
+use tidewater_types::client::{Topic, Update};
+use tidewater_types::query::market::MINUTE_MS;
+use tidewater_types::{Height, MarketId, Price};
+use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::task::AbortHandle;
+use tokio::time::sleep;
+
+use crate::channel::Channel;
+use crate::failure::{Failure, Result};
+use crate::feed::Feed;
+use crate::market_data::{MarketData, minutes};
+use crate::markets::{Coin, Coins};
+use crate::names::TradeIds;
+use crate::shapes::DEPTH;
+use crate::socket::{Outbox, RESUME_AFTER, error, message};
+use crate::{Service, lock};
+
+const POLL_EVERY: Duration = Duration::from_millis(500);
+/// How many blocks with trades a subscriber may fall behind.
+const TRADES_KEPT: usize = 1024;
+
+#[derive(Clone, PartialEq, Eq, Hash)]
+pub enum Public {
+    Book(MarketId),
+    Best(MarketId),
+    Trades(MarketId),
+    Context(MarketId),
+    Candle(MarketId, String),
+    Mids,
+}
+
+/// Where a channel's task puts its messages.
+struct Board {
+    /// For a newcomer. Each message of a channel other than trades replaces the one before.
+    newest: Mutex<Option<Utf8Bytes>>,
+    messages: broadcast::Sender<Utf8Bytes>,
+}
+
+impl Board {
+    fn replace(&self, channel: &str, data: &impl Serialize) {
+        let (text, mut newest) = (message(channel, data), lock(&self.newest));
+        if newest.as_ref() != Some(&text) {
+            _ = self.messages.send(newest.insert(text).clone());
+        }
+    }
+}
+
+/// The task ends with its last subscriber.
+struct Source(Arc<Board>, AbortHandle);
+
+impl Drop for Source {
+    fn drop(&mut self) {
+        self.1.abort();
+    }
+}
+
+/// At most one entry for each channel of each market.
+#[derive(Default)]
+pub struct Hub(Mutex<HashMap<Public, Weak<Source>>>);
+
+/// Sends the channel to one subscriber, who is given only the newest state if it reads slowly.
+pub fn follow(
+    service: &Arc<Service>,
+    coins: Arc<Coins>,
+    public: Public,
+    out: Outbox,
+) -> impl Future<Output = Failure> + use<> {
+    let is_trades = matches!(public, Public::Trades(_));
+    let mut sources = lock(&service.feeds.0);
+    let source = sources.get(&public).and_then(Weak::upgrade).unwrap_or_else(|| {
+        let messages = broadcast::Sender::new(if is_trades { TRADES_KEPT } else { 1 });
+        let board = Arc::new(Board { newest: Mutex::default(), messages });
+        let task = tokio::spawn(publish(service.clone(), coins, public.clone(), board.clone()));
+        let source = Arc::new(Source(board, task.abort_handle()));
+        sources.insert(public, Arc::downgrade(&source));
+        source
+    });
+    let (mut next, mut messages) = {
+        let newest = lock(&source.0.newest);
+        (newest.clone(), source.0.messages.subscribe())
+    };
+    async move {
+        let _source = source;
+        loop {
+            if let Some(text) = next.take() {
+                _ = out.send(text).await;
+            }
+            match messages.recv().await {
+                Ok(text) => next = Some(text),
+                Err(RecvError::Lagged(_)) if !is_trades => {}
+                Err(_) => {
+                    return Failure::declined("trades were missed, since this connection is read too slowly");
+                }
+            }
+        }
+    }
+}
+
+async fn publish(service: Arc<Service>, coins: Arc<Coins>, public: Public, board: Arc<Board>) {
+    let mut next = None;
+    loop {
+        let publishing = async {
+            match public {
+                Public::Book(market) => book(&service, coins.of(market)?, false, &board).await,
+                Public::Best(market) => book(&service, coins.of(market)?, true, &board).await,
+                Public::Trades(market) => trades(&service, coins.of(market)?, &mut next, &board).await,
+                _ => poll(&service, &coins, &public, &board).await,
+            }
+        };
+        let Err(failure) = publishing.await;
+        next = next.filter(|_| failure.is_passing());
+        *lock(&board.newest) = None;
+        _ = board.messages.send(error(&failure));
+        sleep(RESUME_AFTER).await;
+    }
+}
+
+async fn book(service: &Service, coin: &Coin, best_only: bool, board: &Board) -> Result<Infallible> {
+    let mut feed = Feed::open(&service.bridge, None, Topic::Book(coin.id), None).await?;
+    let (mut sides, mut shown): ([BTreeMap<Price, u64>; 2], _) = (Default::default(), None);
+    let depth = if best_only { 1 } else { DEPTH.into() };
+    loop {
+        let (height, update, time) = feed.next().await?;
+        match update {
+            Update::BookSnapshot(view) => sides = [view.bids, view.asks].map(BTreeMap::from_iter),
+            Update::Levels(levels) => levels.iter().for_each(|&(side, price, lots)| match lots {
+                0 => _ = sides[side as usize].remove(&price),
+                _ => _ = sides[side as usize].insert(price, lots),
+            }),
+            _ => {}
+        }
+        let level = |(&price, &lots): (&Price, &u64)| (price, lots);
+        let top: [Vec<_>; 2] = [
+            sides[0].iter().rev().take(depth).map(level).collect(),
+            sides[1].iter().take(depth).map(level).collect(),
+        ];
+        if shown.as_ref() == Some(&top) {
+            continue;
+        }
+        let [bids, asks] = shown.insert(top);
+        if best_only {
+            let best = [bids, asks].map(|side| side.first().map(|&level| coin.level(level)));
+            board.replace("bbo", &json!({ "coin": coin.name, "time": time, "height": height, "bbo": best }));
+        } else {
+            board.replace("l2Book", &coin.book(time, height, [bids, asks]));
+        }
+    }
+}
+
+async fn trades(
+    service: &Service,
+    coin: &Coin,
+    next: &mut Option<Height>,
+    board: &Board,
+) -> Result<Infallible> {
+    let mut feed = Feed::open(&service.bridge, None, Topic::Trades(coin.id), *next).await?;
+    loop {
+        let (height, update, time) = feed.next().await?;
+        *next = Some(Height(height.0 + 1));
+        if let Update::Trades(trades) = update
+            && !trades.is_empty()
+        {
+            let mut ids = TradeIds::default();
+            let trades: Vec<_> =
+                trades.iter().map(|&trade| coin.trade(trade, time, ids.next(height))).collect();
+            _ = board.messages.send(message("trades", &trades));
+        }
+    }
+}
+
+async fn poll(service: &Service, coins: &Coins, public: &Public, board: &Board) -> Result<Infallible> {
+    let channel = Channel::open(&service.bridge, None, || ()).await?;
+    let (data, mut since) = (MarketData { markets: &service.markets, channel: &channel }, channel.now());
+    loop {
+        match public {
+            &Public::Context(market) => {
+                let coin = coins.of(market)?;
+                board.replace(
+                    "activeAssetCtx",
+                    &json!({ "coin": coin.name, "ctx": data.context(coin).await? }),
+                );
+            }
+            Public::Candle(market, interval) => {
+                // From the last one that was sent, whose final trades may have come since.
+                let candles = data.candles(&coins.of(*market)?.name, interval, (Some(since), None)).await?;
+                let length_ms = u64::from(minutes(interval)?) * MINUTE_MS;
+                if let Some(candle) = candles.first() {
+                    board.replace("candle", candle);
+                    since =
+                        candle["t"].as_u64().unwrap_or(since) + if candles.len() > 1 { length_ms } else { 0 };
+                }
+            }
+            _ => board.replace("allMids", &json!({ "mids": data.mids().await? })),
+        }
+        sleep(POLL_EVERY).await;
+    }
+}

@@ -1,0 +1,70 @@
+//! The secret in a link's URL.
+
+use std::fmt;
+use std::str::FromStr;
+
+use tidewater_types::{AccountId, PublicKey};
+
+use crate::Address;
+
+/// Written `ACCOUNT-WALLET-SECRET`. The link's key is the hash of all three, so whoever changes one of them
+/// names a key that nobody has minted.
+///
+/// Hyperliquid's signatures do not say which venue they are for. A token is of one venue only, and no signature
+/// counts without it.
+#[derive(Clone, Copy)]
+pub struct Token {
+    pub account: AccountId,
+    pub wallet: Address,
+    secret: [u8; 16],
+}
+
+impl Token {
+    pub fn generate(account: AccountId, wallet: Address) -> Self {
+        Self { account, wallet, secret: rand::random() }
+    }
+
+    /// The key for the account's owner to mint and grant.
+    pub fn public_key(&self) -> PublicKey {
+        PublicKey::of_link(&[self.account.0.to_le_bytes().as_slice(), &self.wallet.0, &self.secret].concat())
+    }
+}
+
+impl fmt::Display for Token {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}-{}-{}", self.account, self.wallet, hex::encode(self.secret))
+    }
+}
+
+impl FromStr for Token {
+    type Err = &'static str;
+
+    fn from_str(text: &str) -> Result<Self, Self::Err> {
+        let parse = || {
+            let (account, rest) = text.split_once('-')?;
+            let (wallet, secret) = rest.split_once('-')?;
+            let secret = hex::FromHex::from_hex(secret).ok()?;
+            Some(Self { account: AccountId(account.parse().ok()?), wallet: wallet.parse().ok()?, secret })
+        };
+        parse().ok_or("the URL's token is malformed: use the whole URL that `tidewater link` printed")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn each_part_of_a_token_decides_its_key() {
+        let token = Token::generate(AccountId(7), Address([1; 20]));
+        assert_eq!(token.to_string().parse::<Token>().unwrap().public_key(), token.public_key());
+        assert!(token.public_key().is_link());
+        for other in [
+            Token { account: AccountId(8), ..token },
+            Token { wallet: Address([2; 20]), ..token },
+            Token::generate(token.account, token.wallet),
+        ] {
+            assert_ne!(other.public_key(), token.public_key());
+        }
+    }
+}

@@ -1,0 +1,51 @@
+//! `tidewater link`: lets clients that were written for Hyperliquid trade an account.
+
+use anyhow::{Context, bail, ensure};
+use serde_json::json;
+use tidewater_hyperliquid::{PATH, Token, Wallet};
+use tidewater_types::{AccountId, Action, Effect};
+
+use super::actions::OnAccount;
+use super::session::{DEFAULT_TRADER, Venue};
+use crate::commands::table::{print, remark};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    on: OnAccount,
+    #[command(flatten)]
+    venue: Venue,
+}
+
+pub async fn run(Args { on, venue }: Args) -> anyhow::Result<()> {
+    let (session, account) = (venue.login(DEFAULT_TRADER).await?, AccountId(on.account));
+    let owner =
+        session.sender.account(account).await.with_context(|| format!("reading account {account}"))?.owner;
+    ensure!(owner == session.sender.id(), "only the owner of account {account} can link it");
+    let execute = async |action| match session.sender.execute(action).await?.effect {
+        Effect::Rejected(rejection) => bail!("rejected: {rejection}"),
+        effect => anyhow::Ok(effect),
+    };
+
+    // Always a new wallet: what it signs for this venue would also be valid at Hyperliquid.
+    let wallet = Wallet::generate();
+    let token = Token::generate(account, wallet.address());
+    let mint = Action::MintAgent { public_key: token.public_key(), proof: Box::new([0; 64]) };
+    let Effect::Registered { sender: agent } = execute(mint).await? else { bail!("no key was minted") };
+    execute(Action::Grant { account, agent, markets: vec![], expires: None }).await?;
+
+    let gateways = &session.cluster.gateways;
+    let url = format!("https://{}{PATH}/{token}", gateways[session.venue.gateway].http);
+    let (address, private_key) = (wallet.address(), wallet.private_key());
+    if session.venue.json {
+        return Ok(print(
+            json!({ "url": url, "address": address, "private_key": private_key, "sender": agent }),
+        )?);
+    }
+    print(format_args!("url          {url}\naddress      {address}\nprivate key  {private_key}"))?;
+    remark(format_args!(
+        "These are shown only once. The URL reads account {account}, and with the key it trades. \
+         Use the key nowhere else.\n`tidewater retire-key {agent}` ends both."
+    ));
+    Ok(())
+}

@@ -1,0 +1,103 @@
+"""Customers of the venue, made with its command line, and clients that are pointed at it."""
+
+import json
+import os
+import secrets
+import subprocess
+import time
+import tomllib
+from pathlib import Path
+from typing import Any
+
+import requests
+from eth_account import Account
+from hyperliquid.exchange import Exchange
+from hyperliquid.utils.signing import sign_l1_action
+
+FOLDER = Path(os.environ["TIDEWATER_DIR"])
+CA = str(FOLDER / "ca.pem")
+GATEWAYS = [f"https://{it['http']}" for it in tomllib.loads((FOLDER / "cluster.toml").read_text())["gateway"]]
+# Only a hang lasts this long.
+PATIENCE_S = 60
+GTC, ALO, IOC = ({"limit": {"tif": tif}} for tif in ("Gtc", "Alo", "Ioc"))
+
+
+def tidewater(*words: object) -> str:
+    command = [os.environ["TIDEWATER"], *map(str, words)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=PATIENCE_S)
+    assert done.returncode == 0, done
+    return done.stdout
+
+
+def now_ms() -> int:
+    return time.time_ns() // 1_000_000
+
+
+def statuses(reply: Any) -> list[Any]:
+    assert reply["status"] == "ok", reply
+    return reply["response"]["data"]["statuses"]
+
+
+def status(reply: Any) -> Any:
+    [only] = statuses(reply)
+    return only
+
+
+def bid(price: int, tif: Any = GTC) -> dict[str, Any]:
+    """An action that buys one lot."""
+    order = {"a": 0, "b": True, "p": str(price), "s": "0.001", "r": False, "t": tif}
+    return {"type": "order", "orders": [order], "grouping": "na"}
+
+
+class Link:
+    """A new customer with 100,000, who has run `tidewater link`."""
+
+    def __init__(self) -> None:
+        self.owner = f"customer-{secrets.token_hex(4)}"
+        customers = FOLDER / f"{self.owner}.csv"
+        customers.write_text(f"public_key,deposit\n{tidewater('keygen', self.owner).strip()},100000\n")
+        row = dict(zip(*(line.split(",") for line in tidewater("operator", "enrol", customers).splitlines())))
+        self.account, self.holder = row["account"], row["sender"]
+        made = json.loads(self.as_owner("link", "--account", self.account, "--json"))
+        self.url, self.address, self.key, self.sender = (made[it] for it in ("url", "address", "private_key", "sender"))
+        self.wallet = Account.from_key(self.key)
+        self.exchange = self.sdk(self.key)
+        self.info = self.exchange.info
+
+    def as_owner(self, *words: object) -> str:
+        return tidewater(*words, "--as", self.owner)
+
+    def retire(self) -> None:
+        self.as_owner("retire-key", self.sender)
+
+    def at(self, gateway: int) -> str:
+        return self.url.replace(GATEWAYS[0], GATEWAYS[gateway])
+
+    def sdk(self, key: str, gateway: int = 0) -> Exchange:
+        return Exchange(Account.from_key(key), self.at(gateway), account_address=self.address, timeout=PATIENCE_S)
+
+    def ccxt_settings(self) -> dict[str, Any]:
+        sockets = {"public": self.url.replace("https", "wss", 1) + "/ws"}
+        return {
+            "walletAddress": self.address,
+            "privateKey": self.key,
+            "urls": {"api": {"public": self.url, "private": self.url, "ws": sockets}},
+            "requests_trust_env": True,
+            "cafile": CA,
+            "enableRateLimit": False,
+            "timeout": PATIENCE_S * 1000,
+        }
+
+    def signed(self, action: Any, nonce: int | None = None, expires: int | None = None) -> dict[str, Any]:
+        nonce = nonce or now_ms()
+        signature = sign_l1_action(self.wallet, action, None, nonce, expires, False)
+        return {"action": action, "nonce": nonce, "signature": signature, "expiresAfter": expires}
+
+    def post(self, request: Any, gateway: int = 0) -> requests.Response:
+        return requests.post(f"{self.at(gateway)}/exchange", json=request, timeout=PATIENCE_S)
+
+    def rest(self, is_buy: bool, size: float, price: float, **more: Any) -> int:
+        return status(self.exchange.order("BTC", is_buy, size, price, GTC, **more))["resting"]["oid"]
+
+    def open_prices(self) -> list[str]:
+        return sorted(order["limitPx"] for order in self.info.open_orders(self.address))
