@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use ed25519_dalek::Signer;
 use serde_json::json;
+use tidewater_client::{Client, Endpoint, Options};
 use tidewater_config::tls::{self, Authority};
 use tidewater_config::{ClusterFile, Folder};
 use tidewater_types::client::CertificateHash;
@@ -17,8 +18,9 @@ use crate::support::{Http, Venue};
 const NAME: &str = "trade.example.com";
 const GATEWAY: NodeId = NodeId::Gateway(GatewayId(0));
 
-/// Installs a certificate from a new authority, and returns its hash once the gateway shows it.
-async fn renew(cluster: &ClusterFile) -> CertificateHash {
+/// Installs a certificate from a new authority, and once the gateway shows it returns its hash, and a binary client
+/// that trusts only that authority.
+async fn renew(cluster: &ClusterFile) -> (CertificateHash, Client) {
     let (dir, mut named) = (tempfile::tempdir().unwrap(), cluster.clone());
     let authority = Folder::new(dir.path());
     named.gateways[0].names = vec![NAME.to_owned()];
@@ -27,11 +29,15 @@ async fn renew(cluster: &ClusterFile) -> CertificateHash {
     fs::copy(authority.certificate_key(GATEWAY), installed("public.key")).unwrap();
     fs::copy(authority.certificate(GATEWAY), installed("public.pem")).unwrap();
 
-    let connector = TlsConnector::from(tls::client_config(&authority.ca_certificate()).unwrap());
+    let trust = tls::client_config(&authority.ca_certificate()).unwrap();
+    let connector = TlsConnector::from(trust.clone());
     for _ in 0..600 {
         let socket = TcpStream::connect(cluster.gateways[0].http.to_string()).await.unwrap();
         if let Ok(stream) = connector.connect(NAME.try_into().unwrap(), socket).await {
-            return CertificateHash::of(&stream.get_ref().1.peer_certificates().unwrap()[0]);
+            let endpoint =
+                Endpoint { address: cluster.gateways[0].clients.to_string(), server_name: NAME.into() };
+            let client = Client::connect(Options::new(vec![endpoint], trust)).await.unwrap();
+            return (CertificateHash::of(&stream.get_ref().1.peer_certificates().unwrap()[0]), client);
         }
         tokio::time::sleep(Duration::from_millis(100)).await;
     }
@@ -51,10 +57,18 @@ async fn a_public_certificate_is_shown_and_renewed_while_the_gateway_runs() {
         let login = json!({ "public_key": hex::encode(key.verifying_key()), "signature": signature, "challenge": challenge });
         http.post("/v1/login", login).await.1["token"].is_string()
     };
-    let first = renew(venue.cluster.file()).await;
+    let (first, oldest) = renew(venue.cluster.file()).await;
+    oldest.login(venue.key("alice")).await.unwrap();
     assert!(logs_in(first).await);
-    let second = renew(venue.cluster.file()).await;
+    let (second, _) = renew(venue.cluster.file()).await;
     assert!(first != second && logs_in(second).await);
     assert!(!logs_in(CertificateHash::default()).await);
     Http::login(venue, "operator").await;
+
+    // A connection outlives any number of renewals, and the venue's own certificate still serves.
+    let (_, newest) = renew(venue.cluster.file()).await;
+    for client in [oldest, newest] {
+        client.login(venue.key("bob")).await.unwrap();
+    }
+    venue.login("alice", 0).await;
 }

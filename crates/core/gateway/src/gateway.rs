@@ -2,6 +2,7 @@
 
 mod cluster;
 
+use std::sync::Arc;
 use std::vec::Drain;
 
 use tidewater_types::client::{
@@ -38,7 +39,8 @@ const DRAINED_PER_STEP: usize = MAX_CONNECTIONS / (DRAIN_US / DRAIN_STEP_US) as 
 
 pub struct Gateway {
     id: GatewayId,
-    certificate: CertificateHash,
+    /// A client that connects now is shown one of these.
+    certificates: Arc<[CertificateHash]>,
     random: blake3::OutputReader,
     polled_us: Option<Micros>,
     venue: Venue,
@@ -72,7 +74,7 @@ impl Gateway {
         let [hash_seed, ticket_seed, query_seed] = [(); 3].map(|()| u64::from_le_bytes(draw(&mut random)));
         Self {
             id,
-            certificate,
+            certificates: Arc::new([certificate]),
             random,
             polled_us: None,
             venue: Venue::new(&Timers::of(&layout)),
@@ -93,10 +95,15 @@ impl Gateway {
 
     pub fn open(&mut self, now: Now, connection: ConnectionId) {
         let challenge = draw(&mut self.random);
-        self.sessions.open(now.mono_us, connection, challenge);
+        self.sessions.open(now.mono_us, connection, challenge, self.certificates.clone());
         let (time, height) = (self.time(now), self.venue.published());
         let hello = Reply::Hello { version: PROTOCOL_VERSION, gateway: self.id, challenge, time, height };
         self.sessions.reply(connection, hello);
+    }
+
+    /// Replaces the certificates that new connections may have been shown, the likeliest first. A login signs one.
+    pub fn set_certificates(&mut self, certificates: &[CertificateHash]) {
+        self.certificates = certificates.into();
     }
 
     /// The client has gone. Its copies go on, and their verdicts are dropped.
@@ -157,7 +164,7 @@ impl Gateway {
                 };
                 let purpose =
                     Purpose::Mint { id, entry: Box::new(entry.clone()), holder, since_us: now.mono_us };
-                let claim = Claim { connection, purpose, public_key, message, signature };
+                let claim = Claim { connection, purpose, public_key, messages: vec![message], signature };
                 self.signatures.push(claim, &mut self.sessions);
             }
             Request::Submit { id, entry } => {
@@ -166,9 +173,11 @@ impl Gateway {
             }
             Request::Login { version: PROTOCOL_VERSION, public_key, signature } => {
                 session.can_move = true;
-                let message = login_message(&session.challenge, self.certificate);
+                let messages =
+                    session.certificates.iter().map(|&it| login_message(&session.challenge, it)).collect();
                 if logins::begin(connection, public_key, &mut self.sessions) {
-                    let claim = Claim { connection, purpose: Purpose::Login, public_key, message, signature };
+                    let claim =
+                        Claim { connection, purpose: Purpose::Login, public_key, messages, signature };
                     self.signatures.push(claim, &mut self.sessions);
                 }
             }
@@ -268,7 +277,7 @@ impl Gateway {
                 self.signatures.job_done();
                 claims.into_iter().for_each(|(claim, holds)| self.verified(now, claim, holds));
             }
-            Finding::Indexed(height, index) => self.feeds.shelf.indexed(height, index),
+            Finding::Indexed(height, index) => self.feeds.cache.indexed(height, index),
         }
     }
 

@@ -28,7 +28,8 @@ pub(crate) struct Claim {
     pub connection: ConnectionId,
     pub purpose: Purpose,
     pub public_key: PublicKey,
-    pub message: Vec<u8>,
+    /// It must sign one of these. The first is the likeliest.
+    pub messages: Vec<Vec<u8>>,
     pub signature: [u8; 64],
 }
 
@@ -45,18 +46,21 @@ pub(crate) enum Purpose {
 
 /// Checks the claims together, which is nearly twice as fast, and one by one only if that fails.
 fn verify(claims: Vec<Claim>) -> Vec<(Claim, bool)> {
-    let verdicts: Vec<bool> = match all_hold(&claims) {
+    let verdicts: Vec<bool> = match all_hold(&claims, 0) {
         true => vec![true; claims.len()],
-        false => claims.chunks(1).map(all_hold).collect(),
+        false => {
+            claims.chunks(1).map(|one| (0..one[0].messages.len()).any(|nth| all_hold(one, nth))).collect()
+        }
     };
     claims.into_iter().zip(verdicts).collect()
 }
 
-fn all_hold(claims: &[Claim]) -> bool {
+/// Whether each signs its `nth` message.
+fn all_hold(claims: &[Claim], nth: usize) -> bool {
     // Anyone can sign for a weak key.
     let key = |claim: &Claim| VerifyingKey::from_bytes(&claim.public_key.0).ok().filter(|key| !key.is_weak());
     let Some(keys) = claims.iter().map(key).collect::<Option<Vec<_>>>() else { return false };
-    let messages: Vec<_> = claims.iter().map(|claim| claim.message.as_slice()).collect();
+    let messages: Vec<_> = claims.iter().map(|claim| claim.messages[nth].as_slice()).collect();
     let signatures: Vec<_> = claims.iter().map(|claim| Signature::from_bytes(&claim.signature)).collect();
     verify_batch(&messages, &signatures, &keys).is_ok()
 }

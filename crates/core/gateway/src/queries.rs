@@ -25,7 +25,7 @@ const QUERIES_PER_TURN: usize = 512;
 pub enum Waiter {
     Client { connection: ConnectionId, id: u32 },
     Subscription(SubscriptionId),
-    Shelf(Height),
+    BlockCache(Height),
     Tickers,
 }
 

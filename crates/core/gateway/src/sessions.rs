@@ -2,9 +2,10 @@
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use tidewater_types::admin::Logout;
-use tidewater_types::client::{Reply, Verdict};
+use tidewater_types::client::{CertificateHash, Reply, Verdict};
 use tidewater_types::occupancy::Occupancy;
 use tidewater_types::query::QueryError;
 use tidewater_types::venue::Identity;
@@ -26,6 +27,8 @@ pub struct ConnectionId(pub u64);
 
 pub struct Session {
     pub challenge: [u8; 32],
+    /// The client was shown one of these.
+    pub certificates: Arc<[CertificateHash]>,
     pub senders: Map<SenderId, HolderId>,
     keys: Vec<PublicKey>,
     /// Copies that wait for a verdict.
@@ -87,9 +90,16 @@ impl Sessions {
         self.open.len()
     }
 
-    pub fn open(&mut self, now_us: Micros, connection: ConnectionId, challenge: [u8; 32]) {
+    pub fn open(
+        &mut self,
+        now_us: Micros,
+        connection: ConnectionId,
+        challenge: [u8; 32],
+        certificates: Arc<[CertificateHash]>,
+    ) {
         let session = Session {
             challenge,
+            certificates,
             senders: Map::default(),
             keys: Vec::new(),
             pending: 0,

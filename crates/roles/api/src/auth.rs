@@ -14,7 +14,7 @@ use crate::limits::{CHALLENGE_LIFETIME, TOKEN_LIFETIME};
 
 const SEAL_BYTES: usize = 16;
 
-pub struct Notary {
+pub struct Authenticator {
     secret: [u8; 32],
     started: Instant,
     certificates: Certificates,
@@ -27,7 +27,7 @@ enum Claim {
     Token(PublicKey),
 }
 
-impl Notary {
+impl Authenticator {
     pub fn new(certificates: Certificates) -> Self {
         Self { secret: rand::random(), started: Instant::now(), certificates }
     }
@@ -95,16 +95,16 @@ mod tests {
 
     #[test]
     fn tokens_and_challenges_expire() {
-        let (mut notary, key) =
-            (Notary::new(Box::new(|| vec![Default::default()])), SigningKey::from_bytes(&[7; 32]));
-        let (public_key, challenge) = (PublicKey(key.verifying_key().to_bytes()), notary.challenge());
+        let (mut authenticator, key) =
+            (Authenticator::new(Box::new(|| vec![Default::default()])), SigningKey::from_bytes(&[7; 32]));
+        let (public_key, challenge) = (PublicKey(key.verifying_key().to_bytes()), authenticator.challenge());
         let signature = key.sign(&login_message(&challenge, Default::default())).to_bytes();
-        let token = notary.token(public_key, &challenge, &signature).unwrap();
+        let token = authenticator.token(public_key, &challenge, &signature).unwrap();
 
-        notary.started -= CHALLENGE_LIFETIME;
-        assert!(notary.token(public_key, &challenge, &signature).is_err());
-        assert_eq!(notary.bearer(&token), Some(public_key));
-        notary.started -= TOKEN_LIFETIME;
-        assert_eq!(notary.bearer(&token), None);
+        authenticator.started -= CHALLENGE_LIFETIME;
+        assert!(authenticator.token(public_key, &challenge, &signature).is_err());
+        assert_eq!(authenticator.bearer(&token), Some(public_key));
+        authenticator.started -= TOKEN_LIFETIME;
+        assert_eq!(authenticator.bearer(&token), None);
     }
 }

@@ -74,7 +74,7 @@ fn bearer(parts: &Parts, api: &Api) -> Result<PublicKey, Failure> {
         .ok_or_else(|| {
             refuse("send the header `Authorization: Bearer TOKEN`, with a token from /v1/login")
         })?;
-    (api.notary.bearer(token.trim()))
+    (api.authenticator.bearer(token.trim()))
         .ok_or_else(|| refuse("the token has expired, or is from another gateway; log in again"))
 }
 

@@ -70,7 +70,7 @@ async fn challenge(State(api): State<Arc<Api>>) -> Result<Json<Challenge>, Failu
     let Some(Reply::Hello { time, height, .. }) = replies.recv().await else {
         return Err(unavailable().into());
     };
-    Ok(Json(Challenge { challenge: Hex(api.notary.challenge()), time_ms: time, height: height.0 }))
+    Ok(Json(Challenge { challenge: Hex(api.authenticator.challenge()), time_ms: time, height: height.0 }))
 }
 
 #[derive(Deserialize, ToSchema)]
@@ -104,7 +104,7 @@ async fn login(
 ) -> Result<Json<Token>, Failure> {
     let public_key = PublicKey(login.public_key.0);
     let note = |result: Result<_, &str>| crate::login_log::note(public_key, result, || Some(address));
-    let token = (api.notary.token(public_key, &login.challenge.0, &login.signature.0))
+    let token = (api.authenticator.token(public_key, &login.challenge.0, &login.signature.0))
         .inspect_err(|why| note(Err(why)))
         .map_err(|why| Failure::new(ProblemCode::NotLoggedIn, why))?;
     let identity = Session::open(&api.bridge, Some(public_key))

@@ -4,7 +4,6 @@
 //! checks, limits and admission as one that came by the binary protocol.
 
 mod auth;
-mod bulletins;
 mod closing;
 mod directory;
 mod extract;
@@ -21,6 +20,7 @@ mod past;
 mod places;
 mod public;
 mod session;
+mod update_cache;
 mod websocket;
 
 use std::io;
@@ -39,8 +39,8 @@ pub use places::Place;
 struct Api {
     bridge: Bridge,
     directory: directory::Directory,
-    bulletins: bulletins::Bulletins,
-    notary: auth::Notary,
+    update_cache: update_cache::UpdateCache,
+    authenticator: auth::Authenticator,
 }
 
 /// The API's threads. Dropping it stops them.
@@ -89,9 +89,9 @@ pub fn serve(
         .build()?;
     let api = Api {
         directory: directory::Directory::new(bridge.clone()),
-        bulletins: bulletins::Bulletins::default(),
+        update_cache: update_cache::UpdateCache::default(),
         bridge,
-        notary: auth::Notary::new(certificates),
+        authenticator: auth::Authenticator::new(certificates),
     };
     let closing = Closing::default();
     runtime.spawn(listener::accept(callers, tls, http::router(Arc::new(api)).merge(guest), closing.clone()));

@@ -278,7 +278,7 @@ impl Link {
 
     async fn pass_update(&mut self, number: u32, height: Height, update: &Update) -> Flow {
         let Some(feed) = self.feeds.get_mut(number) else { return Ok(()) };
-        let describe = |catalog: &_| self.api.bulletins.text(feed.topic, height, update, catalog);
+        let describe = |catalog: &_| self.api.update_cache.text(feed.topic, height, update, catalog);
         // Skipping an update would leave a gap. The client resumes from its cursor.
         let text = self.api.directory.translate(self.asker, describe).await.map_err(untranslatable)?;
         self.outbox.push_feed(feed.id, height, &text);

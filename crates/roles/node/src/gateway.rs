@@ -38,6 +38,7 @@ pub(crate) fn run(
     let config = cluster.gateway(id);
     let tls = tls::gateway_config(&cluster.folder, id)?;
     let certificate = tls::gateway_certificate_hash(&cluster.folder, id)?;
+    let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id, certificate);
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
     if !config.is_private() {
@@ -53,8 +54,8 @@ pub(crate) fn run(
     let mut bridged = Bridged::new(port);
     let (arrivals, callers) = tokio::sync::mpsc::channel(houses::MAX_ARRIVALS);
     let house = houses::Json { arrivals, closed: drain.closed.clone(), behind: sockets.behind() };
-    let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id);
-    let shown = Box::new(move || [vec![certificate], public.hashes()].concat());
+    let api_public = public.clone();
+    let shown = Box::new(move || api_public.hashes());
     doorman::spawn(listen(&config.http)?, tls.clone(), house)?;
     let api =
         tidewater_api::serve(callers, tls, shown, bridge.clone(), tidewater_hyperliquid::router(bridge))?;
@@ -68,6 +69,7 @@ pub(crate) fn run(
             deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
         }
         let now = driver.wait(&mut gateway, deadline_us)?;
+        public.take_renewal().inspect(|hashes| gateway.set_certificates(hashes));
         sockets.admit(now, driver.net.registry(), &mut gateway);
         sockets.notice(now, driver.net.ready());
         let (unread, unbridged) = (sockets.read(now, &mut gateway), bridged.read(now, &mut gateway));

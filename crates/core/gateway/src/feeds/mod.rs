@@ -5,18 +5,18 @@
 //! waiting for a block, asleep until a block touches its topic, or paused by a full connection.
 //! An ended one stays in its place until its turn comes, and is dropped then.
 
+mod cache;
 mod index;
 mod quota;
-mod shelf;
 mod subscription;
 mod tickers;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
+use cache::{BlockCache, Need};
 pub use index::Index;
 use quota::Quota;
-use shelf::{Need, Shelf};
 pub use subscription::Interest;
 use subscription::{Step, Subscription};
 use tickers::Tickers;
@@ -51,7 +51,7 @@ pub struct Context<'a> {
 
 #[derive(Default)]
 pub struct Feeds {
-    pub shelf: Shelf,
+    pub cache: BlockCache,
     tickers: Tickers,
     subscriptions: Map<SubscriptionId, Subscription>,
     by_connection: BTreeMap<(ConnectionId, u32), SubscriptionId>,
@@ -177,8 +177,8 @@ impl Feeds {
             self.paused.remove(&connection);
         }
         let needs_bodies = self.needing[Need::Body as usize..].iter().any(|&count| count > 0);
-        self.shelf.pinned = self.reading_whole.iter().map(|id| self.subscriptions[id].next).min();
-        self.shelf.follow(reader, needs_bodies, cx, out);
+        self.cache.pinned = self.reading_whole.iter().map(|id| self.subscriptions[id].next).min();
+        self.cache.follow(reader, needs_bodies, cx, out);
         self.tickers.poll(cx);
         self.tidy(cx);
         self.sweep(cx);
@@ -222,13 +222,13 @@ impl Feeds {
     fn sweep(&mut self, cx: &mut Context) {
         while self.swept < cx.venue.published() && !self.asleep.is_empty() {
             let height = Height(self.swept.0 + 1);
-            if height.0.is_multiple_of(CURSOR_EVERY_BLOCKS) || self.shelf.is_too_old(height) {
+            if height.0.is_multiple_of(CURSOR_EVERY_BLOCKS) || self.cache.is_too_old(height) {
                 self.wake_all_sleepers();
                 break;
             }
-            let Some(index) = self.shelf.get(height, Need::Index).and_then(|block| block.index.as_ref())
+            let Some(index) = self.cache.get(height, Need::Index).and_then(|block| block.index.as_ref())
             else {
-                return self.shelf.want(height, Need::Index, cx);
+                return self.cache.want(height, Need::Index, cx);
             };
             // A burst's block names tens of thousands of accounts, so they are passed over if none is followed.
             let accounts = (self.following_accounts > 0).then(|| index.accounts().map(Topic::Account));
@@ -255,8 +255,8 @@ impl Feeds {
         let published = self.waiting.range(..=(cx.venue.published(), Need::Index));
         for (height, need) in published.rev().take(HEIGHTS_PER_TURN).map(|(&key, _)| key).collect::<Vec<_>>()
         {
-            if self.shelf.get(height, need).is_none() && !self.shelf.is_too_old(height) {
-                self.shelf.want(height, need, cx);
+            if self.cache.get(height, need).is_none() && !self.cache.is_too_old(height) {
+                self.cache.want(height, need, cx);
                 continue;
             }
             let ids = self.waiting.remove(&(height, need)).expect("just listed");
@@ -276,7 +276,7 @@ impl Feeds {
         subscription.next = subscription.next.max(from);
         let (next, need, connection) =
             (subscription.next, subscription.need(), subscription.interest.connection);
-        let block = self.shelf.get(next, need).filter(|_| next <= cx.venue.published());
+        let block = self.cache.get(next, need).filter(|_| next <= cx.venue.published());
 
         if subscription.interest.topic != Topic::Headers && !cx.venue.is_live(cx.now) {
             self.end(id, QueryError::Unavailable, cx.sessions);
@@ -308,7 +308,7 @@ impl Feeds {
             }
             self.ready.push_back((id, Height(0)));
             return work;
-        } else if self.shelf.is_too_old(next) {
+        } else if self.cache.is_too_old(next) {
             let has_ended = next.epoch() < cx.venue.published().epoch();
             self.end(id, if has_ended { QueryError::EpochEnded } else { QueryError::TooOld }, cx.sessions);
         } else if next.0 > cx.venue.published().0 + 1 {

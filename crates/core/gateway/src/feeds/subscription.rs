@@ -5,7 +5,7 @@ use tidewater_types::client::{Topic, Update};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Action, Entry, Height, HolderId, SenderId, UnixMillis};
 
-use super::shelf::{Need, Shelved};
+use super::cache::{CachedBlock, Need};
 use crate::ConnectionId;
 use crate::limits::CURSOR_EVERY_BLOCKS;
 
@@ -111,8 +111,8 @@ impl Subscription {
 
     /// Reads block `next`, which must have all that [`Self::need`] says. Also returns a measure of
     /// the work that it took.
-    pub fn read(&mut self, block: &Shelved) -> (Step, usize) {
-        let Shelved { source, header, .. } = *block;
+    pub fn read(&mut self, block: &CachedBlock) -> (Step, usize) {
+        let CachedBlock { source, header, .. } = *block;
         let (topic, height) = (self.interest.topic, header.height);
         let (records, update) = match (topic, &block.body, &block.index) {
             (Topic::Headers, ..) => (1, Update::Header { source, header }),
@@ -124,7 +124,7 @@ impl Subscription {
             (Topic::Account(account), Some(body), Some(index)) => {
                 index.account(body, account, self.interest.asker)
             }
-            _ => unreachable!("the shelf gave less than was needed"),
+            _ => unreachable!("the cache gave less than was needed"),
         };
         if matches!(&update, Update::Account(records) if self.may_have_lost_grant(block, records)) {
             return (Step::Recheck, records);
@@ -139,7 +139,7 @@ impl Subscription {
     }
 
     /// The engine alone decides what a grant or a revocation did, so any that names the asker counts.
-    fn may_have_lost_grant(&self, block: &Shelved, records: &[Record]) -> bool {
+    fn may_have_lost_grant(&self, block: &CachedBlock, records: &[Record]) -> bool {
         let Some(grant) = self.grant.as_ref().filter(|grant| block.header.height > grant.height) else {
             return false;
         };

@@ -30,7 +30,7 @@ impl Gateway {
             Waiter::Client { connection, id } => cx.sessions.reply(connection, Reply::Answer { id, answer }),
             Waiter::Subscription(subscription) => feeds.checked(subscription, answer, &mut cx),
             Waiter::Tickers => feeds.tickers_answered(answer),
-            Waiter::Shelf(height) => feeds.shelf.fetched(now.mono_us, height, source, answer),
+            Waiter::BlockCache(height) => feeds.cache.fetched(now.mono_us, height, source, answer),
         }
     }
 
@@ -130,7 +130,7 @@ impl Machine for Gateway {
             ToGateway::Executed { time, notices, sealed } => {
                 self.progressed(now, from, sealed.map(|header| header.height), time);
                 if let Some(header) = sealed {
-                    self.feeds.shelf.put(from, header, None);
+                    self.feeds.cache.put(from, header, None);
                     self.publish(now, header.height);
                 }
                 if let Some(rank) = self.routes.executors.peers.rank(from) {
@@ -187,9 +187,9 @@ impl Machine for Gateway {
             ToGateway::Answer { id, answer: Answer::Error(QueryError::Unavailable) }
                 if self.queries.pass_on(id, from, &self.routes) => {}
             ToGateway::Answer { id, answer } => self.answer(now, id, answer),
-            ToGateway::Block(block) => self.feeds.shelf.streamed(from, block, out),
+            ToGateway::Block(block) => self.feeds.cache.streamed(from, block, out),
             ToGateway::BlocksEnded { next, reason } => {
-                self.feeds.shelf.stream_ended(now.mono_us, from, next, reason)
+                self.feeds.cache.stream_ended(now.mono_us, from, next, reason)
             }
         }
     }

@@ -1,8 +1,9 @@
-//! A certificate from a public authority, for the JSON API's clients that ask for a name that it carries.
+//! A certificate from a public authority, for clients that ask for a name that it carries.
 //! All others get the venue's own. The files are read again when they change, so a renewal needs no restart.
 
 use std::fs;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 use std::time::{Duration, Instant, SystemTime};
 
@@ -25,7 +26,10 @@ pub(super) struct PublicCertificate {
     paths: [PathBuf; 2],
     provider: Arc<CryptoProvider>,
     own: Arc<dyn ResolvesServerCert>,
+    own_hash: CertificateHash,
     state: Mutex<State>,
+    /// Lets the gateway's thread look for a renewal without taking the lock.
+    is_renewed: AtomicBool,
 }
 
 #[derive(Debug, Default)]
@@ -43,21 +47,37 @@ impl PublicCertificate {
         tls: &ServerConfig,
         folder: &Folder,
         id: GatewayId,
+        own_hash: CertificateHash,
     ) -> (Arc<Self>, Arc<ServerConfig>) {
         let paths =
             ["public.pem", "public.key"].map(|it| folder.certificate(NodeId::Gateway(id)).with_extension(it));
         let (provider, own) = (tls.crypto_provider().clone(), tls.cert_resolver.clone());
-        let public = Arc::new(Self { paths, provider, own, state: Mutex::default() });
+        let public = Arc::new(Self {
+            paths,
+            provider,
+            own,
+            own_hash,
+            state: Mutex::default(),
+            is_renewed: false.into(),
+        });
         drop(public.refreshed());
         let mut tls = tls.clone();
         tls.cert_resolver = public.clone();
         (public, Arc::new(tls))
     }
 
-    /// What a login may have signed, besides the venue's own certificate.
+    /// What a login may have signed.
     pub(super) fn hashes(&self) -> Vec<CertificateHash> {
         let state = self.refreshed();
-        state.current.iter().chain(&state.previous).map(|it| CertificateHash::of(&it.cert[0])).collect()
+        let public = state.current.iter().chain(&state.previous);
+        public.map(|it| CertificateHash::of(&it.cert[0])).chain([self.own_hash]).collect()
+    }
+
+    /// [`Self::hashes`], if they have changed since the last call.
+    #[inline]
+    pub(super) fn take_renewal(&self) -> Option<Vec<CertificateHash>> {
+        (self.is_renewed.load(Ordering::Relaxed) && self.is_renewed.swap(false, Ordering::AcqRel))
+            .then(|| self.hashes())
     }
 
     fn refreshed(&self) -> MutexGuard<'_, State> {
@@ -69,7 +89,10 @@ impl PublicCertificate {
         let modified = self.paths.each_ref().map(|path| fs::metadata(path).and_then(|it| it.modified()).ok());
         if std::mem::replace(&mut state.modified, modified) != modified {
             match self.load() {
-                Ok(loaded) => state.previous = state.current.replace(Arc::new(loaded)),
+                Ok(loaded) => {
+                    state.previous = state.current.replace(Arc::new(loaded));
+                    self.is_renewed.store(true, Ordering::Release);
+                }
                 Err(error) => tracing::warn!("keeping the certificates that were read before: {error:#}"),
             }
         }

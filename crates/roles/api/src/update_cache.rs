@@ -11,9 +11,9 @@ use tidewater_types::units::Catalog;
 
 /// At most two entries for each listed market.
 #[derive(Default)]
-pub struct Bulletins(RwLock<HashMap<Topic, (Height, Arc<str>)>>);
+pub struct UpdateCache(RwLock<HashMap<Topic, (Height, Arc<str>)>>);
 
-impl Bulletins {
+impl UpdateCache {
     /// The JSON of `update`, which is what block `height` holds for `topic`.
     pub fn text(
         &self,

@@ -39,14 +39,14 @@ pub enum Need {
     Index,
 }
 
-pub struct Shelved {
+pub struct CachedBlock {
     pub source: NodeId,
     pub header: BlockHeader,
     pub body: Option<Bytes>,
     pub index: Option<Index>,
 }
 
-impl Shelved {
+impl CachedBlock {
     fn has(&self, need: Need) -> bool {
         match need {
             Need::Header => true,
@@ -61,8 +61,8 @@ impl Shelved {
 }
 
 #[derive(Default)]
-pub struct Shelf {
-    blocks: BTreeMap<Height, Shelved>,
+pub struct BlockCache {
+    blocks: BTreeMap<Height, CachedBlock>,
     /// Oldest arrival first.
     arrivals: VecDeque<Height>,
     size_bytes: usize,
@@ -83,8 +83,8 @@ pub struct Shelf {
     awaited: Height,
 }
 
-impl Shelf {
-    pub fn get(&self, height: Height, need: Need) -> Option<&Shelved> {
+impl BlockCache {
+    pub fn get(&self, height: Height, need: Need) -> Option<&CachedBlock> {
         self.blocks.get(&height).filter(|block| block.has(need))
     }
 
@@ -102,18 +102,18 @@ impl Shelf {
     pub fn put(&mut self, source: NodeId, header: BlockHeader, body: Option<Bytes>) {
         let block = self.blocks.entry(header.height).or_insert_with(|| {
             self.arrivals.push_back(header.height);
-            Shelved { source, header, body: None, index: None }
+            CachedBlock { source, header, body: None, index: None }
         });
         if let Some(body) = body.filter(|_| block.body.is_none()) {
             self.size_bytes += body.len();
             // The header is replaced too, so that what is served is all from the source that it names.
-            *block = Shelved { source, header, body: Some(body), index: None };
+            *block = CachedBlock { source, header, body: Some(body), index: None };
         }
         while self.arrivals.len() > MAX_BLOCKS
             || self.arrivals.len() > 16 && self.size_bytes > self.room_bytes()
         {
             let oldest = self.arrivals.pop_front().expect("there are several");
-            self.size_bytes -= self.blocks.remove(&oldest).expect("every arrival is shelved").size_bytes();
+            self.size_bytes -= self.blocks.remove(&oldest).expect("every arrival is cached").size_bytes();
         }
     }
 
@@ -213,7 +213,7 @@ impl Shelf {
         for height in (first.0..=cx.venue.published().0.min(first.0 + READ_AHEAD)).map(Height) {
             match self.blocks.get(&height) {
                 Some(block) if block.has(need) => {}
-                Some(&Shelved { header, body: Some(ref body), .. }) => {
+                Some(&CachedBlock { header, body: Some(ref body), .. }) => {
                     if self.indexing.len() < MAX_INDEX_JOBS && self.indexing.insert(height) {
                         cx.jobs.push(Job(Work::Index(Block { header, body: body.clone() })));
                     }
@@ -233,7 +233,8 @@ impl Shelf {
                 Query::Block { height }
             };
             let (asker, holder) = (SenderId::OPERATOR, HolderId(SenderId::OPERATOR.0));
-            cx.queries.ask(cx.now.mono_us, Question { waiter: Waiter::Shelf(height), asker, holder, query });
+            cx.queries
+                .ask(cx.now.mono_us, Question { waiter: Waiter::BlockCache(height), asker, holder, query });
         }
     }
 }
