@@ -1,4 +1,6 @@
 //! An append-only log with group commit, over segment files that are written ahead and reused.
+//!
+//! A group costs one synced write, also when it begins a segment: it is not split, and it carries the header.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
@@ -32,8 +34,11 @@ pub struct Log {
     chores: Box<dyn Disk>,
     /// Each live segment's file, by number. The last is being written.
     segments: BTreeMap<u64, u64>,
-    /// Oldest first, so that reuse takes from the start of the run of segments that a restart reads.
+    /// Blank ones first, and then the oldest, so that reuse takes from the start of the run of segments that a restart reads.
     spare_files: VecDeque<u64>,
+    /// Those of them that have no header.
+    blank_files: BTreeSet<u64>,
+    /// A file that is being made, or is having its header wiped.
     preparing: Option<(Ticket, u64)>,
     next_file: u64,
     /// The last segment's file was not written ahead, so the log moves on once others have been.
@@ -69,6 +74,7 @@ impl Log {
             disk,
             segments: found.segments,
             spare_files: found.spare_files.into(),
+            blank_files: BTreeSet::new(),
             preparing: None,
             next_file: found.next_file,
             growing: false,
@@ -86,18 +92,15 @@ impl Log {
         }
         // Past its readable end, the last segment may hold pieces of a torn write. Never write there.
         log.start_segment(found.next_number);
+        log.write_header();
         Ok((log, found.condition))
     }
 
     /// Adds a record. It is durable once [`Log::poll`] returns its position or a later one.
     pub fn append<T: BorshSerialize>(&mut self, record: &T) -> Position {
         let length = FRAME_BYTES + borsh::object_length(record).expect("a record fits in memory");
-        let offset = self.group_offset + self.group.len() as u64;
-        let full = offset + length as u64 > self.disk.segment_bytes();
-        if offset > SECTOR_BYTES as u64 && (full || (self.growing && self.spare_files.len() > 1)) {
-            self.short_files.extend((!full).then_some(self.last_segment().1));
-            self.write_group();
-            self.start_segment(self.last_segment().0 + 1);
+        if self.end > SECTOR_BYTES as u64 {
+            self.make_room(length as u64);
         }
         let (segment, offset) = (self.last_segment().0, self.group_offset + self.group.len() as u64);
         format::append_record(&mut self.group, segment, offset, record);
@@ -121,6 +124,11 @@ impl Log {
         if self.can_sync() {
             self.write_group();
         }
+    }
+
+    /// The newest record of the sync that is running, if one is.
+    pub fn syncing(&self) -> Option<Position> {
+        self.syncing.front().map(|&(_, position)| position)
     }
 
     pub fn can_sync(&self) -> bool {
@@ -159,6 +167,18 @@ impl Log {
         self.segments.last_key_value().map_or((0, 0), |(&number, &file)| (number, file))
     }
 
+    /// Moves to the next segment before a group that may not fit. One that outgrows the guess makes the file grow.
+    fn make_room(&mut self, length: u64) {
+        let (segment_bytes, is_first) = (self.disk.segment_bytes(), self.group.is_empty());
+        let guess = (2 * self.typical_group_bytes as u64).min(segment_bytes / 4).max(length);
+        let full = (if is_first { self.group_offset + guess } else { self.group.len() as u64 }) > segment_bytes;
+        if full || is_first && self.growing && self.spare_files.len() > 1 {
+            self.short_files.extend((!full).then_some(self.last_segment().1));
+            self.write_group();
+            self.start_segment(self.last_segment().0 + 1);
+        }
+    }
+
     fn write_group(&mut self) {
         if self.group.is_empty() {
             return;
@@ -181,16 +201,25 @@ impl Log {
             self.disk.prepare(&file_name(file), 0);
             file
         });
+        let is_blank = self.growing || self.blank_files.remove(&file);
         let header =
             Header { version: VERSION, number, previous: self.last_segment().0, previous_end: self.end };
-        let mut sector = Vec::new();
-        format::append_record(&mut sector, 0, 0, &header);
-        format::pad(&mut sector);
-        // The header is synced alone: a reused file must not keep its old header over new records.
-        self.disk.write(&file_name(file), 0, sector);
+        format::append_record(&mut self.group, 0, 0, &header);
+        format::pad(&mut self.group);
         self.segments.insert(number, file);
-        self.group_offset = SECTOR_BYTES as u64;
-        self.end = self.group_offset;
+        (self.group_offset, self.end) = (0, SECTOR_BYTES as u64);
+        // A torn write must not leave an old header over new records.
+        if !is_blank {
+            self.write_header();
+        }
+    }
+
+    /// Syncs the header of a new segment by itself, unless that has been done.
+    fn write_header(&mut self) {
+        if self.group_offset == 0 {
+            self.disk.write(&file_name(self.last_segment().1), 0, std::mem::take(&mut self.group));
+            self.group_offset = SECTOR_BYTES as u64;
+        }
     }
 
     fn new_file(&mut self) -> u64 {
@@ -201,7 +230,15 @@ impl Log {
     fn tend_spares(&mut self) -> io::Result<()> {
         let completed = self.chores.completed()?;
         if let Some((_, file)) = self.preparing.take_if(|(ticket, _)| *ticket <= completed) {
-            self.spare_files.push_back(file);
+            self.spare_files.push_front(file);
+            self.blank_files.insert(file);
+        }
+        // After an open, spares may be what shows damage, until the new segment is on the disk.
+        if self.preparing.is_none()
+            && self.durable.segment == self.last_segment().0
+            && let Some(file) = self.spare_files.pop_front_if(|file| !self.blank_files.contains(file))
+        {
+            self.preparing = Some((self.chores.write(&file_name(file), 0, vec![0; SECTOR_BYTES]), file));
         }
         let wanted = if self.typical_group_bytes > BUSY_GROUP_BYTES { 1 } else { MIN_SPARE_FILES };
         if self.preparing.is_none() && self.spare_files.len() < wanted {
@@ -211,6 +248,7 @@ impl Log {
         if self.spare_files.len() > MAX_SPARE_FILES
             && let Some(file) = self.spare_files.pop_front()
         {
+            self.blank_files.remove(&file);
             self.chores.remove(&file_name(file));
         }
         Ok(())

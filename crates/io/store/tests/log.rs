@@ -55,6 +55,22 @@ fn power_cuts_lose_no_durable_record_and_disk_use_stays_flat() {
 }
 
 #[test]
+fn a_group_is_durable_after_one_write_even_if_it_begins_a_segment() {
+    let disk = FakeDisk::default();
+    let (mut log, ..) = open(disk.handle());
+    for number in (1..2000).step_by(2) {
+        disk.settle();
+        log.poll().unwrap();
+        let [first, last] = [number, number + 1].map(|number| log.append(&record(number)));
+        log.sync();
+        disk.step();
+        assert_eq!(log.poll().unwrap(), last, "record {number}");
+        log.trim(first);
+    }
+    assert!(disk.used_bytes() < 1 << 20, "files are reused");
+}
+
+#[test]
 fn damage_is_never_read_as_a_record() {
     let mut noticed = 0;
     for seed in 0..100 {
