@@ -26,6 +26,8 @@ struct Track {
     pending: VecDeque<Watermark>,
     /// The newest whose batches it does reach.
     covered: Watermark,
+    /// The highest mark that has been covered. It holds on while gateways leave the worker and come back.
+    mark: Height,
 }
 
 impl Track {
@@ -67,13 +69,16 @@ impl Watermarks {
             if incarnation != parent.cut.0[place].incarnation {
                 continue;
             }
-            if track.incarnation != incarnation {
+            let is_first = track.incarnation != incarnation;
+            if is_first {
                 *track = Track { incarnation, ..Track::default() };
             }
             let first = track.newest().mark.map_or(0, |mark| mark.0 + 1).max(needed_mark(parent.height).0);
             for mark in first..=watermark.mark.map_or(0, |mark| mark.0).min(parent.height.0) {
-                let stamp = self.stamps.entry(Height(mark)).or_default();
-                *stamp = watermark.marked.max(*stamp);
+                // A gateway that has just come to this worker gave the mark to another, when it was new.
+                let is_new = track.newest().mark.is_some() || is_first;
+                let stamp = self.stamps.entry(Height(mark)).or_insert(watermark.marked);
+                *stamp = if is_new { watermark.marked.max(*stamp) } else { *stamp };
             }
             track.pending.pop_back_if(|last| last.seqs == watermark.seqs);
             track.pending.truncate(MOST_PENDING - 1);
@@ -96,27 +101,26 @@ impl Watermarks {
                 && worker.incarnation.0 != 0
                 && linked[replica].is_some_and(|vertex| vertex.workers[shard] == worker.incarnation);
             while let Some(watermark) = track.pending.pop_front_if(|first| reaches(worker, first)) {
-                track.covered = watermark;
+                (track.covered, track.mark) = (watermark, track.mark.max(watermark.mark.unwrap_or_default()));
             }
             // A worker whose heavy cancels the leader holds back is not late.
             let delivered =
                 track.pending.iter().rev().find(|it| reaches(&certified.0[usize::from(place)], it));
-            let mark = delivered.unwrap_or(&track.covered).mark.unwrap_or_default();
+            let mark = delivered.and_then(|it| it.mark).unwrap_or_default().max(track.mark);
             let has_gateways = track.newest().mark.is_some() || track.covered.mark.is_some();
             self.marks.set(place, (running && has_gateways).then_some(mark));
         }
         self.marks.lowest(now_us, anchor.constants.lane_patience_us);
 
         let tracks = (0..).zip(&self.tracks);
-        let present =
-            tracks.clone().filter(|(place, _)| self.marks.waits_for(place)).map(|(_, it)| it.covered);
-        let time = present.clone().map(|covered| covered.time).min().unwrap_or(anchor.time).min(anchor.time);
+        let present = tracks.clone().filter(|(place, _)| self.marks.waits_for(place)).map(|(_, it)| it);
+        let time = present.clone().map(|it| it.covered.time).min().unwrap_or(anchor.time).min(anchor.time);
         let complete = ((time + 1) / TICK_MS * TICK_MS).saturating_sub(1);
         let needed = needed_mark(anchor.height);
         self.stamps = self.stamps.split_off(&needed);
         // A stamp from before the clock was set back is never reached.
         let stamp = self.stamps.get(&needed).copied().filter(|&stamp| stamp <= anchor.time + 1_000);
-        let is_marked = present.clone().all(|covered| covered.mark.unwrap_or_default() >= needed);
+        let is_marked = present.clone().all(|it| it.mark >= needed);
         let absent = tracks.filter(|(place, it)| it.newest().mark.is_some() && !self.marks.waits_for(place));
         Coverage {
             complete,

@@ -12,6 +12,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_store::{Condition, Log, Position};
+use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};
 use tidewater_types::disk::Disk;
@@ -237,6 +238,10 @@ impl Chain {
 
     pub fn sync(&mut self) {
         self.log.sync();
+    }
+
+    pub fn time_syncs(&mut self, now_us: Micros, woke_us: Micros) -> Micros {
+        self.log.time_syncs(now_us, woke_us)
     }
 
     pub fn collect_syncs(&mut self) -> io::Result<()> {

@@ -57,14 +57,14 @@ impl Commits {
         is_news
     }
 
-    /// The timers for a venue as slow as this one has proved to be, by its commits or by the round trip to a quorum.
-    /// The second needs no leader, and so is known while every leader is being deposed for the slowness.
-    pub fn timers(&self, layout: &Layout, quorum_us: Option<Micros>) -> Timers {
-        let (usual_us, given_us) =
-            (self.shortest_us.into_iter().flatten().min(), layout.longest_round_trip_us());
-        let slow_us = usual_us.filter(|&usual_us| usual_us > 2 * (given_us + layout.pace_us) + SLACK_US);
-        let slow_us = slow_us.max(quorum_us.filter(|&quorum_us| quorum_us > given_us + SLACK_US));
-        Timers::new(layout.pace_us, slow_us.unwrap_or(given_us))
+    /// The timers for a venue as slow as this one has proved to be. `votes_us` is what a quorum's links and disks take.
+    /// That needs no leader, and so is known before the first slow commit. Commits show any other cause.
+    pub fn timers(&self, layout: &Layout, votes_us: Option<Micros>) -> Timers {
+        let given_us = layout.longest_round_trip_us();
+        let round_trip_us = votes_us.filter(|&votes_us| votes_us > given_us + SLACK_US).unwrap_or(given_us);
+        let usual_us = self.shortest_us.into_iter().flatten().min();
+        let slow_us = usual_us.filter(|&usual_us| usual_us > 2 * (round_trip_us + layout.pace_us) + SLACK_US);
+        Timers::new(layout.pace_us, slow_us.unwrap_or(round_trip_us))
     }
 
     /// How long a commit has been due, counting from no earlier than `since_us`. With nothing waiting, the next

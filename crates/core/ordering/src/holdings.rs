@@ -22,6 +22,7 @@ struct Worker {
     incarnation: Incarnation,
     opened: bool,
     starved: bool,
+    sync_us: Micros,
     heard_us: Micros,
     watermark: Watermark,
     receipts: BTreeMap<LaneId, Receipt>,
@@ -94,6 +95,15 @@ impl Holdings {
     /// Whether a worker has failed to get a batch that an uncommitted anchor names.
     pub fn is_starved(&self) -> bool {
         self.workers.iter().any(|worker| worker.starved)
+    }
+
+    pub fn note_sync(&mut self, shard: Shard, sync_us: Micros) {
+        self.workers[usize::from(shard.0)].sync_us = sync_us;
+    }
+
+    /// How long the quickest worker takes to sync. One slow worker holds up no vote that four others certify.
+    pub fn sync_us(&self) -> Micros {
+        self.workers.iter().map(|worker| worker.sync_us).min().unwrap_or(0)
     }
 
     pub fn note_pruned(&mut self, index: u64) {

@@ -29,6 +29,8 @@ pub struct Leader {
     written: [Link; REPLICAS],
     /// The next anchor is the first of its block, or of the term.
     is_first: bool,
+    /// The timers' round trip when the open block began.
+    began_round_trip_us: Micros,
     successors: [ReplicaId; REPLICAS],
     proposed_us: Option<Micros>,
 }
@@ -45,7 +47,11 @@ impl Leader {
             sequencer: Sequencer::new(start, epoch, sealed_us, view.chain.tip()),
             overlap: Overlap::new(now_us, view),
             writer: HistoryWriter::default(),
-            waiting: Default::default(),
+            waiting: std::array::from_fn(|replica| {
+                let replica = ReplicaId(replica as u8);
+                view.trail.of(replica, view.peers.newest(replica).map(|it| &it.vertex))
+            }),
+            began_round_trip_us: round_trip_us,
             written: Default::default(),
             is_first: true,
             successors: successors(now_us, view),
@@ -115,12 +121,13 @@ impl Leader {
         let pressed = now_us.saturating_sub(self.sequencer.sealed_us()) > timers.longest_block_us / 2;
         let overdue = pressed.then(|| tidewater_dag::needed_mark(parent.height));
         let cancels = &self.overlap.advance(now_us, view, &linked, overdue);
+        let longest_block_us = timers.longest_block_after_us(self.began_round_trip_us);
         let constants = Constants {
-            overlap: !view.is_strict,
+            overlap: view.overlaps(),
             lane_patience_us: timers.lane_patience_us,
-            shortest_block_us: timers.shortest_block_us,
-            idle_block_us: timers.idle_block_us,
-            longest_block_us: timers.longest_block_us,
+            shortest_block_us: timers.shortest_block_us.min(longest_block_us),
+            idle_block_us: timers.idle_block_us.min(longest_block_us),
+            longest_block_us,
             outage_us: timers.outage_us(),
         };
         let choices = Choices { time, constants, successors: self.successors, cancels };
@@ -140,9 +147,9 @@ impl Leader {
         self.is_first = anchor.height != parent.height;
         if self.is_first {
             let trailing_ms = anchor.time.saturating_sub(anchor.seal.complete);
-            tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, "sealing");
+            tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, timers.round_trip_us, "sealing");
             (self.writer, self.written) = Default::default();
-            self.successors = successors(now_us, view);
+            (self.successors, self.began_round_trip_us) = (successors(now_us, view), timers.round_trip_us);
         }
         Some(Arc::new(Anchor { proof, ..anchor }))
     }

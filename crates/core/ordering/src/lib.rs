@@ -30,6 +30,7 @@ mod speaker;
 mod stalls;
 mod stranded;
 mod suspicion;
+mod trail;
 mod view;
 
 pub use chain::Record;

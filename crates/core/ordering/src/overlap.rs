@@ -114,7 +114,7 @@ impl Overlap {
             let lane = self.lanes.entry(id).or_default();
             // Every vote waits for a batch that is not certified. So it must be known to have left its author,
             // and enough replicas must be taking its lane in.
-            lane.limit = if view.is_strict || certified.seq < lane.inherited || keeping_up + 1 < QUORUM {
+            lane.limit = if !view.overlaps() || certified.seq < lane.inherited || keeping_up + 1 < QUORUM {
                 certified.seq
             } else if id.replica == view.me {
                 held.max().unwrap_or(0)

@@ -128,8 +128,17 @@ impl Peers {
 
     /// The last round trip to the three quickest of the replicas that are being heard.
     pub fn quorum_round_trip_us(&self, now_us: Micros) -> Option<Micros> {
-        let others = self.recent(now_us).filter_map(|it| self.peers[it.author.index()].last_round_trip_us);
-        quorum_reaches(others.chain([0]).map(Reverse)).map(|Reverse(round_trip_us)| round_trip_us)
+        self.quorum_us(now_us, 0, |_| 0)
+    }
+
+    /// The same with a sync at the far end, which is the least that four votes take.
+    pub fn quorum_vote_us(&self, now_us: Micros, own_sync_us: Micros) -> Option<Micros> {
+        self.quorum_us(now_us, own_sync_us, |it| it.gossip.sync_us.into())
+    }
+
+    fn quorum_us(&self, now_us: Micros, own_us: Micros, added_us: fn(&Heard) -> Micros) -> Option<Micros> {
+        let wait_us = |it: &Heard| Some(self.peers[it.author.index()].last_round_trip_us? + added_us(it));
+        quorum_reaches(self.recent(now_us).filter_map(wait_us).chain([own_us]).map(Reverse)).map(|it| it.0)
     }
 
     /// Whether the newest vertex of `replica` was written after `since_us`.

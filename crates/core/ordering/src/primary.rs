@@ -138,12 +138,13 @@ impl Primary {
             }
             (
                 NodeId::Worker(replica, shard),
-                ToPrimary::Receipts { incarnation, opened, pruned, starved, watermark, lanes },
+                ToPrimary::Receipts { incarnation, opened, pruned, starved, sync_us, watermark, lanes },
             ) if replica == self.view.me => {
                 let holdings = &mut self.view.holdings;
                 holdings.record(now_us, shard, incarnation, opened, &lanes);
                 holdings.note_pruned(pruned);
                 holdings.note_starved(shard, starved);
+                holdings.note_sync(shard, sync_us);
                 self.speaker.has_receipts |= holdings.note_watermark(shard, watermark) || !lanes.is_empty();
                 if let Role::Leading(leader) = &mut self.role {
                     leader.note_arrivals(now_us, &lanes, &self.view);
@@ -180,8 +181,9 @@ impl Primary {
                 "replica {replica} is configured with another number of workers"
             )));
         }
-        if heard.term > self.view.chain.term() {
-            self.promise(now_us, heard.term);
+        let promising = heard.term.max(heard.gossip.promising);
+        if promising > self.view.chain.term() {
+            self.promise(now_us, promising);
         }
         let term = self.view.chain.term();
         if let Some(anchor) = heard.anchor.as_deref().filter(|anchor| anchor.id.term == term) {
@@ -192,6 +194,7 @@ impl Primary {
         if let Role::Leading(leader) = &mut self.role {
             leader.note_vertex(heard.vertex.clone());
         }
+        self.view.trail.note(&heard.vertex, &self.view.timers);
         let is_leading = heard.vote.term == term && replica == term.leader;
         self.view.peers.record(now_us, heard);
         if let Some(one_way_us) = self.view.peers.one_way_us(replica).filter(|_| is_leading) {
@@ -235,9 +238,7 @@ impl Primary {
         if self.view.commits.follow(now_us, &self.view.chain) {
             self.election.note_commit();
         }
-        let quorum_us = self.view.peers.quorum_round_trip_us(now_us);
-        self.view.timers = self.view.commits.timers(&self.view.layout, quorum_us);
-        self.view.peers.timers = self.view.timers;
+        self.view.measure(now_us);
     }
 
     /// A replica counts again once the others have committed its new incarnation, and its disks hold
@@ -422,6 +423,8 @@ impl Machine for Primary {
             self.inform_workers(now_us, out);
         }
         self.view.chain.sync();
+        let sync_us = self.view.chain.time_syncs(now_us, self.view.stalls.woke_us());
+        self.view.sync_us = sync_us.max(self.view.holdings.sync_us());
         let wake_us = wake_us.min(self.progress_due_us).min(self.election.wake_us(now_us, &self.view));
         self.view.stalls.expect_poll(wake_us);
         Ok(wake_us)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_types::dag::Link;
+use tidewater_types::dag::{Link, Term};
 use tidewater_types::delta::Differ;
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::ToPrimary;
@@ -22,6 +22,7 @@ const SIZE_STEP: usize = 16;
 struct News {
     ballot: Ballot,
     suspects: bool,
+    promising: Term,
     successor: Option<ReplicaId>,
 }
 
@@ -95,8 +96,12 @@ impl Primary {
         if let Some(anchor) = anchor {
             assert!(matches!(self.view.chain.offer(anchor), Ok(true)), "a leader extends its own chain");
             self.vote_and_commit(now_us);
-        } else if let Role::Leading(leader) = &mut self.role {
-            leader.note_vertex(Arc::new(vertex));
+        } else {
+            let vertex = Arc::new(vertex);
+            self.view.trail.note(&vertex, &timers);
+            if let Role::Leading(leader) = &mut self.role {
+                leader.note_vertex(vertex);
+            }
         }
         now_us + heartbeat_us
     }
@@ -109,7 +114,7 @@ impl Primary {
         };
         // Until a promise is on the disk, vertices show the term that it leaves.
         let suspects = ballot.term != view.chain.term() || self.election.suspects(now_us, view);
-        News { ballot, suspects, successor }
+        News { ballot, suspects, promising: view.chain.term(), successor }
     }
 
     fn vertex(&self, now_us: Micros, ballot: Ballot) -> Vertex {
@@ -154,8 +159,10 @@ impl Primary {
             echoes: view.peers.echoes(now_us),
             committed: self.speaker.committed,
             suspects: news.suspects,
+            promising: news.promising,
             cost: self.election.cost_us(now_us, view),
             stall_us: view.stalls.recent_us(now_us) as u32,
+            sync_us: u32::try_from(view.sync_us).unwrap_or(u32::MAX),
             clock: now.wall_ms,
             stamp_clock_us: self.stamp_clock.read(now_us),
             snapshot: self.feed.snapshot(),

@@ -16,6 +16,7 @@ use crate::holdings::Holdings;
 use crate::peers::Peers;
 use crate::quorum::{Ballot, commits};
 use crate::stalls::Stalls;
+use crate::trail::Trail;
 
 pub struct View {
     pub me: ReplicaId,
@@ -24,12 +25,17 @@ pub struct View {
     pub layout: Layout,
     /// Every batch is certified before this replica proposes it, cancels too.
     pub is_strict: bool,
+    /// A quorum's syncs take longer than its links.
+    waits_for_disks: bool,
     pub timers: Timers,
     pub commits: Commits,
     pub stalls: Stalls,
+    /// How long this replica's disks take to sync: the primary's, or the quickest worker's if that is longer.
+    pub sync_us: Micros,
     pub chain: Chain,
     pub(crate) history: History,
     pub peers: Peers,
+    pub trail: Trail,
     pub holdings: Holdings,
     /// How far this replica's executor trails its commits.
     pub backlog_us: Micros,
@@ -49,9 +55,12 @@ impl View {
             incarnation,
             standing,
             is_strict: false,
+            waits_for_disks: false,
             timers,
             commits: Commits::new(0, &chain),
             stalls: Stalls::default(),
+            sync_us: 0,
+            trail: Trail::default(),
             peers: Peers::new(me, incarnation, timers),
             holdings: Holdings::new(layout.shards),
             backlog_us: 0,
@@ -74,6 +83,25 @@ impl View {
         let others = self.peers.active(now_us).map(|it| Micros::from(it.gossip.backlog_us));
         quorum_reaches(others.chain([self.backlog_us]).map(Reverse))
             .map_or(0, |Reverse(backlog_us)| backlog_us)
+    }
+
+    /// Makes the timers for a venue as slow as this one has proved to be.
+    pub fn measure(&mut self, now_us: Micros) {
+        let votes_us = self.peers.quorum_vote_us(now_us, self.sync_us);
+        let links_us = self.peers.quorum_round_trip_us(now_us);
+        let syncs_us = votes_us.zip(links_us).map_or(0, |(votes_us, links_us)| votes_us - links_us);
+        self.timers = self.commits.timers(&self.layout, votes_us);
+        self.waits_for_disks = syncs_us > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
+        if self.waits_for_disks {
+            self.timers = self.timers.with_syncs(syncs_us);
+        }
+        self.peers.timers = self.timers;
+    }
+
+    /// Whether cancels are proposed before they are certified. That saves a round trip. But votes go in order, so
+    /// each then waits for a worker's sync before its own, and where disks are what is slow, seals would too.
+    pub fn overlaps(&self) -> bool {
+        !self.is_strict && !self.waits_for_disks
     }
 
     /// The commit rule: the newest anchor of the leader's chain that the vertices show to be committed.

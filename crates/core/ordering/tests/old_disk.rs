@@ -15,6 +15,7 @@ fn asked_beside_a_worker_that_pruned(pruned: u64) -> Vec<u64> {
         opened: true,
         pruned,
         starved: false,
+        sync_us: 0,
         watermark: Default::default(),
         lanes: vec![],
     };

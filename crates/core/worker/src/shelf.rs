@@ -239,6 +239,10 @@ impl Shelf {
         Micros::MAX
     }
 
+    pub fn time_syncs(&mut self, now_us: Micros, woke_us: Micros) -> Micros {
+        self.log.time_syncs(now_us, woke_us)
+    }
+
     /// The receipts that have changed. A batch counts only once its sync has completed.
     pub fn take_receipts(&mut self) -> io::Result<Vec<Receipt>> {
         let durable = self.log.poll()?;

@@ -71,6 +71,9 @@ pub struct Worker {
     heartbeat_due_us: Micros,
     /// When the last poll asked for the next.
     poll_due_us: Micros,
+    /// When a poll last came a whole heartbeat after that.
+    woke_us: Micros,
+    sync_us: Micros,
     /// Every gateway hears from three workers of each shard, so these are a large venue's commonest packets.
     /// Whether it takes messages, as every linked gateway has been told.
     health_told: Option<bool>,
@@ -117,6 +120,8 @@ impl Worker {
             usage_due_us: 0,
             heartbeat_due_us: 0,
             poll_due_us: Micros::MAX,
+            woke_us: 0,
+            sync_us: 0,
             health_told: None,
             is_draining: false,
             dialled: false,
@@ -334,6 +339,7 @@ impl Worker {
                 opened: self.since.is_some(),
                 pruned: self.shelf.pruned(),
                 starved: self.hunger.is_starved(now_us, &self.shelf),
+                sync_us: self.sync_us,
                 watermark: self.intake.arrivals.watermark(now_us, mark, seqs, &self.timers),
                 lanes,
             };
@@ -429,6 +435,10 @@ impl Machine for Worker {
         let batch_due_us = self.cut_batches(now_us, mark, out)?;
         self.report(now_us, mark, heartbeat, out)?;
         let sync_due_us = self.shelf.sync(now_us, self.timers.pace_us);
+        if now_us.saturating_sub(self.poll_due_us) > HEARTBEAT_US {
+            self.woke_us = now_us;
+        }
+        self.sync_us = self.shelf.time_syncs(now_us, self.woke_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
             self.stream_due_us = now_us + self.timers.pace_us;
             out.multicast(

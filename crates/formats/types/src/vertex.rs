@@ -89,10 +89,15 @@ pub struct Gossip {
     pub committed: u64,
     /// The author suspects the leader of its term. That binds it to nothing.
     pub suspects: bool,
+    /// The highest term that it has promised, even if that is not on its disk yet. That elects nobody. It lets
+    /// replicas that chose different successors agree without waiting for each other's syncs.
+    pub promising: Term,
     /// What it would cost the venue for the author to lead, in microseconds of round trips.
     pub cost: u32,
     /// The longest that the author has lately been kept from running.
     pub stall_us: u32,
+    /// How long the disks of the author's replica take to sync.
+    pub sync_us: u32,
     /// The author's wall clock.
     pub clock: UnixMillis,
     /// The clock that its workers stamp messages by, in Unix microseconds.

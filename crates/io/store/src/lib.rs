@@ -6,6 +6,7 @@ pub mod format;
 mod log;
 mod real;
 mod recover;
+mod sync_time;
 
 pub use fake::FakeDisk;
 pub use folder::Folder;

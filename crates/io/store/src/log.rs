@@ -6,10 +6,12 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::Micros;
 use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
 
 use crate::format::{self, FRAME_BYTES, Header, VERSION};
 use crate::recover::{Condition, file_name, recover};
+use crate::sync_time::SyncTime;
 
 /// Files kept ready, so that a burst never waits for one to be made.
 const MIN_SPARE_FILES: usize = 3;
@@ -55,6 +57,7 @@ pub struct Log {
     appended: Position,
     /// Writes in flight, each with the newest record that it covers.
     syncing: VecDeque<(Ticket, Position)>,
+    sync_time: SyncTime,
     durable: Position,
 }
 
@@ -85,6 +88,7 @@ impl Log {
             end: found.end,
             appended: last,
             syncing: VecDeque::new(),
+            sync_time: SyncTime::default(),
             durable: last,
         };
         for file in found.unreadable_files {
@@ -126,9 +130,10 @@ impl Log {
         }
     }
 
-    /// The newest record of the sync that is running, if one is.
-    pub fn syncing(&self) -> Option<Position> {
-        self.syncing.front().map(|&(_, position)| position)
+    /// The time of the last sync, or of the one that is running if that is longer. Call it in every turn, after
+    /// [`Log::sync`]. The process has run without a stall since `woke_us`: what a stall adds is not the disk's doing.
+    pub fn time_syncs(&mut self, now_us: Micros, woke_us: Micros) -> Micros {
+        self.sync_time.follow(now_us, woke_us, self.syncing.front().map(|&(_, position)| position))
     }
 
     pub fn can_sync(&self) -> bool {

@@ -44,7 +44,12 @@ pub fn describe(seed: u64) -> String {
 
 /// Runs this ambush and no other. The seed decides the rest.
 pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
-    tell(seed, if ambush == Ambush::LagAHome { Profile::Mild } else { Profile::Ambush }, Some(ambush))
+    let profile = match ambush {
+        Ambush::LagAHome => Profile::Mild,
+        Ambush::SlowTheDisks | Ambush::SlowTheLinks => Profile::Sick,
+        _ => Profile::Ambush,
+    };
+    tell(seed, profile, Some(ambush))
 }
 
 fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {

@@ -49,11 +49,11 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
 }
 
 #[test]
-fn a_venue_whose_links_all_slow_down_keeps_its_leader_and_serves() {
+fn a_venue_whose_links_or_disks_all_slow_down_keeps_its_leader_and_every_promise() {
     let mut failures = Vec::new();
     run_many_of(
-        |seed| run_ambush(Ambush::SlowTheLinks, seed),
-        0..12,
+        |seed| run_ambush(if seed < 12 { Ambush::SlowTheLinks } else { Ambush::SlowTheDisks }, seed),
+        0..24,
         |outcome| {
             failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
             true

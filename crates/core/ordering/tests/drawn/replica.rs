@@ -140,6 +140,7 @@ impl<'a> Replica<'a> {
                 opened: false,
                 pruned: 0,
                 starved: *is_starved,
+                sync_us: 0,
                 watermark: Default::default(),
                 lanes: lanes.collect(),
             };

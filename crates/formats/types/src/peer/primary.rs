@@ -8,7 +8,7 @@ use bytes::Bytes;
 use crate::batch::{LaneId, Tip};
 use crate::dag::Anchor;
 use crate::vertex::Watermark;
-use crate::{Digest, Epoch, Height, Incarnation, UnixMillis};
+use crate::{Digest, Epoch, Height, Incarnation, Micros, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToPrimary {
@@ -28,6 +28,8 @@ pub enum ToPrimary {
         opened: bool,
         pruned: u64,
         starved: bool,
+        /// How long its disk takes to sync.
+        sync_us: Micros,
         watermark: Watermark,
         lanes: Vec<Receipt>,
     },

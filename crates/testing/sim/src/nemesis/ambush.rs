@@ -26,6 +26,7 @@ pub enum Ambush {
     LoseAllButThePivot,
     LoseAMinorityThatRanAhead,
     MisleadTheClock,
+    SlowTheDisks,
     SlowTheLinks,
     SplitOffTheLeader,
     StartTheGoodDisksLast,
@@ -89,7 +90,11 @@ impl Nemesis {
             Ambush::LoseAMinorityThatRanAhead => self.lose_a_minority_that_ran_ahead(world, &order)?,
             Ambush::LoseWhatNoSnapshotCovers => self.lose_what_no_snapshot_covers(world, &order)?,
             Ambush::MisleadTheClock => self.mislead_the_clock(world, &order)?,
-            Ambush::SlowTheLinks => return self.slow_everything(world, false),
+            Ambush::SlowTheDisks => {
+                let slow = self.slow_everything(world, true)?;
+                return self.wait_until_clear(world).map(|()| vec![slow]);
+            }
+            Ambush::SlowTheLinks => return self.slow_and_kill(world, false),
             Ambush::SplitOffTheLeader => self.split_off_the_leader(world, order),
             Ambush::StartTheGoodDisksLast => self.start_the_good_disks_last(world, &order)?,
             Ambush::StrandACancel => self.strand_a_cancel(world)?,

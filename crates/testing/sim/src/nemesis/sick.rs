@@ -27,7 +27,7 @@ impl Nemesis {
             0..3 => vec![self.limp_a_node(world)?],
             3 => vec![self.freeze_a_gateway(world)?],
             4 | 5 => vec![self.partition_replicas(world)?],
-            kind => self.slow_everything(world, kind == 7)?,
+            kind => self.slow_and_kill(world, kind == 7)?,
         };
         self.wait_until_clear(world)?;
         world.run_for(AFTER_US).map(|()| faults)
@@ -96,23 +96,18 @@ impl Nemesis {
         demand_service(world, &fault).map(|()| fault)
     }
 
-    /// Delays all that replicas send, or all their disks. Half the time the leader is then killed as well.
-    pub(super) fn slow_everything(
-        &mut self,
-        world: &mut World,
-        is_disks: bool,
-    ) -> Result<Vec<Fault>, Failure> {
+    /// Delays all that replicas send, or all their disks, and returns half way through.
+    pub(super) fn slow_everything(&mut self, world: &mut World, is_disks: bool) -> Result<Fault, Failure> {
         // By then the first leader has handed over, if another is better placed.
         world.run_for(2 * EXCUSED_US)?;
         let term = world.witness.proposing;
         let (all, span_us) = (Vec::from_iter(ReplicaId::all()), 2 * TAKEOVER_US);
         let target = Target::replicas(world, &all);
-        let delay_us = pick(&mut world.random, if is_disks { &[30, 100] } else { &[30, 100, 300] }) * MS;
+        let delay_us = pick(&mut world.random, &[30, 100, 300]) * MS;
         let mut slow = Fault { slowed: all, ..describe(world, &target, span_us) };
         world.coverage.count("slow venues");
         if is_disks {
-            // A vote waits for a worker's sync and then a primary's, and each for the one that is under way.
-            slow.added_round_trip_us = 4 * delay_us;
+            slow.added_round_trip_us = delay_us;
             self.slow_disks(world, &target, delay_us, span_us);
         } else {
             slow.added_round_trip_us = 2 * delay_us;
@@ -122,10 +117,15 @@ impl Nemesis {
             }
         }
         world.run_for(span_us - TAKEOVER_US - 1)?;
-        if !is_disks && world.witness.proposing != term {
+        if world.witness.proposing != term {
             return Err("the leader was deposed for a delay that every replica shares".into());
         }
-        let mut faults = vec![slow];
+        Ok(slow)
+    }
+
+    /// Half the time the leader is then killed as well.
+    pub(super) fn slow_and_kill(&mut self, world: &mut World, is_disks: bool) -> Result<Vec<Fault>, Failure> {
+        let mut faults = vec![self.slow_everything(world, is_disks)?];
         if world.random.random() {
             let leader = Target::primaries(world, &[world.witness.leader()]);
             faults.push(Fault { killed: true, ..describe(world, &leader, TAKEOVER_US) });

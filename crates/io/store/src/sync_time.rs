@@ -1,0 +1,44 @@
+//! How long a log's syncs take.
+
+use tidewater_types::Micros;
+
+use crate::Position;
+
+/// Times are rounded down to this, so that a sound disk's never changes, and costs a vertex no bytes.
+const GRAIN_US: Micros = 8_000;
+
+#[derive(Default)]
+pub(crate) struct SyncTime {
+    /// The sync that is running, and when it began.
+    running: Option<(Position, Micros)>,
+    /// How long the last took, and until when that says anything of the disk.
+    last: (Micros, Micros),
+}
+
+impl SyncTime {
+    pub fn follow(&mut self, now_us: Micros, woke_us: Micros, running: Option<Position>) -> Micros {
+        let mut running_us = self.running.map(|(_, began_us)| now_us - began_us.max(woke_us));
+        if running != self.running.map(|(position, _)| position) {
+            self.last = running_us.take().map_or(self.last, |took_us| (took_us, now_us + 4 * took_us));
+            self.running = running.map(|position| (position, now_us));
+        }
+        let last_us = if now_us < self.last.1 { self.last.0 } else { 0 };
+        running_us.unwrap_or(0).max(last_us) / GRAIN_US * GRAIN_US
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_slow_sync_shows_while_it_runs_and_a_stall_of_the_process_does_not() {
+        let sync = |offset| Some(Position { offset, ..Position::default() });
+        let mut time = SyncTime::default();
+        assert_eq!(time.follow(0, 0, sync(1)), 0);
+        assert_eq!(time.follow(80_000, 0, sync(1)), 80_000);
+        assert_eq!(time.follow(160_000, 0, None), 160_000);
+        assert_eq!(time.follow(900_000, 0, sync(2)), 0);
+        assert_eq!(time.follow(5_000_000, 5_000_000, None), 0);
+    }
+}
