@@ -105,7 +105,7 @@ impl Executor {
                 Box::new(ReplicaFeed::new(replica, layout.clone(), runner.anchor.clone()))
             }
             Role::Follower { upstreams } => {
-                Box::new(FollowerFeed::new(upstreams, layout.longest_round_trip_us(), &runner))
+                Box::new(FollowerFeed::new(upstreams, &layout, &runner))
             }
         };
         Ok(Self {

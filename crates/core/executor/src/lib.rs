@@ -33,6 +33,7 @@ mod space;
 mod surge;
 mod task;
 mod trading_metrics;
+mod upstreams;
 mod verify;
 
 pub use executor::{Executor, Role};

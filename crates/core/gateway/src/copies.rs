@@ -20,6 +20,7 @@ use std::mem;
 
 use tidewater_admission::{Offer, Shedder};
 use tidewater_types::client::{Reply, Verdict};
+use tidewater_types::failover::Failure;
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::{Decline, Notice, Throttle};
 use tidewater_types::planted::Bug;
@@ -29,7 +30,7 @@ use crate::dispatch::Dispatch;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
 use crate::pending::{Copy, Pending, Stage, Ticket};
 use crate::retries::{Retries, Retry};
-use crate::routes::{Failure, Routes};
+use crate::routes::Routes;
 use crate::sessions::Sessions;
 use crate::tally::Tally;
 use crate::venue::Venue;
@@ -114,6 +115,7 @@ impl Copies {
             arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
             passed_over: 0,
             out_of_time: false,
+            answered: false,
             holder,
             spare: None,
             hedged: false,
@@ -301,7 +303,9 @@ impl Copies {
             _ if committed => {
                 copy.stage = Stage::Acked;
                 let ack = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::Ack };
-                cx.sessions.reply(copy.connection, ack);
+                if !copy.answered {
+                    cx.sessions.reply(copy.connection, ack);
+                }
             }
             Stage::Parked if cx.now.mono_us >= copy.since_us + patience_us => {
                 (copy.duplicate, copy.insist) = (false, true);
@@ -339,6 +343,9 @@ impl Copies {
         assert!(!(may_run && matches!(verdict, Verdict::Refused(_))), "refused a copy that may run");
         if let Some(retry) = copy.retry {
             self.retries.leave(copy.holder, retry);
+        }
+        if copy.answered {
+            return;
         }
         self.tally.count(&verdict);
         if let Verdict::Outcome { duplicate: false, .. } = verdict {

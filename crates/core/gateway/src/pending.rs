@@ -48,6 +48,8 @@ pub struct Copy {
     pub passed_over: u8,
     /// The last check found that it had waited too long.
     pub out_of_time: bool,
+    /// Its client has been told that it is in doubt. A slow venue may yet commit it, and it shows how slow.
+    pub answered: bool,
     pub holder: HolderId,
     pub entry: Entry,
     pub stage: Stage,

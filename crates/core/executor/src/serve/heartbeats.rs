@@ -1,9 +1,9 @@
-//! Tells each linked gateway how far this node is. A block is the only beat: gateways judge by progress.
+//! Tells each linked gateway and follower how far this node is. A block is the only beat: they judge by progress.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::machine::Outbox;
-use tidewater_types::peer::ToGateway;
+use tidewater_types::peer::{ToExecutor, ToGateway};
 use tidewater_types::{GatewayId, Height, NodeId, UnixMillis};
 
 use super::Notices;
@@ -12,12 +12,15 @@ use super::Notices;
 pub struct Heartbeats {
     /// Each gateway, and whether it has been told anything on this link.
     gateways: BTreeMap<GatewayId, bool>,
+    followers: BTreeSet<NodeId>,
     has_newcomers: bool,
     told: (bool, Height),
 }
 
 impl Heartbeats {
     pub fn link(&mut self, peer: NodeId, up: bool) {
+        self.followers.remove(&peer);
+        self.followers.extend(Some(peer).filter(|_| up && matches!(peer, NodeId::Follower(_))));
         let NodeId::Gateway(gateway) = peer else { return };
         self.gateways.remove(&gateway);
         self.gateways.extend(up.then_some((gateway, false)));
@@ -36,6 +39,9 @@ impl Heartbeats {
         let (changed, advanced) = (serving != was_serving, serving && height != told_height);
         if !(std::mem::take(&mut self.has_newcomers) || changed || advanced) {
             return;
+        }
+        if advanced && !self.followers.is_empty() {
+            out.multicast(self.followers.iter().copied(), ToExecutor::Reached(height));
         }
         let due = self.gateways.iter_mut().filter_map(|(&gateway, greeted)| {
             // One that is attached has had the block's header.

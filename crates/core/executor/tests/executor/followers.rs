@@ -49,6 +49,20 @@ fn a_follower_leaves_an_upstream_that_is_dead_or_silent() {
 }
 
 #[test]
+fn a_follower_leaves_an_executor_that_limps_and_stays_away_while_it_does() {
+    let mut world = World::with_venue(2, frequent());
+    follow(&mut world, FIRST, &[0, 1].map(executor), frequent(), FakeDisk::default());
+    world.trade_ms(100, 1);
+    for _ in 0..20 {
+        world.silent.insert(executor(0));
+        world.trade_ms(200, 1);
+        assert_eq!(world.header(FIRST), world.header(executor(1)));
+        world.silent.clear();
+        world.trade_ms(30, 1);
+    }
+}
+
+#[test]
 fn a_follower_waits_out_a_busy_follower_above_it_and_leaves_a_frozen_one() {
     let mut world = World::with_venue(1, frequent());
     follow(&mut world, FIRST, &[executor(0)], frequent(), FakeDisk::default());

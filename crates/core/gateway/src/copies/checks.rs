@@ -2,7 +2,7 @@
 
 use std::mem;
 
-use tidewater_types::client::Verdict;
+use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToExecutor;
 use tidewater_types::planted::Bug;
@@ -17,7 +17,7 @@ const COPIES_PER_TURN: usize = 4096;
 /// Look-ups go out at most this often and this many at a time, since a slow executor causes them.
 const LOOKUP_EVERY_US: Micros = 1_000;
 const LOOKUPS_AT_ONCE: usize = 512;
-/// How much longer than an outage a copy waits for its first verdict, whatever the venue seems to be doing.
+/// How much longer than the shortest outage a copy waits for its first verdict, whatever the venue seems to be doing.
 const SILENCE_US: Micros = 500_000;
 
 impl Copies {
@@ -39,12 +39,20 @@ impl Copies {
             // Those signs rest on what other nodes say, so this one rests on nothing but the time. It takes
             // two checks, since the first may end a pause of this process, with the verdict still unread.
             let limit_us = match copy.stage {
-                Stage::Acked => ANSWER_TIMEOUT_US + cx.venue.outage_us - cx.venue.least_outage_us,
-                _ => cx.venue.outage_us + SILENCE_US,
+                _ if copy.answered => cx.venue.outage_us + SILENCE_US,
+                Stage::Acked => ANSWER_TIMEOUT_US,
+                _ => cx.venue.least_outage_us + SILENCE_US,
             };
             let out_of_time = now_us >= copy.arrived_us + limit_us;
             let silent = mem::replace(&mut copy.out_of_time, out_of_time) && out_of_time;
-            if stranded || lost || silent || !cx.venue.is_live(cx.now) {
+            let is_over = stranded || lost || !cx.venue.is_live(cx.now);
+            if silent && !is_over && !copy.answered && matches!(copy.stage, Stage::Sent(_) | Stage::Parked) {
+                (copy.answered, copy.out_of_time) = (true, false);
+                self.tally.count(&Verdict::InDoubt);
+                let reply = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::InDoubt };
+                cx.sessions.settle(copy.connection, None, reply);
+                self.checks.push_back((now_us + cx.venue.patience_us, ticket));
+            } else if is_over || silent {
                 let in_doubt = copy.may_run() && !Bug::RefuseWhatIsInDoubt.is_planted();
                 let verdict =
                     if in_doubt { Verdict::InDoubt } else { Verdict::Refused(Refusal::Unavailable) };

@@ -1,13 +1,10 @@
 //! Which worker of each shard, which executor and which follower a gateway is using. All are judged by the
 //! rule of [`tidewater_types::failover`].
 
-mod executors;
-mod peers;
 mod trial;
 mod workers;
 
-pub use executors::Executors;
-pub use peers::{Failure, Peers};
+use tidewater_types::failover::{Executors, Peers};
 use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::{FollowerId, Height, HolderId, Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
@@ -43,10 +40,10 @@ impl Routes {
         let workers = |shard| Workers::new(peers(&|replica| NodeId::Worker(replica, Shard(shard))), timers);
         Self {
             workers: (0..layout.shards).map(workers).collect(),
-            executors: Executors::new(peers(&NodeId::Executor), timers),
+            executors: Executors::new(peers(&NodeId::Executor), timers.executor_lag_us),
             follower: Executors::new(
                 Peers::new(follower.map(|id| (NodeId::Follower(id), true)), timers),
-                timers,
+                timers.executor_lag_us,
             ),
         }
     }

@@ -7,10 +7,8 @@
 
 use std::mem;
 
-use tidewater_types::failover::{LIMP_US, outdoes};
+use tidewater_types::failover::{LIMP_US, Peers, outdoes};
 use tidewater_types::{Entry, Key, Micros, REPLICAS, SenderId};
-
-use super::peers::Peers;
 
 /// Two windows and a trial fit in twice [`LIMP_US`].
 const WINDOW_US: Micros = LIMP_US * 2 / 5;

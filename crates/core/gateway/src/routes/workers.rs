@@ -7,13 +7,11 @@
 
 use std::collections::VecDeque;
 
-use tidewater_types::failover::UsualWait;
+use tidewater_types::failover::{Change, Executors, Peers, UsualWait};
 use tidewater_types::machine::Outbox;
 use tidewater_types::timers::Timers;
 use tidewater_types::{Micros, NodeId, UnixMillis};
 
-use super::executors::Executors;
-use super::peers::{Change, Peers};
 use super::trial::Trials;
 use crate::pending::{Copy, Pending, Stage, Ticket};
 

@@ -90,7 +90,10 @@ fn when_all_are_slow_everything_runs_and_the_gateway_settles_down() {
     let resent = rig.metric("gateway_resent_total") + rig.metric("gateway_hedged_total");
     traffic.run(&mut rig, 6_000, |_, _| Some(2_000));
     assert_eq!(rig.metric("gateway_resent_total") + rig.metric("gateway_hedged_total"), resent);
-    assert!(all_ran(&mut rig));
+    assert!(traffic.longest_ms < 2_000, "{}", traffic.longest_ms);
+    let verdicts = rig.verdicts();
+    assert!(verdicts.iter().all(|(_, it)| matches!(it, Verdict::Outcome { .. } | Verdict::InDoubt)));
+    assert!(verdicts[..700].iter().all(|(_, it)| *it != Verdict::InDoubt), "those ran in time");
 }
 
 #[test]

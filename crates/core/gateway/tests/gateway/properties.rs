@@ -12,9 +12,8 @@ use tidewater_types::*;
 use crate::protocol::requests;
 use crate::rig::*;
 
-/// What `docs/protocol.md` promises for the rig's round trips, unless the venue has been running slowly.
+/// What `docs/protocol.md` promises for the rig's round trips.
 const PROMPT_US: Micros = 2_000_000;
-const SLOWEST_US: Micros = 6_000_000;
 
 /// Feeds `bytes` to a new gateway in pieces of these sizes, as a socket would.
 fn replies_to(bytes: &[u8], sizes: &[usize]) -> Vec<Reply> {
@@ -102,10 +101,6 @@ proptest! {
         let mut may_run: BTreeMap<Key, BTreeSet<u64>> = BTreeMap::new();
         let mut batched: Vec<Entry> = Vec::new();
         let mut sent_us = Vec::new();
-        // Slowness is two long gaps between blocks, several copies that ran late, or commits that trail.
-        let (mut pauses, mut late_runs) = (0, 0);
-        let mut has_trailed = false;
-        let (mut height, mut published_us) = (Height(0), rig.now.mono_us);
         for step in steps.into_iter().chain([Step::Wait(PROMPT_US / 1000), Step::Wait(8_500)]) {
             match step {
                 Step::Submit => copies.push(rig.submit_cancel(copies.len() as u32)),
@@ -131,7 +126,6 @@ proptest! {
                 Step::Run(index) if !batched.is_empty() => {
                     let entry = index.get(&batched);
                     if entry.key.deadline() >= rig.venue_ms() {
-                        late_runs += u32::from(rig.venue_ms() > entry.key.created() + 100);
                         rig.notify(entry, Fate::Committed { content: entry.action.fingerprint() });
                         rig.notify(entry, ran(entry));
                     }
@@ -140,21 +134,11 @@ proptest! {
                 Step::Fault(node, None) => _ = rig.faults.remove(&node),
                 Step::Sealing(sealing) => rig.sealing = sealing,
                 Step::ClockStands(stands) => rig.clock_stands = stands,
-                Step::Wait(span_ms) => {
-                    for _ in 0..span_ms {
-                        rig.run_ms(1);
-                        has_trailed |= rig.backlog_ms > 100 && !rig.clock_stands;
-                        if rig.gateway.published() > height {
-                            pauses += u32::from(rig.now.mono_us > published_us + 500_000);
-                            (height, published_us) = (rig.gateway.published(), rig.now.mono_us);
-                        }
-                    }
-                }
+                Step::Wait(span_ms) => rig.run_ms(span_ms),
                 Step::Retry(_) | Step::Work(..) | Step::Run(_) => {}
             }
             sent_us.resize(copies.len(), rig.now.mono_us);
-            let prompt_us = if pauses >= 2 || late_runs >= 3 || has_trailed { SLOWEST_US } else { PROMPT_US };
-            for id in 0..sent_us.partition_point(|sent_us| sent_us + prompt_us <= rig.now.mono_us) as u32 {
+            for id in 0..sent_us.partition_point(|sent_us| sent_us + PROMPT_US <= rig.now.mono_us) as u32 {
                 let answers = |reply: &Reply| matches!(*reply, Reply::Copy { id: its, .. } if its == id);
                 prop_assert!(rig.replies.iter().any(|(_, reply)| answers(reply)), "copy {id} met silence");
             }

@@ -8,13 +8,19 @@
 //! | [`Race`] | Peers all report the same heights. How far behind the first is each? |
 //! | [`Probation`] | When may a peer that was left be tried again? |
 //! | [`CopyBudget`] | May this message be sent a second way too? |
+//! | [`Peers`] | Which of several nodes is in use, and when is a better one gone back to? |
+//! | [`Executors`] | All of that for a gateway or a follower, and the nodes that report blocks to it |
 //! | [`Pair`] | All of that for a client and its two gateways |
 
+mod executors;
 mod pair;
+mod peers;
 
 use std::collections::VecDeque;
 
+pub use executors::Executors;
 pub use pair::{Advice, Line, Pair, Step};
+pub use peers::{Change, Failure, Peers};
 
 use crate::{Height, Micros};
 

@@ -71,6 +71,8 @@ pub enum ToExecutor {
         replay: Arc<Replay>,
         newest: Option<Height>,
     },
+    /// To each linked follower, with each block: how far the sender is, so that upstreams can be compared.
+    Reached(Height),
     /// To a follower: the sender no longer keeps the replay that comes next.
     ReplaysEnded,
     /// From an executor or a follower that needs a snapshot taken at this anchor or later.

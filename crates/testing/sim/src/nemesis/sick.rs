@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tidewater_check::history::Fault;
-use tidewater_types::{GatewayId, Micros, NodeId, REPLICAS, ReplicaId, Shard};
+use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId, Shard};
 
 use super::mild::{AFTER_US, EXCUSED_US, SPAN_US, describe};
 use super::storm::replicas;
@@ -61,12 +61,7 @@ impl Nemesis {
             2 => Target::of(world, format!("executor {replica}"), |it| it.id == NodeId::Executor(replica)),
             _ => any_gateway(world),
         };
-        let (mut fault, end_us) = (describe(world, &target, SPAN_US), world.now_us() + SPAN_US);
-        // A known failure: a follower stays with an executor that limps, so its gateway's feeds trail the marks.
-        let upstream = world.index(NodeId::Executor(world.scenario.homes[0]));
-        if world.scenario.followers > 0 && target.nodes.contains(&upstream) {
-            fault.gateways.push(GatewayId(0));
-        }
+        let (fault, end_us) = (describe(world, &target, SPAN_US), world.now_us() + SPAN_US);
         let gait = pick(&mut world.random, GAITS);
         self.limp(world, &target, gait, world.now_us() + EXCUSED_US.next_multiple_of(gait.1 * MS))?;
         let struck = describe(world, &target, 0).gateways;

@@ -3,10 +3,10 @@
 
 use std::mem;
 
-use tidewater_types::failover::Probation;
-use tidewater_types::machine::Outbox;
-use tidewater_types::timers::Timers;
-use tidewater_types::{Micros, NodeId};
+use super::Probation;
+use crate::machine::Outbox;
+use crate::timers::Timers;
+use crate::{Micros, NodeId};
 
 /// A nearer node must have been good for this long before traffic goes back to it.
 const STEADY_US: Micros = Probation::FIRST_US;
@@ -89,6 +89,10 @@ impl Peers {
 
     pub fn len(&self) -> usize {
         self.peers.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.peers.is_empty()
     }
 
     pub fn node(&self, rank: usize) -> NodeId {

@@ -1,13 +1,12 @@
-//! Judges executors, or a follower. Each reports every block, so they race, and the spares show what the
+//! Judges executors, or followers, for a gateway or a follower that they feed. Each reports every block, so they race, and the spares show what the
 //! one in use should deliver.
 
 use std::collections::VecDeque;
 
-use tidewater_types::failover::{LIMP_US, LONGEST_WAIT_US, Race, UsualWait, outdoes};
-use tidewater_types::machine::Outbox;
-use tidewater_types::peer::ToExecutor;
-use tidewater_types::timers::Timers;
-use tidewater_types::{Height, Key, Micros, NodeId, SenderId, UnixMillis};
+use super::{LIMP_US, LONGEST_WAIT_US, Race, UsualWait, outdoes};
+use crate::machine::Outbox;
+use crate::peer::ToExecutor;
+use crate::{Height, Key, Micros, NodeId, SenderId, UnixMillis};
 
 use super::peers::{Change, Peers};
 
@@ -58,8 +57,8 @@ impl Standing {
 }
 
 impl Executors {
-    pub fn new(peers: Peers, timers: &Timers) -> Self {
-        let patience_us = timers.executor_lag_us;
+    /// `patience_us` is the least time by which one is late with a block that another has, before it is left.
+    pub fn new(peers: Peers, patience_us: Micros) -> Self {
         Self {
             standings: vec![Standing::new(patience_us); peers.len()],
             peers,
