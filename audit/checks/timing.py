@@ -1,11 +1,9 @@
 """When an order may run: by its own deadline, by its arrival, and not just after an outage."""
 
-import time
 from collections.abc import Iterator
 from itertools import pairwise
 
 from audit.checks.actions import may_take, order_of, predecessor_of, rejection_of
-from audit.checks.excuses import faults_of
 from audit.client.keys import DEADLINE_MS, created_ms
 from audit.history import History, Name, name_of, show
 
@@ -75,15 +73,8 @@ def _as_long_again(gap_ms: int) -> int:
     return min(max(gap_ms, LEAST_REOPENING_MS), MOST_REOPENING_MS)
 
 
-def _cold_starts(history: History) -> list[tuple[int, int]]:
-    """When the venue may be reopening, since a cold start's blocks look like any others."""
-    faults = (f for f in faults_of(history) if not f.leaves_a_quorum and "kill" in f.what)
-    spans = [(int(f.start_s * 1000), int(min(f.recovered_s, time.time()) * 1000)) for f in faults]
-    return [(start, end + _as_long_again(end - start)) for start, end in spans]
-
-
 def reopening(history: History) -> Iterator[str]:
-    until, slack = 0, _cold_starts(history)
+    until = 0
     resumed: dict[int, int] = {}
     halted: set[int] = set()
     for before, block in pairwise(history.blocks.values()):
@@ -100,8 +91,7 @@ def reopening(history: History) -> Iterator[str]:
                 if not fill.taker.order and (is_early or fill.market in halted):
                     yield f"block {height} liquidates in market {fill.market} in or after a halt"
             elif record.kind == "Ran" and rejection_of(record.effect) == "Reopening":
-                is_due = now < until or any(start < now < end for start, end in slack)
-                if not is_due or not may_take(record.entry.action):
+                if now >= until or not may_take(record.entry.action):
                     yield f"in block {height}, {show(name_of(record.entry))} got Reopening"
             elif record.kind == "Ran" and record.entry.action.kind == "Operate":
                 operation = record.entry.action.value

@@ -120,14 +120,16 @@ impl Sequencer {
 
         let coverage = self.watermarks.cover(own.round, &anchor, &furthest, linked);
         let Constants { shortest_block_us, idle_block_us, longest_block_us, .. } = anchor.constants;
-        let is_idle = self.start == Start::Warm && !self.is_busy && self.ordered <= parent.seal.complete;
+        let is_idle = !self.is_busy && self.ordered <= parent.seal.complete;
         let least_us = match (coverage.is_enough, is_idle) {
             (true, false) => shortest_block_us,
             (true, true) => idle_block_us,
             (false, _) => longest_block_us,
         };
         anchor.absent = coverage.absent;
-        if own.round >= self.sealed_us + least_us || parent.height.epoch() < self.epoch {
+        // A cold start makes no blocks, so the gap between two shows all the time in which makers could not cancel.
+        let is_due = self.start == Start::Warm && own.round >= self.sealed_us + least_us;
+        if is_due || parent.height.epoch() < self.epoch {
             // A worker that is waited for again takes nothing back, unless the clock has been set back.
             let before = Some(parent.seal.complete).filter(|&before| before <= anchor.time);
             self.seal(own, linked, coverage.complete.max(before.unwrap_or(0)), &mut anchor);

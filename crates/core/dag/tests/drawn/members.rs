@@ -38,6 +38,23 @@ fn a_cold_start_orders_nothing_until_four_have_caught_up() {
 }
 
 #[test]
+fn a_cold_start_makes_no_block_however_long_it_takes() {
+    check(
+        "
+        ms | 1          | 900 | 901
+        a  | cold       |     |
+        b  |            |     |
+        c  |            |     |
+        d  | recovering |     | active
+        e  | recovering |     |
+        f  | recovering |     |
+        g  | -          | -   | -
+        => | cold       |     | warm seals11 to901
+        ",
+    );
+}
+
+#[test]
 fn old_lanes_end_where_the_parent_left_them() {
     check(
         "

@@ -25,9 +25,6 @@ const GRACE_MS: u64 = 2_000;
 /// What one block did that a reopening bears on.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Trading {
-    /// If it ran any key, the time of the block before, and else 0. Its own time would not do, since a cold start's
-    /// first block runs what was ordered before the outage.
-    busy_at: UnixMillis,
     /// An order took liquidity, or an account was liquidated.
     matched: bool,
     turned_takes_away: bool,
@@ -55,7 +52,6 @@ impl Markets {
         };
         for record in records {
             let Record::Ran { entry, effect, .. } = record else { continue };
-            trading.busy_at = self.previous;
             match (&entry.action, *effect) {
                 (action, Effect::Rejected(Rejection::Reopening)) => {
                     trading.turned_takes_away = true;
@@ -121,8 +117,7 @@ impl Markets {
 
 pub(crate) fn check_reopenings(run: &Run, chain: &Chain, headers: &Headers, findings: &mut Findings) {
     let after_gap = |time: UnixMillis, gap_ms: u64| time + gap_ms.clamp(SHORTEST_MS, LONGEST_MS);
-    // A venue that is starting makes blocks before it trades, and may count those as part of the gap.
-    let (mut must_until, mut may_until, mut last_busy) = (0, 0, 0);
+    let (mut must_until, mut may_until) = (0, 0);
     for (before, block) in chain.blocks().zip(chain.blocks().skip(1)) {
         let (BlockHeader { height, time, .. }, trading) = (block.header, block.trading);
         let gap_ms = time.saturating_sub(before.header.time);
@@ -132,9 +127,8 @@ pub(crate) fn check_reopenings(run: &Run, chain: &Chain, headers: &Headers, find
         {
             must_until = must_until.max(after_gap(time, gap_ms));
         }
-        last_busy = before.trading.busy_at.max(last_busy);
-        if time > last_busy + OUTAGE_MS {
-            may_until = may_until.max(after_gap(time, time - last_busy));
+        if gap_ms > OUTAGE_MS {
+            may_until = may_until.max(after_gap(time, gap_ms));
         }
         if let Some(in_ms) = trading.reopens_in_ms {
             must_until = before.header.time + u64::from(in_ms);

@@ -78,9 +78,8 @@ fn only_takes_are_rejected_for_a_reopening_and_only_in_one() {
 }
 
 #[test]
-fn a_cold_starts_block_of_old_keys_does_not_end_the_gap() {
+fn a_reopening_lasts_as_long_as_the_gap_between_two_blocks_and_no_longer() {
     let take = order(ACCOUNTS[1], Side::Buy, TimeInForce::ImmediateOrCancel);
-    // Trading starts again 480 ms after the block at 2 s, so the gap may count as about 3.5 s.
     let rejected = |at_us| {
         after_gap(3000, |script, _| {
             let old = script.entry(2 * T - 20 * MS, MAKER, junk_cancel());
@@ -88,8 +87,8 @@ fn a_cold_starts_block_of_old_keys_does_not_end_the_gap() {
             script.run(at_us, TAKER, take.clone(), TURNED_AWAY);
         })
     };
-    rejected(5900 * MS).holds();
-    rejected(7 * T).breaks(Reopening);
+    rejected(4900 * MS).holds();
+    rejected(5200 * MS).breaks(Reopening);
 }
 
 #[test]
