@@ -104,9 +104,7 @@ impl Executor {
             Role::Replica(replica) => {
                 Box::new(ReplicaFeed::new(replica, layout.clone(), runner.anchor.clone()))
             }
-            Role::Follower { upstreams } => {
-                Box::new(FollowerFeed::new(upstreams, &layout, &runner))
-            }
+            Role::Follower { upstreams } => Box::new(FollowerFeed::new(upstreams, &layout, &runner)),
         };
         Ok(Self {
             kept: KeptSnapshots::new(Download::new(feed.lenders(), layout.longest_round_trip_us())),

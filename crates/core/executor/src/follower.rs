@@ -68,7 +68,9 @@ impl FollowerFeed {
             return false;
         }
         match self.streaming {
-            Some(upstream) if self.upstreams.reached > self.received => self.upstreams.give_up(now_us, upstream),
+            Some(upstream) if self.upstreams.reached > self.received => {
+                self.upstreams.give_up(now_us, upstream)
+            }
             // None has more, so it is the venue that is slow.
             Some(_) => self.wait.back_off(),
             None => self.upstreams.forget_lacks(),
@@ -140,8 +142,10 @@ impl Feed for FollowerFeed {
         }
         let has_dried_up = self.replays.is_empty() && self.has_dried_up(context.now_us);
         if let Some(best) = self.upstreams.review(context)
-            && self.replays.is_empty() && (has_dried_up || self.streaming != Some(best)) {
-                self.stream_from(best, context);
+            && self.replays.is_empty()
+            && (has_dried_up || self.streaming != Some(best))
+        {
+            self.stream_from(best, context);
         }
         let limit = if self.caught_up { FAR_BLOCKS } else { NEAR_BLOCKS };
         self.caught_up = !runner.is_upgrading() && self.lag().is_some_and(|lag| lag <= limit);

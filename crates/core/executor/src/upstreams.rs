@@ -83,7 +83,8 @@ impl Upstreams {
         }
         let chosen = |group: &Executors| group.current().map(|node| (!group.peers.is_good(node), node));
         let chosen = [&self.followers, &self.executors].into_iter().filter_map(chosen);
-        let best = chosen.min_by_key(|&(is_doubtful, node)| (is_doubtful, self.nodes.iter().position(|&it| it == node)));
+        let best = chosen
+            .min_by_key(|&(is_doubtful, node)| (is_doubtful, self.nodes.iter().position(|&it| it == node)));
         best.map(|(_, node)| node).or_else(|| self.nodes.iter().copied().find(is_fit))
     }
 }

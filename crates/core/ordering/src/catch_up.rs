@@ -100,6 +100,14 @@ impl CatchUp {
     }
 }
 
+/// A new leader sends the last one's final anchors to those that missed them, which saves them asking.
+pub fn offer_the_tail(now_us: Micros, view: &View, out: &mut Outbox) {
+    let (base, tip) = (view.chain.base().id, view.chain.tip().id);
+    for peer in view.peers.active(now_us).filter(|it| it.vote < tip && it.gossip.committed >= base.index) {
+        out.send(NodeId::Primary(peer.author), answer(&view.chain, true, true, peer.gossip.committed));
+    }
+}
+
 /// Answers a request. Only the leader's uncommitted anchors may be voted for, so others send none.
 pub fn answer(chain: &Chain, leading: bool, trading: bool, after: u64) -> ToPrimary {
     let committed = chain.committed().id.index;

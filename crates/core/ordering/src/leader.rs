@@ -135,8 +135,12 @@ impl Leader {
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
         let gist = |it: &Anchor| (it.height, it.members, it.start, it.rules);
         // A cold start seals nothing, and must still show that its anchors commit.
-        let is_recent = |proposed_us| anchor.start == Start::Warm || now_us < proposed_us + timers.idle_block_us;
-        if self.proposed_us.is_some_and(is_recent) && anchor.cut == parent.cut && gist(&anchor) == gist(parent) {
+        let is_recent =
+            |proposed_us| anchor.start == Start::Warm || now_us < proposed_us + timers.idle_block_us;
+        if self.proposed_us.is_some_and(is_recent)
+            && anchor.cut == parent.cut
+            && gist(&anchor) == gist(parent)
+        {
             return None;
         }
 

@@ -289,7 +289,7 @@ impl Primary {
     }
 
     /// Steps down, promises, takes office or hands over.
-    fn elect(&mut self, now_us: Micros) {
+    fn elect(&mut self, now_us: Micros, out: &mut Outbox) {
         if self.election.resign(now_us, &self.view) && !matches!(self.role, Role::Following) {
             tracing::warn!(term = self.view.chain.term().number, "stepping down: no anchor is committing");
             self.role = Role::Following;
@@ -305,6 +305,7 @@ impl Primary {
             let sealed_us = self.sealed_us.get(&self.view.chain.tip().height).copied().unwrap_or(now_us);
             self.role = Role::Leading(Box::new(Leader::new(now_us, sealed_us, start, &self.view)));
             self.progress_due_us = now_us;
+            catch_up::offer_the_tail(now_us, &self.view, out);
         } else if let Some(term) = self.election.next_term(now_us, &self.view) {
             tracing::info!(term = term.number, leader = %term.leader, "promising");
             self.promise(now_us, term);
@@ -404,7 +405,7 @@ impl Machine for Primary {
         // A replay after a restart is no sign of load, and no gateway waits for it.
         let replayed = self.joined.as_ref().is_some_and(|joined| self.feed.executed() >= joined.id.index);
         self.view.backlog_us = if replayed { self.feed.backlog_us(now_us) } else { 0 };
-        self.elect(now_us);
+        self.elect(now_us, out);
         let mut wake_us = self.speak(now, out);
         match &self.role {
             Role::Following => self.catch_up.ask(now_us, &self.view, out),

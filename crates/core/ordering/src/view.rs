@@ -91,7 +91,8 @@ impl View {
         let links_us = self.peers.quorum_round_trip_us(now_us);
         let syncs_us = votes_us.zip(links_us).map_or(0, |(votes_us, links_us)| votes_us - links_us);
         self.timers = self.commits.timers(&self.layout, votes_us);
-        self.waits_for_disks = syncs_us > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
+        self.waits_for_disks = syncs_us
+            > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
         if self.waits_for_disks {
             self.timers = self.timers.with_syncs(syncs_us);
         }

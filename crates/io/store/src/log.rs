@@ -176,7 +176,8 @@ impl Log {
     fn make_room(&mut self, length: u64) {
         let (segment_bytes, is_first) = (self.disk.segment_bytes(), self.group.is_empty());
         let guess = (2 * self.typical_group_bytes as u64).min(segment_bytes / 4).max(length);
-        let full = (if is_first { self.group_offset + guess } else { self.group.len() as u64 }) > segment_bytes;
+        let full =
+            (if is_first { self.group_offset + guess } else { self.group.len() as u64 }) > segment_bytes;
         if full || is_first && self.growing && self.spare_files.len() > 1 {
             self.short_files.extend((!full).then_some(self.last_segment().1));
             self.write_group();
