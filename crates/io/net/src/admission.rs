@@ -21,6 +21,8 @@ pub(crate) struct Credentials {
     pub generation: u32,
     pub lineage: Lineage,
     pub settings: Digest,
+    /// Its frames carry [due times](crate::emulation).
+    pub emulates: bool,
     /// A random name for this run of the process, and how long it has lasted.
     pub run: u64,
     pub age_us: Micros,
@@ -79,6 +81,7 @@ impl Admission {
             generation: cluster.generation(node),
             lineage: Lineage::default(),
             settings: cluster.settings_digest(),
+            emulates: cluster.emulate,
             run: rand::random(),
             age_us: 0,
         };

@@ -38,12 +38,22 @@ pub struct Limp {
 /// The way between this node and one peer. The default is a real network, left as it is.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Path {
+    is_emulated: bool,
     /// One way, and the same both ways.
     pub delay_us: Micros,
-    pub lag_us: Micros,
+    lag_us: Micros,
     pub deaf: bool,
     /// It is cut in at least one direction, so no handshake can complete.
     pub cut: bool,
+}
+
+impl Path {
+    /// The time to stamp on a frame that is sent now. A real network's frames have none.
+    #[inline]
+    pub(crate) fn due_us(&self, now_us: Micros) -> Option<Micros> {
+        let delay_us = self.delay_us + self.lag_us;
+        self.is_emulated.then_some(if delay_us == 0 { 0 } else { now_us + delay_us })
+    }
 }
 
 #[derive(Default)]
@@ -85,9 +95,11 @@ impl Emulation {
     }
 
     pub(crate) fn path(&self, peer: NodeId) -> Path {
-        let Some(&delay_us) = self.delays_us.get(&peer) else { return Path::default() };
+        let is_emulated = !self.delays_us.is_empty();
+        let Some(&delay_us) = self.delays_us.get(&peer) else { return Path { is_emulated, ..Path::default() } };
         let deaf = self.faults.deaf_to.contains(&peer);
         Path {
+            is_emulated,
             delay_us,
             lag_us: self.faults.lag_us.get(&peer).copied().unwrap_or(0),
             deaf,

@@ -2,12 +2,13 @@
 //!
 //! A link is two connections, so that urgent messages never wait behind bulk ones. Each carries frames
 //! of a little-endian `u32` length and a Borsh value. The first frame each way is a greeting, which
-//! starts with the `u16` protocol version; the end that was dialled answers with its verdict in it. Every later one is a `u64` due time, which is 0 unless the
-//! network is emulated, and a [`Message`](tidewater_types::peer::Message).
+//! starts with the `u16` protocol version; the end that was dialled answers with its verdict in it.
+//! Every later one is a [`Message`](tidewater_types::peer::Message), after a `u64` due time if its sender emulates the network.
 
 mod address_book;
 mod admission;
 mod clock;
+mod delay_line;
 mod dialler;
 mod emulation;
 mod greeter;

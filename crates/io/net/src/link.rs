@@ -1,6 +1,5 @@
 //! One peer's two connections, once both are up.
 
-use std::collections::VecDeque;
 use std::io;
 
 use borsh::BorshDeserialize;
@@ -9,6 +8,7 @@ use tidewater_types::peer::Message;
 use tidewater_types::{Micros, NodeId};
 
 use crate::admission::{Credentials, Incumbent};
+use crate::delay_line::DelayLine;
 use crate::emulation::Path;
 use crate::socket::SILENCE_LIMIT;
 use crate::{Event, Readiness, TlsStream};
@@ -19,14 +19,11 @@ pub(crate) const BULK: usize = 1;
 const MAX_FRAME_BYTES: usize = 256 << 20;
 /// A peer that falls this far behind loses its link, and catches up as after any other break.
 const MAX_BACKLOG_BYTES: usize = 64 << 20;
-/// Past this, an emulated path takes no more from its socket until some is delivered.
-const MAX_HELD_BYTES: usize = 64 << 20;
 
 struct Channel {
     stream: TlsStream,
-    /// Messages that are not due yet, each with its due time and size.
-    held: VecDeque<(Micros, usize, Message)>,
-    held_bytes: usize,
+    /// Only if the peer emulates its network.
+    delay_line: Option<DelayLine>,
     /// When the queued messages must leave. 0 is at once.
     flush_us: Micros,
 }
@@ -52,7 +49,7 @@ impl Link {
         now_us: Micros,
     ) -> Self {
         let channels =
-            streams.map(|stream| Channel { stream, held: VecDeque::new(), held_bytes: 0, flush_us: 0 });
+            streams.map(|stream| Channel { stream, delay_line: credentials.emulates.then(DelayLine::default), flush_us: 0 });
         let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };
         Self { peer: credentials.node, dialled, holder, path, deaf_since_us: 0, end: None, channels }
     }
@@ -85,17 +82,16 @@ impl Link {
         wait_us: Micros,
     ) -> io::Result<()> {
         let Channel { stream, flush_us, .. } = &mut self.channels[channel];
-        let length = size_of::<Micros>() + message.len();
+        let due = self.path.due_us(now_us).map(Micros::to_le_bytes);
+        let length = due.map_or(0, |due| due.len()) + message.len();
         if length > MAX_FRAME_BYTES || stream.backlog_bytes() > MAX_BACKLOG_BYTES {
             return Err(io::Error::other("more is waiting to be sent than a link may hold"));
         }
-        let delay_us = self.path.delay_us + self.path.lag_us;
-        let due_us = if delay_us == 0 { 0 } else { now_us + delay_us };
         let others_us = if stream.backlog_bytes() > 0 { *flush_us } else { Micros::MAX };
         *flush_us = others_us.min(if wait_us == 0 { 0 } else { now_us + wait_us });
         let outbound = stream.outbound();
         outbound.extend_from_slice(&(length as u32).to_le_bytes());
-        outbound.extend_from_slice(&due_us.to_le_bytes());
+        due.inspect(|due| outbound.extend_from_slice(due));
         outbound.extend_from_slice(message);
         Ok(())
     }
@@ -135,7 +131,7 @@ impl Link {
     fn end_us(&self) -> Micros {
         match &self.end {
             _ if self.path.deaf => self.deaf_since_us + SILENCE_LIMIT.as_micros() as Micros,
-            Some((at_us, _)) if self.channels.iter().all(|channel| channel.held.is_empty()) => *at_us,
+            Some((at_us, _)) if self.channels.iter().all(|channel| channel.next_due_us().is_none()) => *at_us,
             _ => Micros::MAX,
         }
     }
@@ -144,11 +140,10 @@ impl Link {
     pub(crate) fn deadline_us(&self) -> Micros {
         let write_us =
             |channel: &Channel| if channel.stream.can_flush() { channel.flush_us } else { Micros::MAX };
-        let read_us = |channel: &Channel| match channel.held.front() {
+        let read_us = |channel: &Channel| match channel.next_due_us() {
             _ if self.path.deaf => Micros::MAX,
             _ if channel.stream.is_readable() && channel.has_room() => 0,
-            Some(&(due_us, ..)) => due_us,
-            None => Micros::MAX,
+            due_us => due_us.unwrap_or(Micros::MAX),
         };
         self.channels
             .iter()
@@ -159,28 +154,32 @@ impl Link {
 
 impl Channel {
     fn has_room(&self) -> bool {
-        self.held_bytes < MAX_HELD_BYTES
+        self.delay_line.as_ref().is_none_or(DelayLine::has_room)
+    }
+
+    fn next_due_us(&self) -> Option<Micros> {
+        self.delay_line.as_ref()?.next_due_us()
     }
 
     fn receive(&mut self, peer: NodeId, now_us: Micros, events: &mut Vec<Event>) -> io::Result<()> {
-        while let Some((_, size, message)) = self.held.pop_front_if(|(due_us, ..)| *due_us <= now_us) {
-            self.held_bytes -= size;
+        let read = self.read(peer, events);
+        while let Some(message) = self.delay_line.as_mut().and_then(|line| line.pop_due(now_us)) {
             events.push(Event::Message(peer, message));
         }
-        let open = if self.has_room() { self.stream.receive() } else { Ok(()) };
+        read
+    }
 
+    fn read(&mut self, peer: NodeId, events: &mut Vec<Event>) -> io::Result<()> {
+        let open = if self.has_room() { self.stream.receive() } else { Ok(()) };
         // A bad frame is never consumed, so nothing after it is ever delivered.
         loop {
             let mut bytes = self.stream.received();
             let Some(frame) = split_frame(&mut bytes, MAX_FRAME_BYTES).map_err(io::Error::other)? else {
                 return open;
             };
-            let (due_us, message) = <(Micros, Message)>::try_from_slice(frame)?;
-            if due_us <= now_us && self.held.is_empty() {
-                events.push(Event::Message(peer, message));
-            } else {
-                self.held_bytes += frame.len();
-                self.held.push_back((due_us, frame.len(), message));
+            match &mut self.delay_line {
+                Some(line) => line.push(frame)?,
+                None => events.push(Event::Message(peer, Message::try_from_slice(frame)?)),
             }
             self.stream.consume(self.stream.received().len() - bytes.len());
         }
