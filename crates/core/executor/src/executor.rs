@@ -24,7 +24,7 @@ use crate::load::Load;
 use crate::repair::{KeptSnapshots, Leisure, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
-use crate::serve::{Desk, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
+use crate::serve::{ArchiveReader, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
 use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
 use crate::space::SpaceWatch;
 use crate::surge::Surge;
@@ -58,7 +58,7 @@ pub struct Executor {
     repairs: Repairs,
     kept: KeptSnapshots,
     space: SpaceWatch,
-    desk: Desk,
+    archive_reader: ArchiveReader,
     snapshots: Snapshots,
     surge: Surge,
     load: Load,
@@ -116,7 +116,10 @@ impl Executor {
             ),
             repairs: Repairs::new(feed.lenders()),
             space: SpaceWatch::new(retention.reserve_mb),
-            desk: Desk::new(disk.background_queue(), Index::new(Box::new(Memory::default()))),
+            archive_reader: ArchiveReader::new(
+                disk.background_queue(),
+                Index::new(Box::new(Memory::default())),
+            ),
             disk,
             links: Links::new(),
             dialled: false,
@@ -141,7 +144,7 @@ impl Executor {
 
     /// Keeps the index of the past in `store`, and not in memory.
     pub fn with_index(mut self, store: Box<dyn tidewater_past::Store>) -> Self {
-        self.desk.replace_index(Index::new(store));
+        self.archive_reader.replace_index(Index::new(store));
         self
     }
 
@@ -303,15 +306,15 @@ impl Executor {
             &self.notices,
             out,
         );
-        for loaded in self.desk.collect(now_us, out) {
+        for loaded in self.archive_reader.collect(now_us, out) {
             match loaded {
                 Loaded::Block(height, block) => self.block_streams.loaded(height, block),
                 Loaded::Replay(height, replay) => self.replay_streams.loaded(height, replay),
             }
         }
-        let (history, disk, desk) = (&self.history, &*self.disk, &mut self.desk);
+        let (history, disk, archive_reader) = (&self.history, &*self.disk, &mut self.archive_reader);
         let requests_us = if serving {
-            self.requests.poll(&Reader { engine: &self.runner.engine, history, now_us }, desk, out)
+            self.requests.poll(&Reader { engine: &self.runner.engine, history, now_us }, archive_reader, out)
         } else {
             self.requests.refuse_queries(out);
             Micros::MAX
@@ -320,8 +323,13 @@ impl Executor {
         let to_gateway = |next, block: Result<Block, QueryError>| {
             block.map_or_else(|reason| ToGateway::BlocksEnded { next, reason }, ToGateway::Block).into()
         };
-        let blocks_us =
-            self.block_streams.poll(&history.blocks, height, context, |at| desk.load_block(at), to_gateway);
+        let blocks_us = self.block_streams.poll(
+            &history.blocks,
+            height,
+            context,
+            |at| archive_reader.load_block(at),
+            to_gateway,
+        );
         let to_follower = |_, replay: Result<Arc<Replay>, QueryError>| {
             let newest = serving.then_some(height);
             replay.map_or(ToExecutor::ReplaysEnded, |replay| ToExecutor::Replay { replay, newest }).into()
@@ -330,13 +338,13 @@ impl Executor {
             &history.replays,
             height,
             context,
-            |at| desk.load_replay(at),
+            |at| archive_reader.load_replay(at),
             to_follower,
         );
         if serving && !self.surge.is_surging() && !self.load.is_heavy(now_us) {
-            desk.index(height, now_us);
+            archive_reader.index(height, now_us);
         }
-        let desk_us = desk.start(history, self.runner.header(), now_us);
+        let desk_us = archive_reader.start(history, self.runner.header(), now_us);
         let lender_us = self.lender.poll(&self.snapshots, disk, context);
         let tick_us = now_us + PACES_PER_TICK * self.layout.pace_us;
         tick_us.min(requests_us).min(blocks_us).min(replays_us).min(lender_us).min(desk_us)

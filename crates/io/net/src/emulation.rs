@@ -96,7 +96,9 @@ impl Emulation {
 
     pub(crate) fn path(&self, peer: NodeId) -> Path {
         let is_emulated = !self.delays_us.is_empty();
-        let Some(&delay_us) = self.delays_us.get(&peer) else { return Path { is_emulated, ..Path::default() } };
+        let Some(&delay_us) = self.delays_us.get(&peer) else {
+            return Path { is_emulated, ..Path::default() };
+        };
         let deaf = self.faults.deaf_to.contains(&peer);
         Path {
             is_emulated,

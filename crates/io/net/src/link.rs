@@ -48,8 +48,11 @@ impl Link {
         streams: [TlsStream; 2],
         now_us: Micros,
     ) -> Self {
-        let channels =
-            streams.map(|stream| Channel { stream, delay_line: credentials.emulates.then(DelayLine::default), flush_us: 0 });
+        let channels = streams.map(|stream| Channel {
+            stream,
+            delay_line: credentials.emulates.then(DelayLine::default),
+            flush_us: 0,
+        });
         let holder = Incumbent { credentials, greeted_us: now_us, heard_us: now_us };
         Self { peer: credentials.node, dialled, holder, path, deaf_since_us: 0, end: None, channels }
     }

@@ -45,7 +45,7 @@ impl Machine for Executor {
                 let is_audit = query == Query::Audit && asker.sender.reads_all() && self.feed.is_caught_up();
                 let question = Question { gateway: from, id, asker, query };
                 if is_audit {
-                    self.desk.audit(&mut self.runner.engine, question, out);
+                    self.archive_reader.audit(&mut self.runner.engine, question, out);
                 } else {
                     self.requests.queries.push(now.mono_us, question, out);
                 }
@@ -96,7 +96,7 @@ impl Machine for Executor {
             }
             ToExecutor::Repair(Repair::Read { piece, offset }) => {
                 if let Some(piece) = Piece::parse(&piece) {
-                    self.desk.lend(from, piece, offset);
+                    self.archive_reader.lend(from, piece, offset);
                 }
             }
             ToExecutor::Repair(reply) => {
@@ -116,7 +116,7 @@ impl Machine for Executor {
         } else {
             self.links.remove(&peer);
             self.requests.forget(peer);
-            self.desk.forget(peer);
+            self.archive_reader.forget(peer);
             self.block_streams.forget(peer);
             self.replay_streams.forget(peer);
             if let NodeId::Gateway(gateway) = peer {
@@ -149,7 +149,7 @@ impl Machine for Executor {
         self.repairs.describe(&mut status);
         self.kept.describe(&mut status);
         self.space.describe(&mut status);
-        self.desk.describe(self.runner.anchor.height, &mut status);
+        self.archive_reader.describe(self.runner.anchor.height, &mut status);
         if let Some(download) = &self.download {
             status.waiting_for = Some(download.describe());
         }

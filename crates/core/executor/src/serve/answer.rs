@@ -1,4 +1,4 @@
-//! Answers one query from memory, or finds that it is for the [`Desk`](super::Desk).
+//! Answers one query from memory, or finds that it is for the [`ArchiveReader`](super::ArchiveReader).
 
 use tidewater_engine::Engine;
 use tidewater_types::admin::AdminQuery;

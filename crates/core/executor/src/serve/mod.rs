@@ -2,8 +2,8 @@
 
 mod allowance;
 mod answer;
+mod archive_reader;
 mod certificates;
-mod desk;
 mod heartbeats;
 mod notices;
 mod queries;
@@ -12,8 +12,8 @@ mod streams;
 mod turns;
 
 pub use self::answer::Reader;
+pub use self::archive_reader::{ArchiveReader, Loaded};
 pub use self::certificates::histories;
-pub use self::desk::{Desk, Loaded};
 pub use self::heartbeats::Heartbeats;
 pub use self::notices::Notices;
 pub use self::queries::Question;

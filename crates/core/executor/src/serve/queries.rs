@@ -13,7 +13,7 @@ use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId};
 
 use super::allowance::{Allowance, BURST_US};
-use super::{Desk, Reader};
+use super::{ArchiveReader, Reader};
 
 const MOST_PER_HOLDER: usize = 16 << 10;
 const MOST: usize = 512 << 10;
@@ -87,7 +87,7 @@ impl Queries {
         &mut self,
         reader: &Reader,
         common: &mut Allowance,
-        desk: &mut Desk,
+        archive_reader: &mut ArchiveReader,
         out: &mut Outbox,
     ) {
         let (now_us, before_us) = (reader.now_us, common.spent_us);
@@ -95,7 +95,7 @@ impl Queries {
         let Identity { sender, holder } = question.asker;
         match reader.answer(sender, &question.query, common) {
             Some(answer) => question.answer(answer, out),
-            None => desk.ask(reader.known_fate(sender, &question.query), question, out),
+            None => archive_reader.ask(reader.known_fate(sender, &question.query), question, out),
         }
         self.answered += 1;
 

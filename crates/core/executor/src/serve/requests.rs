@@ -1,7 +1,7 @@
 //! Gateways' questions, queued so that they cannot crowd out trading or each other.
 //!
 //! Logins and look-ups of recent keys are part of trading and cheap: a bounded number is answered in
-//! each poll. Queries draw on an [`Allowance`], and all that is about the past goes on to the [`Desk`].
+//! each poll. Queries draw on an [`Allowance`], and all that is about the past goes on to the [`ArchiveReader`].
 //! Gateways take turns at keys, and holders at [`Queries`].
 
 use tidewater_types::machine::Outbox;
@@ -11,7 +11,7 @@ use tidewater_types::{Fate, Key, Micros, NodeId, PublicKey, SenderId};
 use super::allowance::Allowance;
 use super::queries::Queries;
 use super::turns::Turns;
-use super::{Desk, Reader};
+use super::{ArchiveReader, Reader};
 
 /// For each gateway. Keys past the limit are dropped, and the gateway asks again.
 const MOST_KEYS: usize = 128 << 10;
@@ -51,7 +51,7 @@ impl Requests {
     }
 
     /// Answers some, and returns when to call again.
-    pub fn poll(&mut self, reader: &Reader, desk: &mut Desk, out: &mut Outbox) -> Micros {
+    pub fn poll(&mut self, reader: &Reader, archive_reader: &mut ArchiveReader, out: &mut Outbox) -> Micros {
         self.logins.serve(KEYS_PER_POLL, |gateway, keys| {
             let keys = keys.into_iter().map(|key| (key, reader.engine.identify(&key))).collect();
             out.send(gateway, ToGateway::Identified { time: reader.engine.header().time, keys });
@@ -60,13 +60,14 @@ impl Requests {
             let (old, recent): (Vec<Notice>, Vec<Notice>) = (keys.into_iter())
                 .map(|(sender, key)| Notice { sender, key, fate: reader.engine.fate(sender, key) })
                 .partition(|notice| notice.fate == Fate::TooOld);
-            desk.look_up(gateway, &old.iter().map(|notice| (notice.sender, notice.key)).collect::<Vec<_>>());
+            archive_reader
+                .look_up(gateway, &old.iter().map(|notice| (notice.sender, notice.key)).collect::<Vec<_>>());
             if !recent.is_empty() {
                 out.send(gateway, ToGateway::Fates(recent));
             }
         });
         while self.queries.due_us(&self.allowance) <= reader.now_us {
-            self.queries.answer_next(reader, &mut self.allowance, desk, out);
+            self.queries.answer_next(reader, &mut self.allowance, archive_reader, out);
         }
         let has_keys = !self.logins.is_empty() || !self.look_ups.is_empty();
         if has_keys { reader.now_us } else { self.queries.due_us(&self.allowance) }

@@ -43,7 +43,7 @@ enum Client {
     Index,
 }
 
-enum Errand {
+enum ReadJob {
     /// With what the engine knows of the key that it names.
     Query(Question, Option<Fate>),
     Audit(Question, Box<FrozenAudit>),
@@ -75,11 +75,11 @@ enum Done {
     },
 }
 
-pub struct Desk {
+pub struct ArchiveReader {
     queue: Box<dyn Disk>,
     /// Only the queue's thread locks it.
     index: Arc<Mutex<Index>>,
-    waiting: Turns<Client, Errand>,
+    waiting: Turns<Client, ReadJob>,
     running: VecDeque<Pending<Done>>,
     /// For the sending of answers, which is the executor's own work.
     allowance: Allowance,
@@ -90,7 +90,7 @@ pub struct Desk {
     indexed: u64,
 }
 
-impl Desk {
+impl ArchiveReader {
     pub fn new(queue: Box<dyn Disk>, index: Index) -> Self {
         Self {
             queue,
@@ -114,7 +114,7 @@ impl Desk {
         if self.waiting.len() >= MOST_IN_ALL || self.waiting.is_full(client) {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
-        self.waiting.extend(client, [Errand::Query(question, fate)]);
+        self.waiting.extend(client, [ReadJob::Query(question, fate)]);
     }
 
     /// The asker must be one who may read all. Gathering an audit in place would hold up trading for seconds.
@@ -122,25 +122,25 @@ impl Desk {
         if self.waiting.count(Client::Audits) >= MOST_AUDITS {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
-        self.waiting.extend(Client::Audits, [Errand::Audit(question, Box::new(engine.freeze_audit()))]);
+        self.waiting.extend(Client::Audits, [ReadJob::Audit(question, Box::new(engine.freeze_audit()))]);
     }
 
     /// Keys past the limit are dropped, and the gateway asks again.
     pub fn look_up(&mut self, gateway: NodeId, keys: &[(SenderId, Key)]) {
-        let errands = keys.chunks(KEYS_PER_ERRAND).map(|keys| Errand::LookUp(gateway, keys.to_vec()));
-        self.waiting.extend(Client::Node(gateway), errands);
+        let jobs = keys.chunks(KEYS_PER_ERRAND).map(|keys| ReadJob::LookUp(gateway, keys.to_vec()));
+        self.waiting.extend(Client::Node(gateway), jobs);
     }
 
     pub fn lend(&mut self, peer: NodeId, piece: Piece, offset: u64) {
-        self.waiting.extend(Client::Node(peer), [Errand::Chunk(peer, piece, offset)]);
+        self.waiting.extend(Client::Node(peer), [ReadJob::Chunk(peer, piece, offset)]);
     }
 
     pub fn load_block(&mut self, height: Height) {
-        self.waiting.extend(Client::Streams, [Errand::Block(height)]);
+        self.waiting.extend(Client::Streams, [ReadJob::Block(height)]);
     }
 
     pub fn load_replay(&mut self, height: Height) {
-        self.waiting.extend(Client::Streams, [Errand::Replay(height)]);
+        self.waiting.extend(Client::Streams, [ReadJob::Replay(height)]);
     }
 
     pub fn forget(&mut self, peer: NodeId) {
@@ -151,7 +151,7 @@ impl Desk {
     pub fn index(&mut self, newest: Height, now_us: Micros) {
         if self.indexed < newest.number() && self.index_us.take_if(|due_us| now_us >= *due_us).is_some() {
             self.index_began_us = now_us;
-            self.waiting.extend(Client::Index, [Errand::Index]);
+            self.waiting.extend(Client::Index, [ReadJob::Index]);
         }
     }
 
@@ -189,16 +189,16 @@ impl Desk {
         loaded
     }
 
-    /// Starts the next errands, and returns when to call again.
+    /// Starts the next jobs, and returns when to call again.
     pub fn start(&mut self, history: &History, newest: BlockHeader, now_us: Micros) -> Micros {
         while self.running.len() < MOST_RUNNING && !self.waiting.is_empty() {
             if now_us < self.allowance.opens_us() {
                 return self.allowance.opens_us();
             }
-            let Some(errand) = self.waiting.next(1).and_then(|(_, mut errands)| errands.pop()) else { break };
+            let Some(job) = self.waiting.next(1).and_then(|(_, mut jobs)| jobs.pop()) else { break };
             let (view, index) = (history.view(newest), self.index.clone());
             self.running.push_back(Pending::start(&mut *self.queue, move || {
-                errand.run(&view, &mut index.lock().expect("no errand has panicked"))
+                job.run(&view, &mut index.lock().expect("no job has panicked"))
             }));
         }
         Micros::MAX
@@ -209,7 +209,7 @@ impl Desk {
     }
 }
 
-impl Errand {
+impl ReadJob {
     fn run(self, view: &View, index: &mut Index) -> Done {
         let send = |to, message: Message| {
             let bytes = borsh::object_length(&message).unwrap_or(0);
