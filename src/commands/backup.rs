@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
 use tidewater_cluster::status::{fetch, metric};
-use tidewater_config::{ClusterFile, Folder, NodeName};
+use tidewater_config::{ClusterFile, Folder, MAX_SHARDS, NodeName};
 use tidewater_node::backup::{self, Restored};
 use tidewater_types::NodeId;
 
@@ -41,6 +41,9 @@ pub struct RestoreArgs {
     /// Leave out the backup's logs, and with them what was not archived yet
     #[arg(long)]
     archive_only: bool,
+    /// Go on with this many workers a replica. Give it in the operator's folder
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_SHARDS)))]
+    shards: Option<u8>,
 }
 
 pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCode> {
@@ -94,16 +97,19 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     }
 }
 
-pub fn restore(RestoreArgs { backup, dir, archive_only }: RestoreArgs) -> Result<ExitCode> {
+pub fn restore(RestoreArgs { backup, dir, archive_only, shards }: RestoreArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
     let Restored { epoch, height, planned, nodes, discarded } =
-        backup::restore(&cluster, &backup, archive_only)?;
+        backup::restore(&cluster, &backup, archive_only, shards)?;
     print(format_args!(
         "Epoch {epoch} begins from this backup, whose newest snapshot is of block {height}."
     ))?;
     discarded
         .iter()
         .try_for_each(|folder| print(format_args!("What it replaces is kept in {}", folder.display())))?;
+    if let Some(shards) = shards.filter(|_| nodes.is_empty()) {
+        print(format_args!("Put `shards = {shards}` in the host list, run `tidewater init`, and copy each host its folder."))?;
+    }
     if !nodes.is_empty() {
         let names: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
         print(format_args!("Restored {}. Start them again.", names.join(" ")))?;

@@ -22,7 +22,7 @@ fn primary(number: u8) -> NodeId {
 }
 
 impl Deployment {
-    fn with_customer() -> Self {
+    pub fn with_customer() -> Self {
         let venue = Self::new();
         for words in ["keygen ann", "operator onboard ann", "operator open-account ann --deposit 100"] {
             succeed(venue.dir.path(), words);
@@ -30,12 +30,12 @@ impl Deployment {
         venue
     }
 
-    fn deposit(&self, amount: u32) {
+    pub fn deposit(&self, amount: u32) {
         succeed(self.dir.path(), &format!("operator deposit 0 {amount}"));
     }
 
     /// Ann's balance, and the height that it is of.
-    fn account(&self) -> (String, Height) {
+    pub fn account(&self) -> (String, Height) {
         let answer: Value =
             serde_json::from_str(&succeed(self.dir.path(), "account --as ann --account 0 --json")).unwrap();
         let view = answer.get("account").unwrap_or(&answer);

@@ -5,6 +5,7 @@ mod deployment;
 mod faults;
 mod history;
 mod power;
+mod shards;
 mod store;
 mod support;
 mod up;

@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, bail};
 use tidewater_client::Client;
 use tidewater_cluster::{LocalCluster, Options};
-use tidewater_config::{ClusterFile, Topology, keys};
+use tidewater_config::{ClusterFile, Folder, Topology, keys};
 use tidewater_monitor::Dashboard;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -31,7 +31,9 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
+    let before = ClusterFile::load(&Folder::new(&args.dir).cluster_file()).ok();
     let options = Options {
+        shards: before.map_or(Options::default().shards, |before| before.shards),
         topology: args.topology,
         followers: args.followers,
         steady_ports: true,

@@ -32,6 +32,9 @@ impl Verifier {
     pub fn check(&mut self, history: &Bytes) -> Result<(), String> {
         let index = self.parent.id.index + 1;
         let history = self.reader.read(history).map_err(|error| format!("anchor {index}: {error}"))?;
+        if self.parent.id.index == 0 || self.parent.height.epoch() != history.anchor.height.epoch() {
+            self.parent = self.parent.with_shards(history.anchor.cut.shards());
+        }
         self.derive(&history).map_err(|cause| format!("anchor {index}: {cause}"))?;
         self.parent = history.anchor;
         Ok(())

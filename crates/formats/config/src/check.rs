@@ -7,7 +7,7 @@ use tidewater_types::{Epoch, FollowerId, Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::{Address, ClusterFile, HostList, Mistake};
 
-const MAX_SHARDS: u8 = 64;
+pub const MAX_SHARDS: u8 = 64;
 const MAX_HISTORY_MB: u64 = 1_000_000_000;
 const MAX_REGIONS: usize = 16;
 /// Of gateways, and of followers.

@@ -25,6 +25,9 @@ pub struct ClusterFile {
     pub version: u32,
     /// Workers per replica.
     pub shards: u8,
+    /// How many there were when the venue began, if a restore has changed that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub first_shards: Option<u8>,
     #[serde(default = "ClusterFile::default_pace_us")]
     pub pace_us: Micros,
     /// Between regions, as `round_trips_ms[a][b]`.
@@ -188,9 +191,13 @@ impl ClusterFile {
         Genesis { operator: self.genesis.operator, oracle: self.genesis.oracle }
     }
 
-    /// A hash of the settings that can never change. Nodes that differ in it must not talk, and a
-    /// data folder is of use only to the venue that wrote it.
+    /// A hash of how the venue began. A data folder is of use only to the venue that wrote it.
     pub fn venue_id(&self) -> Digest {
+        Digest::of(&codec::encode(&(self.genesis(), self.first_shards.unwrap_or(self.shards))))
+    }
+
+    /// A hash of the settings that change only in a restore. Nodes that differ in it must not talk.
+    pub fn link_id(&self) -> Digest {
         Digest::of(&codec::encode(&(self.genesis(), self.shards)))
     }
 

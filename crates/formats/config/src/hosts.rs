@@ -128,7 +128,7 @@ impl HostList {
         folder: &Folder,
         mut next_port: impl FnMut(&str) -> Result<u16, String>,
     ) -> Result<ClusterFile, Error> {
-        let (genesis, restore) = identity(folder)?;
+        let (genesis, first_shards, restore) = identity(folder)?;
         let mut address = |host: &str, admin: bool| {
             let shown = if admin && !self.open_admin { "127.0.0.1" } else { host };
             next_port(host)
@@ -139,6 +139,7 @@ impl HostList {
             folder: folder.clone(),
             version: VERSION,
             shards: self.shards,
+            first_shards,
             pace_us: self.pace_us,
             round_trips_ms: self.round_trips_ms.clone(),
             emulate: false,
@@ -245,13 +246,14 @@ impl HostList {
 
 /// A venue keeps its genesis keys even if their secret halves have been moved somewhere safer, and the
 /// record of its last restore.
-fn identity(folder: &Folder) -> Result<(GenesisKeys, Option<Restore>), Error> {
+fn identity(folder: &Folder) -> Result<(GenesisKeys, Option<u8>, Option<Restore>), Error> {
     if folder.cluster_file().exists() {
-        return ClusterFile::load(&folder.cluster_file()).map(|file| (file.genesis, file.restore));
+        return ClusterFile::load(&folder.cluster_file()).map(|file| (file.genesis, file.first_shards, file.restore));
     }
     let public = |path: &Path| keys::read_or_generate(path).map(|key| keys::public(&key));
     Ok((
         GenesisKeys { operator: public(&folder.operator_key())?, oracle: public(&folder.oracle_key())? },
+        None,
         None,
     ))
 }

@@ -11,6 +11,7 @@ pub mod keys;
 mod listeners;
 mod members;
 mod provision;
+mod reshard;
 mod revise;
 mod store;
 mod text;
@@ -19,6 +20,7 @@ mod toml_file;
 mod topology;
 
 pub use address::Address;
+pub use check::MAX_SHARDS;
 pub use error::Error;
 pub use file::{ClusterFile, Follower, Gateway, GenesisKeys, NodeName, Replica, Restore, VERSION, Worker};
 pub use folder::Folder;

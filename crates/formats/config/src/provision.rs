@@ -52,7 +52,7 @@ impl HostList {
     fn check_against(&self, before: Option<&ClusterFile>) -> Result<(), String> {
         if let Some(before) = before.filter(|before| before.shards != self.shards) {
             return Err(format!(
-                "this venue has {} shards, and can never have another number",
+                "this venue has {} shards, which only `tidewater restore --shards` changes. See docs/recovery.md",
                 before.shards
             ));
         }

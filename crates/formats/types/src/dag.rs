@@ -43,6 +43,10 @@ impl Cut {
         Self(vec![WorkerTips::default(); usize::from(shards) * REPLICAS])
     }
 
+    pub fn shards(&self) -> u8 {
+        (self.0.len() / REPLICAS) as u8
+    }
+
     pub fn lanes(&self) -> impl Iterator<Item = (LaneId, Tip)> {
         self.0.iter().enumerate().flat_map(|(index, worker)| {
             let (shard, replica) = (Shard((index / REPLICAS) as u8), ReplicaId((index % REPLICAS) as u8));
@@ -105,6 +109,15 @@ pub struct Anchor {
 }
 
 impl Anchor {
+    /// This anchor as the parent of an epoch with this many workers a replica. If that is another number,
+    /// none of their lanes is open yet.
+    pub fn with_shards(&self, shards: u8) -> Self {
+        match self.cut.shards() == shards {
+            true => self.clone(),
+            false => Self { cut: Cut::empty(shards), absent: Vec::new(), ..self.clone() },
+        }
+    }
+
     /// The anchor at index 0, which every chain starts from.
     pub fn genesis(shards: u8) -> Self {
         Self {

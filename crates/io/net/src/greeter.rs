@@ -78,7 +78,7 @@ impl Greeter {
         if let Some(listener) = &mut listener {
             registry.register(listener, Owner::Listener.token(), Interest::READABLE)?;
         }
-        let (admission, venue) = (Admission::new(cluster, me, mono_us()), cluster.venue_id());
+        let (admission, venue) = (Admission::new(cluster, me, mono_us()), cluster.link_id());
         let (greetings, last_refusal) = Default::default();
         Ok(Self { admission, venue, client, server, listener, callers_wait: false, greetings, last_refusal })
     }

@@ -67,7 +67,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         );
         ensure!(
             before.shards == options.shards,
-            "{} has {} shards, and that is for ever",
+            "{} has {} shards, which only `tidewater restore --shards` changes",
             path.display(),
             before.shards
         );

@@ -55,15 +55,13 @@ impl Origin {
 
     /// Loads a snapshot, if it is of this venue.
     pub fn load<R: io::Read>(&self, open: impl Fn() -> io::Result<R>) -> Result<Runner, LoadError> {
-        let (genesis, runner) = load(open)?;
-        let cause = if genesis != self.genesis {
-            "it is of a venue with other operator or oracle keys"
-        } else if runner.anchor.cut.0.len() != Anchor::genesis(self.shards).cut.0.len() {
-            "it is of a venue with another number of workers"
-        } else {
-            return Ok(runner);
-        };
-        Err(LoadError::Unusable(io::Error::other(cause)))
+        let (genesis, mut runner) = load(open)?;
+        if genesis != self.genesis {
+            return Err(LoadError::Unusable(io::Error::other("it is of a venue with other operator or oracle keys")));
+        }
+        // It may be from before a restore that changed the number of workers.
+        runner.anchor = Arc::new(runner.anchor.with_shards(self.shards));
+        Ok(runner)
     }
 }
 

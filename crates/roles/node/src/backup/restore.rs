@@ -10,6 +10,7 @@ use std::time::Duration;
 use std::{fs, io, thread};
 
 use anyhow::{Context, Result, bail, ensure};
+use tidewater_config::tls::Authority;
 use tidewater_config::{ClusterFile, Restore};
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
@@ -33,13 +34,31 @@ pub struct Restored {
     pub discarded: Vec<PathBuf>,
 }
 
-pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool) -> Result<Restored> {
+/// `shards` is the number of workers a replica from now on, if that is to change.
+pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, shards: Option<u8>) -> Result<Restored> {
+    let planned = cluster.folder.secrets().exists() || nodes_here(cluster).next().is_none();
+    let resharded = shards.filter(|&shards| shards != cluster.shards);
+    ensure!(planned || resharded.is_none(), "`--shards` is for the operator's folder. Copy its cluster.toml here");
+    let runs_here = nodes_here(cluster).next().is_some();
+    let cluster = &resharded.map_or_else(|| Ok(cluster.clone()), |shards| cluster.with_shards(shards))?;
+    if resharded.is_some() && runs_here {
+        // The folder of `tidewater up` is also the new workers' own.
+        let authority = Authority::open(&cluster.folder)?;
+        cluster.nodes().try_for_each(|node| authority.issue(cluster, node, &cluster.folder).map(drop))?;
+    }
     let mut nodes: Vec<NodeId> =
         nodes_here(cluster).filter(|node| !matches!(node, NodeId::Gateway(_))).collect();
     let lock = |&node: &NodeId| Data::lock(cluster, node).context("stop every node here first");
     let folders: Vec<Data> = nodes.iter().map(lock).collect::<Result<_>>()?;
     let source = Source::open(cluster, backup, archive_only)
         .with_context(|| format!("cannot restore {}", backup.display()))?;
+    ensure!(
+        !source.has_logs() || source.shards() == usize::from(cluster.shards),
+        "the backup holds the logs of {} workers, which {} cannot run. Back up a replica that is running, or give \
+         `--archive-only` to drop what was not archived yet",
+        source.shards(),
+        cluster.shards
+    );
     if let Some(data) = folders.iter().find(|data| is_within(backup, &data.path)) {
         bail!("the backup is inside {}, which the restore replaces. Copy it out first", data.path.display());
     }
@@ -49,7 +68,6 @@ pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool) -> Resu
         known = held.into_iter().max_by_key(|it| (it.epoch, it.begun)).unwrap_or(known);
     }
 
-    let planned = cluster.folder.secrets().exists() || nodes_here(cluster).next().is_none();
     let epoch =
         if planned { plan(cluster, &source, known.epoch)? } else { check_plan(cluster, &source, known)? };
     let backup = u32::from_be_bytes(*source.digest.0.first_chunk().expect("a digest is longer"));
@@ -135,5 +153,6 @@ fn start_chain(cluster: &ClusterFile, node: NodeId) -> Result<()> {
         roll_forward(cluster, &cluster.folder.data(node)).context("the backup cannot be restored")?;
     let Some(replica) = node.replica() else { return Ok(()) };
     let disk = RealDisk::open(&cluster.folder.data(NodeId::Primary(replica)), Arc::new(|| {}))?;
+    let anchor = Arc::new(anchor.with_shards(cluster.shards));
     Ok(Primary::seed(Box::new(disk), cluster.shards, anchor, || thread::sleep(Duration::from_millis(1)))?)
 }

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_archive::Piece;
-use tidewater_config::{ClusterFile, NodeName};
+use tidewater_config::{ClusterFile, MAX_SHARDS, NodeName};
 use tidewater_executor::newest_snapshot;
 use tidewater_types::{Digest, Epoch, Height, NodeId, ReplicaId, Shard, codec};
 
@@ -80,6 +80,12 @@ impl Source {
 
     pub(super) fn has_logs(&self) -> bool {
         self.files.keys().any(|name| name.contains('/'))
+    }
+
+    /// How many workers' logs it holds.
+    pub(super) fn shards(&self) -> usize {
+        let workers = (0..MAX_SHARDS).map(|shard| NodeId::Worker(ReplicaId(0), Shard(shard)));
+        workers.filter(|&worker| self.files_for(worker).next().is_some()).count()
     }
 
     /// The files for `node`'s data folder, by their names there.

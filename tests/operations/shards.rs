@@ -1,0 +1,66 @@
+//! The number of workers changes, and the venue keeps its data.
+
+use std::fs;
+
+use tidewater_config::ClusterFile;
+use tidewater_types::{NodeId, ReplicaId};
+
+use crate::deployment::{Deployment, in_replicas};
+use crate::support::{all_agree, await_status, eventually, fail, one_venue_at_a_time, succeed};
+
+const FIRST: NodeId = NodeId::Primary(ReplicaId(0));
+const LAST: NodeId = NodeId::Primary(ReplicaId(6));
+
+/// Takes the steps of `docs/recovery.md`.
+fn change_shards(venue: &mut Deployment, shards: u8) {
+    let dir = venue.dir.path().to_owned();
+    let backup = dir.join(format!("before-{shards}")).display().to_string();
+    venue.stop(|node| matches!(node, NodeId::Gateway(_)));
+    succeed(venue.folder_of(FIRST).path(), &format!("backup {backup}"));
+    venue.stop(|_| true);
+
+    let list = fs::read_to_string(dir.join("hosts.toml")).unwrap();
+    let list = list.replace(&format!("shards = {}", venue.cluster.shards), &format!("shards = {shards}"));
+    fs::write(dir.join("hosts.toml"), list).unwrap();
+    assert!(fail(&dir, "init hosts.toml --dir .").contains("restore --shards"));
+    succeed(&dir, &format!("restore {backup} --shards {shards}"));
+    succeed(&dir, "init hosts.toml --dir .");
+    venue.cluster = ClusterFile::load(&venue.cluster.folder.cluster_file()).unwrap();
+    assert_eq!(venue.cluster.shards, shards);
+
+    for host in venue.cluster.nodes_by_host().into_keys() {
+        succeed(venue.cluster.folder.host(host).path(), &format!("restore {backup}"));
+    }
+    venue.start(|_| true, "");
+    await_status(&dir, all_agree);
+}
+
+#[test]
+fn a_venue_gains_and_loses_workers_with_its_money_and_its_whole_record() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    venue.deposit(20);
+    change_shards(&mut venue, 4);
+    // Ann is not among the first two holders, so this passes through new workers.
+    succeed(&dir, "withdraw 5 --as ann --account 0");
+    assert_eq!(venue.account().0, "115");
+
+    change_shards(&mut venue, 3);
+    venue.stop(in_replicas(&[6]));
+    fs::remove_dir_all(venue.folder_of(LAST).path().join("data")).unwrap();
+    venue.start(in_replicas(&[6]), "");
+    venue.deposit(7);
+    await_status(&dir, all_agree);
+    assert_eq!(venue.account().0, "122");
+    succeed(venue.folder_of(FIRST).path(), "backup afterwards");
+    let verified = succeed(venue.folder_of(FIRST).path(), "verify afterwards");
+    assert!(verified.contains("blocks 1 to 2000"), "{verified}");
+    eventually("the whole history on the replica that was wiped", || {
+        succeed(venue.folder_of(LAST).path(), "verify data/executor-6").contains("blocks 1 to 2000")
+    });
+
+    venue.stop(|_| true);
+    succeed(venue.folder_of(FIRST).path(), "backup ../../stopped");
+    assert!(fail(&dir, "restore stopped --shards 2").contains("holds the logs of 3 workers"));
+    assert_eq!(ClusterFile::load(&venue.cluster.folder.cluster_file()).unwrap().shards, 3);
+}
