@@ -108,7 +108,9 @@ pub fn restore(RestoreArgs { backup, dir, archive_only, shards }: RestoreArgs) -
         .iter()
         .try_for_each(|folder| print(format_args!("What it replaces is kept in {}", folder.display())))?;
     if let Some(shards) = shards.filter(|_| nodes.is_empty()) {
-        print(format_args!("Put `shards = {shards}` in the host list, run `tidewater init`, and copy each host its folder."))?;
+        print(format_args!(
+            "Put `shards = {shards}` in the host list, run `tidewater init`, and copy each host its folder."
+        ))?;
     }
     if !nodes.is_empty() {
         let names: Vec<String> = nodes.iter().map(NodeId::to_string).collect();

@@ -26,7 +26,7 @@ impl Engine {
         })
     }
 
-    /// The sender's stake, if it may trade this account in this market.
+    /// The sender's order list, if it may trade this account in this market.
     #[inline(always)]
     pub(crate) fn authorise(
         &mut self,
@@ -36,9 +36,9 @@ impl Engine {
         guess: Slot,
     ) -> Result<Slot, Rejection> {
         let version = Some(self.grants.version());
-        if let Some((slot, stake)) = self.stakes.slab.find_near((account, sender, market), guess)
-            && stake.authorised_at == version
-            && self.ledger.positions.get(stake.position).is_some_and(|held| held.id() == (account, market))
+        if let Some((slot, list)) = self.order_index.slab.find_near((account, sender, market), guess)
+            && list.authorised_at == version
+            && self.ledger.positions.get(list.position).is_some_and(|held| held.id() == (account, market))
         {
             return Ok(slot);
         }
@@ -62,10 +62,10 @@ impl Engine {
         self.check_unfrozen(account)?;
         self.markets.get(market)?;
         self.drop_idle_rows();
-        let stake = self.stake(account, sender, market);
-        self.stakes.slab[stake].authorised_at = Some(self.grants.version());
-        self.stakes.slab[stake].is_limited = is_limited;
-        Ok(stake)
+        let list = self.order_list(account, sender, market);
+        self.order_index.slab[list].authorised_at = Some(self.grants.version());
+        self.order_index.slab[list].is_limited = is_limited;
+        Ok(list)
     }
 
     /// An order that only closes is within any limit on positions.
@@ -118,7 +118,7 @@ impl Engine {
             self.check_unused(&public_key)?;
         }
         let sender = self.senders.mint(minter, public_key)?;
-        self.fit_piles();
+        self.fit_tables();
         Ok(Effect::Registered { sender })
     }
 
@@ -144,8 +144,8 @@ impl Engine {
         terms.markets.dedup();
         terms.markets.shrink_to_fit();
         // A grant replaces the one before, so orders in markets that it leaves out must go.
-        let stakes = self.stakes.in_scope(agent_scope(account, agent)).into_iter();
-        let mut lost: Vec<MarketId> = stakes.map(|stake| self.stakes.slab[stake].market).collect();
+        let lists = self.order_index.in_scope(agent_scope(account, agent)).into_iter();
+        let mut lost: Vec<MarketId> = lists.map(|list| self.order_index.slab[list].market).collect();
         lost.retain(|&market| !terms.covers(market));
         let has_expired = self.grants.is_overdue(account, agent);
         self.grants.grant(sender, account, agent, key, terms)?;

@@ -108,22 +108,22 @@ impl Books {
 
     /// Sorts the level's orders from this priority on. They are at its back.
     fn sort(&mut self, orders: &mut Table<Resting>, level: Slot, from: Priority) {
-        let (mut seats, mut ranked) = (Vec::new(), Vec::new());
+        let (mut places, mut ranked) = (Vec::new(), Vec::new());
         for run in self.queues.runs_backwards(self.slab[level].orders) {
             run.clone().for_each(|(_, slot)| orders.prefetch_row(slot));
-            seats.extend(run);
-            let loaded = &seats[ranked.len()..];
+            places.extend(run);
+            let loaded = &places[ranked.len()..];
             let priorities = loaded.iter().map(|&(_, slot)| (orders[slot].priority, slot));
             ranked.extend(priorities.take_while(|&(priority, _)| priority >= from));
-            if ranked.len() < seats.len() {
+            if ranked.len() < places.len() {
                 break;
             }
         }
         ranked.sort_unstable_by_key(|&(priority, _)| Reverse(priority));
-        for ((seat, before), (_, slot)) in seats.into_iter().zip(ranked) {
+        for ((place, before), (_, slot)) in places.into_iter().zip(ranked) {
             if slot != before {
-                self.queues.reseat(seat, slot);
-                orders.derived_mut(slot).reseat(seat);
+                self.queues.set_place(place, slot);
+                orders.derived_mut(slot).set_place(place);
             }
         }
     }
@@ -154,28 +154,28 @@ impl Books {
                     Some(level.unsorted_from.map_or(order.priority, |from| from.min(order.priority)));
             }
             level.newest = level.newest.max(order.priority);
-            order.sit(at, queues.join(&mut level.orders, slot));
+            order.enqueue(at, queues.join(&mut level.orders, slot));
         });
     }
 
     #[inline(always)]
     pub fn remove(&mut self, order: &Resting) {
-        let (at, seat) = order.seat();
+        let (at, place) = order.place();
         self.change(at, |level, queues| {
             level.lots -= u64::from(order.remaining.0);
-            queues.leave(&mut level.orders, seat);
+            queues.leave(&mut level.orders, place);
         });
     }
 
     pub fn reduce(&mut self, order: &Resting, by: Size) {
-        self.change(order.seat().0, |level, _| level.lots -= u64::from(by.0));
+        self.change(order.place().0, |level, _| level.lots -= u64::from(by.0));
     }
 
     #[inline(always)]
     pub fn prefetch_removal(&self, order: &Resting) {
-        let (level, seat) = order.seat();
+        let (level, place) = order.place();
         self.slab.prefetch_row(level);
-        self.queues.prefetch_seat(seat);
+        self.queues.prefetch_place(place);
     }
 
     #[inline(always)]

@@ -32,7 +32,7 @@ impl Engine {
             self.cancel_early(sender, order)?;
             // The order may be of an agent whose grant is on its way too.
             if self.registry.owns_any(sender) && !self.is_queued(sender, order) {
-                self.bars.raise(sender, order);
+                self.early_cancels.raise(sender, order);
             }
             return Ok(None);
         }
@@ -46,7 +46,7 @@ impl Engine {
         }
         self.check_cancellable(key, order)?;
         let early = self.cancel_early(sender, order);
-        self.bars.raise(sender, order);
+        self.early_cancels.raise(sender, order);
         match searched.iter().any(|&agent| matches!(self.fate(agent, order), Fate::Ran { .. })) {
             _ if first.is_some() => Ok(first),
             _ if searched.len() < agents.len() => Err(Rejection::Ambiguous),
@@ -108,7 +108,7 @@ impl Engine {
             } else if name.sender == sender || sender == SenderId::OPERATOR {
                 _ = self.cancel_early(name.sender, name.key);
             } else {
-                self.bars.raise(sender, name.key);
+                self.early_cancels.raise(sender, name.key);
             }
         }
         Ok(Effect::Swept { orders })

@@ -56,7 +56,7 @@ impl Engine {
         for market in self.markets.ids() {
             let has_bankrupt = self.markets[market].is_unsettled && self.liquidates_in(market);
             for side in [Side::Buy, Side::Sell] {
-                if has_bankrupt || self.ledger.watch.triggered(&self.markets[market], side).is_some() {
+                if has_bankrupt || self.ledger.risk_index.triggered(&self.markets[market], side).is_some() {
                     turns.push_back((market, side, Vec::new()));
                 }
             }
@@ -65,7 +65,7 @@ impl Engine {
         for (market, side, bankrupt) in
             turns.iter_mut().filter(|turn| self.liquidates_in(turn.0)).collect::<Vec<_>>()
         {
-            *bankrupt = self.ledger.watch.bankrupt(*market, *side, each);
+            *bankrupt = self.ledger.risk_index.bankrupt(*market, *side, each);
             bankrupt.reverse();
         }
         turns.rotate_left(turns.partition_point(|turn| turn.0 < self.totals.turns.market));
@@ -75,7 +75,7 @@ impl Engine {
             && let Some((market, side, mut bankrupt)) = turns.pop_front()
         {
             owed = owed.saturating_sub(1);
-            let triggered = || self.ledger.watch.triggered(&self.markets[market], side);
+            let triggered = || self.ledger.risk_index.triggered(&self.markets[market], side);
             if let Some(account) = bankrupt.pop().or_else(triggered) {
                 steps += self.review_into(account, found);
                 turns.push_back((market, side, bankrupt));

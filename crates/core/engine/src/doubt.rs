@@ -67,10 +67,10 @@ impl Engine {
     fn update_doubts(&mut self) -> bool {
         let mut doubts = Vec::new();
         for id in self.markets.ids() {
-            let (market, watch) = (&self.markets[id], &mut self.ledger.watch);
+            let (market, risk_index) = (&self.markets[id], &mut self.ledger.risk_index);
             let mut sides = [false; 2];
             for side in [Side::Buy, Side::Sell] {
-                sides[side as usize] = watch.may_hold_bankrupt_on(market, side.opposite());
+                sides[side as usize] = risk_index.may_hold_bankrupt_on(market, side.opposite());
             }
             doubts.push((id, sides));
         }

@@ -11,15 +11,14 @@ use tidewater_types::{
     AccountId, Digest, Effect, Epoch, Fate, GatewayId, Height, HolderId, Key, Rejection, SenderId, UnixMillis,
 };
 
-use crate::bars::Bars;
 use crate::book::Books;
-use crate::closers::Closers;
 use crate::controls::Controls;
 use crate::distress::Turns;
+use crate::early_cancels::EarlyCancels;
 use crate::fences::Fences;
 use crate::funding::Collection;
 use crate::grants::Grants;
-use crate::idle::Hands;
+use crate::idle::EvictionCursors;
 use crate::insurance::Cover;
 use crate::keys::{Keys, RetiredKeys};
 use crate::labels::Labels;
@@ -30,15 +29,16 @@ use crate::matching::Plan;
 use crate::notes::Note;
 use crate::open_block::{OpenBlock, Phase};
 use crate::order::Resting;
+use crate::order_index::OrderIndex;
 use crate::protection::Guards;
+use crate::reduce_only::ReduceOnlyOrders;
 use crate::registry::Registry;
 use crate::senders::Senders;
 use crate::set_back::Times;
-use crate::spent::Piles;
-use crate::stakes::Stakes;
 use crate::store::{Sum, Table};
 use crate::sweeps::Sweeps;
 use crate::ticks::Ticks;
+use crate::tombstones::Tombstones;
 
 /// About a twentieth of a millisecond's work.
 const CHANGES_PER_COMMIT: usize = 256;
@@ -89,7 +89,7 @@ pub struct Engine {
     pub(crate) fences: Fences,
     /// The newest mass quote on each ladder.
     pub(crate) ladders: Fences,
-    pub(crate) bars: Bars,
+    pub(crate) early_cancels: EarlyCancels,
     pub(crate) guards: Guards,
     pub(crate) markets: Markets,
     pub(crate) ledger: Ledger,
@@ -98,11 +98,11 @@ pub struct Engine {
     pub(crate) labels: Labels,
     pub(crate) links: Links,
     pub(crate) sweeps: Sweeps,
-    pub(crate) closers: Closers,
+    pub(crate) reduce_only: ReduceOnlyOrders,
     pub(crate) books: Books,
-    pub(crate) stakes: Stakes,
-    pub(crate) piles: Piles,
-    pub(crate) hands: Hands,
+    pub(crate) order_index: OrderIndex,
+    pub(crate) tombstones: Tombstones,
+    pub(crate) eviction: EvictionCursors,
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
     /// The hash of the policy, and the version that it was taken at.
@@ -117,7 +117,7 @@ impl Engine {
         for public_key in [genesis.operator, genesis.oracle] {
             engine.senders.onboard(public_key).expect("the operator's and the oracle's keys must differ");
         }
-        engine.fit_piles();
+        engine.fit_tables();
         engine.header.state = engine.state_hash();
         engine
     }
@@ -138,7 +138,7 @@ impl Engine {
             grants: Grants::default(),
             fences: Fences::default(),
             ladders: Fences::default(),
-            bars: Bars::default(),
+            early_cancels: EarlyCancels::default(),
             guards: Guards::default(),
             markets: Markets::default(),
             ledger: Ledger::default(),
@@ -147,11 +147,11 @@ impl Engine {
             labels: Labels::default(),
             links: Links::default(),
             sweeps: Sweeps::default(),
-            closers: Closers::default(),
+            reduce_only: ReduceOnlyOrders::default(),
             books: Books::default(),
-            stakes: Stakes::default(),
-            piles: Piles::default(),
-            hands: Hands::default(),
+            order_index: OrderIndex::default(),
+            tombstones: Tombstones::default(),
+            eviction: EvictionCursors::default(),
             block: OpenBlock::default(),
             plan: Plan::default(),
             policy_sum: None,
@@ -165,7 +165,7 @@ impl Engine {
         self.totals.ticks.follow(self.now);
         self.senders.switches.advance(self.now);
         self.grants.lapse(self.now);
-        self.ledger.watch.catch_up(CHANGES_PER_COMMIT);
+        self.ledger.risk_index.catch_up(CHANGES_PER_COMMIT);
     }
 
     /// Runs all that waited, and ends the block.
@@ -202,7 +202,7 @@ impl Engine {
         self.keys.retire(self.now);
         self.fences.forget(self.now);
         self.ladders.forget(self.now);
-        self.bars.forget(self.now);
+        self.early_cancels.forget(self.now);
         self.links.forget(self.now);
         self.grants.forget(self.now);
         self.tidy();
@@ -246,9 +246,9 @@ impl Engine {
     }
 
     /// Call after adding a sender or an account.
-    pub(crate) fn fit_piles(&mut self) {
-        self.piles.grow(self.senders.table.len(), self.ledger.accounts.len());
-        self.stakes.rosters.grow(self.senders.table.len(), self.ledger.accounts.len());
+    pub(crate) fn fit_tables(&mut self) {
+        self.tombstones.grow(self.senders.table.len(), self.ledger.accounts.len());
+        self.order_index.scopes.grow(self.senders.table.len(), self.ledger.accounts.len());
     }
 
     /// The newest sealed block's header. Before block 1 its height is 0.

@@ -42,7 +42,7 @@ impl Engine {
             [(maker, taker_side.opposite(), fill.maker, maker_kind), (taker, taker_side, fill.taker, kind)];
         for (slot, side, Party { account, fee, .. }, kind) in sides {
             let profit = self.ledger.trade(&self.markets, slot, side, size.0, price, fee.0);
-            self.closers.note_trade(account, market, side);
+            self.reduce_only.note_trade(account, market, side);
             self.record_balance(account, profit - fee.0, Cause::Fill { market, kind, profit: Money(profit) });
         }
         let fees = fill.maker.fee.0 + fill.taker.fee.0;
@@ -55,7 +55,7 @@ impl Engine {
     pub(crate) fn close_by_force(&mut self, slot: Slot, price: Price, kind: FillKind) -> AccountId {
         let position = self.ledger.positions[slot];
         let (market, taker_side) = (position.market, position.closing_side());
-        let other = self.ledger.watch.most_profitable(market, taker_side).expect("longs equal shorts");
+        let other = self.ledger.risk_index.most_profitable(market, taker_side).expect("longs equal shorts");
         let other_slot = self.ledger.position(other, market);
         let lots = position.lots.unsigned_abs().min(self.ledger.positions[other_slot].lots.unsigned_abs());
         let size = Size(lots.try_into().unwrap_or(u32::MAX));

@@ -91,7 +91,7 @@ impl Engine {
     /// How far beyond the mark the orders on `side` still add up to the impact size. Fewer count for nothing.
     fn premium_ticks(&self, market: &Market, side: Side) -> i64 {
         let by_value = div_up(IMPACT_MARGIN * i128::from(market.spec.max_leverage), market.worth()) as u64;
-        let by_interest = self.ledger.watch.open_interest(market.id) / IMPACT_PER_OPEN_INTEREST;
+        let by_interest = self.ledger.risk_index.open_interest(market.id) / IMPACT_PER_OPEN_INTEREST;
         let (impact_lots, mut lots) = (by_value.max(by_interest).max(MIN_IMPACT_LOTS), 0);
         for (price, level) in self.books.levels(market.id, side).take(IMPACT_LEVELS) {
             let beyond = side.sign() * (i64::from(price.0) - i64::from(market.mark.0));

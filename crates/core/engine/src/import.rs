@@ -55,7 +55,7 @@ impl Engine {
             }),
             positions: table(&old.positions, position),
             orders: old.orders.values().map(order).collect(),
-            addenda: Default::default(),
+            side_tables: Default::default(),
             waiting: Vec::new(),
             keys: Keys::default(),
         };
@@ -66,7 +66,8 @@ impl Engine {
             // The whole fund stood behind every market, and an open interest had no limit.
             engine.totals.cover.add_market();
             engine.totals.cover[market] = old.totals.insurance;
-            let open = i128::from(engine.ledger.watch.open_interest(market)) * engine.markets[market].worth();
+            let open =
+                i128::from(engine.ledger.risk_index.open_interest(market)) * engine.markets[market].worth();
             engine.markets.change(market, |it| it.max_open_interest = it.max_open_interest.max(2 * open));
         }
         for account in (0..old.accounts.len() as u32).map(AccountId) {
@@ -143,7 +144,7 @@ fn position(old: &released::Position) -> Position {
 fn order(old: &released::Resting) -> Resting {
     let released::Resting { key, priority, sender, account, price, remaining, market, side, reduce_only } =
         *old;
-    let (priority, (stake, link, whereabouts)) = (Priority(priority), Default::default());
+    let (priority, (list, link, whereabouts)) = (Priority(priority), Default::default());
     Resting {
         key,
         priority,
@@ -154,7 +155,7 @@ fn order(old: &released::Resting) -> Resting {
         market,
         side,
         reduce_only,
-        stake,
+        list,
         link,
         whereabouts,
     }

@@ -13,8 +13,8 @@ use crate::account::{Account, Guard, Position, Standing};
 use crate::distress::Rank;
 use crate::margin_cache::MarginCache;
 use crate::market::{MILLION, Market, Markets};
+use crate::risk_index::RiskIndex;
 use crate::store::{Pages, Slot, Table, prefetch};
-use crate::watch::Watch;
 
 #[derive(Clone, Default)]
 struct Holdings {
@@ -29,7 +29,7 @@ struct Holdings {
 pub struct Ledger {
     pub accounts: Table<Account>,
     pub positions: Table<Position>,
-    pub watch: Watch,
+    pub risk_index: RiskIndex,
     pub distressed: BTreeSet<Rank>,
     /// How many of those have negative equity.
     pub bankrupt: u32,
@@ -42,7 +42,7 @@ pub struct Ledger {
 impl Ledger {
     pub fn restore(markets: &Markets, accounts: Table<Account>, positions: &Table<Position>) -> Self {
         let mut ledger = Self::default();
-        markets.ids().for_each(|_| ledger.watch.add_market());
+        markets.ids().for_each(|_| ledger.risk_index.add_market());
         for (_, account) in accounts.iter() {
             ledger.margins.push(MarginCache::default());
             ledger.holdings.push(Holdings { slack_at_triggers: account.balance, positions: Vec::new() });
@@ -53,7 +53,7 @@ impl Ledger {
         for (_, saved) in positions.iter() {
             let slot = ledger.position(saved.account, saved.market);
             ledger.store(&markets[saved.market], slot, *saved);
-            ledger.watch.catch_up(usize::MAX);
+            ledger.risk_index.catch_up(usize::MAX);
         }
         ledger
     }
@@ -232,7 +232,7 @@ impl Ledger {
 
     fn store(&mut self, market: &Market, slot: Slot, after: Position) {
         let before = self.positions.update(slot, |position| std::mem::replace(position, after));
-        self.watch.update(market, slot, &before, &after);
+        self.risk_index.update(market, slot, &before, &after);
         self.holdings[after.account.0].slack_at_triggers +=
             after.slack_at_trigger() - before.slack_at_trigger();
     }

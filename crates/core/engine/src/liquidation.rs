@@ -67,7 +67,7 @@ impl Engine {
         }
         for id in self.markets.ids() {
             let market = &self.markets[id];
-            let is_unsettled = self.ledger.watch.may_hold_bankrupt(market);
+            let is_unsettled = self.ledger.risk_index.may_hold_bankrupt(market);
             if is_unsettled != market.is_unsettled || !is_unsettled && market.prices.recent().width() > 0 {
                 self.markets.change(id, |market| market.set_unsettled(is_unsettled));
             }

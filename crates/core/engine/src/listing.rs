@@ -15,7 +15,7 @@ impl Engine {
     pub(crate) fn list(&mut self, spec: &MarketSpec) -> Result<MarketId, Rejection> {
         let market = self.markets.list(spec, self.now)?;
         self.books.add_market();
-        self.ledger.watch.add_market();
+        self.ledger.risk_index.add_market();
         self.totals.cover.add_market();
         Ok(market)
     }
@@ -96,7 +96,7 @@ impl Engine {
     fn close_holders(&mut self, market: MarketId, most: usize) -> usize {
         let mut steps = 0;
         while steps < most
-            && let Some(long) = self.ledger.watch.most_profitable(market, Side::Buy)
+            && let Some(long) = self.ledger.risk_index.most_profitable(market, Side::Buy)
         {
             let position = self.ledger.position(long, market);
             self.close_by_force(position, self.markets[market].mark, FillKind::Settlement);

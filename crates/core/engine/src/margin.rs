@@ -130,7 +130,8 @@ impl Engine {
     /// interest, or at least adds nothing. Only a taker can add, so resting orders need no such check.
     #[inline]
     pub(crate) fn check_open_interest(&self, taker: &Taker, lots: u64) -> Result<(), Rejection> {
-        let (market, open) = (&self.markets[taker.market], self.ledger.watch.open_interest(taker.market));
+        let (market, open) =
+            (&self.markets[taker.market], self.ledger.risk_index.open_interest(taker.market));
         let fits =
             |added: i64| (i128::from(open) + i128::from(added)) * market.worth() <= market.max_open_interest;
         if fits(lots as i64) {

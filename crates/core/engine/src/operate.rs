@@ -86,7 +86,7 @@ impl Engine {
         in_range((1..=MAX_WEIGHT).contains(&weight))?;
         self.check_unused(&public_key)?;
         let sender = self.senders.onboard(public_key)?;
-        self.fit_piles();
+        self.fit_tables();
         self.set_weight(HolderId(sender.0), weight);
         Ok(sender)
     }
@@ -104,7 +104,7 @@ impl Engine {
         self.check_opening(deposit)?;
         let account = self.ledger.open(owner);
         self.registry.add_account(owner, account);
-        self.fit_piles();
+        self.fit_tables();
         self.deposit(account, deposit).map(|()| account)
     }
 

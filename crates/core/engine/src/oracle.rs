@@ -151,7 +151,7 @@ impl Engine {
             return Err(Rejection::OutOfRange);
         }
         if !self.is_overtaken(key, market.prices.key) {
-            let (now, is_held) = (self.now, self.ledger.watch.open_interest(id) > 0);
+            let (now, is_held) = (self.now, self.ledger.risk_index.open_interest(id) > 0);
             self.markets.change(id, |market| {
                 if is_held {
                     market.offer(price, now);

@@ -1,4 +1,4 @@
-//! A resting order, and the list that is threaded through the orders of a stake.
+//! A resting order, and the links that are threaded through the orders of an [`OrderList`](crate::order_index::OrderList).
 
 use std::iter;
 
@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::OrderRef;
 use tidewater_types::{AccountId, Key, MarketId, Price, SenderId, Side, Size};
 
-use crate::queue::Seat;
+use crate::queue::QueuePlace;
 use crate::store::{Keyed, NONE, Row, Slot, Sum, Table, pair, some};
 use crate::ticks::Priority;
 
@@ -24,9 +24,9 @@ pub struct Resting {
     pub market: MarketId,
     pub side: Side,
     pub reduce_only: bool,
-    /// `NONE` once a spent row has been detached.
+    /// `NONE` once a tombstone has been detached.
     #[borsh(skip)]
-    pub stake: Slot,
+    pub list: Slot,
     #[borsh(skip)]
     pub link: Link,
     #[borsh(skip)]
@@ -35,10 +35,10 @@ pub struct Resting {
 
 #[derive(Clone, Copy, Default)]
 pub struct Whereabouts {
-    /// The level, with [`NOTED`]. For a spent row, the one below it on its pile.
+    /// The level, with [`NOTED`]. For a tombstone, its account's next older one.
     level_or_below: Slot,
-    /// `None` for a spent row.
-    seat: Option<Seat>,
+    /// `None` for a tombstone.
+    place: Option<QueuePlace>,
 }
 
 /// The order has a note. The row has no room for another field, and no level has so high a slot.
@@ -52,24 +52,24 @@ impl Resting {
     }
 
     #[inline(always)]
-    pub fn is_spent(&self) -> bool {
-        self.whereabouts.seat.is_none()
+    pub fn is_tombstone(&self) -> bool {
+        self.whereabouts.place.is_none()
     }
 
     #[inline(always)]
     pub fn is_attached(&self) -> bool {
-        self.stake != NONE
+        self.list != NONE
     }
 
     #[inline(always)]
-    pub fn sit(&mut self, level: Slot, seat: Seat) {
-        self.whereabouts = Whereabouts { level_or_below: level, seat: Some(seat) };
+    pub fn enqueue(&mut self, level: Slot, place: QueuePlace) {
+        self.whereabouts = Whereabouts { level_or_below: level, place: Some(place) };
     }
 
     /// Moves it to another place in its level.
     #[inline(always)]
-    pub fn reseat(&mut self, seat: Seat) {
-        self.whereabouts.seat = Some(seat);
+    pub fn set_place(&mut self, place: QueuePlace) {
+        self.whereabouts.place = Some(place);
     }
 
     pub fn mark_noted(&mut self) {
@@ -83,13 +83,13 @@ impl Resting {
 
     /// Its level and its place there.
     #[inline(always)]
-    pub fn seat(&self) -> (Slot, Seat) {
-        (self.whereabouts.level_or_below & !NOTED, self.whereabouts.seat.expect("the order is on the book"))
+    pub fn place(&self) -> (Slot, QueuePlace) {
+        (self.whereabouts.level_or_below & !NOTED, self.whereabouts.place.expect("the order is on the book"))
     }
 
     #[inline(always)]
-    pub fn spend(&mut self, below: Slot) {
-        self.whereabouts = Whereabouts { level_or_below: below, seat: None };
+    pub fn entomb(&mut self, below: Slot) {
+        self.whereabouts = Whereabouts { level_or_below: below, place: None };
     }
 
     #[inline(always)]
@@ -109,7 +109,7 @@ impl Keyed for Resting {
 
 impl Row for Resting {
     fn is_blank(&self) -> bool {
-        self.is_spent()
+        self.is_tombstone()
     }
 
     #[inline(always)]
@@ -124,7 +124,7 @@ impl Row for Resting {
             market,
             side,
             reduce_only,
-            stake: _,
+            list: _,
             link: _,
             whereabouts: _,
         } = *self;
@@ -154,20 +154,20 @@ pub struct Link {
     pub next: Slot,
 }
 
-/// The rows of one stake, by key, in a doubly linked list.
+/// The ends of one order list, which is doubly linked and sorted by key.
 #[derive(Clone, Copy)]
-pub struct StakeList {
+pub struct ListEnds {
     first: Slot,
     last: Slot,
 }
 
-impl Default for StakeList {
+impl Default for ListEnds {
     fn default() -> Self {
         Self { first: NONE, last: NONE }
     }
 }
 
-impl StakeList {
+impl ListEnds {
     #[inline(always)]
     pub fn first(&self) -> Option<Slot> {
         some(self.first)

@@ -1,4 +1,4 @@
-//! The only ways onto and off the books, which keep the levels, the stakes and the margins in step.
+//! The only ways onto and off the books, which keep the levels, the order lists and the margins in step.
 
 use tidewater_types::block::Removal;
 use tidewater_types::{AccountId, MarketId, SenderId, Size};
@@ -8,12 +8,12 @@ use crate::order::{OrderId, Resting};
 use crate::store::{Keyed, Sighting, Slot};
 
 impl Engine {
-    /// The stake with these names, which must all exist. An empty one may have lost its position.
-    pub(crate) fn stake(&mut self, account: AccountId, sender: SenderId, market: MarketId) -> Slot {
-        let known = self.stakes.slab.find((account, sender, market));
-        let stake = known.unwrap_or_else(|| self.stakes.open(account, sender, market));
-        self.stakes.slab[stake].position = self.ledger.position(account, market);
-        stake
+    /// The order list with these names, which must all exist. An empty one may have lost its position.
+    pub(crate) fn order_list(&mut self, account: AccountId, sender: SenderId, market: MarketId) -> Slot {
+        let known = self.order_index.slab.find((account, sender, market));
+        let list = known.unwrap_or_else(|| self.order_index.open(account, sender, market));
+        self.order_index.slab[list].position = self.ledger.position(account, market);
+        list
     }
 
     /// `level` is a guess.
@@ -21,11 +21,11 @@ impl Engine {
     pub(crate) fn rest(&mut self, order: Resting, level: Slot) -> Slot {
         let slot = self.orders.insert(order);
         self.books.add(self.orders.derived_mut(slot), slot, level);
-        self.stakes.add(&mut self.orders, slot);
-        self.piles.count_new_order(&order);
+        self.order_index.add(&mut self.orders, slot);
+        self.tombstones.count_new_order(&order);
         self.expose(&order, order.remaining.0.into());
         if order.reduce_only {
-            self.closers.add(&order, slot);
+            self.reduce_only.add(&order, slot);
         }
         slot
     }
@@ -40,10 +40,10 @@ impl Engine {
             self.labels.forget(order.name());
         }
         if order.reduce_only {
-            self.closers.reduce(order, order.remaining);
+            self.reduce_only.reduce(order, order.remaining);
         }
         let account = order.account;
-        if self.piles.spend(order, found.slot) {
+        if self.tombstones.entomb(order, found.slot) {
             self.reclaim(account);
         }
     }
@@ -74,7 +74,7 @@ impl Engine {
         self.books.reduce(&order, by);
         self.expose(&order, -i64::from(by.0));
         if order.reduce_only {
-            self.closers.reduce(&order, by);
+            self.reduce_only.reduce(&order, by);
         }
     }
 
@@ -88,7 +88,7 @@ impl Engine {
 
     #[inline(always)]
     pub(crate) fn expose(&mut self, order: &Resting, lots: i64) {
-        let position = self.stakes.slab[order.stake].position;
+        let position = self.order_index.slab[order.list].position;
         self.ledger.expose(&self.markets, position, order.side, lots);
     }
 }

@@ -8,8 +8,8 @@ use crate::account::closable;
 use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, has_room_for_order};
 use crate::matching::{Taker, reaches};
 use crate::order::Resting;
+use crate::order_index::OrderList;
 use crate::prefetch::Guesses;
-use crate::stakes::Stake;
 use crate::store::Slot;
 use crate::ticks::Priority;
 
@@ -18,13 +18,13 @@ fn may_rest(order: &Order) -> bool {
 }
 
 impl Engine {
-    /// The stake must be right. `inherited` is how much of its size the orders that it amends have filled.
+    /// The order list must be right. `inherited` is how much of its size the orders that it amends have filled.
     #[inline]
     pub(crate) fn place(
         &mut self,
         name @ OrderRef { sender, key }: OrderRef,
         order: &Order,
-        Guesses { stake, level }: Guesses,
+        Guesses { list, level }: Guesses,
         priority: Priority,
         inherited: Size,
     ) -> Result<Effect, Rejection> {
@@ -32,11 +32,11 @@ impl Engine {
         if inherited.0 > 0 && inherited >= order.size {
             return Ok(Effect::Placed { market, filled: Size(0), resting: Size(0) });
         }
-        let position = self.stakes.slab[stake].position;
+        let position = self.order_index.slab[list].position;
         let price = self.check_price(order)?;
         self.reclaim(account);
         let size = loop {
-            match self.check_limits(sender, order, stake, price, Size(order.size.0 - inherited.0)) {
+            match self.check_limits(sender, order, list, price, Size(order.size.0 - inherited.0)) {
                 Err(rejection) if self.make_room(sender, account, rejection) => {}
                 result => break result?,
             }
@@ -88,7 +88,7 @@ impl Engine {
             market,
             side,
             reduce_only,
-            stake,
+            list,
             link: Default::default(),
             whereabouts: Default::default(),
         };
@@ -108,7 +108,7 @@ impl Engine {
                 self.annotate(&{ self.orders[slot] }, |note| note.add_fill(Size(filled)));
             }
             if reduce_only {
-                self.trim_closers();
+                self.trim_reduce_only();
             }
         }
         Ok(Effect::Placed { market, filled: Size(filled), resting: rest.remaining })
@@ -121,8 +121,8 @@ impl Engine {
             .is_some_and(|best| reaches(order.side, price, best))
     }
 
-    /// Lets go of some spent or dead orders that may have made a check fail. False if there are none. Replicas
-    /// differ in their spent orders, so the dead are touched only once those are gone.
+    /// Lets go of some tombstones or dead orders that may have made a check fail. False if there are none. Replicas
+    /// differ in their tombstones, so the dead are touched only once those are gone.
     #[cold]
     fn make_room(&mut self, sender: SenderId, account: AccountId, rejection: Rejection) -> bool {
         self.reclaim_all(account)
@@ -144,17 +144,17 @@ impl Engine {
         }
     }
 
-    /// The checks that spent or dead orders can make fail, and never pass.
+    /// The checks that tombstones or dead orders can make fail, and never pass.
     #[inline]
     fn check_limits(
         &mut self,
         sender: SenderId,
         order: &Order,
-        stake: Slot,
+        list: Slot,
         price: Price,
         unfilled: Size,
     ) -> Result<Size, Rejection> {
-        let Stake { position, is_limited, .. } = self.stakes.slab[stake];
+        let OrderList { position, is_limited, .. } = self.order_index.slab[list];
         let size = self.check_size(sender, order, position, unfilled)?;
         if is_limited {
             self.check_grant_limits(sender, order, position, price, size)?;
@@ -176,8 +176,8 @@ impl Engine {
         if order.size < if order.reduce_only { Size(1) } else { self.markets[order.market].spec.min_size } {
             return Err(Rejection::TooSmall);
         }
-        let open = self.piles.open_orders(order.account);
-        let has_room = open.max(self.piles.sent_orders(sender)) < MAX_OPEN_ORDERS
+        let open = self.tombstones.open_orders(order.account);
+        let has_room = open.max(self.tombstones.sent_orders(sender)) < MAX_OPEN_ORDERS
             && has_room_for_order(open, self.orders.len(), self.ledger.accounts.len());
         if !has_room && may_rest(order) {
             return Err(Rejection::TooManyOrders);

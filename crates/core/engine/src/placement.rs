@@ -123,11 +123,11 @@ impl Engine {
         claim: Claim,
         is_cancelled: bool,
     ) -> Result<Effect, Rejection> {
-        let stake = self.check_standing(entry, order, claim, is_cancelled)?;
-        self.place(name_of(entry), order, Guesses { stake, ..claim.guesses }, claim.priority, claim.filled)
+        let list = self.check_standing(entry, order, claim, is_cancelled)?;
+        self.place(name_of(entry), order, Guesses { list, ..claim.guesses }, claim.priority, claim.filled)
     }
 
-    /// The order's stake, if its sender may trade there and nothing has stopped it.
+    /// The order's order list, if its sender may trade there and nothing has stopped it.
     #[inline(always)]
     pub(crate) fn check_standing(
         &mut self,
@@ -136,7 +136,7 @@ impl Engine {
         claim: Claim,
         is_cancelled: bool,
     ) -> Result<Slot, Rejection> {
-        let stake = self.authorise(entry.sender, order.account, order.market, claim.guesses.stake)?;
+        let list = self.authorise(entry.sender, order.account, order.market, claim.guesses.list)?;
         claim.veto.map_or(Ok(()), Err)?;
         self.check_uncancelled(entry, (order.account, order.market), is_cancelled)?;
         if order.time_in_force == TimeInForce::PostOnly {
@@ -144,7 +144,7 @@ impl Engine {
         }
         match entry.action.placement() {
             Some(it) if it.deadline.is_some_and(|deadline| deadline < self.now) => Err(Rejection::Late),
-            _ => Ok(stake),
+            _ => Ok(list),
         }
     }
 
@@ -159,7 +159,7 @@ impl Engine {
         let is_stopped = is_cancelled
             || self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at)
             || self.fences.stops(sender, account, market, key)
-            || self.bars.stops(key, || self.ledger.accounts[account.0].owner);
+            || self.early_cancels.stops(key, || self.ledger.accounts[account.0].owner);
         if is_stopped { Err(Rejection::CancelledFirst) } else { Ok(()) }
     }
 

@@ -22,7 +22,7 @@ const GAP: usize = 8;
 /// Resting orders that are loaded for a take, by stage. The takes between a stage and the next use some up.
 const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
 
-/// Orders of each stake that are loaded before a sweep. Most stakes have fewer.
+/// Orders of each order list that are loaded before a sweep. Most order lists have fewer.
 const LISTED_AHEAD: usize = 16;
 
 /// What one stage leaves for the next: mostly hashes at first, and then slots.
@@ -43,19 +43,19 @@ pub fn sighting(&[slot, .., hash]: &Notes) -> Sighting {
     Sighting { slot, hash }
 }
 
-/// Where an order's stake and level were found.
+/// Where an order's order list and level were found.
 #[derive(Clone, Copy)]
 pub struct Guesses {
-    pub stake: Slot,
+    pub list: Slot,
     pub level: Slot,
 }
 
 impl Guesses {
-    pub const NONE: Self = Self { stake: NONE, level: NONE };
+    pub const NONE: Self = Self { list: NONE, level: NONE };
 
     #[inline(always)]
-    pub fn of(&[_, stake, level, ..]: &Notes) -> Self {
-        Self { stake, level }
+    pub fn of(&[_, list, level, ..]: &Notes) -> Self {
+        Self { list, level }
     }
 }
 
@@ -90,10 +90,10 @@ impl Engine {
         }
     }
 
-    /// Walks the start of these stakes' lists side by side, so that their misses overlap.
-    pub(crate) fn prefetch_stakes(&self, stakes: &[Slot]) {
+    /// Walks the start of these lists side by side, so that their misses overlap.
+    pub(crate) fn prefetch_lists(&self, lists: &[Slot]) {
         let mut rows: Vec<Slot> =
-            stakes.iter().filter_map(|&stake| self.stakes.slab.get(stake)?.orders.first()).collect();
+            lists.iter().filter_map(|&list| self.order_index.slab.get(list)?.orders.first()).collect();
         for _ in 0..LISTED_AHEAD {
             rows.iter().for_each(|&row| self.orders.prefetch_row(row));
             rows.retain_mut(|row| some(self.orders[*row].link.next).map(|next| *row = next).is_some());
@@ -101,8 +101,8 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn prefetch_last_order(&self, stake: Slot) {
-        if let Some(last) = self.stakes.slab.get(stake).and_then(|stake| stake.orders.last()) {
+    fn prefetch_last_order(&self, list: Slot) {
+        if let Some(last) = self.order_index.slab.get(list).and_then(|list| list.orders.last()) {
             self.orders.prefetch_row(last);
         }
     }
@@ -110,23 +110,23 @@ impl Engine {
     #[inline(always)]
     fn prefetch_removal(&self, order: &Resting) {
         self.books.prefetch_removal(order);
-        self.piles.prefetch(order.account, order.sender);
+        self.tombstones.prefetch(order.account, order.sender);
     }
 
-    /// Returns the row's stake.
+    /// Returns the row's order list.
     #[inline(always)]
     fn prefetch_detachment(&self, slot: Slot) -> Slot {
         let Some(order) = self.orders.get(slot) else { return NONE };
-        self.stakes.slab.prefetch_row(order.stake);
+        self.order_index.slab.prefetch_row(order.list);
         self.orders.prefetch_row(order.link.previous);
         self.orders.prefetch_row(order.link.next);
-        order.stake
+        order.list
     }
 
     #[inline(always)]
-    fn prefetch_position(&self, stake: Slot) {
-        if let Some(stake) = self.stakes.slab.get(stake) {
-            self.ledger.positions.prefetch_row(stake.position);
+    fn prefetch_position(&self, list: Slot) {
+        if let Some(list) = self.order_index.slab.get(list) {
+            self.ledger.positions.prefetch_row(list.position);
         }
     }
 
@@ -136,7 +136,7 @@ impl Engine {
             0 => *hash = look_up(&self.orders, order_id(sender, old)),
             1 => *order = guess(&self.orders, *hash),
             2 => {
-                if let Some(resting) = self.orders.get(*order).filter(|order| !order.is_spent()) {
+                if let Some(resting) = self.orders.get(*order).filter(|order| !order.is_tombstone()) {
                     return self.prefetch_removal(resting);
                 }
                 // An order that is not resting is looked for among the keys.
@@ -154,7 +154,7 @@ impl Engine {
         entry: &Entry,
         order: &Order,
         stage: usize,
-        [replaced, stake, level, spent, stale, is_new, ..]: &mut Notes,
+        [replaced, list, level, tombstone, stale, is_new, ..]: &mut Notes,
     ) {
         if stage == 1 {
             *stale = self.ledger.is_stale(&self.markets, order.account).into();
@@ -164,30 +164,30 @@ impl Engine {
         }
         match stage {
             0 => {
-                *stake = look_up(&self.stakes.slab, (order.account, entry.sender, order.market));
+                *list = look_up(&self.order_index.slab, (order.account, entry.sender, order.market));
                 *level = look_up(&self.books.slab, level_id(order.market, order.side, order.price));
-                self.piles.prefetch(order.account, entry.sender);
+                self.tombstones.prefetch(order.account, entry.sender);
                 self.ledger.prefetch_margin(order.account);
             }
             1 => {
-                (*stake, *level) = (guess(&self.stakes.slab, *stake), guess(&self.books.slab, *level));
+                (*list, *level) = (guess(&self.order_index.slab, *list), guess(&self.books.slab, *level));
                 // A replace reclaims the order that it has just cancelled.
                 let replaced = some(*replaced).filter(|_| entry.action.predecessor().is_some());
-                *spent = replaced.or_else(|| self.piles.top(order.account)).unwrap_or(NONE);
-                self.orders.prefetch_row(*spent);
+                *tombstone = replaced.or_else(|| self.tombstones.top(order.account)).unwrap_or(NONE);
+                self.orders.prefetch_row(*tombstone);
             }
             2 => {
-                self.prefetch_position(*stake);
-                let authorised_at = self.stakes.slab.get(*stake).and_then(|stake| stake.authorised_at);
+                self.prefetch_position(*list);
+                let authorised_at = self.order_index.slab.get(*list).and_then(|list| list.authorised_at);
                 *is_new = (authorised_at != Some(self.grants.version())).into();
-                self.prefetch_last_order(*stake);
-                if *spent == NONE {
+                self.prefetch_last_order(*list);
+                if *tombstone == NONE {
                     self.orders.prefetch_free(2 * GAP);
                 }
-                *spent = self.prefetch_detachment(*spent);
+                *tombstone = self.prefetch_detachment(*tombstone);
             }
             _ => {
-                self.prefetch_position(*spent);
+                self.prefetch_position(*tombstone);
                 self.orders.prefetch_insertion(order_id(entry.sender, entry.key));
                 if let Some(level) = self.books.slab.get(*level) {
                     self.books.queues.prefetch_end(level.orders);
@@ -199,12 +199,12 @@ impl Engine {
         }
     }
 
-    /// Loads what is read for a stake that is new, or whose authority must be checked again.
+    /// Loads what is read for an order list that is new, or whose authority must be checked again.
     #[inline(never)]
     fn prefetch_grant(&self, sender: SenderId, Order { account, market, .. }: Order, stage: usize) {
         let (grants, positions) = (&self.grants.table, &self.ledger.positions);
         let hashes = (look_up(grants, (account, sender)), look_up(positions, (account, market)));
-        self.stakes.rosters.prefetch(account, sender, stage == 3);
+        self.order_index.scopes.prefetch(account, sender, stage == 3);
         if stage == 2 {
             self.ledger.prefetch_account(account);
         } else if self.ledger.owner(account).is_ok() {
@@ -216,24 +216,24 @@ impl Engine {
 
     /// All that an order reads if it was cancelled first.
     #[inline(always)]
-    fn prefetch_authority(&self, sender: SenderId, order: &Order, stage: usize, [stake, ..]: &mut Notes) {
+    fn prefetch_authority(&self, sender: SenderId, order: &Order, stage: usize, [list, ..]: &mut Notes) {
         match stage {
-            0 => *stake = look_up(&self.stakes.slab, (order.account, sender, order.market)),
-            1 => *stake = guess(&self.stakes.slab, *stake),
-            2 => self.prefetch_position(*stake),
+            0 => *list = look_up(&self.order_index.slab, (order.account, sender, order.market)),
+            1 => *list = guess(&self.order_index.slab, *list),
+            2 => self.prefetch_position(*list),
             _ => {}
         }
     }
 
     /// Loads what fills would change, for the taker and for the front of the book.
-    fn prefetch_take(&self, order: &Order, stage: usize, [_, stake, ..]: &Notes) {
+    fn prefetch_take(&self, order: &Order, stage: usize, [_, list, ..]: &Notes) {
         if stage == 0 || self.markets.get(order.market).is_err() {
             return;
         }
         if stage == 2
-            && let Some(stake) = self.stakes.slab.get(*stake)
+            && let Some(list) = self.order_index.slab.get(*list)
         {
-            self.ledger.prefetch_account(stake.account);
+            self.ledger.prefetch_account(list.account);
         }
         for slot in self.books.orders(order.market, order.side.opposite(), order.price).take(MAKERS[stage]) {
             if stage == 1 {
@@ -242,12 +242,12 @@ impl Engine {
             }
             let maker = &self.orders[slot];
             if stage == 2 {
-                self.stakes.slab.prefetch_row(maker.stake);
+                self.order_index.slab.prefetch_row(maker.list);
                 self.ledger.prefetch_account(maker.account);
             } else {
-                self.prefetch_position(maker.stake);
+                self.prefetch_position(maker.list);
                 look_up(&self.orders, maker.id());
-                self.piles.prefetch(maker.account, maker.sender);
+                self.tombstones.prefetch(maker.account, maker.sender);
             }
         }
     }
@@ -301,20 +301,20 @@ impl Prefetch for (Entry, Claim) {
 /// An order that a snapshot puts back.
 impl Prefetch for Resting {
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, [position, stake, level, ..]: &mut Notes) {
+    fn prefetch(&self, engine: &Engine, stage: usize, [position, list, level, ..]: &mut Notes) {
         match stage {
             0 => {
                 *position = look_up(&engine.ledger.positions, (self.account, self.market));
-                *stake = look_up(&engine.stakes.slab, (self.account, self.sender, self.market));
+                *list = look_up(&engine.order_index.slab, (self.account, self.sender, self.market));
                 *level = look_up(&engine.books.slab, level_id(self.market, self.side, self.price));
-                engine.piles.prefetch(self.account, self.sender);
+                engine.tombstones.prefetch(self.account, self.sender);
                 engine.ledger.prefetch_margin(self.account);
             }
             1 => {
                 guess(&engine.ledger.positions, *position);
-                (*stake, *level) = (guess(&engine.stakes.slab, *stake), guess(&engine.books.slab, *level));
+                (*list, *level) = (guess(&engine.order_index.slab, *list), guess(&engine.books.slab, *level));
             }
-            2 => engine.prefetch_last_order(*stake),
+            2 => engine.prefetch_last_order(*list),
             _ => {
                 engine.orders.prefetch_insertion(self.id());
                 if let Some(level) = engine.books.slab.get(*level) {
@@ -328,13 +328,13 @@ impl Prefetch for Resting {
 /// The row of an order that is being swept.
 impl Prefetch for Slot {
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, [stake, ..]: &mut Notes) {
+    fn prefetch(&self, engine: &Engine, stage: usize, [list, ..]: &mut Notes) {
         match stage {
             0 => engine.orders.prefetch_row(*self),
-            1 => *stake = engine.prefetch_detachment(*self),
-            2 => engine.prefetch_position(*stake),
+            1 => *list = engine.prefetch_detachment(*self),
+            2 => engine.prefetch_position(*list),
             _ => {
-                if let Some(order) = engine.orders.get(*self).filter(|order| !order.is_spent()) {
+                if let Some(order) = engine.orders.get(*self).filter(|order| !order.is_tombstone()) {
                     look_up(&engine.orders, order.id());
                     engine.prefetch_removal(order);
                     engine.ledger.prefetch_margin(order.account);

@@ -115,6 +115,6 @@ impl Engine {
         for sender in mem::take(&mut self.guards.unswept) {
             self.sweep_all(Scope { sender: Some(sender), account: None, market: None }, Removal::Protection);
         }
-        self.trim_closers();
+        self.trim_reduce_only();
     }
 }

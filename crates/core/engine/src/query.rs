@@ -15,7 +15,7 @@ use tidewater_types::{AccountId, MarketId, Money, SenderId, Side};
 use crate::Engine;
 use crate::account::Position;
 use crate::limits::{MAX_LEVELS_SHOWN, PAGE};
-use crate::order::{Resting, StakeList};
+use crate::order::{ListEnds, Resting};
 use crate::store::Slot;
 
 impl Engine {
@@ -78,7 +78,7 @@ impl Engine {
             mark: market.mark,
             halted: market.halted || market.delisted,
             stale: market.is_stale(self.now),
-            open_interest: self.ledger.watch.open_interest(market.id),
+            open_interest: self.ledger.risk_index.open_interest(market.id),
         });
         views.collect()
     }
@@ -120,17 +120,17 @@ impl Engine {
             equity: Money(standing.equity),
             initial_margin: Money(standing.initial - self.overstated_margin(account)),
             maintenance_margin: Money(standing.maintenance),
-            open_orders: self.piles.open_orders(account) - self.dead_on(account).count() as u32,
+            open_orders: self.tombstones.open_orders(account) - self.dead_on(account).count() as u32,
             positions: self.position_views(account),
             grants,
         }
     }
 
-    /// The initial margin that the account's spent and dead orders still hold.
+    /// The initial margin that the account's tombstones and dead orders still hold.
     fn overstated_margin(&self, account: AccountId) -> i128 {
         let mut exact = BTreeMap::new();
         for order in self.overstating(account).chain(self.dead_on(account)) {
-            let slot = self.stakes.slab[order.stake].position;
+            let slot = self.order_index.slab[order.list].position;
             let position = exact.entry(slot).or_insert(self.ledger.positions[slot]);
             position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
         }
@@ -151,31 +151,32 @@ impl Engine {
         }
     }
 
-    /// Merges the account's stakes, each of which is in order of key.
+    /// Merges the account's order lists, each of which is in order of key.
     fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<OpenOrder>, bool) {
         let head = |from: Option<Slot>| {
-            let slot = StakeList::forwards(&self.orders, from)
-                .find(|&slot| !self.orders[slot].is_spent() && !self.sweeps.is_dead(&self.orders[slot]))?;
+            let slot = ListEnds::forwards(&self.orders, from).find(|&slot| {
+                !self.orders[slot].is_tombstone() && !self.sweeps.is_dead(&self.orders[slot])
+            })?;
             Some(Reverse((self.orders[slot].name(), slot)))
         };
-        let first = |stake: Slot| {
-            let key = match after.map(|after| (self.stakes.slab[stake].sender.cmp(&after.sender), after.key))
-            {
-                Some((Ordering::Less, _)) => return None,
-                Some((Ordering::Equal, key)) => Some(key),
-                Some((Ordering::Greater, _)) | None => None,
-            };
-            head(self.stakes.after(&self.orders, stake, key))
+        let first = |list: Slot| {
+            let key =
+                match after.map(|after| (self.order_index.slab[list].sender.cmp(&after.sender), after.key)) {
+                    Some((Ordering::Less, _)) => return None,
+                    Some((Ordering::Equal, key)) => Some(key),
+                    Some((Ordering::Greater, _)) | None => None,
+                };
+            head(self.order_index.after(&self.orders, list, key))
         };
         let mut heads: BinaryHeap<_> =
-            self.stakes.of_account(account).into_iter().filter_map(first).collect();
+            self.order_index.of_account(account).into_iter().filter_map(first).collect();
         let mut orders = Vec::new();
         while orders.len() < PAGE
             && let Some(Reverse((order, slot))) = heads.pop()
         {
-            let Resting { market, side, price, remaining, reduce_only, stake, .. } = self.orders[slot];
+            let Resting { market, side, price, remaining, reduce_only, list, .. } = self.orders[slot];
             orders.push(OpenOrder { order, market, side, price, remaining, reduce_only });
-            heads.extend(head(self.stakes.slab[stake].orders.after(&self.orders, Some(slot))));
+            heads.extend(head(self.order_index.slab[list].orders.after(&self.orders, Some(slot))));
         }
         (orders, !heads.is_empty())
     }

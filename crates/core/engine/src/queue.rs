@@ -12,9 +12,9 @@ const CELLS: u32 = u32::BITS;
 
 /// An order's run and cell.
 #[derive(Clone, Copy)]
-pub struct Seat(NonZeroU32);
+pub struct QueuePlace(NonZeroU32);
 
-impl Seat {
+impl QueuePlace {
     #[inline(always)]
     fn new(run: Slot, cell: u32) -> Self {
         Self(NonZeroU32::MIN.saturating_add(run * CELLS + cell))
@@ -61,22 +61,22 @@ pub struct Queues {
 
 impl Queues {
     #[inline(always)]
-    pub fn join(&mut self, queue: &mut Queue, order: Slot) -> Seat {
+    pub fn join(&mut self, queue: &mut Queue, order: Slot) -> QueuePlace {
         let cell = self.next_cell(queue).unwrap_or_else(|| {
             self.extend(queue);
             0
         });
         self.runs[queue.last].in_use |= 1 << cell;
         self.cells[queue.last][cell as usize] = order;
-        Seat::new(queue.last, cell)
+        QueuePlace::new(queue.last, cell)
     }
 
     #[inline(always)]
-    pub fn leave(&mut self, queue: &mut Queue, seat: Seat) {
-        let run = &mut self.runs[seat.run()];
-        run.in_use &= !(1 << seat.cell());
+    pub fn leave(&mut self, queue: &mut Queue, place: QueuePlace) {
+        let run = &mut self.runs[place.run()];
+        run.in_use &= !(1 << place.cell());
         if run.in_use == 0 {
-            self.unlink(queue, seat.run());
+            self.unlink(queue, place.run());
         }
     }
 
@@ -89,26 +89,26 @@ impl Queues {
         })
     }
 
-    /// Each run's orders and their seats, from the back.
+    /// Each run's orders and their places, from the back.
     pub fn runs_backwards(
         &self,
         queue: Queue,
-    ) -> impl Iterator<Item = impl Iterator<Item = (Seat, Slot)> + Clone> {
+    ) -> impl Iterator<Item = impl Iterator<Item = (QueuePlace, Slot)> + Clone> {
         iter::successors(some(queue.last), |&run| some(self.runs[run].previous)).map(move |run| {
             let rest = |bits: &u32| Some(bits ^ 1 << bits.ilog2()).filter(|&bits| bits != 0);
             let (cells, slots) = (iter::successors(Some(self.runs[run].in_use), rest), &self.cells[run]);
-            cells.map(move |bits| (Seat::new(run, bits.ilog2()), slots[bits.ilog2() as usize]))
+            cells.map(move |bits| (QueuePlace::new(run, bits.ilog2()), slots[bits.ilog2() as usize]))
         })
     }
 
-    /// Gives a seat that is in use to another order.
-    pub fn reseat(&mut self, seat: Seat, order: Slot) {
-        self.cells[seat.run()][seat.cell() as usize] = order;
+    /// Gives a place that is in use to another order.
+    pub fn set_place(&mut self, place: QueuePlace, order: Slot) {
+        self.cells[place.run()][place.cell() as usize] = order;
     }
 
     #[inline(always)]
-    pub fn prefetch_seat(&self, seat: Seat) {
-        prefetch(&self.runs[seat.run()]);
+    pub fn prefetch_place(&self, place: QueuePlace) {
+        prefetch(&self.runs[place.run()]);
     }
 
     #[inline(always)]

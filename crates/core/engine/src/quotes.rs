@@ -25,7 +25,7 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         let (&Entry { sender, key, .. }, &Ladder { account, market, .. }) = (entry, ladder);
         in_range(!ladder.is_too_long())?;
-        let stake = self.authorise(sender, account, market, NONE)?;
+        let list = self.authorise(sender, account, market, NONE)?;
         if self.ladders.stops(sender, account, market, key) {
             return Err(Rejection::Superseded);
         }
@@ -44,7 +44,7 @@ impl Engine {
 
         // All the old go first, so that none crosses the new or holds their margin.
         let (mut resting, mut places) = ([0; 2], BTreeMap::new());
-        for (slot, old) in self.quotes_of(stake) {
+        for (slot, old) in self.quotes_of(list) {
             match wanted.get(&slot) {
                 None => _ = self.remove(old.id(), Removal::Cancelled),
                 Some(&quote) if quote == (old.price, old.remaining) => {
@@ -67,7 +67,7 @@ impl Engine {
             // A sender could search for two keys that give one name.
             let rejection = match self.orders.find(order_id(sender, name.key)) {
                 Some(_) => Some(Rejection::AlreadyExists),
-                None => self.place(name, &order, Guesses { stake, level: NONE }, priority, Size(0)).err(),
+                None => self.place(name, &order, Guesses { list, level: NONE }, priority, Size(0)).err(),
             };
             resting[side as usize] |= u32::from(rejection.is_none()) << slot.number;
             self.block.record(&Record::Quoted(Quoted { name, order, rejection }));
@@ -76,10 +76,10 @@ impl Engine {
         verdict.map(|()| Effect::Quoted { bids, asks })
     }
 
-    /// Their keys are the least, so they come first in their stake.
-    fn quotes_of(&self, stake: Slot) -> BTreeMap<QuoteSlot, Resting> {
-        let rows = self.rows_of(stake).map(|slot| self.orders[slot]);
+    /// Their keys are the least, so they come first in their order list.
+    fn quotes_of(&self, list: Slot) -> BTreeMap<QuoteSlot, Resting> {
+        let rows = self.rows_of(list).map(|slot| self.orders[slot]);
         let quotes = rows.map_while(|order| Some((QuoteSlot::of(order.key)?, order)));
-        quotes.filter(|(_, order)| !order.is_spent() && !self.sweeps.is_dead(order)).collect()
+        quotes.filter(|(_, order)| !order.is_tombstone() && !self.sweeps.is_dead(order)).collect()
     }
 }

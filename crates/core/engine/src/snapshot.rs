@@ -2,7 +2,7 @@
 //!
 //! A snapshot is, in Borsh: the magic `TWSN`, a `u32` version, the newest header, the totals, the policy,
 //! the tables of senders, the registry, grants, fences, markets, accounts, positions and orders (each a `u32` count and
-//! its rows), the takes that wait, the [`Addenda`], the key buckets, and last the digest of the header. The order of rows may differ between
+//! its rows), the takes that wait, the [`SideTables`], the key buckets, and last the digest of the header. The order of rows may differ between
 //! replicas, so compare snapshots by their headers and not by their bytes.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
@@ -15,7 +15,6 @@ use tidewater_types::{Digest, codec};
 
 use crate::Engine;
 use crate::account::{Account, Position};
-use crate::addenda::{Addenda, FrozenAddenda};
 use crate::engine::Totals;
 use crate::fences::{Fence, Fences};
 use crate::grants::{Grant, Grants};
@@ -26,6 +25,7 @@ use crate::order::Resting;
 use crate::prefetch::Guesses;
 use crate::registry::{Fact, Registry};
 use crate::senders::{Sender, Senders};
+use crate::side_tables::{FrozenSideTables, SideTables};
 use crate::store::{FrozenTable, Row, Sum, Table};
 use crate::takes::Waiting;
 
@@ -51,7 +51,7 @@ pub struct Snapshot {
     positions: FrozenTable<Position>,
     orders: FrozenTable<Resting>,
     waiting: Vec<Waiting>,
-    addenda: FrozenAddenda,
+    side_tables: FrozenSideTables,
     keys: Vec<FrozenBucket>,
 }
 
@@ -71,7 +71,7 @@ pub(crate) struct Saved {
     /// They get their index as they go back on the books. A row that is repeated changes the hash.
     pub orders: Vec<Resting>,
     pub waiting: Vec<Waiting>,
-    pub addenda: Addenda,
+    pub side_tables: SideTables,
     pub keys: Keys,
 }
 
@@ -87,7 +87,7 @@ impl Snapshot {
         (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.registry, self.grants)
             .serialize(writer)?;
         (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
-        (self.orders, self.waiting, self.addenda).serialize(writer)?;
+        (self.orders, self.waiting, self.side_tables).serialize(writer)?;
         (self.keys, self.header.digest()).serialize(writer)?;
         writer.flush()
     }
@@ -119,7 +119,7 @@ impl Engine {
             self.ledger.positions.sum(),
             self.orders.sum(),
             Sum::of(&self.waiting()),
-            self.addenda_sum(),
+            self.side_tables_sum(),
             self.keys.sum(),
         ];
         state_hash(&self.header, &self.totals, sums)
@@ -144,7 +144,7 @@ impl Engine {
             positions: self.ledger.positions.freeze(),
             orders: self.orders.freeze(),
             waiting: self.waiting(),
-            addenda: self.freeze_addenda(),
+            side_tables: self.freeze_side_tables(),
             keys: self.keys.freeze(),
         }
     }
@@ -188,7 +188,7 @@ impl Saved {
             self.positions.sum(),
             orders,
             Sum::of(&self.waiting),
-            self.addenda.sum(),
+            self.side_tables.sum(),
             self.keys.sum(),
         ];
         state_hash(&self.header, &self.totals, sums)
@@ -219,7 +219,7 @@ impl Saved {
         engine.keys.take_retired();
         engine.senders.switches.advance(engine.now);
         engine.grants.lapse(engine.now);
-        engine.fit_piles();
+        engine.fit_tables();
         engine.markets.ids().for_each(|_| engine.books.add_market());
         let mut by_priority: Vec<_> =
             self.orders.iter().enumerate().map(|(place, order)| (order.priority, place)).collect();
@@ -227,12 +227,12 @@ impl Saved {
         for run in by_priority.chunks(RESTORED_AT_ONCE) {
             let orders: Vec<Resting> = run.iter().map(|&(_, place)| self.orders[place]).collect();
             engine.pipeline(&orders, |engine, _, &order, notes| {
-                let stake = engine.stake(order.account, order.sender, order.market);
-                engine.rest(Resting { stake, ..order }, Guesses::of(notes).level);
+                let list = engine.order_list(order.account, order.sender, order.market);
+                engine.rest(Resting { list, ..order }, Guesses::of(notes).level);
             });
         }
         engine.books.take_changes().for_each(drop);
-        engine.restore_addenda(self.addenda);
+        engine.restore_side_tables(self.side_tables);
         engine.restore_waiting(self.waiting).then_some(engine)
     }
 }

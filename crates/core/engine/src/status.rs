@@ -43,7 +43,7 @@ impl Engine {
                 mark: market.mark,
                 bid: best(Side::Buy),
                 ask: best(Side::Sell),
-                open_interest: self.ledger.watch.open_interest(market.id),
+                open_interest: self.ledger.risk_index.open_interest(market.id),
                 funding_rate_ppb: market.funding.rate_ppb,
                 next_funding_rate_ppb: market.hourly_rate_ppb(),
                 halted: market.halted || market.delisted || self.check_open().is_err(),
@@ -61,7 +61,9 @@ impl Engine {
     /// What all long positions are worth at their mark prices.
     pub fn open_interest(&self) -> Money {
         let markets = self.markets.table.iter();
-        Money(markets.map(|(_, it)| i128::from(self.ledger.watch.open_interest(it.id)) * it.worth()).sum())
+        Money(
+            markets.map(|(_, it)| i128::from(self.ledger.risk_index.open_interest(it.id)) * it.worth()).sum(),
+        )
     }
 
     /// The turns in which an account lost some of a position by force, since this engine was loaded.

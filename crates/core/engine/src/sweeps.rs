@@ -14,12 +14,12 @@ use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, orders};
 use crate::Engine;
 use crate::fences::Scope;
 use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, SMALL_SWEEP};
-use crate::order::{Resting, StakeList};
-use crate::stakes::StakeId;
+use crate::order::{ListEnds, Resting};
+use crate::order_index::ListId;
 use crate::store::{Keyed, Slot};
 use crate::ticks::Cut;
 
-/// Stakes whose orders are loaded together.
+/// Order lists whose orders are loaded together.
 const WINDOW: usize = 32;
 /// The most that one gap between blocks counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
 const LONGEST_STEP_MS: u64 = 250;
@@ -45,8 +45,8 @@ impl Sweep {
 #[derive(Default)]
 pub struct Sweeps {
     by_scope: HashMap<Scope, Sweep>,
-    /// The stakes that may still hold a sweep's dead, once it has been asked to clear some. Derived.
-    unvisited: HashMap<Scope, BTreeMap<StakeId, Slot>>,
+    /// The order lists that may still hold a sweep's dead, once it has been asked to clear some. Derived.
+    unvisited: HashMap<Scope, BTreeMap<ListId, Slot>>,
 }
 
 impl Sweeps {
@@ -77,7 +77,7 @@ impl Sweeps {
         sweeps.find(|sweep| sweep.cut.is_after(order.priority)).map(|sweep| sweep.scope)
     }
 
-    fn covering(&self, (account, sender, market): StakeId) -> impl Iterator<Item = &Sweep> {
+    fn covering(&self, (account, sender, market): ListId) -> impl Iterator<Item = &Sweep> {
         Scope::around(sender, account, market).filter_map(|scope| self.by_scope.get(&scope))
     }
 }
@@ -102,9 +102,9 @@ impl Engine {
             }
         }
         let mut slots = Vec::new();
-        for window in self.stakes.in_scope(scope).chunks(WINDOW) {
-            self.prefetch_stakes(window);
-            slots.extend(window.iter().flat_map(|&stake| self.rows_of(stake)));
+        for window in self.order_index.in_scope(scope).chunks(WINDOW) {
+            self.prefetch_lists(window);
+            slots.extend(window.iter().flat_map(|&list| self.rows_of(list)));
         }
         self.remove_rows(&slots, cause)
     }
@@ -169,10 +169,12 @@ impl Engine {
 
     /// The account's dead orders, in no order.
     pub(crate) fn dead_on(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
-        let stakes = if self.sweeps.any() { self.stakes.of_account(account) } else { Vec::new() };
-        let is_covered = |&stake: &Slot| self.sweeps.covering(self.stakes.slab[stake].id()).next().is_some();
-        let rows = stakes.into_iter().filter(is_covered).flat_map(|stake| self.rows_of(stake));
-        rows.map(|slot| &self.orders[slot]).filter(|order| !order.is_spent() && self.sweeps.is_dead(order))
+        let lists = if self.sweeps.any() { self.order_index.of_account(account) } else { Vec::new() };
+        let is_covered =
+            |&list: &Slot| self.sweeps.covering(self.order_index.slab[list].id()).next().is_some();
+        let rows = lists.into_iter().filter(is_covered).flat_map(|list| self.rows_of(list));
+        rows.map(|slot| &self.orders[slot])
+            .filter(|order| !order.is_tombstone() && self.sweeps.is_dead(order))
     }
 
     pub(crate) fn remove_dead(&mut self, slots: &[Slot]) {
@@ -183,25 +185,24 @@ impl Engine {
     /// Clears up to `most` of a sweep's dead, by account, sender, market and key, and returns how many.
     fn clear(&mut self, scope: Scope, account: Option<AccountId>, most: usize) -> usize {
         let mut unvisited = self.sweeps.unvisited.remove(&scope).unwrap_or_else(|| {
-            let stakes = self.stakes.in_scope(scope).into_iter();
-            stakes.map(|stake| (self.stakes.slab[stake].id(), stake)).collect()
+            let lists = self.order_index.in_scope(scope).into_iter();
+            lists.map(|list| (self.order_index.slab[list].id(), list)).collect()
         });
         let [first, last] = account.map_or([AccountId(0), AccountId(u32::MAX)], |account| [account; 2]);
         let range = (first, SenderId(0), MarketId(0))..=(last, SenderId(u32::MAX), MarketId(u16::MAX));
         let (cut, mut dead) = (&self.sweeps.by_scope[&scope].cut, Vec::new());
         while dead.len() < most {
-            let (ids, stakes): (Vec<StakeId>, Vec<Slot>) =
-                unvisited.range(range.clone()).take(WINDOW).unzip();
+            let (ids, lists): (Vec<ListId>, Vec<Slot>) = unvisited.range(range.clone()).take(WINDOW).unzip();
             if ids.is_empty() {
                 break;
             }
-            self.prefetch_stakes(&stakes);
-            for (id, stake) in ids.into_iter().zip(stakes) {
-                // A stake that has lost its slot had no orders left.
-                if self.stakes.slab.get(stake).is_some_and(|stake| stake.id() == id) {
-                    let is_dead = |order: &Resting| !order.is_spent() && cut.is_after(order.priority);
+            self.prefetch_lists(&lists);
+            for (id, list) in ids.into_iter().zip(lists) {
+                // An order list that has lost its slot had no orders left.
+                if self.order_index.slab.get(list).is_some_and(|list| list.id() == id) {
+                    let is_dead = |order: &Resting| !order.is_tombstone() && cut.is_after(order.priority);
                     dead.extend(
-                        self.rows_of(stake)
+                        self.rows_of(list)
                             .filter(|&slot| is_dead(&self.orders[slot]))
                             .take(most - dead.len()),
                     );
@@ -217,19 +218,19 @@ impl Engine {
         dead.len()
     }
 
-    /// By key, with those that are spent.
-    pub(crate) fn rows_of(&self, stake: Slot) -> impl Iterator<Item = Slot> {
-        StakeList::forwards(&self.orders, self.stakes.slab[stake].orders.first())
+    /// By key, with tombstones.
+    pub(crate) fn rows_of(&self, list: Slot) -> impl Iterator<Item = Slot> {
+        ListEnds::forwards(&self.orders, self.order_index.slab[list].orders.first())
     }
 
     /// Returns how many were alive.
     fn remove_rows(&mut self, slots: &[Slot], cause: Removal) -> usize {
         let mut removed = 0;
         self.pipeline(slots, |engine, _, &slot, _| {
-            if engine.orders.get(slot).is_some_and(|order| !order.is_spent()) {
+            if engine.orders.get(slot).is_some_and(|order| !order.is_tombstone()) {
                 removed += usize::from(engine.remove(engine.orders[slot].id(), cause));
             }
-            // So that no later sweep meets it. A full pile has reclaimed it already.
+            // So that no later sweep meets it. An account with too many tombstones has reclaimed it already.
             if engine.orders.get(slot).is_some() {
                 engine.detach(slot);
             }
@@ -247,8 +248,8 @@ impl Engine {
 
     /// No more orders than this are in `scope`, and exactly this many if it names only a sender or an account.
     fn most_in(&self, Scope { sender, account, .. }: Scope) -> u32 {
-        let sent = sender.map_or(u32::MAX, |sender| self.piles.sent_orders(sender));
-        sent.min(account.map_or(u32::MAX, |account| self.piles.open_orders(account)))
+        let sent = sender.map_or(u32::MAX, |sender| self.tombstones.sent_orders(sender));
+        sent.min(account.map_or(u32::MAX, |account| self.tombstones.open_orders(account)))
     }
 
     /// The orders in `scope`, dead or alive. It reads none of them.
@@ -257,11 +258,11 @@ impl Engine {
         if most == 0 || scope.market.is_none() && scope.sender.is_some() != scope.account.is_some() {
             return most;
         }
-        let stakes = self.stakes.rosters.in_scope(scope).into_iter();
-        let exact = |stake: Slot| {
-            self.reclaim_all(self.stakes.slab[stake].account);
-            self.stakes.slab[stake].len
+        let lists = self.order_index.scopes.in_scope(scope).into_iter();
+        let exact = |list: Slot| {
+            self.reclaim_all(self.order_index.slab[list].account);
+            self.order_index.slab[list].len
         };
-        stakes.map(exact).sum()
+        lists.map(exact).sum()
     }
 }

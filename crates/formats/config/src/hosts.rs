@@ -248,7 +248,8 @@ impl HostList {
 /// record of its last restore.
 fn identity(folder: &Folder) -> Result<(GenesisKeys, Option<u8>, Option<Restore>), Error> {
     if folder.cluster_file().exists() {
-        return ClusterFile::load(&folder.cluster_file()).map(|file| (file.genesis, file.first_shards, file.restore));
+        return ClusterFile::load(&folder.cluster_file())
+            .map(|file| (file.genesis, file.first_shards, file.restore));
     }
     let public = |path: &Path| keys::read_or_generate(path).map(|key| keys::public(&key));
     Ok((

@@ -34,7 +34,9 @@ impl AddressBook {
         self.read.0 = version;
         match ClusterFile::load(&path) {
             Ok(cluster) if cluster.link_id() != self.cluster.link_id() => {
-                tracing::warn!("the cluster file is now another venue's, or has other shards; keeping what was read before");
+                tracing::warn!(
+                    "the cluster file is now another venue's, or has other shards; keeping what was read before"
+                );
             }
             Ok(cluster) => {
                 self.read.1 |= cluster != self.cluster;

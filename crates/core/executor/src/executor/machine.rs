@@ -155,7 +155,7 @@ impl Machine for Executor {
         }
         status.hashes =
             self.shown.iter().rev().map(|header| (header.height, header.state.to_string())).collect();
-        for (kind, rows) in ["stakes", "positions"].into_iter().zip(self.runner.engine.derived_rows()) {
+        for (kind, rows) in ["order_lists", "positions"].into_iter().zip(self.runner.engine.derived_rows()) {
             status.add("engine_rows", &[("kind", kind)], rows as f64);
         }
         let snapshot = self.snapshots.newest();

@@ -35,10 +35,18 @@ pub struct Restored {
 }
 
 /// `shards` is the number of workers a replica from now on, if that is to change.
-pub fn restore(cluster: &ClusterFile, backup: &Path, archive_only: bool, shards: Option<u8>) -> Result<Restored> {
+pub fn restore(
+    cluster: &ClusterFile,
+    backup: &Path,
+    archive_only: bool,
+    shards: Option<u8>,
+) -> Result<Restored> {
     let planned = cluster.folder.secrets().exists() || nodes_here(cluster).next().is_none();
     let resharded = shards.filter(|&shards| shards != cluster.shards);
-    ensure!(planned || resharded.is_none(), "`--shards` is for the operator's folder. Copy its cluster.toml here");
+    ensure!(
+        planned || resharded.is_none(),
+        "`--shards` is for the operator's folder. Copy its cluster.toml here"
+    );
     let runs_here = nodes_here(cluster).next().is_some();
     let cluster = &resharded.map_or_else(|| Ok(cluster.clone()), |shards| cluster.with_shards(shards))?;
     if resharded.is_some() && runs_here {

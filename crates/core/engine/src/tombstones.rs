@@ -1,13 +1,13 @@
-//! Orders that have left the book and still have a row.
+//! Tombstones: orders that have left the book and still have a row.
 //!
 //! A cancel does only what others can see: the order leaves the state, the index and its level. Its row
-//! stays in its stake's list, and its lots in its position's open lots, until the account's next order
+//! stays in its order list, and its lots in its position's open lots, until the account's next order
 //! *reclaims* it. That moves most of the cache misses from cancels, which come in bursts and must be
 //! quick, to the quotes that follow.
 //!
-//! Which rows are spent differs between replicas, so it must decide nothing. They can only overstate an
+//! Which rows are tombstones differs between replicas, so it must decide nothing. They can only overstate an
 //! account's margin and open lots. A check that passes with them therefore passes without them, and one
-//! that fails is made again after [`Engine::reclaim_all`]. Every walk of a stake's list skips them.
+//! that fails is made again after [`Engine::reclaim_all`]. Every walk of an order list skips them.
 
 use std::iter;
 
@@ -18,46 +18,46 @@ use crate::order::Resting;
 use crate::store::{NONE, Pages, Slot, some};
 
 /// Bounds the work of reclaiming or skipping all of one account's.
-const MAX_SPENT_PER_ACCOUNT: u32 = 256;
+const MAX_TOMBSTONES_PER_ACCOUNT: u32 = 256;
 /// Rows reclaimed or accounts passed in each block, for the sake of those that place nothing more.
 const TIDY_STEPS_PER_BLOCK: usize = 16;
 
 #[derive(Clone, Copy)]
-struct Pile {
+struct AccountOrders {
     open_orders: u32,
-    spent: u32,
-    /// The newest spent row, which names the one below.
+    tombstones: u32,
+    /// The newest tombstone, which names the one below.
     top: Slot,
 }
 
-impl Default for Pile {
+impl Default for AccountOrders {
     fn default() -> Self {
-        Self { open_orders: 0, spent: 0, top: NONE }
+        Self { open_orders: 0, tombstones: 0, top: NONE }
     }
 }
 
-/// Each account's count of open orders, and its spent rows.
+/// Each account's count of open orders, and its tombstones.
 #[derive(Default)]
-pub struct Piles {
-    piles: Pages<Pile, 4096>,
+pub struct Tombstones {
+    accounts: Pages<AccountOrders, 4096>,
     /// Each sender's count of open orders.
     sent: Pages<u32, 4096>,
     next_to_tidy: Slot,
 }
 
-impl Piles {
+impl Tombstones {
     pub fn grow(&mut self, senders: usize, accounts: usize) {
         while self.sent.len() < senders {
             self.sent.push(0);
         }
-        while self.piles.len() < accounts {
-            self.piles.push(Pile::default());
+        while self.accounts.len() < accounts {
+            self.accounts.push(AccountOrders::default());
         }
     }
 
     #[inline(always)]
     pub fn open_orders(&self, account: AccountId) -> u32 {
-        self.piles[account.0].open_orders
+        self.accounts[account.0].open_orders
     }
 
     #[inline(always)]
@@ -67,41 +67,45 @@ impl Piles {
 
     #[inline(always)]
     pub fn count_new_order(&mut self, order: &Resting) {
-        self.piles[order.account.0].open_orders += 1;
+        self.accounts[order.account.0].open_orders += 1;
         self.sent[order.sender.0] += 1;
     }
 
-    /// Puts a row that has just left the book on its account's pile. Says whether that must now reclaim one.
+    /// Makes a row that has just left the book its account's newest tombstone. Says whether that must now reclaim one.
     #[inline(always)]
-    pub fn spend(&mut self, order: &mut Resting, slot: Slot) -> bool {
+    pub fn entomb(&mut self, order: &mut Resting, slot: Slot) -> bool {
         self.sent[order.sender.0] -= 1;
-        let pile = &mut self.piles[order.account.0];
-        order.spend(pile.top);
-        *pile = Pile { open_orders: pile.open_orders - 1, spent: pile.spent + 1, top: slot };
-        pile.spent > MAX_SPENT_PER_ACCOUNT
+        let counts = &mut self.accounts[order.account.0];
+        order.entomb(counts.top);
+        *counts = AccountOrders {
+            open_orders: counts.open_orders - 1,
+            tombstones: counts.tombstones + 1,
+            top: slot,
+        };
+        counts.tombstones > MAX_TOMBSTONES_PER_ACCOUNT
     }
 
     /// The row that the account's next order will reclaim. `None` also if there is no such account.
     #[inline(always)]
     pub fn top(&self, account: AccountId) -> Option<Slot> {
-        some(self.piles.get(account.0)?.top)
+        some(self.accounts.get(account.0)?.top)
     }
 
     #[inline(always)]
     pub fn prefetch(&self, account: AccountId, sender: SenderId) {
-        self.piles.prefetch(account.0);
+        self.accounts.prefetch(account.0);
         self.sent.prefetch(sender.0);
     }
 }
 
 impl Engine {
-    /// Frees the account's newest spent row. False if it has none.
+    /// Frees the account's newest tombstone. False if it has none.
     #[inline]
     pub(crate) fn reclaim(&mut self, account: AccountId) -> bool {
-        let Some(slot) = self.piles.top(account) else { return false };
+        let Some(slot) = self.tombstones.top(account) else { return false };
         self.detach(slot);
-        let pile = &mut self.piles.piles[account.0];
-        (pile.top, pile.spent) = (self.orders[slot].below(), pile.spent - 1);
+        let counts = &mut self.tombstones.accounts[account.0];
+        (counts.top, counts.tombstones) = (self.orders[slot].below(), counts.tombstones - 1);
         self.orders.release(slot);
         true
     }
@@ -111,27 +115,28 @@ impl Engine {
         iter::from_fn(|| self.reclaim(account).then_some(())).count() > 0
     }
 
-    /// Takes a spent row out of its stake and its position, unless that has been done.
+    /// Takes a tombstone out of its order list and its position, unless that has been done.
     #[inline(always)]
     pub(crate) fn detach(&mut self, slot: Slot) {
         let order = self.orders[slot];
         if order.is_attached() {
-            self.orders.derived_mut(slot).stake = NONE;
-            self.stakes.remove(&mut self.orders, &order);
+            self.orders.derived_mut(slot).list = NONE;
+            self.order_index.remove(&mut self.orders, &order);
             self.expose(&order, -i64::from(order.remaining.0));
         }
     }
 
-    /// The account's spent rows that still count in its positions' open lots.
+    /// The account's tombstones that still count in its positions' open lots.
     pub(crate) fn overstating(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
-        let slots = iter::successors(self.piles.top(account), |&slot| some(self.orders[slot].below()));
+        let slots = iter::successors(self.tombstones.top(account), |&slot| some(self.orders[slot].below()));
         slots.map(|slot| &self.orders[slot]).filter(|order| order.is_attached())
     }
 
     pub(crate) fn tidy(&mut self) {
-        for _ in 0..TIDY_STEPS_PER_BLOCK.min(self.piles.piles.len()) {
-            if !self.reclaim(AccountId(self.piles.next_to_tidy)) {
-                self.piles.next_to_tidy = (self.piles.next_to_tidy + 1) % self.piles.piles.len() as Slot;
+        for _ in 0..TIDY_STEPS_PER_BLOCK.min(self.tombstones.accounts.len()) {
+            if !self.reclaim(AccountId(self.tombstones.next_to_tidy)) {
+                self.tombstones.next_to_tidy =
+                    (self.tombstones.next_to_tidy + 1) % self.tombstones.accounts.len() as Slot;
             }
         }
     }

@@ -37,7 +37,7 @@ struct Change {
 }
 
 #[derive(Default)]
-pub struct Watch {
+pub struct RiskIndex {
     /// Cancels wait for a seal's fills, so the heaps follow afterwards, and at the latest when they are read.
     changes: VecDeque<Change>,
     markets: Vec<[Holders; 2]>,
@@ -46,7 +46,7 @@ pub struct Watch {
     entry_places: Places,
 }
 
-impl Watch {
+impl RiskIndex {
     pub fn add_market(&mut self) {
         self.markets.push(Default::default());
     }

@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::Engine;
-use crate::bars::{Bar, Bars};
+use crate::early_cancels::{EarlyCancel, EarlyCancels};
 use crate::fences::{Fence, Fences};
 use crate::labels::{Labels, Tag};
 use crate::links::{LinkRow, Links};
@@ -13,9 +13,9 @@ use crate::store::{FrozenTable, Sum, Table};
 use crate::sweeps::{Sweep, Sweeps};
 
 #[derive(Clone, BorshSerialize)]
-pub struct FrozenAddenda {
+pub struct FrozenSideTables {
     ladders: FrozenTable<Fence>,
-    bars: FrozenTable<Bar>,
+    early_cancels: FrozenTable<EarlyCancel>,
     guards: FrozenTable<Guard>,
     notes: FrozenTable<Note>,
     labels: FrozenTable<Tag>,
@@ -25,9 +25,9 @@ pub struct FrozenAddenda {
 
 /// [`FrozenAddenda`] as they are read back.
 #[derive(Default, BorshDeserialize)]
-pub struct Addenda {
+pub struct SideTables {
     ladders: Table<Fence>,
-    bars: Table<Bar>,
+    early_cancels: Table<EarlyCancel>,
     guards: Table<Guard>,
     notes: Table<Note>,
     labels: Table<Tag>,
@@ -35,11 +35,11 @@ pub struct Addenda {
     sweeps: Vec<Sweep>,
 }
 
-impl Addenda {
+impl SideTables {
     pub fn sum(&self) -> Sum {
         Sum::of(&(
             self.ladders.sum(),
-            self.bars.sum(),
+            self.early_cancels.sum(),
             self.guards.sum(),
             (self.notes.sum(), self.labels.sum(), self.links.sum()),
             &self.sweeps,
@@ -48,21 +48,21 @@ impl Addenda {
 }
 
 impl Engine {
-    pub(crate) fn addenda_sum(&self) -> Sum {
-        let Self { ladders, bars, guards, notes, labels, sweeps, .. } = self;
+    pub(crate) fn side_tables_sum(&self) -> Sum {
+        let Self { ladders, early_cancels, guards, notes, labels, sweeps, .. } = self;
         Sum::of(&(
             ladders.table.sum(),
-            bars.table.sum(),
+            early_cancels.table.sum(),
             guards.table.sum(),
             (notes.sum(), labels.table.sum(), self.links.table.sum()),
             sweeps.list(),
         ))
     }
 
-    pub(crate) fn freeze_addenda(&mut self) -> FrozenAddenda {
-        FrozenAddenda {
+    pub(crate) fn freeze_side_tables(&mut self) -> FrozenSideTables {
+        FrozenSideTables {
             ladders: self.ladders.table.freeze(),
-            bars: self.bars.table.freeze(),
+            early_cancels: self.early_cancels.table.freeze(),
             guards: self.guards.table.freeze(),
             notes: self.notes.freeze(),
             labels: self.labels.table.freeze(),
@@ -72,14 +72,14 @@ impl Engine {
     }
 
     /// The orders must be back on the books.
-    pub(crate) fn restore_addenda(
+    pub(crate) fn restore_side_tables(
         &mut self,
-        Addenda { ladders, bars, guards, notes, labels, links, sweeps }: Addenda,
+        SideTables { ladders, early_cancels, guards, notes, labels, links, sweeps }: SideTables,
     ) {
         let names = notes.iter().map(|(_, note)| note.order).chain(labels.iter().map(|(_, tag)| tag.order));
         names.for_each(|name| _ = self.mark_noted(name));
-        (self.ladders, self.bars, self.guards) =
-            (Fences::restore(&ladders), Bars::restore(bars), Guards::restore(guards));
+        (self.ladders, self.early_cancels, self.guards) =
+            (Fences::restore(&ladders), EarlyCancels::restore(early_cancels), Guards::restore(guards));
         self.links = Links::restore(&links);
         (self.notes, self.labels, self.sweeps) = (notes, Labels::restore(labels), Sweeps::restore(sweeps));
     }

@@ -34,13 +34,13 @@ fn turn(order: &Resting) -> (u32, Priority) {
 
 /// Derived from the orders.
 #[derive(Default)]
-pub struct Closers {
+pub struct ReduceOnlyOrders {
     groups: HashMap<Group, Closing>,
     /// Those that may have outgrown their positions.
     unchecked: Vec<Group>,
 }
 
-impl Closers {
+impl ReduceOnlyOrders {
     #[inline(never)]
     pub fn add(&mut self, order: &Resting, slot: Slot) {
         let closing = self.groups.entry(group(order)).or_default();
@@ -74,7 +74,7 @@ impl Engine {
     pub(crate) fn backed_part(&mut self, order: &Resting) -> Size {
         let lots = u64::from(order.remaining.0);
         let mut excess = self.excess(group(order), lots);
-        if let Some(closing) = self.closers.groups.get(&group(order)) {
+        if let Some(closing) = self.reduce_only.groups.get(&group(order)) {
             let mut behind = closing.orders.range(turn(order)..).rev();
             while excess > 0
                 && let Some((_, &slot)) = behind.next()
@@ -87,9 +87,9 @@ impl Engine {
 
     /// Call after trades, and after a reduce-only order has joined the book.
     #[inline]
-    pub(crate) fn trim_closers(&mut self) {
-        if !self.closers.unchecked.is_empty() {
-            let mut groups = mem::take(&mut self.closers.unchecked);
+    pub(crate) fn trim_reduce_only(&mut self) {
+        if !self.reduce_only.unchecked.is_empty() {
+            let mut groups = mem::take(&mut self.reduce_only.unchecked);
             groups.sort_unstable();
             groups.into_iter().for_each(|group| self.trim(group));
         }
@@ -97,7 +97,7 @@ impl Engine {
 
     fn trim(&mut self, group: Group) {
         while let excess @ 1.. = self.excess(group, 0) {
-            let (_, &slot) = self.closers.groups[&group].orders.last_key_value().expect("they have lots");
+            let (_, &slot) = self.reduce_only.groups[&group].orders.last_key_value().expect("they have lots");
             let order @ Resting { account, market, .. } = self.orders[slot];
             if excess >= order.remaining.0.into() {
                 self.remove(order.id(), Removal::ReduceOnly);
@@ -114,7 +114,7 @@ impl Engine {
     fn excess(&mut self, group @ (account, market, side): Group, more: u64) -> u64 {
         let position = self.ledger.positions.by_id((account, market)).map_or(0, |position| position.lots);
         loop {
-            let lots = self.closers.groups.get(&group).map_or(0, |closing| closing.lots);
+            let lots = self.reduce_only.groups.get(&group).map_or(0, |closing| closing.lots);
             let excess = (lots + more).saturating_sub(closable(position, side));
             if excess == 0 || !self.clear_some_on(account) {
                 return excess;

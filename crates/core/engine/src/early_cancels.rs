@@ -10,12 +10,12 @@ use crate::store::{Keyed, Row, Table};
 
 /// No order with this key may run on an account of this owner.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
-pub struct Bar {
+pub struct EarlyCancel {
     key: Key,
     owner: SenderId,
 }
 
-impl Keyed for Bar {
+impl Keyed for EarlyCancel {
     type Id = Self;
 
     fn id(&self) -> Self {
@@ -23,42 +23,46 @@ impl Keyed for Bar {
     }
 }
 
-impl Row for Bar {}
+impl Row for EarlyCancel {}
 
 #[derive(Default)]
-pub struct Bars {
-    pub table: Table<Bar>,
+pub struct EarlyCancels {
+    pub table: Table<EarlyCancel>,
     /// By key, and so by deadline.
-    sorted: BTreeSet<Bar>,
+    sorted: BTreeSet<EarlyCancel>,
     /// Every order looks here, which is quicker than the tree.
     keys: HashSet<Key>,
 }
 
-impl Bars {
-    pub fn restore(table: Table<Bar>) -> Self {
-        let bars = || table.iter().map(|(_, &bar)| bar);
-        Self { sorted: bars().collect(), keys: bars().map(|bar| bar.key).collect(), table }
+impl EarlyCancels {
+    pub fn restore(table: Table<EarlyCancel>) -> Self {
+        let early_cancels = || table.iter().map(|(_, &cancel)| cancel);
+        Self {
+            sorted: early_cancels().collect(),
+            keys: early_cancels().map(|cancel| cancel.key).collect(),
+            table,
+        }
     }
 
     pub fn raise(&mut self, owner: SenderId, key: Key) {
-        if self.sorted.insert(Bar { key, owner }) {
-            self.table.insert(Bar { key, owner });
+        if self.sorted.insert(EarlyCancel { key, owner }) {
+            self.table.insert(EarlyCancel { key, owner });
             self.keys.insert(key);
         }
     }
 
-    /// Finding the owner misses the cache, so that is left until some bar has the key.
+    /// Finding the owner misses the cache, so that is left until some early cancel has the key.
     #[inline(always)]
     pub fn stops(&self, key: Key, owner: impl FnOnce() -> SenderId) -> bool {
-        self.keys.contains(&key) && self.sorted.contains(&Bar { key, owner: owner() })
+        self.keys.contains(&key) && self.sorted.contains(&EarlyCancel { key, owner: owner() })
     }
 
     /// Call only between blocks: a queued order runs even if its deadline passes before the seal.
     pub fn forget(&mut self, now: UnixMillis) {
-        while let Some(&bar) = self.sorted.first().filter(|bar| bar.key.deadline() < now) {
+        while let Some(&cancel) = self.sorted.first().filter(|cancel| cancel.key.deadline() < now) {
             self.sorted.pop_first();
-            self.table.take(bar);
-            self.keys.remove(&bar.key);
+            self.table.take(cancel);
+            self.keys.remove(&cancel.key);
         }
     }
 }
