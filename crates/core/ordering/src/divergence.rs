@@ -15,23 +15,42 @@ pub struct Divergence {
     newest: (Height, Digest),
     reported: BTreeMap<Height, [Option<Digest>; REPLICAS]>,
     outvoted: [Option<Height>; REPLICAS],
+    /// Why this replica must stop.
+    verdict: Option<String>,
+    /// The newest checkpoint that a vertex has carried.
+    announced: Height,
 }
 
 impl Divergence {
     pub fn new(me: ReplicaId) -> Self {
-        Self { me, newest: Default::default(), reported: BTreeMap::new(), outvoted: [None; REPLICAS] }
+        Self {
+            me,
+            newest: Default::default(),
+            reported: BTreeMap::new(),
+            outvoted: [None; REPLICAS],
+            verdict: None,
+            announced: Height(0),
+        }
     }
 
     /// What this replica's vertices carry.
-    pub fn checkpoint(&self) -> (Height, Digest) {
+    pub fn checkpoint(&mut self) -> (Height, Digest) {
+        self.announced = self.newest.0;
         self.newest
     }
 
-    /// Records a replica's hash, and fails if it shows that this replica is outvoted.
+    /// Records a replica's hash, and fails if this replica is outvoted. If the others have not been sent its
+    /// hash, it first writes one more vertex, so that they can tell the operator why it stopped.
     pub fn record(&mut self, replica: ReplicaId, height: Height, digest: Digest) -> Result<(), Halt> {
-        if height.0 == 0 || !height.0.is_multiple_of(CHECKPOINT_BLOCKS) {
-            return Ok(());
+        if height.0 != 0 && height.0.is_multiple_of(CHECKPOINT_BLOCKS) {
+            self.compare(replica, height, digest);
         }
+        let is_due =
+            self.outvoted[self.me.index()].is_some_and(|at| self.announced >= at || self.newest.0 > at);
+        self.verdict.clone().filter(|_| is_due).map_or(Ok(()), |verdict| Err(Halt::Unsafe(verdict)))
+    }
+
+    fn compare(&mut self, replica: ReplicaId, height: Height, digest: Digest) {
         if replica == self.me {
             self.newest = (height, digest);
         }
@@ -50,18 +69,19 @@ impl Divergence {
             let Some(shown) = shown else { continue };
             if winner_over(shown).is_some() {
                 outvoted.get_or_insert(height);
-            } else if count(shown) >= QUORUM - 1 {
+            } else if count(shown) >= QUORUM - 1 && self.verdict.is_none() {
                 outvoted.take_if(|since| *since < height);
             }
         }
-        let Some(own) = digests[self.me.index()] else { return Ok(()) };
-        winner_over(own).map_or(Ok(()), |other| {
-            Err(Halt::Unsafe(format!(
+        if let Some(own) = digests[self.me.index()]
+            && let Some(other) = winner_over(own)
+        {
+            self.verdict = Some(format!(
                 "outvoted: block {height} hashes to {own} here and to {other} on {} other replicas; check this \
                  machine and its build, then start it with an empty data folder",
                 count(other)
-            )))
-        })
+            ));
+        }
     }
 
     /// The replicas that were outvoted and have not agreed since, each with the block where that was first seen.
@@ -89,7 +109,15 @@ mod tests {
         assert_eq!(hear(8, &[(0, good), (1, good), (2, good), (3, good)]), [(ReplicaId(5), Height(4))]);
         assert_eq!(hear(8, &[(5, good)]), []);
 
-        hear(12, &[(1, good), (2, good), (3, good)]);
-        assert!(matches!(witness.record(ReplicaId(0), Height(12), bad), Err(Halt::Unsafe(_))));
+        let outvoted = || {
+            let mut own = Divergence::new(ReplicaId(0));
+            (1..4).for_each(|by| own.record(ReplicaId(by), Height(4), good).unwrap());
+            own.record(ReplicaId(0), Height(4), bad).unwrap();
+            own
+        };
+        let mut own = outvoted();
+        assert_eq!(own.checkpoint(), (Height(4), bad));
+        assert!(own.record(ReplicaId(1), Height(0), good).is_err(), "it stops once it has said so");
+        assert!(outvoted().record(ReplicaId(0), Height(8), bad).is_err(), "or at the next checkpoint");
     }
 }
