@@ -22,8 +22,8 @@ const PERIOD_BITS: u32 = 14;
 /// Most orders end within this many. The few changes after that are kept apart, so that old files stay as they are.
 const SOON_PERIODS: u32 = 4;
 /// A page that has a row ends after reading this much.
-const PAGE_BLOCKS: usize = 16;
-const PAGE_BYTES: usize = 2 << 20;
+const PAGE_BLOCKS: usize = 8;
+const PAGE_BYTES: usize = 1 << 20;
 /// A slot's list is read this many rows at a time.
 const SLOT_ROWS: usize = 32;
 
