@@ -12,7 +12,7 @@ use tidewater_types::disk::Files;
 pub struct Blocks {
     /// The data folder of an executor or follower, which may be running, a backup, or s3://BUCKET/PREFIX
     pub source: String,
-    /// The first block [default: the start of the newest unbroken run]
+    /// The first block [default: the oldest in the archive]
     #[arg(long, value_name = "HEIGHT")]
     from: Option<u64>,
     /// The last block [default: the newest in the archive]

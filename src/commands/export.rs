@@ -30,9 +30,9 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 
 fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
     let archive = Archive::open(blocks.files()?)?;
-    let newest = archive.catalog.held(Kind::Records).last().context("it holds no archive")?;
-    let first = blocks.from().map_or(newest.start, Height::number);
-    let last = blocks.to().map_or(newest.end - 1, Height::number);
+    let held = archive.catalog.held(Kind::Records);
+    let last = blocks.to().map_or(held.last().context("it holds no archive")?.end - 1, Height::number);
+    let first = blocks.from().map_or_else(|| archive.first_to_read(held, last), |from| Ok(from.number()))?;
     ensure!(first <= last, "there is no block from {first} to {last}");
     let (markets, listed_by) = markets(&archive)?;
     // Markets that were listed after that snapshot are learnt from their blocks.

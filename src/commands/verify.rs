@@ -37,7 +37,7 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
         print(format_args!("MISMATCH: {reason}"))?;
         return Ok(ExitCode::FAILURE);
     }
-    let Verified { first, last, messages, input, hashed_blocks, accounts, anchors, .. } =
+    let Verified { first, last, messages, input, hashed_blocks, unrecorded_blocks, accounts, anchors, .. } =
         result.with_context(failure)?;
     print(format_args!("blocks {first} to {} match: {messages} messages ran again", last.height))?;
     print(format_args!("header {}\nstate  {}", last.digest(), last.state))?;
@@ -45,6 +45,9 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
     print(format_args!("{anchors} anchors follow from their DAG"))?;
     if hashed_blocks > 0 {
         print(format_args!("{hashed_blocks} blocks could not be run again, and match by their hashes"))?;
+    }
+    if unrecorded_blocks > 0 {
+        print(format_args!("{unrecorded_blocks} blocks have only their input here. A node makes their records from it"))?;
     }
     if messages > 0 {
         let [entries, outline, dag] =

@@ -1,6 +1,6 @@
 //! A venue that copies its archive to a real S3-compatible server: SeaweedFS, on loopback.
 
-use std::io::{BufRead, BufReader, Write};
+use std::io::{BufRead, BufReader, Read, Write};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -93,6 +93,12 @@ fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
     assert_eq!(names("input", Some("input-1")), ["input-2"]);
     bucket.put(Epoch(0), "snapshot", &mut &large[..]).unwrap();
     assert!(bucket.get(Epoch(0), "snapshot").unwrap() == large);
+    let mut streamed = Vec::new();
+    Store::open(&bucket, Epoch(0), "snapshot").unwrap().read_to_end(&mut streamed).unwrap();
+    assert!(streamed == large);
+    let mut breaking_off = large.chain(fs::File::open(folder.path()).unwrap());
+    bucket.put(Epoch(0), "snapshot-2", &mut breaking_off).unwrap_err();
+    assert_eq!(names("snapshot", None), ["snapshot"]);
     bucket.delete(Epoch(0), "input-1").unwrap();
     assert_eq!(bucket.get(Epoch(0), "input-1").unwrap_err().kind(), io::ErrorKind::NotFound);
     let refused = server.bucket(URL, "a-mistyped-secret").get(Epoch(0), "input-2").unwrap_err();

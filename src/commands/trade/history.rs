@@ -6,7 +6,7 @@ use jiff::Timestamp;
 use tidewater_json::{
     BalanceCause, Cursor, FillRow, KeyCertificate, LedgerRow, Lines, OrderRow, OrderState, Page, Query, Span,
 };
-use tidewater_types::query::past;
+use tidewater_types::query::{self, past};
 
 use super::actions::OnAccount;
 use super::session::{DEFAULT_TRADER, Venue};
@@ -74,7 +74,22 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let session =
         args.venue.login(if args.what == What::Payouts { "operator" } else { DEFAULT_TRADER }).await?;
     let query = session.translate(|catalog| query.resolve(catalog)).await?;
-    present(&session, session.sender.query(query).await?).await
+    let mut answer = session.sender.query(query.clone()).await?;
+    // A page of orders reads only a few blocks, so it takes several to reach the limit.
+    if let query::Query::Past(past::PastQuery::LabelledOrders { account, span }) = query
+        && let query::Answer::Past(past::PastAnswer::LabelledOrders(page)) = &mut answer
+    {
+        while let Some(last) = page.rows.last().filter(|_| page.more && page.rows.len() < span.limit.into()) {
+            let span = past::Span { after: Some(last.cursor), limit: span.limit - page.rows.len() as u16, ..span };
+            let query = query::Query::Past(past::PastQuery::LabelledOrders { account, span });
+            let query::Answer::Past(past::PastAnswer::LabelledOrders(next)) = session.sender.query(query).await? else {
+                anyhow::bail!("the gateway answered with something else than orders");
+            };
+            (page.more, page.incomplete) = (next.more, page.incomplete || next.incomplete);
+            page.rows.extend(next.rows);
+        }
+    }
+    present(&session, answer).await
 }
 
 /// The first column must be the cursor.

@@ -6,10 +6,11 @@ use std::sync::Arc;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Files;
 use tidewater_types::peer::Replay;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Fate, Height, Key, SenderId};
 
 use crate::table::Table;
-use crate::{Catalog, Filed, InputBytes, Kind, Piece, fates, input, records};
+use crate::{Catalog, Filed, InputBytes, Kind, Piece, Ranges, fates, input, records};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ReadError {
@@ -69,6 +70,20 @@ impl Archive {
 
     pub fn input_bytes(&self, height: Height) -> Result<InputBytes, ReadError> {
         self.read(Kind::Input, height.number(), input::stored_bytes)
+    }
+
+    /// Where a reader of the whole archive begins, if the blocks that it can read are `held` and it ends at `last`.
+    /// Release 0.1.0 skipped blocks, so it begins after those gaps. Any other gap is an error.
+    pub fn first_to_read(&self, held: &Ranges, last: u64) -> Result<u64, ReadError> {
+        let run = held.get(&last).ok_or(ReadError::Missing(Kind::Records, last))?;
+        let before = held.overlapping(0..run.start).next_back().map(|before| before.end - 1);
+        match before.map(|before| self.replay(Height(before))).transpose() {
+            Ok(Some(replay)) if replay.anchor.rules == Rules::CURRENT => {
+                Err(ReadError::Missing(Kind::Records, replay.header.height.number() + 1))
+            }
+            Ok(_) | Err(ReadError::Missing(..)) => Ok(run.start),
+            Err(damaged) => Err(damaged),
+        }
     }
 
     /// `decode` is given the piece that holds `point`, and how far that is from the piece's start.

@@ -11,6 +11,11 @@ pub trait Store: Send + Sync {
 
     fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>>;
 
+    /// For a file that is too large to hold in memory.
+    fn open(&self, epoch: Epoch, name: &str) -> io::Result<Box<dyn Read + '_>> {
+        Ok(Box::new(io::Cursor::new(self.get(epoch, name)?)))
+    }
+
     /// The file appears whole or not at all.
     fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()>;
 

@@ -64,6 +64,8 @@ pub struct Verified {
     pub input: InputBytes,
     /// Blocks that were checked by their hashes alone: their input was not kept, or no snapshot leads to them.
     pub hashed_blocks: u64,
+    /// Blocks that ran again, and whose records the archive lacks.
+    pub unrecorded_blocks: u64,
     /// Anchors whose cut and seal were worked out again from the DAG.
     pub anchors: u64,
     /// Accounts whose balance was found to be the sum of their ledger.
@@ -77,7 +79,7 @@ impl Verified {
 }
 
 /// Verifies the blocks `from..=to`, and those between `from` and the snapshot before it. By default these are
-/// the newest unbroken run, which is all of them if the archive has no gap.
+/// [all](Archive::first_to_read).
 pub fn verify(
     files: Arc<dyn Files>,
     from: Option<Height>,
@@ -90,7 +92,7 @@ pub fn verify(
     let held = archive.catalog.held(Kind::Input) | archive.catalog.held(Kind::Records);
     let to = to.unwrap_or(Height(held.last().ok_or(VerifyError::Empty)?.end - 1));
     let run = held.get(&to.number()).ok_or(VerifyError::Missing(to))?;
-    let from = from.unwrap_or(Height(run.start));
+    let from = from.map_or_else(|| archive.first_to_read(&held, to.number()).map(Height), Ok)?;
     if from.number() > to.number() || from.number() == 0 {
         return Err(VerifyError::EmptyRange(from, to));
     } else if from.number() < run.start {
@@ -132,6 +134,7 @@ impl Checker<'_> {
             Err(ReadError::Missing(Kind::Records, _)) => None,
             stored => Some(stored?),
         };
+        self.verified.unrecorded_blocks += u64::from(stored.is_none());
         let block = match (self.replay(at)?, stored) {
             (Some(made), Some(stored)) if made != stored => {
                 return Err(VerifyError::Mismatch(format!(

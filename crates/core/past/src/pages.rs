@@ -160,9 +160,10 @@ impl Index {
                     spots.start.max(place.checked_add(1).map_or((number + 1, 0), |next| (number, next)));
             }
         }
-        // A cursor from a gateway that is ahead of this node lies beyond the newest block.
+        // A cursor from a gateway that is ahead of this node lies a little beyond the newest block.
+        let soon = filed..filed + NEAR_BLOCKS;
         let is_behind = filed <= newest.height.number()
-            || span.newest_first && span.after.is_some_and(|after| after.height.number() >= filed);
+            || span.newest_first && span.after.is_some_and(|after| soon.contains(&after.height.number()));
         let is_cut_short = is_behind && spots.end >= (filed, 0);
         if is_cut_short && span.newest_first {
             return Err(QueryError::Unavailable.into());

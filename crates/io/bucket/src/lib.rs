@@ -6,8 +6,9 @@ use std::io::{self, Read};
 use std::time::Duration;
 use std::{env, future};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
 use futures_util::TryStreamExt;
+use futures_util::stream::BoxStream;
 use object_store::aws::{AmazonS3, AmazonS3Builder};
 use object_store::path::Path;
 use object_store::{ClientOptions, ObjectStore, ObjectStoreExt, RetryConfig, WriteMultipart};
@@ -23,7 +24,8 @@ pub use self::folder::StoredFolder;
 const PART_BYTES: u64 = 16 << 20;
 /// The caller tries again later, so a store that is down is soon reported as such.
 const RETRIES: usize = 2;
-const REQUEST_TIMEOUT: Duration = Duration::from_secs(120);
+/// A request has no limit as a whole, since a snapshot may be of any size.
+const SILENCE: Duration = Duration::from_secs(60);
 
 /// Nothing is ever looked up elsewhere: not in a profile, and not at a metadata service.
 pub struct Credentials {
@@ -52,7 +54,7 @@ impl Bucket {
     pub fn open(url: &str, endpoint: &str, region: &str, credentials: Credentials) -> io::Result<Self> {
         let path = url.strip_prefix("s3://").ok_or_else(|| io::Error::other("it must begin with s3://"))?;
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let options = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(true);
+        let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE).with_allow_http(true);
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
             .with_endpoint(endpoint)
@@ -78,6 +80,7 @@ impl Bucket {
         self.root.clone().join(format!("epoch-{:04}", epoch.0))
     }
 
+    /// S3 lists in order of name. A store that does not is sent some pieces twice.
     fn list_in(&self, folder: &Path, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
         let objects = match after.unwrap_or(prefix) {
             "" => self.client.list(Some(folder)),
@@ -103,6 +106,11 @@ impl Store for Bucket {
         self.get_at(&self.folder(epoch).join(name)).map(Vec::from)
     }
 
+    fn open(&self, epoch: Epoch, name: &str) -> io::Result<Box<dyn Read + '_>> {
+        let chunks = self.runtime.block_on(self.client.get(&self.folder(epoch).join(name)))?.into_stream();
+        Ok(Box::new(Download { runtime: &self.runtime, chunks, chunk: Bytes::new() }))
+    }
+
     fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()> {
         let mut next_part = || {
             let mut part = Vec::new();
@@ -115,10 +123,18 @@ impl Store for Bucket {
             }
             let upload = self.client.put_multipart(&path).await?;
             let mut upload = WriteMultipart::new_with_chunk_size(upload, PART_BYTES as usize);
-            while !part.is_empty() {
-                upload.wait_for_capacity(2).await?;
-                upload.put(part);
-                part = next_part()?;
+            let send_parts = async {
+                while !part.is_empty() {
+                    upload.wait_for_capacity(2).await?;
+                    upload.put(part);
+                    part = next_part()?;
+                }
+                io::Result::Ok(())
+            };
+            if let Err(error) = send_parts.await {
+                // The store keeps, and bills for, the parts of an upload that is merely dropped.
+                let _ = upload.abort().await;
+                return Err(error);
             }
             Ok(upload.finish().await.map(drop)?)
         })
@@ -126,5 +142,22 @@ impl Store for Bucket {
 
     fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()> {
         Ok(self.runtime.block_on(self.client.delete(&self.folder(epoch).join(name)))?)
+    }
+}
+
+struct Download<'a> {
+    runtime: &'a Runtime,
+    chunks: BoxStream<'static, object_store::Result<Bytes>>,
+    chunk: Bytes,
+}
+
+impl Read for Download<'_> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        while self.chunk.is_empty()
+            && let Some(chunk) = self.runtime.block_on(self.chunks.try_next())?
+        {
+            self.chunk = chunk;
+        }
+        (&mut self.chunk).reader().read(buffer)
     }
 }

@@ -1,6 +1,6 @@
 //! An [`lsm_tree`] that takes sorted runs straight into its files, with no journal.
 
-use std::io;
+use std::{fs, io};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,6 +12,7 @@ use lsm_tree::{
     AbstractTree, AnyIngestion, AnyTree, Cache, CompressionType, Config, DescriptorTable, Guard, SeqNo,
     SequenceNumberCounter,
 };
+use xxhash_rust::xxh3::xxh3_128;
 
 /// A file is synced whole, and the logs' syncs queue behind it.
 const FILE_BYTES: u64 = 4 << 20;
@@ -30,6 +31,7 @@ pub struct Tree {
 
 impl Tree {
     pub fn open(folder: &Path) -> io::Result<Self> {
+        check_manifest(folder)?;
         let version = SequenceNumberCounter::default();
         let tree = Config::new(folder, version.clone(), SequenceNumberCounter::default())
             .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
@@ -73,6 +75,20 @@ impl Tree {
         }
         Ok(())
     }
+}
+
+/// The library stores a checksum of its list of files, and never compares it. It would take a damaged list for one
+/// with fewer files, or panic.
+fn check_manifest(folder: &Path) -> io::Result<()> {
+    let current = match fs::read(folder.join("current")) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && !folder.exists() => return Ok(()),
+        current => current?,
+    };
+    let (version, checksum, _kind): (u64, u128, u8) = borsh::from_slice(&current)?;
+    if xxh3_128(&fs::read(folder.join(format!("v{version}")))?) != checksum {
+        return Err(io::Error::other("its list of files has the wrong checksum"));
+    }
+    Ok(())
 }
 
 pub fn spawn<T: Send + 'static>(

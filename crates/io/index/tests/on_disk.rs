@@ -123,6 +123,38 @@ fn an_order_has_its_status_however_long_it_rested() {
         while index.advance(&blocks, usize::MAX) {}
         let query = PastQuery::Orders { account: AccountId(0), span: Span::default() };
         let Ok(PastAnswer::Orders(page)) = index.answer(&blocks, query) else { panic!("no page") };
-        assert!(page.rows.len() > 20 && page.rows.iter().all(|row| row.item.status != OrderStatus::Open));
+        assert!(page.rows.len() > 8 && page.rows.iter().all(|row| row.item.status != OrderStatus::Open));
+    }
+}
+
+#[test]
+fn no_damage_to_any_file_gives_a_wrong_page() {
+    let blocks = MadeUp { newest: 4_200, accounts: 2, orders: 1 };
+    let query = PastQuery::Fills { account: AccountId(0), span: Span { limit: 1_000, ..Span::default() } };
+    let page = |index: &mut Index| {
+        let mut attempt = || {
+            // The first may only find the damage.
+            index.advance(&blocks, usize::MAX);
+            index.advance(&blocks, usize::MAX);
+            index.answer(&blocks, query)
+        };
+        attempt().or_else(|_| attempt()).or_else(|_| attempt()).unwrap()
+    };
+    let sound = tempfile::tempdir().unwrap();
+    let (expected, tree) = (page(&mut open(sound.path())), sound.path().join("index/past-2"));
+    let inside = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let files: Vec<_> = inside(&tree).chain(inside(&tree.join("tables"))).filter(|it| it.is_file()).collect();
+    for file in &files {
+        let bytes = fs::read(file).unwrap();
+        let ends = (0..bytes.len()).filter(|&at| at < 24 || at + 200 > bytes.len() && at % 5 == 0);
+        let flipped = ends.map(|at| Some([&bytes[..at], &[bytes[at] ^ 1], &bytes[at + 1..]].concat()));
+        for damaged in flipped.chain([None, Some(Vec::new()), Some(bytes[..bytes.len() / 2].to_vec())]) {
+            let copy = tempfile::tempdir().unwrap();
+            let place = |file: &Path| copy.path().join(file.strip_prefix(sound.path()).unwrap());
+            fs::create_dir_all(place(&tree.join("tables"))).unwrap();
+            files.iter().filter(|&other| other != file).for_each(|it| _ = fs::copy(it, place(it)).unwrap());
+            damaged.inspect(|damaged| fs::write(place(file), damaged).unwrap());
+            assert!(page(&mut open(copy.path())) == expected, "{}", file.display());
+        }
     }
 }

@@ -19,6 +19,8 @@ use crate::snapshot::Snapshots;
 use crate::task::{Pending, finished};
 
 const TURN_EVERY_US: Micros = 1_000_000;
+/// The cause may change while the store stays down, as from no answer to no bucket.
+const WARN_EVERY_US: Micros = 30_000_000;
 /// Each replica leaves a piece to the ones before it for this much longer.
 const WAIT_PER_RANK_US: Micros = 10_000_000;
 
@@ -33,6 +35,7 @@ pub struct Mirror {
     fetched: Option<(Piece, Vec<u8>)>,
     /// `None` before the first turn has ended.
     is_reachable: Option<bool>,
+    warned_us: Micros,
     lag_us: Micros,
 }
 
@@ -49,6 +52,7 @@ impl Mirror {
             wanted: None,
             fetched: None,
             is_reachable: None,
+            warned_us: 0,
             lag_us: 0,
         }
     }
@@ -73,7 +77,10 @@ impl Mirror {
 
     pub fn poll(&mut self, history: &mut History, snapshots: &Snapshots, epoch: Epoch, now_us: Micros) {
         if let Some((mut remote, result)) = finished(&mut self.turn) {
-            if let (Err(error), true) = (&result, self.is_reachable != Some(false)) {
+            if let Err(error) = &result
+                && (self.is_reachable != Some(false) || now_us >= self.warned_us + WARN_EVERY_US)
+            {
+                self.warned_us = now_us;
                 tracing::warn!(%error, "the archive's store cannot be used; its pieces wait here");
             }
             remote.unreadable.drain(..).for_each(|piece| history.note_damage(piece));

@@ -8,6 +8,7 @@ mod mirror;
 mod peers;
 mod rebuild;
 mod remote;
+mod streams;
 
 use std::collections::BTreeSet;
 use std::io;

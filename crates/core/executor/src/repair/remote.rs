@@ -1,14 +1,15 @@
 //! One turn of work on the store, on a thread of its own: list, fetch, upload and check.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
+use std::io::{self, Read};
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, Catalog, Kind, Piece, Store, check};
 use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
-use crate::snapshot::{self, KEEP_EVERY_BLOCKS, Name};
+use super::streams::{Whole, check_snapshot};
+use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
 /// A turn uploads this many pieces at most, so that the executor hears of progress.
 const UPLOADS_PER_TURN: usize = 16;
@@ -89,8 +90,8 @@ impl Remote {
         let next = self.snapshots.iter().find(|&&name| Some(name) > self.scrubbed_snapshot);
         self.scrubbed_snapshot = next.or(self.snapshots.first()).copied();
         let Some(name) = self.scrubbed_snapshot else { return Ok(()) };
-        match turn.store.get(self.epoch, &name.file()).map(|file| snapshot::check(&file[..])) {
-            Ok(Ok(())) => return Ok(()),
+        match turn.store.open(self.epoch, &name.file()).and_then(check_snapshot) {
+            Ok(Ok(_)) => return Ok(()),
             Ok(Err(cause)) => {
                 tracing::warn!(file = name.file(), %cause, "the store's copy of a snapshot is damaged");
                 turn.store.delete(self.epoch, &name.file())?;
@@ -195,9 +196,10 @@ impl Remote {
             // The executor may have removed it since, or have yet to find it damaged.
             let open = || turn.local.files.open(&name.file());
             if adds(self)
-                && let Ok(mut file) = open().and_then(snapshot::check).and_then(|()| open())
+                && let Ok(Ok(length)) = open().and_then(check_snapshot)
+                && let Ok(file) = open()
             {
-                turn.store.put(self.epoch, &name.file(), &mut file)?;
+                turn.store.put(self.epoch, &name.file(), &mut Whole(file.take(length)))?;
                 self.snapshots.insert(name);
             }
         }

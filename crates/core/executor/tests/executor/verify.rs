@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Kind, NewPiece};
+use tidewater_archive::{Archive, Kind, NewPiece, Piece};
 use tidewater_executor::{VerifyError, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::Height;
@@ -50,6 +50,19 @@ fn any_range_verifies_and_a_wrong_one_is_refused() {
     assert!(matches!(check(&disk, Some(9), Some(8)), Err(VerifyError::EmptyRange(..))));
     assert!(matches!(check(&disk, None, Some(9_999)), Err(VerifyError::Missing(Height(9_999)))));
     assert!(matches!(check(&FakeDisk::default(), None, None), Err(VerifyError::Empty)));
+}
+
+#[test]
+fn a_gap_is_never_passed_over_unless_the_range_leaves_it_out() {
+    let disk = archive(1);
+    let pieces: Vec<_> = Archive::open(Arc::new(disk.clone())).unwrap().catalog.pieces(Kind::Records).collect();
+    let lost = pieces[pieces.len() - 2].0;
+    remove(&disk, &lost.name());
+    assert!(check(&disk, None, None).unwrap().unrecorded_blocks >= lost.end - lost.start);
+    remove(&disk, &Piece { kind: Kind::Input, ..lost }.name());
+    assert!(matches!(check(&disk, None, None), Err(VerifyError::Missing(Height(at))) if at == lost.start));
+    check(&disk, None, Some(lost.start - 1)).unwrap();
+    check(&disk, Some(lost.end), None).unwrap();
 }
 
 #[test]
