@@ -37,8 +37,9 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
         print(format_args!("MISMATCH: {reason}"))?;
         return Ok(ExitCode::FAILURE);
     }
-    let Verified { first, last, messages, input, hashed_blocks, unrecorded_blocks, accounts, anchors, .. } =
-        result.with_context(failure)?;
+    let Verified {
+        first, last, messages, input, hashed_blocks, unrecorded_blocks, accounts, anchors, ..
+    } = result.with_context(failure)?;
     print(format_args!("blocks {first} to {} match: {messages} messages ran again", last.height))?;
     print(format_args!("header {}\nstate  {}", last.digest(), last.state))?;
     print(format_args!("{accounts} balances equal the sums of their ledgers"))?;
@@ -47,7 +48,9 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
         print(format_args!("{hashed_blocks} blocks could not be run again, and match by their hashes"))?;
     }
     if unrecorded_blocks > 0 {
-        print(format_args!("{unrecorded_blocks} blocks have only their input here. A node makes their records from it"))?;
+        print(format_args!(
+            "{unrecorded_blocks} blocks have only their input here. A node makes their records from it"
+        ))?;
     }
     if messages > 0 {
         let [entries, outline, dag] =

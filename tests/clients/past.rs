@@ -110,6 +110,14 @@ async fn fills_orders_and_withdrawals_outlive_a_disk() {
         ok(&format!("export {folder} --to {} --out {tables}", withdrawn.height)),
         "4 sides of fills and 7 ledger lines",
     );
+
+    // Each is answered at a seal, so these are in more blocks than one page reads.
+    for _ in 0..12 {
+        alice.execute(order(ALICE, Side::Buy, 1, TimeInForce::ImmediateOrCancel)).await.unwrap();
+    }
+    let listed = ok("history orders --limit 13");
+    assert_eq!(listed.matches("BTC-PERP").count(), 13);
+    assert_says(listed, "there is more");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -80,9 +80,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         && let query::Answer::Past(past::PastAnswer::LabelledOrders(page)) = &mut answer
     {
         while let Some(last) = page.rows.last().filter(|_| page.more && page.rows.len() < span.limit.into()) {
-            let span = past::Span { after: Some(last.cursor), limit: span.limit - page.rows.len() as u16, ..span };
+            let span =
+                past::Span { after: Some(last.cursor), limit: span.limit - page.rows.len() as u16, ..span };
             let query = query::Query::Past(past::PastQuery::LabelledOrders { account, span });
-            let query::Answer::Past(past::PastAnswer::LabelledOrders(next)) = session.sender.query(query).await? else {
+            let query::Answer::Past(past::PastAnswer::LabelledOrders(next)) =
+                session.sender.query(query).await?
+            else {
                 anyhow::bail!("the gateway answered with something else than orders");
             };
             (page.more, page.incomplete) = (next.more, page.incomplete || next.incomplete);

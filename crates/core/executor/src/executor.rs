@@ -142,9 +142,9 @@ impl Executor {
         })
     }
 
-    /// Keeps the index of the past in `store`, and not in memory.
-    pub fn with_index(mut self, store: Box<dyn tidewater_past::Store>) -> Self {
-        self.archive_reader.replace_index(Index::new(store));
+    /// Keeps the index of the past in `store`, and not in memory. Nodes of different `rank` write it by turns.
+    pub fn with_index(mut self, store: Box<dyn tidewater_past::Store>, rank: usize) -> Self {
+        self.archive_reader.replace_index(Index::new(store).staggered(rank % REPLICAS, REPLICAS));
         self
     }
 

@@ -54,7 +54,8 @@ impl Bucket {
     pub fn open(url: &str, endpoint: &str, region: &str, credentials: Credentials) -> io::Result<Self> {
         let path = url.strip_prefix("s3://").ok_or_else(|| io::Error::other("it must begin with s3://"))?;
         let (bucket, prefix) = path.split_once('/').unwrap_or((path, ""));
-        let options = ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE).with_allow_http(true);
+        let options =
+            ClientOptions::new().with_timeout_disabled().with_read_timeout(SILENCE).with_allow_http(true);
         let mut builder = AmazonS3Builder::new()
             .with_bucket_name(bucket)
             .with_endpoint(endpoint)

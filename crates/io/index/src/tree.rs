@@ -1,10 +1,10 @@
 //! An [`lsm_tree`] that takes sorted runs straight into its files, with no journal.
 
-use std::{fs, io};
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
 use std::thread::{self, JoinHandle};
+use std::{fs, io};
 
 use lsm_tree::compaction::Leveled;
 use lsm_tree::config::{BlockSizePolicy, CompressionPolicy, FilterPolicy, PinningPolicy};

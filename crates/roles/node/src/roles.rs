@@ -74,6 +74,8 @@ fn executor(
     history: Retention,
     disk: Box<RealDisk>,
 ) -> Result<Executor> {
+    let rank = if let Role::Replica(replica) = role { replica.index() } else { 0 };
     let index = tidewater_index::OnDisk::new(cluster.folder.data(node).join("index"));
-    Ok(Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?.with_index(Box::new(index)))
+    Ok(Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?
+        .with_index(Box::new(index), rank))
 }

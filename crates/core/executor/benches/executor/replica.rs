@@ -34,7 +34,7 @@ impl Replica {
         let disk = Box::new(RealDisk::open(folder, Arc::new(|| {})).expect("the folder can be written"));
         let executor = Executor::open(Role::Replica(ME), layout, &genesis(), Retention::default(), disk)
             .expect("the folder is this venue's")
-            .with_index(Box::new(tidewater_index::OnDisk::new(folder.join("index"))));
+            .with_index(Box::new(tidewater_index::OnDisk::new(folder.join("index"))), 0);
         let (began, out) = (Instant::now(), Outbox::default());
         let mut replica = Self { executor, outcomes: 0, rejections: 0, began, out, wire: Vec::new() };
         replica.receive(NodeId::Gateway(GatewayId(0)), ToExecutor::Attach(true));

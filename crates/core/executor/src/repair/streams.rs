@@ -10,7 +10,9 @@ pub struct Whole<R>(pub Take<R>);
 impl<R: Read> Read for Whole<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match self.0.read(buffer)? {
-            0 if self.0.limit() > 0 && !buffer.is_empty() => Err(io::Error::other("the file was removed meanwhile")),
+            0 if self.0.limit() > 0 && !buffer.is_empty() => {
+                Err(io::Error::other("the file was removed meanwhile"))
+            }
             length => Ok(length),
         }
     }

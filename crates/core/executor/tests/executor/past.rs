@@ -249,9 +249,14 @@ fn strangers_and_cursors_of_another_epoch_are_refused() {
     let span = Span { after: Some(Cursor { height: Height(7).in_epoch(Epoch(10)), place: 0 }), ..span };
     assert_eq!(ask(&mut world, ALICE, PastQuery::Fills { account: MINE, span }), Err(QueryError::EpochEnded));
     let newest = Span { newest_first: true, ..Span::default() };
-    let [from_the_end, from_far_ahead] = [None, Some(Cursor { height: Height(99_999_999), place: 0 })].map(|after| {
-        ask(&mut world, ALICE, PastQuery::Ledger { account: MINE, lines: Lines::All, span: Span { after, ..newest } })
-    });
+    let [from_the_end, from_far_ahead] =
+        [None, Some(Cursor { height: Height(99_999_999), place: 0 })].map(|after| {
+            ask(
+                &mut world,
+                ALICE,
+                PastQuery::Ledger { account: MINE, lines: Lines::All, span: Span { after, ..newest } },
+            )
+        });
     assert!(from_the_end.is_ok() && from_far_ahead == from_the_end, "{from_far_ahead:?}");
     for after in [Cursor::default(), Cursor { height: Height(u64::MAX), place: u32::MAX }] {
         for newest_first in [false, true] {

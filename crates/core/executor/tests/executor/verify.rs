@@ -55,7 +55,8 @@ fn any_range_verifies_and_a_wrong_one_is_refused() {
 #[test]
 fn a_gap_is_never_passed_over_unless_the_range_leaves_it_out() {
     let disk = archive(1);
-    let pieces: Vec<_> = Archive::open(Arc::new(disk.clone())).unwrap().catalog.pieces(Kind::Records).collect();
+    let pieces: Vec<_> =
+        Archive::open(Arc::new(disk.clone())).unwrap().catalog.pieces(Kind::Records).collect();
     let lost = pieces[pieces.len() - 2].0;
     remove(&disk, &lost.name());
     assert!(check(&disk, None, None).unwrap().unrecorded_blocks >= lost.end - lost.start);
