@@ -11,7 +11,7 @@ mod clock;
 mod delay_line;
 mod dialler;
 mod emulation;
-mod greeter;
+mod handshake;
 mod link;
 mod net;
 mod poller;

@@ -15,7 +15,7 @@ use tidewater_types::{Micros, NodeId, codec};
 use crate::admission::Credentials;
 use crate::dialler::Dialler;
 use crate::emulation::{Distant, Emulation};
-use crate::greeter::{Greeted, Greeter};
+use crate::handshake::{Finished, Handshakes};
 use crate::link::{BULK, Link, URGENT};
 use crate::poller::{BOTH_WAYS, Owner, Poller};
 use crate::{Faults, News, Readiness, TlsStream, Wake, mono_us};
@@ -37,7 +37,7 @@ pub enum Event {
 pub struct Net {
     poller: Poller,
     dialler: Dialler,
-    greeter: Greeter,
+    handshakes: Handshakes,
     links: Slab<Link>,
     slots: HashMap<NodeId, usize>,
     emulation: Emulation,
@@ -56,7 +56,7 @@ impl Net {
         let poller = Poller::new()?;
         Ok(Self {
             dialler: Dialler::new(cluster, poller.waker())?,
-            greeter: Greeter::new(cluster, me, poller.registry())?,
+            handshakes: Handshakes::new(cluster, me, poller.registry())?,
             poller,
             links: Slab::new(),
             slots: HashMap::default(),
@@ -95,29 +95,30 @@ impl Net {
 
     /// Greetings of replaced, removed or duplicate nodes that were turned away.
     pub fn refused_links(&self) -> u64 {
-        self.greeter.admission.refused
+        self.handshakes.admission.refused
     }
 
     /// Linked peers that started with other settings in their cluster files.
     pub fn peers_with_other_settings(&self) -> usize {
-        let differs = |link: &Link| self.greeter.admission.has_other_settings(&link.holder.credentials);
+        let differs = |link: &Link| self.handshakes.admission.has_other_settings(&link.holder.credentials);
         self.links.iter().filter(|(_, link)| differs(link)).count()
     }
 
     /// Call it after each [`Self::wait`].
     pub fn take_news(&mut self) -> Vec<News> {
-        std::mem::take(&mut self.greeter.admission.news)
+        std::mem::take(&mut self.handshakes.admission.news)
     }
 
     /// Ends the links to other epochs.
     pub fn set_lineage(&mut self, lineage: Lineage) {
-        self.greeter.admission.set_lineage(lineage);
+        self.handshakes.admission.set_lineage(lineage);
         self.review_links(mono_us());
     }
 
     fn review_links(&mut self, now_us: Micros) {
-        let review =
-            |link: &Link| Some((link.peer, self.greeter.admission.review(&link.holder.credentials).err()?));
+        let review = |link: &Link| {
+            Some((link.peer, self.handshakes.admission.review(&link.holder.credentials).err()?))
+        };
         for (peer, refusal) in self.links.iter().filter_map(|(_, link)| review(link)).collect::<Vec<_>>() {
             self.close(peer, &io::Error::other(refusal), now_us);
         }
@@ -175,8 +176,8 @@ impl Net {
             match Owner::of(readiness.token) {
                 Owner::Role => return true,
                 Owner::Alarm => {}
-                Owner::Listener => self.greeter.notice_caller(),
-                Owner::Greeting(slot) => self.greeter.notice(slot, readiness),
+                Owner::Listener => self.handshakes.notice_caller(),
+                Owner::Handshake(slot) => self.handshakes.notice(slot, readiness),
                 Owner::Link { slot, channel } => {
                     if let Some(link) = self.links.get_mut(slot) {
                         link.notice(channel, readiness, now_us);
@@ -187,7 +188,7 @@ impl Net {
         });
 
         if let Some(cluster) = self.dialler.new_cluster_file() {
-            self.greeter.admission.set_cluster_file(cluster);
+            self.handshakes.admission.set_cluster_file(cluster);
             self.review_links(now_us);
         }
         self.connect(now_us);
@@ -208,7 +209,7 @@ impl Net {
             return 0;
         }
         let own_us =
-            self.dialler.deadline_us().min(self.greeter.deadline_us()).min(self.distant.deadline_us());
+            self.dialler.deadline_us().min(self.handshakes.deadline_us()).min(self.distant.deadline_us());
         self.links.iter().map(|(_, link)| link.deadline_us()).fold(own_us, Micros::min)
     }
 
@@ -232,21 +233,21 @@ impl Net {
             let dialled = match self.emulation.path(peer).cut {
                 true => Err(io::ErrorKind::HostUnreachable.into()),
                 false => address
-                    .and_then(|address| self.greeter.dial(peer, address, self.poller.registry(), now_us)),
+                    .and_then(|address| self.handshakes.dial(peer, address, self.poller.registry(), now_us)),
             };
             if let Err(error) = dialled {
                 self.dialler.dial_failed(peer, &error, now_us);
             }
         }
         let incumbent = |peer| self.links[*self.slots.get(&peer)?].incumbent();
-        for greeted in self.greeter.poll(self.poller.registry(), now_us, incumbent) {
+        for greeted in self.handshakes.poll(self.poller.registry(), now_us, incumbent) {
             match greeted {
-                Greeted::Pair { peer, dialled, streams } => {
+                Finished::Pair { peer, dialled, streams } => {
                     if let Err(error) = self.open_link(peer, dialled, *streams, now_us) {
                         self.dialler.dial_failed(peer.node, &error, now_us);
                     }
                 }
-                Greeted::DialFailed(peer, error) => self.dialler.dial_failed(peer, &error, now_us),
+                Finished::DialFailed(peer, error) => self.dialler.dial_failed(peer, &error, now_us),
             }
         }
     }
@@ -260,7 +261,7 @@ impl Net {
     ) -> io::Result<()> {
         let peer = credentials.node;
         // The epoch or the cluster file may have changed since the first of the two greetings.
-        self.greeter.admission.review(&credentials).map_err(io::Error::other)?;
+        self.handshakes.admission.review(&credentials).map_err(io::Error::other)?;
         let path = self.emulation.path(peer);
         if path.cut {
             return Err(io::ErrorKind::HostUnreachable.into());
@@ -272,7 +273,7 @@ impl Net {
             registry.register(stream, Owner::Link { slot, channel }.token(), BOTH_WAYS)?;
         }
         self.links.insert(Link::new(credentials, dialled, path, streams, now_us));
-        if self.greeter.admission.has_other_settings(&credentials) {
+        if self.handshakes.admission.has_other_settings(&credentials) {
             tracing::warn!(%peer, "its cluster file has another pace, other regions or other round trips");
         }
         // A peer dials again only when its end of the old link is gone.
@@ -285,7 +286,7 @@ impl Net {
     }
 
     fn hang_up(&mut self, peer: NodeId, now_us: Micros) {
-        self.greeter.abandon(peer);
+        self.handshakes.abandon(peer);
         let wanted = self.dialler.forget(peer);
         // If both ends wanted the link and it is the peer's, the peer still needs it.
         if self.slots.get(&peer).is_some_and(|&slot| self.links[slot].dialled || !wanted) {

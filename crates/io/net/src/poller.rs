@@ -44,7 +44,7 @@ pub(crate) enum Owner {
     /// The timer and the waker, whose only job is to end the sleep.
     Alarm,
     Listener,
-    Greeting(usize),
+    Handshake(usize),
     Link {
         slot: usize,
         channel: usize,
@@ -59,7 +59,7 @@ impl Owner {
             Self::Role => 0,
             Self::Alarm => Self::BASE,
             Self::Listener => Self::BASE + 4,
-            Self::Greeting(slot) => Self::BASE + 4 * slot + 1,
+            Self::Handshake(slot) => Self::BASE + 4 * slot + 1,
             Self::Link { slot, channel } => Self::BASE + 4 * slot + 2 + channel,
         })
     }
@@ -69,7 +69,7 @@ impl Owner {
             None => Self::Role,
             Some(0) => Self::Alarm,
             Some(4) => Self::Listener,
-            Some(code) if code % 4 == 1 => Self::Greeting(code / 4),
+            Some(code) if code % 4 == 1 => Self::Handshake(code / 4),
             Some(code) => Self::Link { slot: code / 4, channel: code % 2 },
         }
     }

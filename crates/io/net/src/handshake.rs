@@ -36,7 +36,7 @@ struct Hello {
     bulk: bool,
 }
 
-struct Greeting {
+struct Handshake {
     stream: TlsStream,
     deadline_us: Micros,
     /// The peer that was dialled, and what it was told. `None` if the connection was accepted.
@@ -45,7 +45,7 @@ struct Greeting {
     greeted: Option<(Credentials, Hello)>,
 }
 
-pub(crate) enum Greeted {
+pub(crate) enum Finished {
     /// The urgent connection, then the bulk one.
     Pair {
         peer: Credentials,
@@ -55,19 +55,19 @@ pub(crate) enum Greeted {
     DialFailed(NodeId, io::Error),
 }
 
-pub(crate) struct Greeter {
+pub(crate) struct Handshakes {
     pub admission: Admission,
     venue: Digest,
     client: Arc<ClientConfig>,
     server: Arc<ServerConfig>,
     listener: Option<TcpListener>,
     callers_wait: bool,
-    greetings: Slab<Greeting>,
+    greetings: Slab<Handshake>,
     /// Logged once, however often it repeats.
     last_refusal: String,
 }
 
-impl Greeter {
+impl Handshakes {
     pub(crate) fn new(cluster: &ClusterFile, me: NodeId, registry: &Registry) -> io::Result<Self> {
         let client = tls::peer_client_config(&cluster.folder, me).map_err(io::Error::other)?;
         let server = tls::peer_server_config(&cluster.folder, me).map_err(io::Error::other)?;
@@ -121,7 +121,7 @@ impl Greeter {
     }
 
     pub(crate) fn deadline_us(&self) -> Micros {
-        let due = |greeting: &Greeting| {
+        let due = |greeting: &Handshake| {
             if greeting.greeted.is_none() && greeting.stream.is_readable() { 0 } else { greeting.deadline_us }
         };
         self.greetings.iter().map(|(_, greeting)| due(greeting)).min().unwrap_or(Micros::MAX)
@@ -133,7 +133,7 @@ impl Greeter {
         registry: &Registry,
         now_us: Micros,
         incumbent: impl Fn(NodeId) -> Option<Incumbent>,
-    ) -> Vec<Greeted> {
+    ) -> Vec<Finished> {
         // After an error, such as too many open files, the callers are tried again next turn.
         if self.callers_wait
             && let Err(error) = self.accept(registry, now_us)
@@ -150,7 +150,7 @@ impl Greeter {
                 Err(error) => match self.greetings.remove(slot).dialled {
                     Some((peer, _)) => {
                         self.abandon(peer);
-                        results.push(Greeted::DialFailed(peer, error));
+                        results.push(Finished::DialFailed(peer, error));
                     }
                     None => self.refuse(&error),
                 },
@@ -187,13 +187,13 @@ impl Greeter {
             append_frame(stream.outbound(), hello);
         }
         let entry = self.greetings.vacant_entry();
-        registry.register(&mut stream, Owner::Greeting(entry.key()).token(), BOTH_WAYS)?;
-        entry.insert(Greeting { stream, deadline_us: now_us + PATIENCE_US, dialled, greeted: None });
+        registry.register(&mut stream, Owner::Handshake(entry.key()).token(), BOTH_WAYS)?;
+        entry.insert(Handshake { stream, deadline_us: now_us + PATIENCE_US, dialled, greeted: None });
         Ok(())
     }
 
     /// Takes out the connection in `slot` and its twin, if both have been greeted.
-    fn pair(&mut self, slot: usize) -> Option<Greeted> {
+    fn pair(&mut self, slot: usize) -> Option<Finished> {
         let (peer, hello) = self.greetings[slot].greeted?;
         let is_twin = |(other, its): (Credentials, Hello)| {
             other.node == peer.node && its.link == hello.link && its.bulk != hello.bulk
@@ -201,7 +201,7 @@ impl Greeter {
         let (twin, _) = self.greetings.iter().find(|(_, greeting)| greeting.greeted.is_some_and(is_twin))?;
         let dialled = self.greetings[slot].dialled.is_some();
         let slots = if hello.bulk { [twin, slot] } else { [slot, twin] };
-        Some(Greeted::Pair {
+        Some(Finished::Pair {
             peer,
             dialled,
             streams: Box::new(slots.map(|slot| self.greetings.remove(slot).stream)),
@@ -217,7 +217,7 @@ impl Greeter {
     }
 }
 
-impl Greeting {
+impl Handshake {
     fn advance(
         &mut self,
         mine: Hello,
