@@ -14,7 +14,7 @@ from decimal import Decimal
 from pathlib import Path
 
 from tidewater import CancelAll, Client, DeadMan, Options, Order, Place, Sender, SigningKey, streams
-from tidewater.actions import Action
+from tidewater.actions import Action, MarketSpec
 
 HALF_SPREAD_TICKS = 5
 QUOTE_EVERY_S = 0.1
@@ -27,6 +27,7 @@ class Maker:
         self.position = Decimal(0)
 
     async def run(self, rounds: int) -> None:
+        spec = (await self.sender.markets())[self.market].spec
         account = await self.sender.account(self.account)
         self.position = sum((it.size for it in account.positions if it.market == self.market), Decimal(0))
         async with asyncio.TaskGroup() as tasks:
@@ -34,18 +35,15 @@ class Maker:
             fills = tasks.create_task(self.follow_fills(account.height + 1))
             try:
                 for number in range(rounds):
-                    print(f"round {number}: {await self.quote()} orders ran", flush=True)
+                    print(f"round {number}: {await self.quote(spec)} orders ran", flush=True)
                     await asyncio.sleep(QUOTE_EVERY_S)
             finally:
                 await self.sender.execute_all([CancelAll(market=self.market), DeadMan(None)])
                 fills.cancel()
 
-    async def quote(self) -> int:
-        market = (await self.sender.markets())[self.market]
-        tick, size = market.spec.tick, market.spec.min_size
-        centre = market.mark - tick * max(
-            -HALF_SPREAD_TICKS, min(HALF_SPREAD_TICKS, int(self.position / size))
-        )
+    async def quote(self, spec: MarketSpec) -> int:
+        mark, tick, size = (await self.sender.ticker(self.market)).mark, spec.tick, spec.min_size
+        centre = mark - tick * max(-HALF_SPREAD_TICKS, min(HALF_SPREAD_TICKS, int(self.position / size)))
         spread = HALF_SPREAD_TICKS * tick
         # A cancel-all covers smaller keys only, so it spares the quotes behind it even if it lands last.
         actions: list[Action] = [

@@ -9,12 +9,13 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use tidewater_client::{Client, Options, Sender};
+use tidewater_client::{Client, Options};
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::query::MarketView;
-use tidewater_types::{AccountId, Action, Order, Price, Side, TimeInForce};
+use tidewater_types::query::market::Ticker;
+use tidewater_types::{AccountId, Action, Order, Price, Side, Size, TimeInForce};
 
 const HALF_SPREAD_TICKS: i64 = 5;
 const QUOTE_EVERY: Duration = Duration::from_millis(100);
@@ -46,7 +47,8 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
     // A maker wants the nearest gateways, which here are the first two.
     let client = Client::connect(Options { preferred: 2, ..options }).await?;
     let sender = client.login(keys::read(&folder.sender_key(&args.name))?).await?;
-    let market = look_up(&sender, &args.market).await?.id;
+    let listing = sender.markets().await?.into_iter().find(|market| market.spec.symbol == args.market);
+    let MarketView { id: market, spec, .. } = listing.context("no such market")?;
     let cancel_all = Action::CancelAll { account: None, market: Some(market), agent: None };
 
     // The stream takes up where the query left off, so every fill is counted once.
@@ -74,7 +76,7 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
             _ = rounds.tick() => {
                 // A cancel-all covers smaller keys only, so it spares the quotes behind it even if it lands last.
                 let guards = [Action::DeadMan { at: Some(client.now() + DEAD_MAN_MS) }, cancel_all.clone()];
-                let quotes = quotes(account, &look_up(&sender, &args.market).await?, position);
+                let quotes = quotes(account, &sender.tickers(Some(market)).await?[0], spec.min_size, position);
                 sender.execute_all(guards.into_iter().chain(quotes)).await;
             }
         }
@@ -84,23 +86,17 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
     Ok(position)
 }
 
-async fn look_up(sender: &Sender, symbol: &str) -> Result<MarketView> {
-    let markets = sender.markets().await?;
-    markets.into_iter().find(|market| market.spec.symbol == symbol).context("no such market")
-}
-
-fn quotes(account: AccountId, market: &MarketView, position: i64) -> [Action; 2] {
-    let size = market.spec.min_size;
+fn quotes(account: AccountId, ticker: &Ticker, size: Size, position: i64) -> [Action; 2] {
     let lean = (position / i64::from(size.0)).clamp(-HALF_SPREAD_TICKS, HALF_SPREAD_TICKS);
     [(Side::Buy, -HALF_SPREAD_TICKS), (Side::Sell, HALF_SPREAD_TICKS)].map(|(side, away)| {
         Action::Place(Order {
             account,
-            market: market.id,
+            market: ticker.market,
             side,
             time_in_force: TimeInForce::PostOnly,
             reduce_only: false,
             self_trade: Default::default(),
-            price: Price(market.mark.0.saturating_add_signed((away - lean) as i32)),
+            price: Price(ticker.mark.0.saturating_add_signed((away - lean) as i32)),
             size,
         })
     })

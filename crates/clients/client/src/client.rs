@@ -1,11 +1,12 @@
 //! A client: the handle through which senders log in, and the limits that they share.
 
-use std::sync::Arc;
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
 
 use ed25519_dalek::SigningKey;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Height, Key, UnixMillis};
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio::task::AbortHandle;
 
 use crate::keeper::Keeper;
@@ -25,6 +26,8 @@ pub(crate) struct Shared {
     /// One for each class and one for the operator, so that no cancel waits for room behind orders.
     pub windows: [Arc<Semaphore>; Class::ALL.len() + 1],
     pub queries: Semaphore,
+    /// The orders that have no fate yet. Each channel closes with its order's.
+    pub unsettled: Mutex<HashMap<Key, watch::Receiver<()>>>,
     keeper: AbortHandle,
 }
 
@@ -43,7 +46,7 @@ impl Client {
         let windows = std::array::from_fn(|_| Arc::new(Semaphore::new(options.window.max(1))));
         let link = Arc::new(Link::new(options));
         let keeper = tokio::spawn(Keeper::run(link.clone())).abort_handle();
-        let shared = Arc::new(Shared { windows, queries: Semaphore::new(QUERIES_IN_FLIGHT), keeper });
+        let shared = Arc::new(Shared { windows, unsettled: Mutex::default(), queries: Semaphore::new(QUERIES_IN_FLIGHT), keeper });
         link.patiently(async { Ok(link.connection(None).await) }).await?;
         Ok(Self { link, shared })
     }

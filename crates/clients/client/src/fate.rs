@@ -11,7 +11,7 @@ use tidewater_types::client::{MAX_REQUEST_BYTES, Reply, Request, Verdict};
 use tidewater_types::detail::Detail;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Entry, Fate, Outcome, Refusal};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
@@ -28,6 +28,8 @@ pub type Explained = (Outcome, Vec<Detail>);
 pub struct Tracker {
     sender: Sender,
     entry: Entry,
+    /// Closes when the order that this one replaces has its fate. Overtaking that one would leave neither on the book.
+    predecessor: Option<watch::Receiver<()>>,
     /// Whether some copy may have entered a batch.
     in_doubt: bool,
     last_refusal: Refusal,
@@ -60,13 +62,14 @@ impl Copy {
 
 impl Tracker {
     /// Sends the first copy at once if it can, so that messages leave in the order of their keys.
-    pub fn start(sender: Sender, entry: Entry, in_doubt: bool) -> Self {
+    pub fn start(sender: Sender, entry: Entry, in_doubt: bool, predecessor: Option<watch::Receiver<()>>) -> Self {
         let (client, now) = (sender.client(), Instant::now());
         let life_ms = entry.key.deadline().saturating_sub(client.now()).min(KEY_LIFETIME_MS + KEY_FUTURE_MS);
         let deadline = now + Duration::from_millis(life_ms);
         let connection = client.link.current(Some(entry.sender));
         let mut tracker = Self {
             in_doubt,
+            predecessor,
             last_refusal: Refusal::Unavailable,
             in_flight: None,
             extra: None,
@@ -79,13 +82,16 @@ impl Tracker {
         if borsh::object_length(&tracker.entry).is_ok_and(|n| n + SUBMIT_HEADER_BYTES > MAX_REQUEST_BYTES) {
             // The gateway would close the connection, on every other message too.
             tracker.last_refusal = Refusal::Invalid(format!("the message is over {MAX_REQUEST_BYTES} bytes"));
-        } else if tracker.sender.pause_for(&tracker.entry.action).is_none() {
+        } else if tracker.predecessor.is_none() && tracker.sender.pause_for(&tracker.entry.action).is_none() {
             tracker.in_flight = connection.and_then(|connection| tracker.send(connection));
         }
         tracker
     }
 
     pub async fn settle(mut self) -> Result<Explained, Failure> {
+        if let Some(mut predecessor) = self.predecessor.take() {
+            _ = timeout_at(self.retry_until, predecessor.changed()).await;
+        }
         let mut backoff = Backoff::new();
         let mut not_before = Instant::now();
         while let Some(copy) = self.next_copy(not_before).await {

@@ -7,6 +7,7 @@ use std::task::{Context, Poll};
 
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
+use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
@@ -88,11 +89,22 @@ impl Sender {
         let room = self.client.shared.windows[window].clone().acquire_owned().await;
         // The key is made after the wait, which would otherwise use up its lifetime.
         let key = used_key.unwrap_or_else(|| self.client.fresh_key());
-        let tracker =
-            Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, used_key.is_some());
+        let shared = self.client.shared.clone();
+        let (predecessor, settled) = action.order().map_or((None, None), |_| {
+            let (mut unsettled, (settled, waiter)) = (lock(&shared.unsettled), watch::channel(()));
+            let predecessor = action.predecessor().and_then(|old| unsettled.get(&old.key()).cloned());
+            unsettled.insert(key, waiter);
+            (predecessor, Some(settled))
+        });
+        let entry = Entry { sender: self.id(), key, action };
+        let tracker = Tracker::start(self.clone(), entry, used_key.is_some(), predecessor);
         let task = tokio::spawn(async move {
             let _room = room;
-            tracker.settle().await
+            let fate = tracker.settle().await;
+            if settled.is_some() {
+                lock(&shared.unsettled).remove(&key);
+            }
+            fate
         });
         Pending { key, task }
     }

@@ -5,16 +5,19 @@ log in on it. Each message is retried under the same key until it has exactly on
 a `Failure`.
 """
 
-from . import actions, outcomes, past, streams, views
+from . import actions, market, outcomes, past, streams, views
 from ._client import Client
 from ._keys import SigningKey
 from ._options import Options
+from ._reader import Reader
 from ._sender import Pending, Sender
 from ._subscription import Subscription
 from .actions import (
+    AddAccount,
     Amend,
     Cancel,
     CancelAll,
+    CancelLabel,
     CancelMany,
     DeadMan,
     Grant,
@@ -24,6 +27,7 @@ from .actions import (
     Quote,
     Replace,
     Revoke,
+    Transfer,
 )
 from .errors import (
     Expired,
@@ -39,9 +43,11 @@ from .errors import (
 from .outcomes import Outcome
 
 __all__ = [
+    "AddAccount",
     "Amend",
     "Cancel",
     "CancelAll",
+    "CancelLabel",
     "CancelMany",
     "Client",
     "DeadMan",
@@ -59,6 +65,7 @@ __all__ = [
     "Protect",
     "QueryFailed",
     "Quote",
+    "Reader",
     "Refused",
     "Replace",
     "Revoke",
@@ -66,8 +73,10 @@ __all__ = [
     "SigningKey",
     "Subscription",
     "TidewaterError",
+    "Transfer",
     "Unreachable",
     "actions",
+    "market",
     "outcomes",
     "past",
     "streams",

@@ -8,7 +8,9 @@ from ._keeper import Keeper
 from ._keys import SigningKey
 from ._link import Link
 from ._options import Options
+from ._reader import Reader
 from ._sender import Sender
+from ._wire import PUBLIC
 
 _QUERIES_IN_FLIGHT = 32
 
@@ -22,6 +24,7 @@ class Client:
             windows=defaultdict(lambda: asyncio.Semaphore(options.window)),
             queries=asyncio.Semaphore(_QUERIES_IN_FLIGHT),
             tasks=set(),
+            unsettled={},
         )
 
     async def connect(self) -> Self:
@@ -54,6 +57,10 @@ class Client:
         """Logs a sender in, now and on every later connection."""
         reply = await self._link.login(key)
         return Sender(self._link, self._shared, reply.sender, reply.holder)
+
+    def public(self) -> Reader:
+        """Asks for market data, and follows it, with no login."""
+        return Reader(self._link, self._shared.queries, PUBLIC)
 
     async def height(self) -> int:
         """The newest block that the gateway has published."""

@@ -5,6 +5,7 @@ entered a batch, and from then on only the venue's replicated word settles the k
 "never ran"."""
 
 import asyncio
+import contextlib
 from collections.abc import Mapping
 from typing import Any, NamedTuple, TypeAlias
 from uuid import UUID
@@ -17,7 +18,7 @@ from ._link import Link
 from ._reader import Reader
 from ._second_copy import SecondCopy
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, Amend, Replace, TrafficClass, traffic_class
+from .actions import Action, Amend, Place, Replace, TrafficClass, traffic_class
 from .errors import Expired, Failure, FateUnknown, KeyReused, Refused, TidewaterError, Unreachable
 from .outcomes import NeverRan, Outcome, Problem, Ran, TooOld
 
@@ -35,6 +36,8 @@ class Shared(NamedTuple):
     """One for each class, so that no cancel waits for room behind orders."""
     queries: asyncio.Semaphore
     tasks: set[asyncio.Task[Any]]
+    unsettled: dict[UUID, asyncio.Future[Outcome | Failure]]
+    """The fates that orders wait for, by key."""
 
 
 class Pause(NamedTuple):
@@ -77,6 +80,10 @@ class Tracker:
         self._last_refusal = _NEVER_SENT
         self._loop = asyncio.get_running_loop()
         self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
+        # A replace that overtook its order would stop it and be rejected too, and so leave no order.
+        self._predecessor = shared.unsettled.get(action.old) if isinstance(action, Replace | Amend) else None
+        if isinstance(action, Place | Replace | Amend):
+            shared.unsettled[self.key] = self.fate
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
         self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
@@ -84,7 +91,7 @@ class Tracker:
         self._sent_s = now_s
         if len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
-        elif (connection := link.current(reader.id)) and self._pause() is None:
+        elif (connection := link.current(reader.id)) and self._pause() is None and not self._predecessor:
             self._in_flight = self._send(connection)
         link.pair.sent()
         if self._in_flight:
@@ -104,12 +111,12 @@ class Tracker:
     def _proceed(self, first_reply: asyncio.Future[wire.Reply | None] | None) -> None:
         """Nearly every first copy gets an outcome, so only the rest cost a task."""
         copy = first_reply.result() if first_reply else None
-        if isinstance(copy, wire.Copy) and copy.verdict.outcome:
+        if isinstance(copy, wire.Copy) and copy.verdict.outcome and not copy.verdict.outcome.lacks_details():
             self._report(copy.verdict.outcome)
         elif self._link.closed:
             self._report(FateUnknown(self.key))
         else:
-            self._shared.tasks.add(task := asyncio.create_task(self._settle()))
+            self._shared.tasks.add(task := asyncio.create_task(self._settle_with_details()))
             task.add_done_callback(self._task_ended)
 
     def _task_ended(self, task: asyncio.Task[Outcome | Failure]) -> None:
@@ -122,7 +129,18 @@ class Tracker:
             if self._class in ("cancel", "make"):
                 self._link.pair.waited(self._loop.time() - self._sent_s)
         self._shared.windows[self._class].release()
+        self._shared.unsettled.pop(self.key, None)
         self.fate.set_result(fate)
+
+    async def _settle_with_details(self) -> Outcome | Failure:
+        if self._predecessor:
+            await asyncio.wait([self._predecessor], timeout=self._retry_until_s - self._loop.time())
+        fate = await self._settle()
+        if isinstance(fate, Outcome) and fate.lacks_details():
+            # The outcome is known by now, and stands even if the client is closed meanwhile.
+            with contextlib.suppress(TidewaterError, asyncio.CancelledError):
+                fate.details = await self._reader.details(self.key)
+        return fate
 
     async def _settle(self) -> Outcome | Failure:
         backoff = Backoff()

@@ -11,7 +11,8 @@ from ._subscription import Subscription
 from ._time import Backoff
 from .actions import PerClass
 from .errors import QueryFailed, TidewaterError
-from .outcomes import Fate
+from .market import Candle, Interval, Period, Ticker, TradeRow
+from .outcomes import Details, Fate
 
 T = TypeVar("T")
 
@@ -23,6 +24,8 @@ def _present(value: T | None) -> T:
 
 
 class Reader:
+    """Queries and subscriptions. `Client.public` gives one that needs no login, for market data."""
+
     def __init__(self, link: Link, queries: asyncio.Semaphore, sender: int) -> None:
         self.id = sender
         self._link = link
@@ -32,12 +35,45 @@ class Reader:
         """What the venue knows of one of this sender's keys."""
         return _present((await self._ask("fate", key=key)).fate)
 
+    async def details(self, key: UUID) -> Details:
+        """The numbers behind the outcome of one of this sender's keys, read from its block."""
+        return _present((await self._ask("details", key=key)).details)
+
     async def markets(self) -> dict[str, views.Market]:
         """Every market, by symbol."""
         return {market.spec.symbol: market for market in _present((await self._ask("markets")).markets)}
 
     async def book(self, market: str, depth: int = 20) -> views.Book:
         return _present((await self._ask("book", market=market, depth=depth)).book)
+
+    async def tickers(self) -> dict[str, Ticker]:
+        """Each market's mark, best prices, funding, open interest and halts, by symbol."""
+        return {ticker.market: ticker for ticker in _present((await self._ask("tickers")).tickers)}
+
+    async def ticker(self, market: str) -> Ticker:
+        return _present((await self._ask("tickers", market=market)).tickers)[0]
+
+    async def days(self, market: str | None = None) -> dict[str, Candle]:
+        """One candle for the last 24 hours, of each market that has traded in them."""
+        return {day.market: day for day in _present((await self._ask("days", market=market)).days)}
+
+    async def trades(self, market: str, **span: Unpack[past.Span]) -> past.Page[TradeRow]:
+        """One page of a market's trades, the newest first unless `newest_first` is false."""
+        return _present((await self._ask("trades", market=market, span=span)).trades)
+
+    async def candles(self, market: str, interval: Interval = "1m", **period: Unpack[Period]) -> list[Candle]:
+        """Oldest first. A period without a trade has no candle."""
+        answer = await self._ask("candles", market=market, period={"interval": interval, **period})
+        return _present(answer.candles)
+
+    async def accounts(self) -> list[views.AccountSummary]:
+        """The accounts that this sender owns."""
+        accounts: list[views.AccountSummary] = []
+        while True:
+            page = await self._ask("accounts", after=accounts[-1].id if accounts else None)
+            accounts += _present(page.accounts)
+            if not page.more:
+                return accounts
 
     async def account(self, account: int) -> views.Account:
         return _present((await self._ask("account", account=account)).account)
@@ -113,6 +149,10 @@ class Reader:
 
     async def watch_trades(self, market: str, start: int | None = None) -> Subscription[streams.Trades]:
         return await Subscription.open(self._link, self.id, {"type": "trades", "market": market}, start)
+
+    async def watch_tickers(self, market: str | None = None) -> Subscription[streams.Tickers]:
+        """The tickers of one market or of all, and then those that change."""
+        return await Subscription.open(self._link, self.id, {"type": "tickers", "market": market}, None)
 
     async def watch_account(self, account: int, start: int | None = None) -> Subscription[streams.Account]:
         """An account's orders, fills and changes of balance."""

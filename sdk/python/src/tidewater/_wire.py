@@ -5,11 +5,13 @@ from typing import TypeAlias
 
 import msgspec
 
-from . import outcomes, past, streams, views
+from . import market, outcomes, past, streams, views
 from ._tagged import Plain, Tagged
 from .actions import PerClass
 
 PROTOCOL_VERSION = 1
+PUBLIC = 2**32 - 2
+"""The sender that needs no login."""
 MAX_MESSAGE_BYTES = 64 * 1024
 
 
@@ -42,6 +44,12 @@ class AnswerBody(Plain):
     policy: views.Policy | None = None
     status: views.Status | None = None
     risk: list[views.MarketRisk] | None = None
+    tickers: list[market.Ticker] | None = None
+    days: list[market.Candle] | None = None
+    trades: past.Page[market.TradeRow] | None = None
+    candles: list[market.Candle] | None = None
+    accounts: list[views.AccountSummary] | None = None
+    details: outcomes.Details | None = None
 
 
 class Hello(Tagged):

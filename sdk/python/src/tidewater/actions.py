@@ -44,6 +44,8 @@ class Order(Plain):
     self_trade: SelfTrade = "cancel_resting"
     deadline_ms: int | None = None
     """If it has not run by this time, by the venue's clock, it is rejected. Once it rests, it stays."""
+    label: str | None = None
+    """Your own name for it, of up to 36 bytes. Left out, it is that of the order which this one replaces."""
 
     def __post_init__(self) -> None:
         self.size = _plain(self.size)
@@ -86,6 +88,12 @@ class CancelMany(Tagged):
     """Cancels each of these that is the sender's own, or on an account that it owns."""
 
     orders: list[OrderName]
+
+
+class CancelLabel(Tagged):
+    """Cancels the sender's orders that have this label. It does not stop one that has yet to be committed."""
+
+    label: str
 
 
 class Slot(Plain):
@@ -170,6 +178,21 @@ class Revoke(Tagged):
 
     account: int
     agent: int
+
+
+class AddAccount(Tagged):
+    """Opens another account, with no money, for a holder that owns one."""
+
+
+class Transfer(Tagged, rename={"source": "from", "target": "to"}):
+    """Moves money between two of the sender's accounts."""
+
+    source: int
+    target: int
+    amount: Decimal
+
+    def __post_init__(self) -> None:
+        self.amount = _plain(self.amount)
 
 
 class MintAgent(Tagged):
@@ -365,21 +388,22 @@ Action: TypeAlias = (
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
     | SetClock
-    | Amend | CancelMany | Quote | Protect
+    | Amend | CancelMany | Quote | Protect | CancelLabel | AddAccount | Transfer
 )  # fmt: skip
 
 
 def traffic_class(action: Action) -> TrafficClass | None:
     """The budget that an action draws on. The oracle's and the operator's draw on none."""
     match action:
-        case Cancel() | CancelMany():
+        case Cancel() | CancelMany() | CancelLabel():
             return "cancel"
         case Quote(ladder):
             return "make" if any(slot.size for slot in ladder.bids + ladder.asks) else "cancel"
         case Place() | Replace() | Amend():
-            return "make" if action.order.time_in_force == "post_only" else "take"
+            spelling = action.order.time_in_force.lower().replace("-", "_")
+            return "make" if spelling in ("post_only", "alo") else "take"
         case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
-        case Grant() | MintAgent() | Withdraw():
+        case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer():
             return "take"
     return None

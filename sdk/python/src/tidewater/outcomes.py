@@ -49,7 +49,7 @@ class Rejected(Tagged):
 
 
 class PartlyPriced(Tagged):
-    """The oracle's prices were taken, except for `refused` of them. The first of those is named."""
+    """The oracle's prices were taken, except for `refused` of them. The outcome's details list them."""
 
     refused: int
     market_id: int
@@ -70,11 +70,45 @@ Effect: TypeAlias = (
 )
 
 
+class RefusedPrice(Plain):
+    market: str | None
+    reason: str
+    message: str
+
+
+class Details(Plain):
+    """The numbers behind an outcome. Each is set only where it applies."""
+
+    average_price: Decimal | None = None
+    """Of what an order took at once."""
+    value: Decimal | None = None
+    fee: Decimal | None = None
+    lowest_price: Decimal | None = None
+    """With `highest_price`, the band that an order was outside."""
+    highest_price: Decimal | None = None
+    margin_lacking: Decimal | None = None
+    refused_prices: tuple[RefusedPrice, ...] = ()
+    cost: int | None = None
+    """What the message used of its share, if that is more than its list price."""
+
+
 class Outcome(Plain):
     """Final, replicated and the same from every gateway."""
 
     height: int
     effect: Effect
+    details: Details | None = None
+
+    def lacks_details(self) -> bool:
+        """Whether it has numbers that did not come with it, as a retry's do not."""
+        match self.effect:
+            case _ if self.details:
+                return False
+            case Placed(filled=filled):
+                return filled > 0
+            case Rejected(reason):
+                return reason in ("margin", "price_band")
+        return isinstance(self.effect, PartlyPriced)
 
 
 class Ran(Tagged):

@@ -7,7 +7,8 @@ from uuid import UUID
 from . import views
 from ._tagged import Plain, Tagged
 from .actions import Action, Order, Side
-from .outcomes import Effect
+from .market import Ticker
+from .outcomes import Details, Effect
 
 
 class Ran(Tagged):
@@ -76,6 +77,8 @@ class BalanceCause(Plain):
     profit: Decimal | None = None
     size: Decimal | None = None
     rate_ppb: int | None = None
+    other: int | None = None
+    """The other account of a transfer."""
 
 
 class Balance(Tagged):
@@ -122,9 +125,24 @@ class Quoted(Tagged):
     rejection: str | None
 
 
+class Labelled(Tagged):
+    """An order's label, its own or inherited. Its `Ran` follows."""
+
+    order: views.OrderName
+    account: int
+    label: str
+
+
+class Detail(Tagged):
+    """A number behind the outcome of a message, whose `Ran` follows."""
+
+    message: views.OrderName
+    details: Details
+
+
 Record: TypeAlias = (
     Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
-    | Reduced | Sweep | Quoted
+    | Reduced | Sweep | Quoted | Labelled | Detail
 )  # fmt: skip
 
 
@@ -171,4 +189,10 @@ class Account(Tagged):
     records: list[Record]
 
 
-Update: TypeAlias = Header | Block | BookSnapshot | Levels | Trades | Account
+class Tickers(Tagged):
+    """At first all that are followed, and then those that have changed."""
+
+    tickers: list[Ticker]
+
+
+Update: TypeAlias = Header | Block | BookSnapshot | Levels | Trades | Account | Tickers

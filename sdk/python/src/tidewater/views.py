@@ -67,6 +67,13 @@ class OpenOrder(Plain):
     price: Decimal
     remaining: Decimal
     reduce_only: bool
+    label: str | None = None
+
+
+class AccountSummary(Plain):
+    id: int
+    balance: Decimal
+    equity: Decimal
 
 
 class Party(Plain):

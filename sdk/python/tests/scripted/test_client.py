@@ -230,3 +230,16 @@ async def test_a_subscription_over_the_limit_fails(venue: Venue) -> None:
     await peer.reply("feed_ended", id=(await peer.request("subscribe"))["id"], next=1, error=error)
     with pytest.raises(tw.QueryFailed, match="too many subscriptions"):
         await anext(trades)
+
+
+async def test_a_replace_never_overtakes_the_order_that_it_replaces(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    order = tw.Order(0, "A", "buy", Decimal(1), Decimal(1))
+    first = await sender.submit(tw.Place(order))
+    second = await sender.submit(tw.Replace(first.key, order))
+    third = await sender.submit(tw.Amend(second.key, order))
+    for pending in (first, second, third):
+        # Each link needs a second copy, which the next link would have passed.
+        for verdict in ({"type": "in_doubt"}, RAN):
+            assert (await peer.judge(verdict))["key"] == str(pending.key)
+        assert await pending == DONE

@@ -9,7 +9,7 @@ use gateway::{HEIGHT, Peer, Venue, local_ms};
 use tidewater_client::{Client, Error, Failure};
 use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::query::{Answer, BookView, Query, QueryError};
-use tidewater_types::{Action, Class, Effect, Fate, Height, Key, MarketId, Outcome, Price, Refusal};
+use tidewater_types::{Action, Class, Effect, Fate, Height, Key, MarketId, Order, Outcome, Price, Refusal, Side, Size, TimeInForce};
 
 const CANCEL: Action = Action::Cancel { order: Key([9; 16]) };
 const DONE: Outcome = Outcome { height: Height(101), effect: Effect::Done };
@@ -264,4 +264,29 @@ async fn clients_with_the_same_list_spread_over_it() {
         clients[peer.gateway].push((sender, peer));
     }
     assert!(clients.iter().all(|there| !there.is_empty()));
+}
+
+#[tokio::test]
+async fn a_replace_never_overtakes_the_order_that_it_replaces() {
+    let order = Order {
+        account: Default::default(),
+        market: MarketId(0),
+        side: Side::Buy,
+        time_in_force: TimeInForce::PostOnly,
+        reduce_only: false,
+        self_trade: Default::default(),
+        price: Price(1),
+        size: Size(1),
+    };
+    let (sender, mut peer) = Venue::new(0).await.login().await;
+    let first = sender.submit(Action::Place(order)).await;
+    let second = sender.submit(Action::Replace { old: first.key(), order }).await;
+    let third = sender.submit(Action::Replace { old: second.key(), order }).await;
+    for pending in [first, second, third] {
+        // Each link needs a second copy, which the next link would have passed.
+        for verdict in [Verdict::InDoubt, RAN] {
+            assert_eq!(peer.judge(verdict).await.key, pending.key());
+        }
+        assert_eq!(pending.await, Ok(DONE));
+    }
 }
