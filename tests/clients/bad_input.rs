@@ -110,7 +110,7 @@ async fn in_an_http_login() {
     assert_ne!(edited, http.token);
     for token in [edited, challenge.as_str().unwrap().into(), "x".into(), String::new()] {
         http.token = token;
-        assert_eq!(http.get("/v1/markets").await.0, 401);
+        assert_eq!(http.get("/v1/share").await.0, 401);
     }
 }
 

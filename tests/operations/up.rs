@@ -12,9 +12,9 @@ use crate::support::{
 };
 
 /// Starts the venue, and returns it with the guide that it printed.
-fn up(dir: &Path, topology: &str) -> (Running, Vec<String>) {
+fn up(dir: &Path, options: &str) -> (Running, Vec<String>) {
     let mut up =
-        Running(command(dir, &format!("up --topology {topology}")).stdout(Stdio::piped()).spawn().unwrap());
+        Running(command(dir, &format!("up {options}")).stdout(Stdio::piped()).spawn().unwrap());
     let lines =
         BufReader::new(up.0.stdout.as_mut().unwrap()).lines().map(|line| line.unwrap().trim().to_owned());
     let guide = lines.take_while(|line| !line.starts_with("Ctrl-C")).collect();
@@ -31,7 +31,7 @@ fn children(parent: &Running) -> Vec<Process> {
 fn the_printed_commands_trade_and_the_next_run_carries_on() {
     let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
     let dir = dir.path();
-    let (mut first, guide) = up(dir, "metro");
+    let (mut first, guide) = up(dir, "--topology metro --still");
     await_status(dir, all_agree);
     let commands: Vec<&str> = guide.iter().filter_map(|line| line.strip_prefix("tidewater ")).collect();
     assert_eq!(commands.len(), 5, "{guide:?}");
@@ -54,7 +54,9 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
     assert!(first.0.wait().unwrap().success());
     assert!(!nodes.iter().any(Process::is_alive));
 
-    let _second = up(dir, "local");
+    let (_second, guide_again) = up(dir, "--still");
+    let addresses = |guide: &[String]| guide.iter().filter(|line| line.contains("127.0.0.1")).cloned().collect::<Vec<_>>();
+    assert_eq!((addresses(&guide).len(), addresses(&guide_again)), (3, addresses(&guide)));
     assert_eq!(holdings(), before);
     assert_eq!(succeed(dir, "markets").matches("-PERP").count(), 150);
     fail(dir, "account --as operator --account 3");
@@ -63,7 +65,7 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
 #[test]
 fn the_page_shows_the_venue_and_even_a_paused_node_dies_with_a_killed_launcher() {
     let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
-    let (launcher, guide) = up(dir.path(), "local");
+    let (launcher, guide) = up(dir.path(), "--still");
     let page = guide.iter().find_map(|line| line.strip_prefix("operator's page")).unwrap().trim();
     let json =
         |path| serde_json::from_str::<Value>(&get(&format!("{page}/{path}"), None).1).unwrap_or_default();
@@ -76,4 +78,29 @@ fn the_page_shows_the_venue_and_even_a_paused_node_dies_with_a_killed_launcher()
     kill(Pid::from_raw(nodes[0].pid), Signal::SIGSTOP).unwrap();
     drop(launcher);
     eventually("every node gone", || !nodes.iter().any(Process::is_alive));
+}
+
+#[test]
+fn the_demo_markets_move_and_trade_and_others_are_left_alone() {
+    let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
+    let (_venue, _) = up(dir.path(), "--topology local");
+    let json = |words: &str| serde_json::from_str::<Value>(&succeed(dir.path(), &format!("{words} --json"))).unwrap();
+    succeed(dir.path(), "operator list-market MINE 100 --tick 0.01 --lot 1");
+    succeed(dir.path(), "place buy 1 MINE 100");
+
+    eventually("a mark that moves, with the maker's book around it", || {
+        let ticker = json("tickers BTC-PERP")["tickers"][0].take();
+        let number = |value: &Value| value.as_str().and_then(|text| text.parse::<u32>().ok());
+        let mark = number(&ticker["mark"]).unwrap();
+        mark != 50_000 && number(&ticker["ask"]["price"]) == Some(mark + 8)
+    });
+    eventually("a fill for a maker that quotes at the mark", || {
+        let mark = json("tickers ETH-PERP")["tickers"][0]["mark"].as_str().unwrap().to_owned();
+        command(dir.path(), &format!("quote ETH-PERP --bids 0.01@{mark}")).output().unwrap();
+        json("history fills")["fill_history"]["rows"][0]["maker"] == true
+    });
+    eventually("trades that nobody asked for", || json("volume SOL-PERP")["days"][0]["trades"].is_u64());
+
+    let mine = json("tickers MINE")["tickers"][0].take();
+    assert_eq!((&mine["mark"], &mine["bid"]["size"], &mine["ask"]), (&"100".into(), &"1".into(), &Value::Null));
 }

@@ -1,29 +1,27 @@
 //! The markets, traders and oracle of the local demo. Each step first asks the venue what it has, so
 //! a set-up that was cut short, or done before, ends in the same state.
 
-use std::time::Duration;
-
 use anyhow::{Result, bail};
 use tidewater_client::{Error, Sender};
 use tidewater_config::{Folder, keys};
-use tidewater_types::action::{Operation, SelfTrade};
-use tidewater_types::query::QueryError;
+use tidewater_types::action::Operation;
+use tidewater_types::orders::Ladder;
+use tidewater_types::query::{MarketView, QueryError};
 use tidewater_types::risk::Control;
 use tidewater_types::venue::MarketSpec;
-use tidewater_types::{AccountId, Action, Effect, Money, Order, Price, Rejection, Side, Size, TimeInForce};
-
-use crate::commands::table::remark;
+use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Price, Rejection, Size};
 
 pub const MARKETS: usize = 150;
-/// Each owns the account with its place as number. The last rests the first quotes.
+/// Each owns the account with its place as number. The last quotes the demo's markets.
 pub const OWNERS: [&str; 3] = ["alice", "bob", "maker"];
+pub const MAKERS_ACCOUNT: AccountId = AccountId(2);
 /// A holder with no account, for an owner to grant.
 pub const AGENT: &str = "agent";
 const DEPOSIT: Money = Money(10_000_000 * 1_000_000);
 const QUOTED_LEVELS: u32 = 5;
 
 /// Symbol, tick and lot in millionths, and price in ticks.
-const MAJORS: [(&str, u64, u64, u32); 3] =
+pub const MAJORS: [(&str, u64, u64, u32); 3] =
     [("BTC", 1_000_000, 1_000, 50_000), ("ETH", 100_000, 10_000, 40_000), ("SOL", 10_000, 100_000, 20_000)];
 
 pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Result<()> {
@@ -38,7 +36,7 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
         execute(operator, [operate(Operation::ListMarket(spec))]).await?;
     }
     execute(operator, missing.map(|spec| operate(Operation::ListMarket(spec)))).await?;
-    post_prices(oracle).await?;
+    post_prices(oracle, |_| None).await?;
 
     for (number, name) in (0..).zip(OWNERS.into_iter().chain([AGENT])) {
         let key = keys::read_or_generate(&folder.sender_key(name))?;
@@ -50,21 +48,20 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
         }
         let owner = operator.client().login(key).await?;
         execute(operator, [operate(Operation::OpenAccount { owner: owner.id(), deposit: DEPOSIT })]).await?;
-        if Some(&name) == OWNERS.last() {
-            quote(&owner, account).await?;
+        if account == MAKERS_ACCOUNT {
+            quote(&owner).await?;
         }
     }
     Ok(())
 }
 
-/// Without fresh prices a market takes only cancels.
-pub async fn keep_prices_fresh(oracle: &Sender) {
-    loop {
-        tokio::time::sleep(Duration::from_secs(1)).await;
-        if let Err(error) = post_prices(oracle).await {
-            remark(format_args!("The demo oracle could not post prices: {error}"));
-        }
-    }
+/// Which of the demo's markets this is, if it is one.
+pub fn number_of(listed: &MarketSpec) -> Option<usize> {
+    let name = listed.symbol.strip_suffix("-PERP")?;
+    let major = MAJORS.iter().position(|major| major.0 == name);
+    let number = major.or_else(|| name.strip_prefix("DEMO")?.parse().ok()).filter(|&number| number < MARKETS)?;
+    let units = |spec: &MarketSpec| (spec.symbol.clone(), spec.tick_micros, spec.lot_micros, spec.price);
+    (units(listed) == units(&spec(number))).then_some(number)
 }
 
 fn spec(number: usize) -> MarketSpec {
@@ -92,42 +89,42 @@ async fn is_missing(operator: &Sender, account: AccountId) -> Result<bool, Error
     }
 }
 
-/// Repeats each market's last price, so that one posted by hand stands, and a far one is borne out.
-async fn post_prices(oracle: &Sender) -> Result<()> {
+/// Posts the prices that `step` gives, and returns those. Each other market's last price is repeated, so that one
+/// posted by hand stands, and a far one is borne out.
+pub async fn post_prices(
+    oracle: &Sender,
+    mut step: impl FnMut(&MarketView) -> Option<Price>,
+) -> Result<Vec<(MarketId, Price)>> {
     // The key is made first, so that a price posted by hand meanwhile has the greater one.
     let key = oracle.client().fresh_key();
     let (markets, risks) = (oracle.markets().await?, oracle.risk().await?);
-    let listed = markets.iter().zip(risks).filter(|(_, risk)| !risk.delisted);
-    let prices = listed.map(|(market, risk)| (market.id, risk.pending_price.unwrap_or(market.mark)));
-    match oracle.resubmit(key, Action::Prices(prices.collect())).await.await?.effect {
+    let (mut prices, mut moved) = (Vec::new(), Vec::new());
+    for (market, risk) in markets.iter().zip(risks).filter(|(_, risk)| !risk.delisted) {
+        let next = if risk.pending_price.is_none() { step(market) } else { None };
+        moved.extend(next.map(|price| (market.id, price)));
+        prices.push((market.id, next.or(risk.pending_price).unwrap_or(market.mark)));
+    }
+    match oracle.resubmit(key, Action::Prices(prices)).await.await?.effect {
         Effect::Rejected(rejection) => bail!(rejection),
-        _ => Ok(()),
+        _ => Ok(moved),
     }
 }
 
-async fn quote(maker: &Sender, account: AccountId) -> Result<()> {
-    let mut orders = Vec::new();
-    for market in maker.markets().await?.iter().take(MARKETS) {
-        for level in 1..=QUOTED_LEVELS {
-            let away = level * market.mark.0 / 10_000;
-            for (side, price) in [(Side::Buy, market.mark.0 - away), (Side::Sell, market.mark.0 + away)] {
-                orders.push(Action::Place(Order {
-                    account,
-                    market: market.id,
-                    side,
-                    time_in_force: TimeInForce::PostOnly,
-                    reduce_only: false,
-                    self_trade: SelfTrade::default(),
-                    price: Price(price),
-                    size: Size(100 * level),
-                }));
-            }
-        }
-    }
-    execute(maker, orders).await
+/// The first quotes, a basis point apart.
+async fn quote(maker: &Sender) -> Result<()> {
+    let markets = maker.markets().await?.into_iter().filter(|market| number_of(&market.spec).is_some());
+    execute(maker, markets.map(|market| ladder(market.id, market.mark, market.mark.0 / 10_000))).await
 }
 
-async fn execute(sender: &Sender, actions: impl IntoIterator<Item = Action>) -> Result<()> {
+pub fn ladder(market: MarketId, mark: Price, spacing_ticks: u32) -> Action {
+    let [bids, asks] = [-1, 1].map(|away: i32| {
+        let price = |level: u32| Price(mark.0.saturating_add_signed(away * (level * spacing_ticks) as i32));
+        (1..=QUOTED_LEVELS).map(|level| (price(level), Size(100 * level))).collect()
+    });
+    Action::Quote(Box::new(Ladder { account: MAKERS_ACCOUNT, market, bids, asks, cancels_only: false }))
+}
+
+pub async fn execute(sender: &Sender, actions: impl IntoIterator<Item = Action>) -> Result<()> {
     for outcome in sender.execute_all(actions).await {
         match outcome?.effect {
             Effect::Rejected(rejection) if rejection != Rejection::AlreadyExists => bail!(rejection),

@@ -1,4 +1,5 @@
 mod demo;
+mod life;
 
 use std::net::SocketAddr;
 use std::path::{Path, PathBuf};
@@ -28,6 +29,9 @@ pub struct Args {
     /// How many followers to run beside the replicas
     #[arg(long, default_value_t = 0)]
     followers: u16,
+    /// Keep the demo markets still: no price moves, and nobody requotes or takes
+    #[arg(long)]
+    still: bool,
 }
 
 pub fn run(args: Args) -> Result<ExitCode> {
@@ -42,18 +46,19 @@ pub fn run(args: Args) -> Result<ExitCode> {
     announce(format_args!("Starting seven replicas in {} (topology: {})", args.dir.display(), args.topology));
     let cluster = LocalCluster::start(&args.dir, &options)?;
     cluster.wait_ready(PATIENCE)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&cluster))?;
+    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&cluster, args.still))?;
     drop(cluster);
     announce(format_args!("\nStopped. The next `tidewater up` carries on from {}", args.dir.display()));
     Ok(ExitCode::SUCCESS)
 }
 
-async fn serve(cluster: &LocalCluster) -> Result<()> {
+async fn serve(cluster: &LocalCluster, is_still: bool) -> Result<()> {
     let file = cluster.file();
     let client = Client::connect(tidewater_client::Options::from_cluster(file)?).await?;
     let operator = client.login(keys::read(&file.folder.operator_key())?).await?;
     let oracle = client.login(keys::read(&file.folder.oracle_key())?).await?;
     demo::stock(&file.folder, &operator, &oracle).await.context("cannot set up the demo")?;
+    let maker = client.login(keys::read(&file.folder.sender_key(demo::OWNERS[2]))?).await?;
 
     let (mut interrupt, mut terminate) = (signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?);
     let dashboard = Dashboard::bind(file.clone(), None).await?;
@@ -61,7 +66,7 @@ async fn serve(cluster: &LocalCluster) -> Result<()> {
     tokio::select! {
         _ = interrupt.recv() => Ok(()),
         _ = terminate.recv() => Ok(()),
-        () = demo::keep_prices_fresh(&oracle) => Ok(()),
+        () = life::Life::new(oracle, maker).run(is_still) => Ok(()),
         error = dashboard.serve() => error,
         error = report_deaths(cluster) => error,
     }
@@ -91,8 +96,8 @@ fn print_guide(file: &ClusterFile, page: SocketAddr) {
 The venue is up, with {markets} markets. {alice} owns account 0 and {bob} account 1. In another terminal:
 
 {export}  tidewater book BTC-PERP
-  tidewater place buy 0.1 BTC-PERP 50001
-  tidewater place sell 0.1 BTC-PERP 50001 --as {bob} --account 1
+  tidewater place buy 0.1 BTC-PERP --max-slippage-bps 50
+  tidewater trades BTC-PERP
   tidewater account
   tidewater status
 

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::block::{OrderRef, Removal};
 use crate::{
     AccountId, Action, Class, Digest, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size,
-    UnixMillis,
+    TimeInForce, UnixMillis,
 };
 
 /// The most orders that one [`Action::CancelMany`] may name.
@@ -77,6 +77,12 @@ impl Ladder {
                 .map(move |(number, &(price, size))| (QuoteSlot { side, number }, price, size))
         });
         slots.filter(|(.., size)| size.0 > 0)
+    }
+
+    /// The order that one of its quotes stands for.
+    pub fn order(&self, QuoteSlot { side, .. }: QuoteSlot, price: Price, size: Size) -> Order {
+        let (&Self { account, market, .. }, time_in_force) = (self, TimeInForce::PostOnly);
+        Order { account, market, side, time_in_force, reduce_only: false, self_trade: Default::default(), price, size }
     }
 
     pub fn is_too_long(&self) -> bool {

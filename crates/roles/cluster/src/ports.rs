@@ -17,9 +17,11 @@ pub(crate) struct Ports {
 }
 
 impl Ports {
-    /// With `steady`, a venue gets the same ports each time unless something else has taken them.
-    pub(crate) fn new(steady: bool) -> Self {
-        let start = if steady { 0 } else { rand::random_range(10..BLOCKS) };
+    /// With `steady`, a venue gets the block that held its `last_port`, or else the lowest, unless something else has
+    /// taken that.
+    pub(crate) fn new(steady: bool, last_port: Option<u16>) -> Self {
+        let last = last_port.and_then(|port| Some(port.checked_sub(FIRST)? / BLOCK));
+        let start = if steady { last.unwrap_or(0) } else { rand::random_range(10..BLOCKS) };
         Self { untried: start..start + BLOCKS, unused: 0..0, claims: Vec::new() }
     }
 

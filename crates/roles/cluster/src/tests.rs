@@ -11,7 +11,7 @@ use crate::{Direction, Options, Target, setup};
 
 fn venue() -> ClusterFile {
     let dir = tempfile::tempdir().unwrap();
-    setup::prepare(&Folder::new(dir.path()), &Options::default(), &mut Ports::new(false)).unwrap()
+    setup::prepare(&Folder::new(dir.path()), &Options::default(), &mut Ports::new(false, None)).unwrap()
 }
 
 /// What becomes of traffic from one node to another, which both ends must agree on.
@@ -95,7 +95,7 @@ fn faults_add_up_and_heal_one_by_one() {
 
 #[test]
 fn two_venues_never_share_a_port_even_while_nothing_listens() {
-    let mut venues = [Ports::new(true), Ports::new(true)];
+    let mut venues = [Ports::new(true, None), Ports::new(true, None)];
     let taken: BTreeSet<u16> = (0..500).map(|turn| venues[turn % 2].take().unwrap()).collect();
     assert_eq!(taken.len(), 500);
     assert!(taken.iter().all(|&port| port < 32_768));
@@ -122,4 +122,10 @@ fn gateways_get_cores_only_if_all_of_them_fit() {
     };
     assert_eq!(crate::cores::busiest(primaries().chain(others()), 15).len(), 15);
     assert_eq!(crate::cores::busiest(primaries().chain(others()), 14), primaries().collect::<Vec<_>>());
+}
+
+#[test]
+fn a_venue_that_once_had_to_take_later_ports_keeps_them() {
+    let first = Ports::new(false, None).take().unwrap();
+    assert_eq!(Ports::new(true, Some(first)).take(), Ok(first));
 }

@@ -134,12 +134,13 @@ pub enum Kind {
     JunkCancel,
     Probe,
     MassQuote,
+    MassPull,
     CancelMany,
     Grant,
 }
 
 impl Kind {
-    pub const NAMED: [(&str, Self); 12] = [
+    pub const NAMED: [(&str, Self); 13] = [
         ("quote", Self::Quote),
         ("limit", Self::Limit),
         ("take", Self::Take),
@@ -150,6 +151,7 @@ impl Kind {
         ("junk_cancel", Self::JunkCancel),
         ("probe", Self::Probe),
         ("mass_quote", Self::MassQuote),
+        ("mass_pull", Self::MassPull),
         ("cancel_many", Self::CancelMany),
         ("grant", Self::Grant),
     ];

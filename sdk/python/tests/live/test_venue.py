@@ -203,7 +203,8 @@ def test_every_route_answers_as_the_openapi_description_says(folder: Path) -> No
         return answer
 
     key, hello = tw.SigningKey.read(folder / "secrets/operator.key"), call("/v1/challenge")
-    call("/v1/markets", 401)
+    call("/v1/markets")
+    call("/v1/share", 401)
     certificate = connection.sock.getpeercert(binary_form=True)
     assert certificate
     signed = {"challenge": hello["challenge"], "signature": key.sign_login(hello["challenge"], certificate)}

@@ -6,7 +6,7 @@ use tidewater_types::action::SelfTrade;
 use tidewater_types::block::OrderRef;
 use tidewater_types::orders::{Ladder, MAX_CANCELS, MAX_SLOTS};
 use tidewater_types::{
-    AccountId, Action, Effect, Entry, Key, MarketId, Micros, Order, Rejection, SenderId, Side, Size,
+    AccountId, Action, Effect, Entry, Key, MarketId, Micros, Order, Price, Rejection, SenderId, Side, Size,
     TimeInForce,
 };
 use tidewater_workload::{Intent, Kind, Prices, Schedule};
@@ -16,6 +16,8 @@ use crate::Roster;
 
 /// Beyond this a sender forgets orders, which then stay on the book.
 const MOST_REMEMBERED: usize = 1 << 21;
+/// Likewise for its ladders, among which each new one is looked for.
+const MOST_LADDERS: usize = 1 << 10;
 /// A grant lists this many markets, with repeats, which makes it 2 KB long.
 const GRANT_MARKETS: usize = 1_000;
 
@@ -30,12 +32,14 @@ pub(super) struct Trader {
     voices: Vec<Voice>,
     live: Vec<Live>,
     last_gone: Option<Live>,
+    /// Where it has sent mass quotes that it has not pulled.
+    ladders: Vec<Live>,
     turn: usize,
 }
 
 impl Trader {
     pub fn new(voices: Vec<Voice>) -> Self {
-        Self { voices, live: Vec::new(), last_gone: None, turn: 0 }
+        Self { voices, live: Vec::new(), last_gone: None, ladders: Vec::new(), turn: 0 }
     }
 
     /// An owner that minted agents trades through them only.
@@ -95,6 +99,16 @@ impl Traders {
 
     #[inline]
     pub fn ran(&mut self, entry: &Entry, effect: Effect) {
+        if let (Action::Quote(ladder), Effect::Quoted { bids, asks }) = (&entry.action, effect) {
+            // A side's first slot is the one that crosses if any does.
+            for (slot, price, size) in ladder.quotes().filter(|(slot, ..)| slot.number == 0) {
+                let best = ladder.order(slot, price, size);
+                match [bids, asks][slot.side as usize] & 1 {
+                    0 => self.requoter.crossed(&best),
+                    _ => self.requoter.rested(&best),
+                }
+            }
+        }
         let (Action::Place(order) | Action::Replace { order, .. }) = &entry.action else { return };
         match effect {
             Effect::Placed { resting: Size(1..), .. } => return self.requoter.rested(order),
@@ -168,6 +182,11 @@ impl Traders {
                 (drawn.voice, Action::Place(self.order(drawn, lasts, &intent, prices)), None)
             }
             Kind::MassQuote => (drawn.voice, self.mass_quote(drawn, &intent, prices), None),
+            Kind::MassPull => {
+                let ladders = &mut self.traders[sender].ladders;
+                let of = (pick as usize).checked_rem(ladders.len()).map_or(drawn, |at| ladders.swap_remove(at));
+                (of.voice, self.ladder(of, Default::default()), None)
+            }
             // Only an owner's own key reaches the orders of all its agents, or can grant.
             Kind::CancelMany => (0, self.cancel_many(sender, drawn, pick), None),
             Kind::Grant => {
@@ -241,6 +260,14 @@ impl Traders {
             let slot = |ticks_behind| (Intent { ticks_behind, ..*intent }.price(side, best), intent.size);
             (0..MAX_SLOTS as i32).map(slot).collect()
         });
+        let (ladders, place) = (&mut self.traders[intent.sender].ladders, |it: &Live| (it.voice, it.account, it.market));
+        if ladders.len() < MOST_LADDERS && !ladders.iter().any(|ladder| place(ladder) == place(&of)) {
+            ladders.push(of);
+        }
+        self.ladder(of, [bids, asks])
+    }
+
+    fn ladder(&self, of: Live, [bids, asks]: [Vec<(Price, Size)>; 2]) -> Action {
         let market = self.roster.markets[usize::from(of.market.0)];
         Action::Quote(Box::new(Ladder { account: of.account, market, bids, asks, cancels_only: false }))
     }
