@@ -1,0 +1,41 @@
+//! The example page in a real browser, from another origin than the gateway's.
+
+use ed25519_dalek::Signer;
+use serde_json::json;
+use tidewater_types::client::{CertificateHash, login_message};
+use tidewater_types::{Side, TimeInForce};
+
+use crate::page::browser::Browser;
+use crate::support::{BOB, MARK, Venue, WebSocket, order};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_reads_the_market_logs_in_and_trades() {
+    let venue = Venue::start().await;
+    let (bob, browser) = (venue.login("bob", 0).await, Browser::start());
+    let gateway = &venue.cluster.file().gateways[0].http;
+    browser.open(&format!("file://{}/sdk/browser/index.html?gateway={gateway}", env!("CARGO_MANIFEST_DIR")));
+    browser.await_text("#day", "24 h volume 0");
+    browser.await_text("#ticker", "mark 50000, bid none, ask none");
+    bob.execute(order(BOB, Side::Sell, MARK + 7, TimeInForce::PostOnly)).await.unwrap();
+    browser.await_text("#ticker", "ask 50007");
+
+    let secret = hex::encode(venue.key("alice").to_bytes());
+    browser.run(&format!(
+        "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.size.value = '0.002';
+         it.price.value = '50010'; document.forms[0].requestSubmit()"
+    ));
+    browser.await_text("#outcome", r#""average_price":"50007""#);
+    browser.await_text("#ticker", "bid 50010, ask none");
+    // The page's WebSocket has logged in too, and follows her account.
+    crate::eventually("her feed", async || browser.run("return !!document.querySelector('.following')") == true).await;
+    bob.execute(order(BOB, Side::Sell, MARK, TimeInForce::ImmediateOrCancel)).await.unwrap();
+    browser.await_text("#feed", r#""price":"50010","size":"0.001","taker_side":"sell""#);
+
+    // What she signed for another site's name is of no use here.
+    let ((mut socket, hello), key) = (WebSocket::connect(&venue).await, venue.key("alice"));
+    let challenge = hex::decode(hello["challenge"].as_str().unwrap()).unwrap().try_into().unwrap();
+    let signature = key.sign(&login_message(&challenge, CertificateHash::of_host("elsewhere.example"))).to_bytes();
+    let login =
+        json!({ "type": "login", "public_key": hex::encode(key.verifying_key()), "signature": hex::encode(signature) });
+    assert_eq!(socket.call(login).await["type"], "login_failed");
+}
