@@ -6,6 +6,7 @@ mod feeds;
 mod progress;
 mod properties;
 mod protocol;
+mod public;
 mod queries;
 mod quotas;
 mod rig;

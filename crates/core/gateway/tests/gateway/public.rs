@@ -1,0 +1,47 @@
+//! What a connection may do with no login.
+
+use tidewater_gateway::ConnectionId;
+use tidewater_gateway::limits::{LOGIN_TIMEOUT_US, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION, PUBLIC_QUERIES_PER_S};
+use tidewater_types::client::{Reply, Request, Topic};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const VISITOR: ConnectionId = ConnectionId(70);
+const OTHER: ConnectionId = ConnectionId(71);
+
+fn is_busy(rig: &mut Rig, connection: ConnectionId) -> bool {
+    rig.send(connection, Request::Query { id: 0, asker: SenderId::PUBLIC, query: Query::Header { height: None } });
+    rig.replies.drain(..).any(|(_, reply)| matches!(reply, Reply::Answer { answer: Answer::Error(QueryError::Busy), .. }))
+}
+
+#[test]
+fn a_visitor_that_asks_too_fast_is_refused_alone() {
+    let mut rig = Rig::new();
+    _ = [VISITOR, OTHER].map(|connection| rig.open(connection));
+    assert!((0..2 * PUBLIC_QUERIES_PER_S).all(|_| !is_busy(&mut rig, VISITOR)));
+    assert!((0..PUBLIC_QUERIES_PER_S).any(|_| is_busy(&mut rig, VISITOR)));
+    assert!(!is_busy(&mut rig, OTHER));
+    rig.run_ms(10);
+    assert!(!is_busy(&mut rig, VISITOR));
+}
+
+#[test]
+fn a_visitor_has_few_subscriptions_and_keeps_them_without_logging_in() {
+    let mut rig = Rig::new();
+    _ = [VISITOR, OTHER].map(|connection| rig.open(connection));
+    rig.send(VISITOR, Request::Extend);
+    let most = MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION as u32;
+    for id in 0..=most {
+        rig.send(VISITOR, Request::Subscribe { id, asker: SenderId::PUBLIC, topic: Topic::Headers, from: None });
+    }
+    let refused = Reply::FeedEnded { id: most, next: Height(0), reason: QueryError::TooManySubscriptions };
+    assert!(rig.replies.contains(&(VISITOR, refused)));
+    (1..most).for_each(|id| rig.send(VISITOR, Request::Unsubscribe { id }));
+
+    rig.run_ms(LOGIN_TIMEOUT_US / 1_000 + 100);
+    let dismissed = rig.replies.iter().filter(|(_, reply)| matches!(reply, Reply::Goodbye { .. }));
+    assert_eq!(dismissed.map(|&(connection, _)| connection).collect::<Vec<_>>(), [OTHER]);
+    assert_eq!(rig.metric("gateway_subscriptions"), 1.0);
+}
