@@ -27,15 +27,18 @@ async fn a_page_reads_the_market_logs_in_and_trades() {
     browser.await_text("#outcome", r#""average_price":"50007""#);
     browser.await_text("#ticker", "bid 50010, ask none");
     // The page's WebSocket has logged in too, and follows her account.
-    crate::eventually("her feed", async || browser.run("return !!document.querySelector('.following')") == true).await;
+    crate::eventually("her feed", async || {
+        browser.run("return !!document.querySelector('.following')") == true
+    })
+    .await;
     bob.execute(order(BOB, Side::Sell, MARK, TimeInForce::ImmediateOrCancel)).await.unwrap();
     browser.await_text("#feed", r#""price":"50010","size":"0.001","taker_side":"sell""#);
 
     // What she signed for another site's name is of no use here.
     let ((mut socket, hello), key) = (WebSocket::connect(&venue).await, venue.key("alice"));
     let challenge = hex::decode(hello["challenge"].as_str().unwrap()).unwrap().try_into().unwrap();
-    let signature = key.sign(&login_message(&challenge, CertificateHash::of_host("elsewhere.example"))).to_bytes();
-    let login =
-        json!({ "type": "login", "public_key": hex::encode(key.verifying_key()), "signature": hex::encode(signature) });
+    let signature =
+        key.sign(&login_message(&challenge, CertificateHash::of_host("elsewhere.example"))).to_bytes();
+    let login = json!({ "type": "login", "public_key": hex::encode(key.verifying_key()), "signature": hex::encode(signature) });
     assert_eq!(socket.call(login).await["type"], "login_failed");
 }

@@ -3,11 +3,14 @@
 mod admission;
 mod bad_input;
 mod binary;
+mod browser;
 mod cli;
 mod customers;
 mod failover;
+mod generated;
 mod http;
 mod hyperliquid;
+mod market_data;
 mod page;
 mod past;
 mod public_certificate;

@@ -42,11 +42,15 @@ async fn anybody_follows_the_market_and_nobody_else_an_account() {
     assert!(public.execute(order(ALICE, Side::Buy, MARK, TimeInForce::PostOnly)).await.is_err());
 
     let (mut socket, _) = WebSocket::connect(&venue).await;
-    let mut ask = async |query| socket.call(json!({ "type": "query", "id": 1, "query": query })).await["answer"].take();
+    let mut ask =
+        async |query| socket.call(json!({ "type": "query", "id": 1, "query": query })).await["answer"].take();
     let trades = ask(json!({ "type": "trades", "market": "btc-perp" })).await;
     assert_eq!(trades["trades"]["rows"][0]["price"], "49998", "{trades}");
     assert_eq!(ask(json!({ "type": "days" })).await["days"][0]["turnover"], "49.998");
-    assert_says(ask(json!({ "type": "candles", "market": "BTC-PERP", "period": { "interval": "7m" } })).await, "1m, 3m");
+    assert_says(
+        ask(json!({ "type": "candles", "market": "BTC-PERP", "period": { "interval": "7m" } })).await,
+        "1m, 3m",
+    );
     assert_eq!(ask(json!({ "type": "policy" })).await["error"]["code"], "forbidden");
 
     // The command line needs no key for any of it.
@@ -69,7 +73,10 @@ async fn labels_accounts_and_the_numbers_behind_outcomes() {
     assert_says(ok("orders").lines().find(|line| line.contains("99.01")).unwrap(), "bid-1");
     assert_says(ok("cancel --label bid-1"), "orders cancelled: 1");
     assert_eq!(ok("history orders --json").matches(r#""label":"bid-1""#).count(), 2);
-    assert_says(run(venue.path(), &format!("place buy 1 M 99 --label {}", "x".repeat(37)), 2), "1 to 36 bytes");
+    assert_says(
+        run(venue.path(), &format!("place buy 1 M 99 --label {}", "x".repeat(37)), 2),
+        "1 to 36 bytes",
+    );
 
     assert_says(rejected("place buy 1 M 200"), "the band is from");
     assert_says(ok("add-account"), "opened account 2");
@@ -77,7 +84,10 @@ async fn labels_accounts_and_the_numbers_behind_outcomes() {
     assert_says(rejected("transfer 1 1"), "no authority");
     assert_says(rejected("add-account --as agent"), "no authority");
     assert_says(rejected("withdraw 3.5 --account 2"), "lacks 2.5");
-    assert_eq!(ok("accounts").lines().last().unwrap().split_whitespace().collect::<Vec<_>>(), ["2", "1", "1"]);
+    assert_eq!(
+        ok("accounts").lines().last().unwrap().split_whitespace().collect::<Vec<_>>(),
+        ["2", "1", "1"]
+    );
 
     let mut oracle = WebSocket::login(&venue, "oracle").await;
     oracle.send(json!({ "type": "extend" })).await;

@@ -13,8 +13,7 @@ use crate::support::{
 
 /// Starts the venue, and returns it with the guide that it printed.
 fn up(dir: &Path, options: &str) -> (Running, Vec<String>) {
-    let mut up =
-        Running(command(dir, &format!("up {options}")).stdout(Stdio::piped()).spawn().unwrap());
+    let mut up = Running(command(dir, &format!("up {options}")).stdout(Stdio::piped()).spawn().unwrap());
     let lines =
         BufReader::new(up.0.stdout.as_mut().unwrap()).lines().map(|line| line.unwrap().trim().to_owned());
     let guide = lines.take_while(|line| !line.starts_with("Ctrl-C")).collect();
@@ -55,7 +54,9 @@ fn the_printed_commands_trade_and_the_next_run_carries_on() {
     assert!(!nodes.iter().any(Process::is_alive));
 
     let (_second, guide_again) = up(dir, "--still");
-    let addresses = |guide: &[String]| guide.iter().filter(|line| line.contains("127.0.0.1")).cloned().collect::<Vec<_>>();
+    let addresses = |guide: &[String]| {
+        guide.iter().filter(|line| line.contains("127.0.0.1")).cloned().collect::<Vec<_>>()
+    };
     assert_eq!((addresses(&guide).len(), addresses(&guide_again)), (3, addresses(&guide)));
     assert_eq!(holdings(), before);
     assert_eq!(succeed(dir, "markets").matches("-PERP").count(), 150);
@@ -84,7 +85,9 @@ fn the_page_shows_the_venue_and_even_a_paused_node_dies_with_a_killed_launcher()
 fn the_demo_markets_move_and_trade_and_others_are_left_alone() {
     let (_turn, dir) = (one_venue_at_a_time(), tempfile::tempdir().unwrap());
     let (_venue, _) = up(dir.path(), "--topology local");
-    let json = |words: &str| serde_json::from_str::<Value>(&succeed(dir.path(), &format!("{words} --json"))).unwrap();
+    let json = |words: &str| {
+        serde_json::from_str::<Value>(&succeed(dir.path(), &format!("{words} --json"))).unwrap()
+    };
     succeed(dir.path(), "operator list-market MINE 100 --tick 0.01 --lot 1");
     succeed(dir.path(), "place buy 1 MINE 100");
 
@@ -102,5 +105,8 @@ fn the_demo_markets_move_and_trade_and_others_are_left_alone() {
     eventually("trades that nobody asked for", || json("volume SOL-PERP")["days"][0]["trades"].is_u64());
 
     let mine = json("tickers MINE")["tickers"][0].take();
-    assert_eq!((&mine["mark"], &mine["bid"]["size"], &mine["ask"]), (&"100".into(), &"1".into(), &Value::Null));
+    assert_eq!(
+        (&mine["mark"], &mine["bid"]["size"], &mine["ask"]),
+        (&"100".into(), &"1".into(), &Value::Null)
+    );
 }

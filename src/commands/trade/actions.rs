@@ -1,8 +1,10 @@
 //! The messages that owners and agents send.
 
+use std::ffi::OsStr;
+use std::marker::PhantomData;
 use std::process::ExitCode;
 
-use clap::builder::{PossibleValuesParser, TypedValueParser};
+use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
 use tidewater_config::keys;
 use tidewater_json::{self as json, Action, Decimal, SelfTrade, Side, TimeInForce};
@@ -33,17 +35,13 @@ pub enum Command {
         #[command(flatten)]
         sending: Sending,
     },
-    /// Cancel an order and place another, as one event
+    /// Cancel an order and place another, as one event. The size includes what the old one has filled
+    #[command(visible_alias = "amend")]
     Replace {
         old: Key,
-        #[command(flatten)]
-        order: Order,
-        #[command(flatten)]
-        sending: Sending,
-    },
-    /// Change an order's price or size. The size includes what it has filled
-    Amend {
-        old: Key,
+        /// Place the whole size, whatever the old one has filled
+        #[arg(long)]
+        ignore_fills: bool,
         #[command(flatten)]
         order: Order,
         #[command(flatten)]
@@ -195,7 +193,7 @@ pub struct Order {
     price: Option<String>,
     #[command(flatten)]
     on: OnAccount,
-    /// Time in force [default: good-till-cancelled]
+    /// Time in force. Also gtc, alo, ioc and fok [default: good-till-cancelled]
     #[arg(long, value_parser = word::<TimeInForce>(&["good-till-cancelled", "post-only", "immediate-or-cancel", "fill-or-kill"]))]
     tif: Option<TimeInForce>,
     /// Make it a market order that trades at most this far from the mark
@@ -220,11 +218,30 @@ fn quote(text: &str) -> Result<json::Quote, &'static str> {
     Ok(json::Quote { price: Decimal(price.into()), size: Decimal(size.into()) })
 }
 
-/// One of the JSON API's words, spelt with hyphens.
-fn word<T: DeserializeOwned + Clone + Send + Sync + 'static>(
-    words: &'static [&str],
-) -> impl TypedValueParser<Value = T> {
-    PossibleValuesParser::new(words).try_map(|word| serde_json::from_value(word.replace('-', "_").into()))
+/// One of the JSON API's words, in any spelling that it takes. Help and errors list these.
+#[derive(Clone)]
+struct Word<T>(PossibleValuesParser, PhantomData<T>);
+
+fn word<T>(words: &'static [&str]) -> Word<T> {
+    Word(PossibleValuesParser::new(words), PhantomData)
+}
+
+impl<T: DeserializeOwned + Clone + Send + Sync + 'static> TypedValueParser for Word<T> {
+    type Value = T;
+
+    fn parse_ref(
+        &self,
+        command: &clap::Command,
+        arg: Option<&clap::Arg>,
+        text: &OsStr,
+    ) -> Result<T, clap::Error> {
+        serde_json::from_value(text.to_string_lossy().into())
+            .map_err(|_| self.0.parse_ref(command, arg, text).expect_err("the API takes every listed word"))
+    }
+
+    fn possible_values(&self) -> Option<Box<dyn Iterator<Item = PossibleValue> + '_>> {
+        self.0.possible_values()
+    }
 }
 
 impl Order {
@@ -251,7 +268,6 @@ impl Command {
             Self::Place { sending, .. }
             | Self::Cancel { sending, .. }
             | Self::Replace { sending, .. }
-            | Self::Amend { sending, .. }
             | Self::Quote { sending, .. }
             | Self::Protect { sending, .. }
             | Self::CancelAll { sending, .. }
@@ -286,10 +302,10 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             let name = |key| json::OrderName { sender, key: json::Key(key) };
             Action::CancelMany { orders: orders.into_iter().map(name).collect() }
         }
-        Command::Replace { old, order, .. } => {
+        Command::Replace { old, order, ignore_fills: true, .. } => {
             Action::Replace { old: json::Key(old), order: order.describe(made) }
         }
-        Command::Amend { old, order, .. } => {
+        Command::Replace { old, order, .. } => {
             Action::Amend { old: json::Key(old), order: order.describe(made) }
         }
         Command::Quote { market, bids, asks, on, .. } => {

@@ -59,7 +59,8 @@ pub async fn stock(folder: &Folder, operator: &Sender, oracle: &Sender) -> Resul
 pub fn number_of(listed: &MarketSpec) -> Option<usize> {
     let name = listed.symbol.strip_suffix("-PERP")?;
     let major = MAJORS.iter().position(|major| major.0 == name);
-    let number = major.or_else(|| name.strip_prefix("DEMO")?.parse().ok()).filter(|&number| number < MARKETS)?;
+    let number =
+        major.or_else(|| name.strip_prefix("DEMO")?.parse().ok()).filter(|&number| number < MARKETS)?;
     let units = |spec: &MarketSpec| (spec.symbol.clone(), spec.tick_micros, spec.lot_micros, spec.price);
     (units(listed) == units(&spec(number))).then_some(number)
 }

@@ -71,7 +71,8 @@ impl Life {
         let moved = demo::post_prices(&self.oracle, step).await?;
 
         // A run of 0.1.0 left plain orders, which no ladder replaces.
-        let clear = |market| Action::CancelAll { account: Some(MAKERS_ACCOUNT), market: Some(market), agent: None };
+        let clear =
+            |market| Action::CancelAll { account: Some(MAKERS_ACCOUNT), market: Some(market), agent: None };
         self.maker.execute_all(fresh.into_iter().map(clear)).await;
         let ladder = |&(market, mark): &(MarketId, Price)| demo::ladder(market, mark, SPACING_TICKS);
         self.maker.execute_all(moved.iter().map(ladder)).await;
@@ -89,7 +90,10 @@ impl Life {
         };
         let positions = self.maker.account(account).await?.positions;
         let order = |&(market, mark): &(MarketId, Price)| {
-            let held = positions.iter().find(|position| position.market == market).map_or(0, |position| position.size);
+            let held = positions
+                .iter()
+                .find(|position| position.market == market)
+                .map_or(0, |position| position.size);
             let side = if rand::random_range(-50..50) >= held { Side::Buy } else { Side::Sell };
             Action::Place(Order {
                 account,

@@ -46,7 +46,10 @@ pub fn run(args: Args) -> Result<ExitCode> {
     announce(format_args!("Starting seven replicas in {} (topology: {})", args.dir.display(), args.topology));
     let cluster = LocalCluster::start(&args.dir, &options)?;
     cluster.wait_ready(PATIENCE)?;
-    tokio::runtime::Builder::new_current_thread().enable_all().build()?.block_on(serve(&cluster, args.still))?;
+    tokio::runtime::Builder::new_current_thread()
+        .enable_all()
+        .build()?
+        .block_on(serve(&cluster, args.still))?;
     drop(cluster);
     announce(format_args!("\nStopped. The next `tidewater up` carries on from {}", args.dir.display()));
     Ok(ExitCode::SUCCESS)

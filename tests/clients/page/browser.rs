@@ -68,8 +68,7 @@ impl Browser {
             "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1",
             "--window-size=1400,1250",
         ];
-        let wanted =
-            json!({ "capabilities": { "alwaysMatch": { "goog:chromeOptions": { "args": arguments } } } });
+        let wanted = json!({ "capabilities": { "alwaysMatch": { "acceptInsecureCerts": true, "goog:chromeOptions": { "args": arguments } } } });
         let session = format!("{sessions}/{}", call(&sessions, Some(wanted))["sessionId"].as_str().unwrap());
         Self { session, _driver: driver, _files: files }
     }

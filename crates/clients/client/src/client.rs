@@ -46,7 +46,12 @@ impl Client {
         let windows = std::array::from_fn(|_| Arc::new(Semaphore::new(options.window.max(1))));
         let link = Arc::new(Link::new(options));
         let keeper = tokio::spawn(Keeper::run(link.clone())).abort_handle();
-        let shared = Arc::new(Shared { windows, unsettled: Mutex::default(), queries: Semaphore::new(QUERIES_IN_FLIGHT), keeper });
+        let shared = Arc::new(Shared {
+            windows,
+            unsettled: Mutex::default(),
+            queries: Semaphore::new(QUERIES_IN_FLIGHT),
+            keeper,
+        });
         link.patiently(async { Ok(link.connection(None).await) }).await?;
         Ok(Self { link, shared })
     }

@@ -62,7 +62,12 @@ impl Copy {
 
 impl Tracker {
     /// Sends the first copy at once if it can, so that messages leave in the order of their keys.
-    pub fn start(sender: Sender, entry: Entry, in_doubt: bool, predecessor: Option<watch::Receiver<()>>) -> Self {
+    pub fn start(
+        sender: Sender,
+        entry: Entry,
+        in_doubt: bool,
+        predecessor: Option<watch::Receiver<()>>,
+    ) -> Self {
         let (client, now) = (sender.client(), Instant::now());
         let life_ms = entry.key.deadline().saturating_sub(client.now()).min(KEY_LIFETIME_MS + KEY_FUTURE_MS);
         let deadline = now + Duration::from_millis(life_ms);

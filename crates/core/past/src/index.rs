@@ -140,12 +140,18 @@ impl Index {
         let (lists, number) = (&mut self.lists, height.number());
         lists.push(List::Clock, (number, 0), &Row { cursor: Cursor { height, place: 0 }, time, item: () });
         self.placers.clear();
+        // The kind of a fill whose maker had no order, and so was not on the book. Its taker comes next.
+        let mut forced = None;
         let filed = events(block, |account, Row { cursor, time, item }| {
             let spot = spot(cursor);
             match item {
                 Event::Fill(item) => {
                     lists.push(List::Fills(account), spot, &Row { cursor, time, item });
-                    if let PastFill { market, side, price, size, kind, is_maker: false, .. } = item {
+                    if item.is_maker {
+                        forced = item.order.is_none().then_some(item.kind);
+                    } else {
+                        let PastFill { market, side, price, size, .. } = item;
+                        let kind = forced.unwrap_or(item.kind);
                         let trade = Row { cursor, time, item: Trade { market, side, price, size, kind } };
                         lists.push(List::Trades(market), spot, &trade);
                         self.progress.candles.add(lists, &trade);

@@ -31,12 +31,17 @@ impl Blocks for Chain {
     fn block(&self, number: u64) -> Result<Block, QueryError> {
         let order = Some(OrderRef { sender: SenderId(2), key: Key::default() });
         let (party, mut body) = (Party { account: AccountId(0), order, fee: Money(0) }, Vec::new());
-        for (market, (price, size)) in [MarketId(0), MARKET].into_iter().zip(trade(number).into_iter().cycle()) {
+        for (market, (price, size)) in
+            [MarketId(0), MARKET].into_iter().zip(trade(number).into_iter().cycle())
+        {
             let fill = Fill { market, price, size, taker_side: Side::Buy, maker: party, taker: party };
             codec::append(&mut body, &Record::Fill(fill));
             // Deleveraging, at a price that nobody bid.
             let forced = Party { order: None, ..party };
-            codec::append(&mut body, &Record::Fill(Fill { price: Price(1), maker: forced, taker: forced, ..fill }));
+            codec::append(
+                &mut body,
+                &Record::Fill(Fill { price: Price(1), maker: forced, taker: forced, ..fill }),
+            );
         }
         Ok(Block { header: Self(number).newest(), body: body.into() })
     }
@@ -73,12 +78,20 @@ fn every_interval_and_the_last_day_add_up_to_their_trades() {
         let middle = Some(time(chain.0 / 2));
         for (_, minutes) in INTERVALS {
             let length_ms = u64::from(minutes) * 60_000;
-            for (since, until, limit) in [(None, None, 1_000), (None, None, 2), (middle, None, 1_000), (None, middle, 7)] {
-                let reaches = |&start: &u64| start + length_ms > since.unwrap_or(0) && start < until.unwrap_or(u64::MAX);
+            for (since, until, limit) in
+                [(None, None, 1_000), (None, None, 2), (middle, None, 1_000), (None, middle, 7)]
+            {
+                let reaches = |&start: &u64| {
+                    start + length_ms > since.unwrap_or(0) && start < until.unwrap_or(u64::MAX)
+                };
                 let mut candles = expected(&chain, |time| Some(time / length_ms * length_ms).filter(reaches));
                 candles.drain(..candles.len().saturating_sub(limit.into()));
                 let query = MarketQuery::Candles { market: MARKET, minutes, since, until, limit };
-                assert_eq!(index.market_data(&chain, query), Ok(MarketAnswer::Candles { market: MARKET, candles }), "{query:?}");
+                assert_eq!(
+                    index.market_data(&chain, query),
+                    Ok(MarketAnswer::Candles { market: MARKET, candles }),
+                    "{query:?}"
+                );
             }
         }
         let start = (time(chain.0) - DAY_MS) / 60_000 * 60_000;

@@ -1,17 +1,47 @@
 //! Enums that travel as one word.
 
-use serde::{Deserialize, Serialize};
+use serde::de::value::StrDeserializer;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use tidewater_types as wire;
 use utoipa::ToSchema;
+
+/// What traders type for some of the words.
+const SHORT_FORMS: [(&str, &str); 5] = [
+    ("gtc", "good_till_cancelled"),
+    ("good_till_canceled", "good_till_cancelled"),
+    ("alo", "post_only"),
+    ("ioc", "immediate_or_cancel"),
+    ("fok", "fill_or_kill"),
+];
+
+/// A word as the API writes it, from any case, with hyphens, or in its short form.
+fn spelt(typed: &str) -> String {
+    let word = typed.to_ascii_lowercase().replace('-', "_");
+    SHORT_FORMS.iter().find(|(short, _)| *short == word).map_or(word, |(_, long)| (*long).into())
+}
 
 /// Declares a twin of a binary enum, so that a new variant there does not compile until it is named here.
 macro_rules! twins {
     ($($(#[$doc:meta])* $name:ident = $wire:ty { $($variant:ident),* $(,)? })*) => {$(
         $(#[$doc])*
         #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-        #[serde(rename_all = "snake_case")]
+        #[serde(remote = "Self", rename_all = "snake_case")]
         pub enum $name {
             $($variant),*
+        }
+
+        impl Serialize for $name {
+            fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+                Self::serialize(self, serializer)
+            }
+        }
+
+        impl<'de> Deserialize<'de> for $name {
+            fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+                let typed = String::deserialize(deserializer)?;
+                let read = |word: &str| Self::deserialize(StrDeserializer::<D::Error>::new(word));
+                read(&typed).or_else(|error| read(&spelt(&typed)).map_err(|_| error))
+            }
         }
 
         impl From<$wire> for $name {

@@ -183,3 +183,31 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn what_people_type_is_taken_where_it_can_mean_one_thing() {
+    let typed = |field: &str, word: &str| {
+        let mut request = place();
+        request["action"]["order"][field] = word.into();
+        resolve(&request)
+    };
+    let same = [
+        ("side", "SELL", "sell"),
+        ("time_in_force", "ioc", "immediate_or_cancel"),
+        ("time_in_force", "Post-Only", "post_only"),
+        ("self_trade", "CANCEL_BOTH", "cancel_both"),
+    ];
+    for (field, word, proper) in same {
+        assert_eq!(typed(field, word), Ok(typed(field, proper).unwrap()));
+    }
+
+    let spec = |symbol: &str| MarketSpec { symbol: symbol.into(), ..catalog().specs()[0].clone() };
+    let mut listed: Catalog = ["BTC-PERP", "ab", "AB"].map(spec).into_iter().collect();
+    // A market with just that spelling may have been listed since.
+    assert!(listed.id("btc-perp").is_err());
+    listed.is_current = true;
+    assert_eq!(
+        ["btc-perp", "AB", "Ab"].map(|it| listed.id(it).ok()),
+        [Some(MarketId(0)), Some(MarketId(2)), None]
+    );
+}

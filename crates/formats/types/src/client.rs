@@ -32,6 +32,12 @@ impl CertificateHash {
     pub fn of(der: &[u8]) -> Self {
         Self(Sha256::digest(der).into())
     }
+
+    /// What stands in for it where a client, such as a page in a browser, cannot see the certificate. No certificate
+    /// begins with these letters.
+    pub fn of_host(name: &str) -> Self {
+        Self::of(format!("host:{}", name.to_ascii_lowercase()).as_bytes())
+    }
 }
 
 /// What a sender signs with Ed25519 to log in. A server that passes on another's challenge cannot show

@@ -82,7 +82,16 @@ impl Ladder {
     /// The order that one of its quotes stands for.
     pub fn order(&self, QuoteSlot { side, .. }: QuoteSlot, price: Price, size: Size) -> Order {
         let (&Self { account, market, .. }, time_in_force) = (self, TimeInForce::PostOnly);
-        Order { account, market, side, time_in_force, reduce_only: false, self_trade: Default::default(), price, size }
+        Order {
+            account,
+            market,
+            side,
+            time_in_force,
+            reduce_only: false,
+            self_trade: Default::default(),
+            price,
+            size,
+        }
     }
 
     pub fn is_too_long(&self) -> bool {

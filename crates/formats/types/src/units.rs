@@ -212,8 +212,19 @@ impl Catalog {
         &self.specs
     }
 
+    /// A symbol in another case counts if it fits one market only. That takes a current catalog, or else it could be
+    /// the exact symbol of a market that was listed since.
     pub fn id(&self, symbol: &str) -> Result<MarketId, UnitError> {
-        self.ids.get(symbol).copied().ok_or_else(|| UnitError::UnknownMarket(quoted(symbol)))
+        let only_fit = || {
+            let mut fits =
+                self.ids.iter().filter(|(listed, _)| self.is_current && listed.eq_ignore_ascii_case(symbol));
+            fits.next().filter(|_| fits.next().is_none()).map(|(_, id)| id)
+        };
+        self.ids
+            .get(symbol)
+            .or_else(only_fit)
+            .copied()
+            .ok_or_else(|| UnitError::UnknownMarket(quoted(symbol)))
     }
 
     pub fn spec(&self, market: MarketId) -> Result<&MarketSpec, UnitError> {

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use axum::extract::{DefaultBodyLimit, State};
 use axum::http::StatusCode;
+use axum::http::header::{AUTHORIZATION, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::{Json, Router};
 use serde::{Deserialize, Serialize};
 use tidewater_json::{Action, Answer, Hex, Key, OrderName, Problem, ProblemCode, Query, Request, Verdict};
 use tidewater_types::PublicKey;
 use tidewater_types::client::{self, Reply};
+use tower_http::cors::CorsLayer;
 use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -40,7 +42,9 @@ pub fn router(api: Arc<Api>) -> Router {
         .merge(crate::past::routes())
         .merge(crate::public::routes())
         .split_for_parts();
-    let description = axum::body::Bytes::from(description.to_json().expect("a description is plain data"));
+    let mut description = serde_json::to_value(description).expect("a description is plain data");
+    crate::unions::name_variants(&mut description);
+    let description = axum::body::Bytes::from(description.to_string());
     router
         .route("/v1/openapi.json", axum::routing::get(([("content-type", "application/json")], description)))
         .fallback(async || Failure::new(ProblemCode::NotFound, "no such path; see /v1/openapi.json"))
@@ -48,6 +52,12 @@ pub fn router(api: Arc<Api>) -> Router {
             Failure::invalid(StatusCode::METHOD_NOT_ALLOWED, "this path does not take that method")
         })
         .layer(DefaultBodyLimit::max(limits::MESSAGE_BYTES))
+        // A token travels in a header that a page must set itself, and never in a cookie. So any page may call.
+        .layer(
+            CorsLayer::permissive()
+                .allow_headers([AUTHORIZATION, CONTENT_TYPE])
+                .max_age(limits::HTTP_LIFETIME),
+        )
         .with_state(api)
 }
 
@@ -79,7 +89,7 @@ struct Login {
     public_key: Hex,
     challenge: Hex,
     /// Ed25519, over the bytes `tidewater login v1`, the challenge's 32 bytes, and the SHA-256 hash of the
-    /// gateway's TLS certificate in DER.
+    /// gateway's TLS certificate in DER. A client that cannot see the certificate hashes `host:` and the host's name.
     #[schema(value_type = String, pattern = "^[0-9a-fA-F]{128}$")]
     signature: Hex<64>,
 }

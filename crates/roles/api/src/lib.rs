@@ -20,6 +20,7 @@ mod past;
 mod places;
 mod public;
 mod session;
+mod unions;
 mod update_cache;
 mod websocket;
 
@@ -69,7 +70,8 @@ impl Drop for Server {
     }
 }
 
-/// The certificates that a client may have been shown, and so may sign when it logs in.
+/// What a client may sign when it logs in: the certificates that it may have been shown, and the names of
+/// the gateway's host.
 pub type Certificates = Box<dyn Fn() -> Vec<CertificateHash> + Send + Sync>;
 
 /// Serves the API to `callers`, whose sessions are made from `tls`. The `guest` routes share its connections, and

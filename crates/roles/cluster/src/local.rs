@@ -43,7 +43,8 @@ impl LocalCluster {
         lock.try_lock().ok().with_context(|| format!("a venue is already running in {}", dir.display()))?;
 
         let before = ClusterFile::load(&Folder::new(dir).cluster_file()).ok();
-        let mut ports = Ports::new(options.steady_ports, before.map(|before| before.replicas[0].primary.port()));
+        let mut ports =
+            Ports::new(options.steady_ports, before.map(|before| before.replicas[0].primary.port()));
         let file = setup::prepare(&Folder::new(dir), options, &mut ports)?;
         let cores = Cores::plan(file.processes()).unwrap_or_default();
         let executable = options.executable.clone().map_or_else(env::current_exe, Ok)?;

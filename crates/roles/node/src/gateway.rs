@@ -16,6 +16,7 @@ mod tests;
 use tidewater_config::{ClusterFile, tls};
 use tidewater_gateway::Gateway;
 use tidewater_net::{listen, mono_us};
+use tidewater_types::client::CertificateHash;
 use tidewater_types::{GatewayId, Micros};
 
 use self::bridged::Bridged;
@@ -38,7 +39,10 @@ pub(crate) fn run(
     let config = cluster.gateway(id);
     let tls = tls::gateway_config(&cluster.folder, id)?;
     let certificate = tls::gateway_certificate_hash(&cluster.folder, id)?;
-    let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id, certificate);
+    let local = (config.http.host() == "127.0.0.1").then_some("localhost");
+    let names = config.names.iter().map(String::as_str).chain([config.http.host()]).chain(local);
+    let own_hashes = [certificate].into_iter().chain(names.map(CertificateHash::of_host)).collect();
+    let (public, tls) = PublicCertificate::beside(&tls, &cluster.folder, id, own_hashes);
     let mut gateway =
         Gateway::new(id, config.home, config.follower, cluster.layout(), certificate, rand::random());
     if !config.is_private() {

@@ -9,7 +9,10 @@ use gateway::{HEIGHT, Peer, Venue, local_ms};
 use tidewater_client::{Client, Error, Failure};
 use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::query::{Answer, BookView, Query, QueryError};
-use tidewater_types::{Action, Class, Effect, Fate, Height, Key, MarketId, Order, Outcome, Price, Refusal, Side, Size, TimeInForce};
+use tidewater_types::{
+    Action, Class, Effect, Fate, Height, Key, MarketId, Order, Outcome, Price, Refusal, Side, Size,
+    TimeInForce,
+};
 
 const CANCEL: Action = Action::Cancel { order: Key([9; 16]) };
 const DONE: Outcome = Outcome { height: Height(101), effect: Effect::Done };

@@ -1,7 +1,9 @@
 //! What a connection may do with no login.
 
 use tidewater_gateway::ConnectionId;
-use tidewater_gateway::limits::{LOGIN_TIMEOUT_US, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION, PUBLIC_QUERIES_PER_S};
+use tidewater_gateway::limits::{
+    LOGIN_TIMEOUT_US, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION, PUBLIC_QUERIES_PER_S,
+};
 use tidewater_types::client::{Reply, Request, Topic};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
@@ -12,8 +14,13 @@ const VISITOR: ConnectionId = ConnectionId(70);
 const OTHER: ConnectionId = ConnectionId(71);
 
 fn is_busy(rig: &mut Rig, connection: ConnectionId) -> bool {
-    rig.send(connection, Request::Query { id: 0, asker: SenderId::PUBLIC, query: Query::Header { height: None } });
-    rig.replies.drain(..).any(|(_, reply)| matches!(reply, Reply::Answer { answer: Answer::Error(QueryError::Busy), .. }))
+    rig.send(
+        connection,
+        Request::Query { id: 0, asker: SenderId::PUBLIC, query: Query::Header { height: None } },
+    );
+    rig.replies
+        .drain(..)
+        .any(|(_, reply)| matches!(reply, Reply::Answer { answer: Answer::Error(QueryError::Busy), .. }))
 }
 
 #[test]
@@ -34,7 +41,10 @@ fn a_visitor_has_few_subscriptions_and_keeps_them_without_logging_in() {
     rig.send(VISITOR, Request::Extend);
     let most = MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION as u32;
     for id in 0..=most {
-        rig.send(VISITOR, Request::Subscribe { id, asker: SenderId::PUBLIC, topic: Topic::Headers, from: None });
+        rig.send(
+            VISITOR,
+            Request::Subscribe { id, asker: SenderId::PUBLIC, topic: Topic::Headers, from: None },
+        );
     }
     let refused = Reply::FeedEnded { id: most, next: Height(0), reason: QueryError::TooManySubscriptions };
     assert!(rig.replies.contains(&(VISITOR, refused)));

@@ -26,7 +26,8 @@ pub(super) struct PublicCertificate {
     paths: [PathBuf; 2],
     provider: Arc<CryptoProvider>,
     own: Arc<dyn ResolvesServerCert>,
-    own_hash: CertificateHash,
+    /// Of the venue's own certificate, and then of the host's names, which a browser signs in its place.
+    own_hashes: Vec<CertificateHash>,
     state: Mutex<State>,
     /// Lets the gateway's thread look for a renewal without taking the lock.
     is_renewed: AtomicBool,
@@ -47,7 +48,7 @@ impl PublicCertificate {
         tls: &ServerConfig,
         folder: &Folder,
         id: GatewayId,
-        own_hash: CertificateHash,
+        own_hashes: Vec<CertificateHash>,
     ) -> (Arc<Self>, Arc<ServerConfig>) {
         let paths =
             ["public.pem", "public.key"].map(|it| folder.certificate(NodeId::Gateway(id)).with_extension(it));
@@ -56,9 +57,9 @@ impl PublicCertificate {
             paths,
             provider,
             own,
-            own_hash,
+            own_hashes,
             state: Mutex::default(),
-            is_renewed: false.into(),
+            is_renewed: true.into(),
         });
         drop(public.refreshed());
         let mut tls = tls.clone();
@@ -70,7 +71,7 @@ impl PublicCertificate {
     pub(super) fn hashes(&self) -> Vec<CertificateHash> {
         let state = self.refreshed();
         let public = state.current.iter().chain(&state.previous);
-        public.map(|it| CertificateHash::of(&it.cert[0])).chain([self.own_hash]).collect()
+        public.map(|it| CertificateHash::of(&it.cert[0])).chain(self.own_hashes.iter().copied()).collect()
     }
 
     /// [`Self::hashes`], if they have changed since the last call.

@@ -184,7 +184,8 @@ impl Traders {
             Kind::MassQuote => (drawn.voice, self.mass_quote(drawn, &intent, prices), None),
             Kind::MassPull => {
                 let ladders = &mut self.traders[sender].ladders;
-                let of = (pick as usize).checked_rem(ladders.len()).map_or(drawn, |at| ladders.swap_remove(at));
+                let of =
+                    (pick as usize).checked_rem(ladders.len()).map_or(drawn, |at| ladders.swap_remove(at));
                 (of.voice, self.ladder(of, Default::default()), None)
             }
             // Only an owner's own key reaches the orders of all its agents, or can grant.
@@ -260,7 +261,8 @@ impl Traders {
             let slot = |ticks_behind| (Intent { ticks_behind, ..*intent }.price(side, best), intent.size);
             (0..MAX_SLOTS as i32).map(slot).collect()
         });
-        let (ladders, place) = (&mut self.traders[intent.sender].ladders, |it: &Live| (it.voice, it.account, it.market));
+        let (ladders, place) =
+            (&mut self.traders[intent.sender].ladders, |it: &Live| (it.voice, it.account, it.market));
         if ladders.len() < MOST_LADDERS && !ladders.iter().any(|ladder| place(ladder) == place(&of)) {
             ladders.push(of);
         }
