@@ -1,6 +1,6 @@
 //! Market data with no login, labels, an owner's accounts, and the numbers behind outcomes.
 
-use serde_json::{Value, json};
+use serde_json::json;
 use tidewater_client::Error;
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Topic, Update, fresh_key};
@@ -9,11 +9,7 @@ use tidewater_types::{MarketId, Side, TimeInForce};
 
 use crate::assert_says;
 use crate::cli::{key_of, run};
-use crate::support::{ALICE, BOB, MARK, Venue, WebSocket, order};
-
-fn submit(sender: &Value, action: Value) -> Value {
-    json!({ "type": "submit", "id": 1, "sender": sender, "key": fresh_key().to_string(), "action": action })
-}
+use crate::support::{ALICE, BOB, Http, MARK, Venue, WebSocket, order};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn anybody_follows_the_market_and_nobody_else_an_account() {
@@ -89,10 +85,13 @@ async fn labels_accounts_and_the_numbers_behind_outcomes() {
         ["2", "1", "1"]
     );
 
-    let mut oracle = WebSocket::login(&venue, "oracle").await;
-    oracle.send(json!({ "type": "extend" })).await;
+    let mut oracle = Http::login(&venue, "oracle").await;
     let prices = json!({ "type": "prices", "prices": { "BTC-PERP": "50000", "GONE": "1", "M": "0" } });
-    let outcome = oracle.call(submit(&oracle.sender, prices)).await["verdict"]["outcome"].take();
+    let outcome = oracle
+        .post("/v1/actions", json!({ "key": fresh_key().to_string(), "action": prices }))
+        .await
+        .1["outcome"]
+        .take();
     let refused = outcome["details"]["refused_prices"].as_array().unwrap_or_else(|| panic!("{outcome}"));
     assert_eq!(refused.iter().map(|it| it["market"].as_str().unwrap()).collect::<Vec<_>>(), ["GONE", "M"]);
     assert_eq!(outcome["effect"]["market"], "GONE");

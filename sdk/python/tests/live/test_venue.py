@@ -167,7 +167,7 @@ async def test_mistakes_are_named(client: tw.Client, login: Login) -> None:
 
 
 async def test_the_readme_runs(folder: Path) -> None:
-    code = (Path(__file__).parents[2] / "README.md").read_text().split("```")[1].removeprefix("python")
+    code = (Path(__file__).parents[2] / "README.md").read_text().split("```python")[1].split("```")[0]
     code = code.replace("tidewater-data", str(folder))
     process = await asyncio.create_subprocess_exec(sys.executable, "-c", code, stdout=asyncio.subprocess.PIPE)
     assert b"size=Decimal('0.1')" in (await process.communicate())[0]
