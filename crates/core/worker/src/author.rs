@@ -42,9 +42,9 @@ impl Author {
         self.body.is_empty()
     }
 
-    /// The batch that holds the newest entry, or will.
+    /// The last batch to be cut.
     pub fn newest_seq(&self) -> u64 {
-        self.tip.seq + u64::from(!self.is_empty())
+        self.tip.seq
     }
 
     pub fn cut(&mut self, now_us: Micros, since: u64, mark: Option<Height>) -> Batch {

@@ -16,6 +16,8 @@ pub struct Arrivals {
     heard_us: BTreeMap<GatewayId, Micros>,
     /// The mark of the last watermark, and when it was reached.
     marked: (Option<Height>, UnixMillis),
+    /// The newest watermark that speaks of no batch which is still being filled.
+    closed: Watermark,
 }
 
 impl Arrivals {
@@ -44,20 +46,38 @@ impl Arrivals {
         self.marks.late()
     }
 
-    /// All that has been taken in so far is in the batches up to `seqs`.
-    pub fn watermark(
-        &mut self,
-        now_us: Micros,
-        mark: Option<Height>,
-        seqs: [u64; 3],
-        timers: &Timers,
-    ) -> Watermark {
+    /// Moves the watermark on. All that has been taken in so far is in the batches up to `seqs`, which is `None`
+    /// while one is being filled: a watermark from within it would not be covered before the one from its end.
+    pub fn advance(&mut self, now_us: Micros, mark: Option<Height>, seqs: Option<[u64; 3]>, timers: &Timers) {
         if mark != self.marked.0 {
             self.marked = (mark, self.time(now_us));
         }
+        let Some(seqs) = seqs else { return };
         let heard_us = self.heard_us.iter().filter(|(gateway, _)| self.marks.waits_for(gateway));
         let through_us = heard_us.map(|(_, &at_us)| at_us).min().unwrap_or(now_us);
         let time = self.time(through_us.max(now_us.saturating_sub(timers.quiet_gateway_us)));
-        Watermark { seqs, time, marked: self.marked.1, mark }
+        self.closed = Watermark { seqs, time, marked: self.marked.1, mark };
+    }
+
+    pub fn watermark(&self) -> Watermark {
+        self.closed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watermark_stays_at_the_last_cut_while_a_batch_is_being_filled() {
+        let (mut arrivals, timers) = (Arrivals::default(), Timers::new(2_000, 24_000));
+        arrivals.clock.set(0, 0);
+        arrivals.advance(10_000, Some(Height(4)), Some([1, 0, 1]), &timers);
+        arrivals.advance(11_000, Some(Height(5)), None, &timers);
+        let at_the_cut = Watermark { seqs: [1, 0, 1], time: 10, marked: 10, mark: Some(Height(4)) };
+        assert_eq!(arrivals.watermark(), at_the_cut);
+        arrivals.advance(12_000, Some(Height(5)), Some([2, 0, 1]), &timers);
+        let at_the_next = Watermark { seqs: [2, 0, 1], time: 12, marked: 11, mark: Some(Height(5)) };
+        assert_eq!(arrivals.watermark(), at_the_next);
     }
 }

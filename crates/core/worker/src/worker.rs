@@ -331,16 +331,19 @@ impl Worker {
         if let Some(to_show) = self.to_show.as_mut().filter(|to_show| !to_show.is_empty()) {
             out.send(primary, ToPrimary::Arrived(std::mem::take(to_show)));
         }
-        if is_due || !lanes.is_empty() || mark != self.mark_told {
-            self.mark_told = mark;
-            let seqs = self.intake.authors.each_ref().map(|author| author.newest_seq());
+        let authors = &self.intake.authors;
+        let seqs = authors.iter().all(|it| it.is_empty()).then(|| authors.each_ref().map(|it| it.newest_seq()));
+        self.intake.arrivals.advance(now_us, mark, seqs, &self.timers);
+        let watermark = self.intake.arrivals.watermark();
+        if is_due || !lanes.is_empty() || watermark.mark != self.mark_told {
+            self.mark_told = watermark.mark;
             let receipts = ToPrimary::Receipts {
                 incarnation: self.incarnation,
                 opened: self.since.is_some(),
                 pruned: self.shelf.pruned(),
                 starved: self.hunger.is_starved(now_us, &self.shelf),
                 sync_us: self.sync_us,
-                watermark: self.intake.arrivals.watermark(now_us, mark, seqs, &self.timers),
+                watermark,
                 lanes,
             };
             out.send(primary, receipts);
