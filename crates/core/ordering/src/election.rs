@@ -6,6 +6,7 @@
 use tidewater_types::dag::{AnchorId, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};
 
+use crate::adoption::Adoption;
 use crate::peers::Heard;
 use crate::quorum::{Ballot, Candidate, elects};
 use crate::suspicion::Suspicion;
@@ -24,6 +25,8 @@ const OUTCLASSED_US: Micros = 400_000;
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Successor {
     is_cold: bool,
+    /// It would first have to adopt a supporter's vote.
+    is_behind: bool,
     is_handicapped: bool,
     rank: usize,
     term: Term,
@@ -48,6 +51,8 @@ pub struct Election {
     promised: ([Option<(Incarnation, Standing)>; REPLICAS], Micros),
     /// This replica has led the current term, and may not do so twice.
     won: bool,
+    /// A term of its own that it has stood for without the highest vote, and has not won yet.
+    adopting: Option<(Term, Adoption)>,
 }
 
 impl Election {
@@ -55,14 +60,19 @@ impl Election {
         self.forced = true;
     }
 
-    pub fn note_term(&mut self, now_us: Micros) {
+    pub fn note_term(&mut self, now_us: Micros, term: Term) {
+        self.adopting.take_if(|(own, _)| *own != term);
         self.suspicion.note_term(now_us);
         (self.outclassed_since_us, self.viable_since_us, self.won, self.promised) = Default::default();
     }
 
     pub fn note_win(&mut self, now_us: Micros) {
         self.suspicion.note_win(now_us);
-        self.won = true;
+        (self.won, self.adopting) = (true, None);
+    }
+
+    pub fn adoption(&mut self) -> Option<&mut Adoption> {
+        self.adopting.as_mut().map(|(_, adoption)| adoption)
     }
 
     pub fn note_commit(&mut self) {
@@ -162,8 +172,11 @@ impl Election {
         // A suspicion can overtake its author's last vote. Replicas that did not wait for that would split.
         let wait_us = (place * turn_us(view.timers.round_trip_us))
             .max(u64::from(successor.passes_over) * 2 * view.timers.pace_us)
-            .max(u64::from(successor.is_handicapped) * turn_us(links_us.min(view.timers.round_trip_us)));
-        (now_us >= *self.viable_since_us.get_or_insert(now_us) + wait_us).then_some(successor.term)
+            .max(u64::from(successor.is_handicapped || successor.is_behind) * turn_us(links_us.min(view.timers.round_trip_us)));
+        (now_us >= *self.viable_since_us.get_or_insert(now_us) + wait_us).then(|| {
+            self.adopting = successor.is_behind.then(|| (successor.term, Adoption::default()));
+            successor.term
+        })
     }
 
     /// Those whom the current suspicions would elect, best first.
@@ -196,10 +209,15 @@ impl Election {
                 supporters[other.author.index()] =
                     is_heard(other.author, other.incarnation).then(|| other.ballot());
             }
-            let start =
-                elects(&supporters, &view.chain.accepted().members, self.candidate(ballot.vote, view))?;
+            let start = |vote| elects(&supporters, &view.chain.accepted().members, self.candidate(vote, view));
+            let highest = supporters.iter().flatten().map(|it| it.vote).max()?;
+            let is_behind = leader == view.me
+                && start(ballot.vote) != Some(Start::Warm)
+                && start(highest) == Some(Start::Warm);
+            let start = start(if is_behind { highest } else { ballot.vote })?;
             (start != Start::Warm || ballot.standing == Standing::Active).then(|| Successor {
                 is_cold: start != Start::Warm,
+                is_behind,
                 is_handicapped: Micros::from(cost_us) >= HANDICAP_US,
                 rank: rank(leader),
                 passes_over: first.is_some_and(|first| first < rank(leader)),
@@ -222,7 +240,7 @@ impl Election {
             .peers
             .heard(now_us)
             .filter(|it| it.vote <= own.vote && hears(it, view.me, view.incarnation, view));
-        self.suspicion.resigned |= behind.count() + 1 < QUORUM;
+        self.suspicion.resigned |= behind.count() + 1 < QUORUM && self.adopting.is_none();
         let promises = view.peers.ballots(own).map(|ballot| ballot.filter(|ballot| ballot.term == term));
         let standings = promises.map(|ballot| ballot.map(|ballot| (ballot.incarnation, ballot.standing)));
         if standings != self.promised.0 {

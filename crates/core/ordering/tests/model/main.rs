@@ -40,6 +40,7 @@ enum Step {
     Win(usize, Start),
     Propose(usize, bool, Option<Kind>),
     Vote(usize),
+    Adopt(usize, usize),
     Fetch(usize),
     CatchUp(usize),
     Store(usize),
@@ -78,8 +79,11 @@ impl<const N: usize> Model for Search<N> {
                         steps.push(Step::Promise(at, place))
                     }
                     _ if *term != replica.term || term.leader.index() != at => {}
-                    None => steps
-                        .extend([Start::Warm, Start::Cold, Start::Forced].map(|start| Step::Win(at, start))),
+                    None => {
+                        steps.extend([Start::Warm, Start::Cold, Start::Forced].map(|it| Step::Win(at, it)));
+                        let may_adopt = replica.standing == Standing::Active && term.incarnation == replica.incarnation;
+                        steps.extend((0..place).filter(|_| may_adopt).map(|older| Step::Adopt(at, older)));
+                    }
                     Some((chain, _)) => {
                         steps.extend(
                             (term.incarnation != replica.incarnation).then_some(Step::Win(at, Start::Warm)),
@@ -108,6 +112,7 @@ impl<const N: usize> Model for Search<N> {
             Step::Store(at) => venue.store(at),
             Step::CatchWorkerUp(at) => venue.catch_worker_up(at, self.flaw),
             Step::Vote(at) => venue.vote(at, self.flaw),
+            Step::Adopt(at, place) => venue.adopt(at, place, self.flaw),
             Step::Fetch(at) => venue.fetch(at),
             Step::CatchUp(at) => venue.catch_up(at, self.flaw),
             Step::Restart(at, disk) => venue.restart(at, disk, self.flaw),
@@ -210,6 +215,7 @@ fn leaders_come_and_go() {
     search.holds();
     search.breaks_with(Flaw::ElectsAnyChain);
     search.breaks_with(Flaw::CountsLateVotes);
+    search.breaks_with(Flaw::AdoptsAnyChain);
 }
 
 #[test]

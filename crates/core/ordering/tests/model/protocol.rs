@@ -34,6 +34,8 @@ pub enum Flaw {
     PromiseServesTwo,
     /// A restarted successor takes up a term that was promised to its earlier incarnation.
     LeadsAnOldTerm,
+    /// A candidate takes over another's chain, whether or not that has the higher vote.
+    AdoptsAnyChain,
     /// A replica votes for a cancel that it lacks, and has seen no certificate of.
     VotesWithoutTheBatch,
     /// One receipt fewer makes a certificate.
@@ -292,6 +294,18 @@ impl<const N: usize> Venue<N> {
             self.replicas[at].chain = chain[..=shared].to_vec();
             self.replicas[at].speak();
             self.commit(at, flaw);
+        }
+    }
+
+    /// A candidate takes the next anchor of the chain of the term at `place`, giving up any that conflict. A
+    /// supporter may have held any part of that.
+    pub fn adopt(&mut self, at: usize, place: usize, flaw: Option<Flaw>) {
+        let (replica, (term, Some((chain, _)))) = (&self.replicas[at], &self.terms[place]) else { return };
+        let is_higher = tip(chain) > tip(&replica.chain) || flaw == Some(Flaw::AdoptsAnyChain);
+        let shared = chain.iter().zip(&replica.chain).take_while(|(a, b)| a == b).count();
+        if *term < replica.term && is_higher && chain.get(shared).is_some_and(|it| self.may_vouch(at, it, flaw)) {
+            self.replicas[at].chain = chain[..=shared].to_vec();
+            self.replicas[at].speak();
         }
     }
 

@@ -1,0 +1,47 @@
+//! A candidate that lacks the highest vote among its supporters takes that vote's chain, as in Viewstamped
+//! Replication.
+//!
+//! Usually the replica with that vote stands itself, which saves a round trip. It cannot when the quorum meets only
+//! at a hub. The exchange is safe because a chain with a higher vote holds every committed anchor that the
+//! candidate voted for, and the copied anchors are of older terms, so they count toward no commit.
+
+use std::sync::Arc;
+
+use tidewater_types::dag::{Anchor, AnchorId};
+use tidewater_types::machine::{Halt, Outbox};
+use tidewater_types::peer::ToPrimary;
+use tidewater_types::{Micros, NodeId, QUORUM};
+
+use crate::chain::Chain;
+use crate::view::View;
+
+#[derive(Default)]
+pub struct Adoption {
+    /// The lowest vote that four promises would elect, once it has been asked for.
+    wanted: Option<AnchorId>,
+    ask_us: Micros,
+}
+
+impl Adoption {
+    pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
+        let (term, members) = (view.chain.term(), view.chain.accepted().members);
+        let mut promises: Vec<_> = (view.peers.active(now_us))
+            .filter(|it| it.term == term && it.incarnation == members[it.author.index()])
+            .map(|it| (it.vote, it.author))
+            .collect();
+        promises.sort_unstable();
+        let Some(&(vote, holder)) = promises.get(QUORUM - 2) else { return };
+        if vote > view.chain.tip().id && now_us >= self.ask_us {
+            (self.wanted, self.ask_us) = (Some(vote), now_us + view.timers.silence_us);
+            let after = view.chain.committed().id.index;
+            out.send(NodeId::Primary(holder), ToPrimary::NeedAnchors { after });
+        }
+    }
+
+    /// Takes the uncommitted part of an answer, if it leads to the wanted vote.
+    pub fn receive(&mut self, chain: &mut Chain, mut anchors: Vec<Arc<Anchor>>) -> Result<(), Halt> {
+        let is_wanted = |it: &Arc<Anchor>| Some(it.id) == self.wanted && it.id > chain.accepted().id;
+        anchors.truncate(anchors.iter().position(is_wanted).map_or(0, |last| last + 1));
+        chain.adopt(anchors)
+    }
+}
