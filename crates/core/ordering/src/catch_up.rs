@@ -108,13 +108,13 @@ pub fn offer_the_tail(now_us: Micros, view: &View, out: &mut Outbox) {
     }
 }
 
-/// Answers a request. Only the leader's uncommitted anchors may be voted for, so others send none.
-pub fn answer(chain: &Chain, leading: bool, trading: bool, after: u64) -> ToPrimary {
+/// Answers a request. Uncommitted anchors go only from a leader, or to a candidate: those get the `whole` chain.
+pub fn answer(chain: &Chain, whole: bool, trading: bool, after: u64) -> ToPrimary {
     let committed = chain.committed().id.index;
     let mut bytes = if trading { ANSWER_BYTES } else { STOPPED_ANSWER_BYTES };
     let mut anchors = Vec::new();
     let offered =
-        chain.from(after.max(chain.base().id.index)).take_while(|it| leading || it.id.index <= committed);
+        chain.from(after.max(chain.base().id.index)).take_while(|it| whole || it.id.index <= committed);
     for anchor in offered {
         anchors.push(anchor.clone());
         bytes = bytes.saturating_sub(borsh::object_length(anchor).expect("an anchor fits in memory"));

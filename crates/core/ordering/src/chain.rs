@@ -185,6 +185,20 @@ impl Chain {
         Ok(true)
     }
 
+    /// For a candidate: offers the end of another's chain, in place of whatever was offered. No leader has written
+    /// it in this term, so none of it is known to match.
+    pub fn adopt(&mut self, anchors: Vec<Arc<Anchor>>) -> Result<(), Halt> {
+        let (matched, committed) = (self.matched, self.committed);
+        self.offered.clear();
+        for anchor in anchors.into_iter().filter(|anchor| anchor.id.index > committed) {
+            if !self.offer(anchor)? {
+                break;
+            }
+        }
+        self.matched = matched;
+        Ok(())
+    }
+
     /// Starts again from a committed anchor, because the others no longer keep those before it.
     pub fn restart_from(&mut self, base: Arc<Anchor>) {
         assert!(base.id.index > self.committed, "committed anchors are never given up");

@@ -265,6 +265,7 @@ impl Election {
             .recent(now_us)
             .filter(|it| it.standing == Standing::Active && it.vote.term == committed.term)
             .filter(|it| it.vote.index + view.timers.silence_us / view.timers.pace_us >= committed.index)
+            .filter(|it| hears_a_quorum(it, view))
             .map(|it| (u64::from(it.gossip.cost), it.author))
             .min()
             .filter(|&(cost_us, _)| cost_us + margin_us < own_us && committed.term == view.chain.term());
@@ -299,6 +300,12 @@ fn hears(listener: &Heard, speaker: ReplicaId, incarnation: Incarnation, view: &
     let (echo, timers) = (listener.gossip.echoes[speaker.index()], &view.timers);
     let is_fresh = Micros::from(echo.held_us) < timers.idle_heartbeat_us + timers.most_suspicion_us;
     listener.author == speaker || echo.incarnation == incarnation && is_fresh
+}
+
+/// A handicap outweighs any number of replicas out of reach, so a low cost does not show this.
+fn hears_a_quorum(listener: &Heard, view: &View) -> bool {
+    let members = ReplicaId::all().zip(view.chain.committed().members);
+    members.filter(|&(replica, incarnation)| hears(listener, replica, incarnation, view)).count() >= QUORUM
 }
 
 #[cfg(test)]

@@ -9,6 +9,7 @@
 //! after every start it counts for nothing until the others have committed an anchor that names its new
 //! incarnation. `docs/ordering.md` has the whole argument.
 
+mod adoption;
 mod catch_up;
 mod chain;
 mod clock;

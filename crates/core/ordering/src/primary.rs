@@ -128,13 +128,21 @@ impl Primary {
                     self.receive(now_us, heard, history)?;
                 }
             }
-            (NodeId::Primary(_), ToPrimary::NeedAnchors { after }) => {
-                let leading = !matches!(self.role, Role::Following);
+            (NodeId::Primary(asker), ToPrimary::NeedAnchors { after }) => {
+                let whole = !matches!(self.role, Role::Following) || asker == self.view.chain.term().leader;
                 let trading = self.is_trading() && self.waited_us(now_us) < self.view.timers.silence_us;
-                out.send(from, catch_up::answer(&self.view.chain, leading, trading, after));
+                out.send(from, catch_up::answer(&self.view.chain, whole, trading, after));
             }
-            (NodeId::Primary(_), ToPrimary::Anchors { term, base, committed, anchors }) => {
-                self.catch_up.receive(&mut self.view.chain, term, base..=committed, anchors)?;
+            (NodeId::Primary(_), ToPrimary::Anchors { term, base, committed, mut anchors }) => {
+                let chain = &mut self.view.chain;
+                let is_own = term.leader == self.view.me;
+                let rest = anchors.extract_if(.., |it| is_own && it.id.index > committed).collect();
+                let adoption = self.election.adoption().filter(|_| term == chain.term());
+                if adoption.is_some() {
+                    chain.adopt(Vec::new())?;
+                }
+                self.catch_up.receive(chain, term, base..=committed, anchors)?;
+                adoption.map_or(Ok(()), |adoption| adoption.receive(chain, rest))?;
             }
             (
                 NodeId::Worker(replica, shard),
@@ -220,7 +228,7 @@ impl Primary {
     fn promise(&mut self, now_us: Micros, term: Term) {
         self.view.chain.promise(term);
         self.role = Role::Following;
-        self.election.note_term(now_us);
+        self.election.note_term(now_us, term);
         self.catch_up.note_term();
         self.view.commits.note_term();
     }
@@ -407,6 +415,9 @@ impl Machine for Primary {
         self.view.backlog_us = if replayed { self.feed.backlog_us(now_us) } else { 0 };
         self.elect(now_us, out);
         let mut wake_us = self.speak(now, out);
+        if let Some(adoption) = self.election.adoption() {
+            adoption.ask(now_us, &self.view, out);
+        }
         match &self.role {
             Role::Following => self.catch_up.ask(now_us, &self.view, out),
             Role::Leading(leader) => wake_us = wake_us.min(leader.wake_us(now_us, &self.view)),

@@ -1,4 +1,4 @@
-use tidewater_sim::{Ambush, Coverage, run, run_ambush, run_history, run_many, run_many_of};
+use tidewater_sim::{Ambush, Coverage, Outcome, run, run_ambush, run_history, run_many, run_many_of};
 
 #[test]
 fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
@@ -63,9 +63,23 @@ fn a_venue_whose_links_or_disks_all_slow_down_keeps_its_leader_and_every_promise
 }
 
 #[test]
+fn a_quorum_that_meets_only_at_a_hub_serves() {
+    assert_twelve_pass(|seed| run_ambush(Ambush::LeaveOnlyAHub, seed));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [0, 2, 5, 11, 12, 13] {
         let (first, second) = (run(seed), run(seed));
         assert_eq!((first.last_block, first.coverage), (second.last_block, second.coverage), "seed {seed}");
     }
+}
+
+fn assert_twelve_pass(story: fn(u64) -> Outcome) {
+    let mut failures = Vec::new();
+    run_many_of(story, 0..12, |outcome| {
+        failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
+        true
+    });
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }

@@ -3,6 +3,7 @@
 
 mod ambush;
 mod cold_start;
+mod hub;
 mod mild;
 mod sick;
 mod siege;
