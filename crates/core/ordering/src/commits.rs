@@ -60,8 +60,7 @@ impl Commits {
     /// The timers for a venue as slow as this one has proved to be. `votes_us` is what a quorum's links and disks take.
     /// That needs no leader, and so is known before the first slow commit. Commits show any other cause.
     pub fn timers(&self, layout: &Layout, votes_us: Option<Micros>) -> Timers {
-        let given_us = layout.longest_round_trip_us();
-        let round_trip_us = votes_us.filter(|&votes_us| votes_us > given_us + SLACK_US).unwrap_or(given_us);
+        let round_trip_us = round_trip_us(layout, votes_us);
         let usual_us = self.shortest_us.into_iter().flatten().min();
         let slow_us = usual_us.filter(|&usual_us| usual_us > 2 * (round_trip_us + layout.pace_us) + SLACK_US);
         Timers::new(layout.pace_us, slow_us.unwrap_or(round_trip_us))
@@ -80,4 +79,10 @@ impl Commits {
     pub fn committed_us(&self) -> Micros {
         self.committed_us
     }
+}
+
+/// The round trip that links and disks account for, if they take `votes_us` for a quorum's votes.
+pub fn round_trip_us(layout: &Layout, votes_us: Option<Micros>) -> Micros {
+    let given_us = layout.longest_round_trip_us();
+    votes_us.filter(|&votes_us| votes_us > given_us + SLACK_US).unwrap_or(given_us)
 }

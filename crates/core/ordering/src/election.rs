@@ -172,7 +172,10 @@ impl Election {
         // A suspicion can overtake its author's last vote. Replicas that did not wait for that would split.
         let wait_us = (place * turn_us(view.timers.round_trip_us))
             .max(u64::from(successor.passes_over) * 2 * view.timers.pace_us)
-            .max(u64::from(successor.is_handicapped || successor.is_behind) * turn_us(links_us.min(view.timers.round_trip_us)));
+            .max(
+                u64::from(successor.is_handicapped || successor.is_behind)
+                    * turn_us(links_us.min(view.timers.round_trip_us)),
+            );
         (now_us >= *self.viable_since_us.get_or_insert(now_us) + wait_us).then(|| {
             self.adopting = successor.is_behind.then(|| (successor.term, Adoption::default()));
             successor.term
@@ -209,7 +212,8 @@ impl Election {
                 supporters[other.author.index()] =
                     is_heard(other.author, other.incarnation).then(|| other.ballot());
             }
-            let start = |vote| elects(&supporters, &view.chain.accepted().members, self.candidate(vote, view));
+            let start =
+                |vote| elects(&supporters, &view.chain.accepted().members, self.candidate(vote, view));
             let highest = supporters.iter().flatten().map(|it| it.vote).max()?;
             let is_behind = leader == view.me
                 && start(ballot.vote) != Some(Start::Warm)

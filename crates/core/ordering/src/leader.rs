@@ -128,7 +128,7 @@ impl Leader {
             shortest_block_us: timers.shortest_block_us.min(longest_block_us),
             idle_block_us: timers.idle_block_us.min(longest_block_us),
             longest_block_us,
-            outage_us: timers.outage_us(),
+            outage_us: view.outage_us,
         };
         let choices = Choices { time, constants, successors: self.successors, cancels };
         let mut sequencer = self.sequencer.clone();

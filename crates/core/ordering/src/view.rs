@@ -10,7 +10,7 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
 
 use crate::chain::Chain;
-use crate::commits::Commits;
+use crate::commits::{Commits, round_trip_us};
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::peers::Peers;
@@ -28,6 +28,8 @@ pub struct View {
     /// A quorum's syncs take longer than its links.
     waits_for_disks: bool,
     pub timers: Timers,
+    /// A longer gap between blocks is an outage. Only slow links and disks excuse one, and not slow commits.
+    pub outage_us: Micros,
     pub commits: Commits,
     pub stalls: Stalls,
     /// How long this replica's disks take to sync: the primary's, or the quickest worker's if that is longer.
@@ -57,6 +59,7 @@ impl View {
             is_strict: false,
             waits_for_disks: false,
             timers,
+            outage_us: timers.outage_us(),
             commits: Commits::new(0, &chain),
             stalls: Stalls::default(),
             sync_us: 0,
@@ -91,6 +94,7 @@ impl View {
         let links_us = self.peers.quorum_round_trip_us(now_us);
         let syncs_us = votes_us.zip(links_us).map_or(0, |(votes_us, links_us)| votes_us - links_us);
         self.timers = self.commits.timers(&self.layout, votes_us);
+        self.outage_us = Timers::new(self.layout.pace_us, round_trip_us(&self.layout, votes_us)).outage_us();
         self.waits_for_disks = syncs_us
             > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
         if self.waits_for_disks {

@@ -332,7 +332,8 @@ impl Worker {
             out.send(primary, ToPrimary::Arrived(std::mem::take(to_show)));
         }
         let authors = &self.intake.authors;
-        let seqs = authors.iter().all(|it| it.is_empty()).then(|| authors.each_ref().map(|it| it.newest_seq()));
+        let seqs =
+            authors.iter().all(|it| it.is_empty()).then(|| authors.each_ref().map(|it| it.newest_seq()));
         self.intake.arrivals.advance(now_us, mark, seqs, &self.timers);
         let watermark = self.intake.arrivals.watermark();
         if is_due || !lanes.is_empty() || watermark.mark != self.mark_told {

@@ -50,21 +50,14 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
 
 #[test]
 fn a_venue_whose_links_or_disks_all_slow_down_keeps_its_leader_and_every_promise() {
-    let mut failures = Vec::new();
-    run_many_of(
-        |seed| run_ambush(if seed < 12 { Ambush::SlowTheLinks } else { Ambush::SlowTheDisks }, seed),
-        0..24,
-        |outcome| {
-            failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
-            true
-        },
-    );
-    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+    assert_all_pass(0..24, |seed| {
+        run_ambush(if seed < 12 { Ambush::SlowTheLinks } else { Ambush::SlowTheDisks }, seed)
+    });
 }
 
 #[test]
 fn a_quorum_that_meets_only_at_a_hub_serves() {
-    assert_twelve_pass(|seed| run_ambush(Ambush::LeaveOnlyAHub, seed));
+    assert_all_pass(0..12, |seed| run_ambush(Ambush::LeaveOnlyAHub, seed));
 }
 
 #[test]
@@ -75,9 +68,9 @@ fn a_seed_replays_exactly() {
     }
 }
 
-fn assert_twelve_pass(story: fn(u64) -> Outcome) {
+fn assert_all_pass(seeds: std::ops::Range<u64>, story: fn(u64) -> Outcome) {
     let mut failures = Vec::new();
-    run_many_of(story, 0..12, |outcome| {
+    run_many_of(story, seeds, |outcome| {
         failures.extend(outcome.failure.is_some().then(|| outcome.to_string()));
         true
     });

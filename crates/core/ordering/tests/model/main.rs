@@ -81,7 +81,8 @@ impl<const N: usize> Model for Search<N> {
                     _ if *term != replica.term || term.leader.index() != at => {}
                     None => {
                         steps.extend([Start::Warm, Start::Cold, Start::Forced].map(|it| Step::Win(at, it)));
-                        let may_adopt = replica.standing == Standing::Active && term.incarnation == replica.incarnation;
+                        let may_adopt =
+                            replica.standing == Standing::Active && term.incarnation == replica.incarnation;
                         steps.extend((0..place).filter(|_| may_adopt).map(|older| Step::Adopt(at, older)));
                     }
                     Some((chain, _)) => {

@@ -303,7 +303,10 @@ impl<const N: usize> Venue<N> {
         let (replica, (term, Some((chain, _)))) = (&self.replicas[at], &self.terms[place]) else { return };
         let is_higher = tip(chain) > tip(&replica.chain) || flaw == Some(Flaw::AdoptsAnyChain);
         let shared = chain.iter().zip(&replica.chain).take_while(|(a, b)| a == b).count();
-        if *term < replica.term && is_higher && chain.get(shared).is_some_and(|it| self.may_vouch(at, it, flaw)) {
+        if *term < replica.term
+            && is_higher
+            && chain.get(shared).is_some_and(|it| self.may_vouch(at, it, flaw))
+        {
             self.replicas[at].chain = chain[..=shared].to_vec();
             self.replicas[at].speak();
         }

@@ -18,7 +18,8 @@ impl Nemesis {
             let (one, other) = (Target::replicas(world, &[one]), Target::replicas(world, &[other]));
             self.cut(world, &one, &other, true, end_us - world.now_us());
         };
-        let is_kept = |one, other| one == hub && spokes.contains(&other) || (one, other) == (leader, spokes[0]);
+        let is_kept =
+            |one, other| one == hub && spokes.contains(&other) || (one, other) == (leader, spokes[0]);
         for (place, &one) in order.iter().enumerate() {
             for &other in order[..place].iter().filter(|&&it| !is_kept(one, it) && !is_kept(it, one)) {
                 cut(world, one, other);
