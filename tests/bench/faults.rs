@@ -139,3 +139,19 @@ fn losing_a_region_and_one_more_replica_loses_nothing() {
         ],
     );
 }
+
+#[test]
+fn restarts_wait_for_each_other_and_are_held_to_the_usual_latency() {
+    let report = survive(
+        4,
+        &[
+            r#"at = 0.5, do = "restart", target = "leader", for_ms = 1000"#,
+            r#"at = 0.6, do = "restart", target = "gateway:0", for_ms = 1000"#,
+        ],
+    );
+    let seconds = |fault: usize, key| report["faults"][fault][key].as_f64().unwrap();
+    assert!(seconds(0, "end_s") <= seconds(1, "start_s") || seconds(1, "end_s") <= seconds(0, "start_s"));
+    // No whole second comes before the first, unless the machine was too busy to begin it on time.
+    let is_unknown = report["unmet"].to_string().contains("the usual p99 is unknown");
+    assert_eq!(is_unknown, seconds(0, "start_s").min(seconds(1, "start_s")) < 1.0);
+}

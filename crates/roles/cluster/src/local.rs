@@ -7,7 +7,7 @@ use std::{env, thread};
 use anyhow::{Context, Result, bail, ensure};
 use nix::sys::signal::Signal;
 use tidewater_config::{ClusterFile, Folder};
-use tidewater_node::{Orders, Report, Usage};
+use tidewater_node::{Directives, Report, Usage};
 use tidewater_types::machine::WRONG_CLOCKS;
 use tidewater_types::{NodeId, REPLICAS, ReplicaId};
 
@@ -234,7 +234,7 @@ impl LocalCluster {
     fn broadcast(&self, state: &mut State) {
         for process in &mut state.processes {
             let faults = |node| (node, state.active_faults.faults_of(&self.file, node));
-            process.order(Orders {
+            process.direct(Directives {
                 faults: process.nodes().into_iter().map(faults).collect(),
                 disk_delay_us: state.active_faults.disk_delay_us(&self.file, process.node),
             });

@@ -13,7 +13,7 @@ use crossbeam_channel::{Receiver, Sender, bounded};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tidewater_config::Folder;
-use tidewater_node::{Orders, Usage};
+use tidewater_node::{Directives, Usage};
 use tidewater_types::{NodeId, codec};
 
 /// The kernel kills a child when the *thread* that started it ends, so one thread starts them all.
@@ -53,14 +53,14 @@ pub(crate) struct Process {
     pub node: NodeId,
     pub paused: bool,
     child: Option<Child>,
-    orders: Option<Orders>,
+    directives: Option<Directives>,
     /// What its earlier runs used.
     past: Usage,
 }
 
 impl Process {
     pub(crate) fn new(node: NodeId) -> Self {
-        Self { node, paused: false, child: None, orders: None, past: Usage::default() }
+        Self { node, paused: false, child: None, directives: None, past: Usage::default() }
     }
 
     /// The nodes that run in it.
@@ -76,18 +76,20 @@ impl Process {
         self.child.is_some()
     }
 
-    /// It waits for its first orders before it does anything.
+    /// It waits for its first directives before it does anything.
     pub(crate) fn start(&mut self, spawner: &mut Spawner, folder: &Folder) -> Result<()> {
         self.child =
             Some(spawner.spawn(folder, self.node).with_context(|| format!("cannot start {}", self.node))?);
         Ok(())
     }
 
-    pub(crate) fn order(&mut self, orders: Orders) {
+    pub(crate) fn direct(&mut self, directives: Directives) {
         let Some(pipe) = self.child.as_mut().and_then(|child| child.stdin.as_mut()) else { return };
         // Only a process that has died refuses them, and `last_words` reports that.
-        if self.orders.as_ref() != Some(&orders) && pipe.write_all(&codec::encode(&orders)).is_ok() {
-            self.orders = Some(orders);
+        if self.directives.as_ref() != Some(&directives)
+            && pipe.write_all(&codec::encode(&directives)).is_ok()
+        {
+            self.directives = Some(directives);
         }
     }
 

@@ -2,10 +2,10 @@
 //! crosses no queue between a client and a worker. Handshakes, signatures and the decoding of blocks
 //! are slow, and have threads of their own.
 
+mod acceptor;
+mod backends;
 mod bridged;
-mod doorman;
 mod drain;
-mod houses;
 mod pool;
 mod pressure;
 mod public_certificate;
@@ -56,11 +56,11 @@ pub(crate) fn run(
     let pool = Pool::spawn(&wake)?;
     let (bridge, port) = tidewater_bridge::new(move || wake());
     let mut bridged = Bridged::new(port);
-    let (arrivals, callers) = tokio::sync::mpsc::channel(houses::MAX_ARRIVALS);
-    let house = houses::Json { arrivals, closed: drain.closed.clone(), behind: sockets.behind() };
+    let (arrivals, callers) = tokio::sync::mpsc::channel(backends::MAX_ARRIVALS);
+    let backend = backends::Json { arrivals, closed: drain.closed.clone(), behind: sockets.behind() };
     let api_public = public.clone();
     let shown = Box::new(move || api_public.hashes());
-    doorman::spawn(listen(&config.http)?, tls.clone(), house)?;
+    acceptor::spawn(listen(&config.http)?, tls.clone(), backend)?;
     let api =
         tidewater_api::serve(callers, tls, shown, bridge.clone(), tidewater_hyperliquid::router(bridge))?;
 

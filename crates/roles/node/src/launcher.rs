@@ -15,7 +15,7 @@ use crate::driver::Remote;
 /// What a launcher writes to a process's standard input, in Borsh, at the start and at each change.
 /// No network endpoint can inject a fault.
 #[derive(PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Orders {
+pub struct Directives {
     pub faults: BTreeMap<NodeId, Faults>,
     /// Added to each synced write.
     pub disk_delay_us: Micros,
@@ -25,17 +25,17 @@ pub(crate) fn obey(remotes: Vec<Remote>) -> Result<()> {
     // The signal reaches even a paused process. The pipe's end covers a launcher that died before this.
     prctl::set_pdeathsig(Signal::SIGKILL)?;
     let follow = move || -> io::Result<()> {
-        let mut orders = Orders::deserialize_reader(&mut io::stdin().lock())?;
-        tidewater_store::slow_down_disks(orders.disk_delay_us);
+        let mut directives = Directives::deserialize_reader(&mut io::stdin().lock())?;
+        tidewater_store::slow_down_disks(directives.disk_delay_us);
         for remote in &remotes {
-            remote.set_faults(orders.faults.remove(&remote.node).unwrap_or_default());
+            remote.set_faults(directives.faults.remove(&remote.node).unwrap_or_default());
         }
         Ok(())
     };
     // A node that restarts inside a partition must not get a word out first.
-    // One that has replaced itself has had its first orders, and gets no more until they change.
+    // One that has replaced itself has had its first directives, and gets no more until they change.
     if !crate::stop::was_restarted() {
-        follow().context("the launcher sent no orders")?;
+        follow().context("the launcher sent no directives")?;
     }
     thread::Builder::new().name("launcher".to_owned()).spawn(move || {
         while follow().is_ok() {}

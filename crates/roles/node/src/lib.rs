@@ -33,7 +33,7 @@ use tokio::task::JoinSet;
 pub use admin::Report;
 use driver::Driver;
 use epochs::Epochs;
-pub use launcher::Orders;
+pub use launcher::Directives;
 use shutdown::Shutdown;
 use stop::Stop;
 pub use stop::needs_a_person;
@@ -42,7 +42,7 @@ pub use usage::Usage;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Options {
-    /// A launcher on this machine started the process. It dies with it, and takes [`Orders`] from it
+    /// A launcher on this machine started the process. It dies with it, and takes [`Directives`] from it
     /// on standard input.
     pub launched: bool,
     /// For a primary: the operator vouches for a cold start with too few replicas.

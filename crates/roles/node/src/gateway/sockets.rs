@@ -17,7 +17,7 @@ use tidewater_types::machine::Now;
 use tidewater_types::{Micros, Refusal};
 
 use super::pressure::{Behind, Pressure};
-use super::{doorman, houses};
+use super::{acceptor, backends};
 
 /// One read: about 350 cancels.
 pub const READ_BYTES: usize = 16 * 1024;
@@ -120,11 +120,11 @@ pub struct Sockets {
 impl Sockets {
     pub fn open(listener: TcpListener, tls: Arc<ServerConfig>, wake: Wake) -> io::Result<Self> {
         let (pressure, (door, arrivals)) =
-            (Pressure::default(), crossbeam_channel::bounded(houses::MAX_ARRIVALS));
-        doorman::spawn(
+            (Pressure::default(), crossbeam_channel::bounded(backends::MAX_ARRIVALS));
+        acceptor::spawn(
             listener,
             tls,
-            houses::Binary { arrivals: door, wake, behind: pressure.behind.clone() },
+            backends::Binary { arrivals: door, wake, behind: pressure.behind.clone() },
         )?;
         Ok(Self {
             arrivals,

@@ -7,7 +7,7 @@ use tidewater_api::Caller;
 use tidewater_net::{TlsStream, Wake};
 use tokio::sync::mpsc::Sender;
 
-use super::doorman::Backend;
+use super::acceptor::Backend;
 use super::drain::Flag;
 use super::pressure::Behind;
 
