@@ -6,7 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
 use crate::market::{MILLION, Market};
-use crate::store::{Keyed, Row, Sum, pair};
+use crate::store::{Extended, Keyed, Numbered, Row, Sum, pair};
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
 pub struct Account {
@@ -31,6 +31,8 @@ impl Account {
         }
     }
 }
+
+impl Numbered for Account {}
 
 impl Keyed for Account {
     type Id = AccountId;
@@ -116,6 +118,15 @@ impl Row for Position {
             trigger as u64,
             (trigger >> 64) as u64,
         ])
+    }
+}
+
+impl Extended for Position {
+    type Derived = [i64; 2];
+
+    #[inline(always)]
+    fn derived_mut(&mut self) -> &mut [i64; 2] {
+        &mut self.open_lots
     }
 }
 

@@ -13,7 +13,7 @@ use tidewater_types::block::Record;
 use tidewater_types::{MarketId, Price, Side, Size};
 
 use crate::order::Resting;
-use crate::queue::{Queue, Queues};
+use crate::queue::{Queue, QueuePlace, Queues};
 use crate::store::{Keyed, Slab, Slot, Table};
 use crate::ticks::Priority;
 
@@ -123,7 +123,7 @@ impl Books {
         for ((place, before), (_, slot)) in places.into_iter().zip(ranked) {
             if slot != before {
                 self.queues.set_place(place, slot);
-                orders.derived_mut(slot).set_place(place);
+                orders.derived_mut(slot).move_to(place);
             }
         }
     }
@@ -142,9 +142,9 @@ impl Books {
         self.ladders[usize::from(market.0)][side as usize].best
     }
 
-    /// Puts the order last at its price.
+    /// Puts the order last at its price. Returns its level, and its place there.
     #[inline(always)]
-    pub fn add(&mut self, order: &mut Resting, slot: Slot, guess: Slot) {
+    pub fn add(&mut self, order: &Resting, slot: Slot, guess: Slot) -> (Slot, QueuePlace) {
         let id = level_id(order.market, order.side, order.price);
         let at = self.slab.find_near(id, guess).map(|(at, _)| at).unwrap_or_else(|| self.open(id));
         self.change(at, |level, queues| {
@@ -154,8 +154,8 @@ impl Books {
                     Some(level.unsorted_from.map_or(order.priority, |from| from.min(order.priority)));
             }
             level.newest = level.newest.max(order.priority);
-            order.enqueue(at, queues.join(&mut level.orders, slot));
-        });
+            (at, queues.join(&mut level.orders, slot))
+        })
     }
 
     #[inline(always)]
@@ -179,10 +179,10 @@ impl Books {
     }
 
     #[inline(always)]
-    fn change(&mut self, slot: Slot, change: impl FnOnce(&mut Level, &mut Queues)) {
+    fn change<R>(&mut self, slot: Slot, change: impl FnOnce(&mut Level, &mut Queues) -> R) -> R {
         let level = &mut self.slab[slot];
         let id = level.id;
-        change(level, &mut self.queues);
+        let result = change(level, &mut self.queues);
         if !level.changed {
             level.changed = true;
             self.changed.push((id, slot));
@@ -191,6 +191,7 @@ impl Books {
             self.slab.remove(slot);
             self.set_rung(id, None);
         }
+        result
     }
 
     #[inline(never)]

@@ -36,7 +36,7 @@ pub struct EarlyCancels {
 
 impl EarlyCancels {
     pub fn restore(table: Table<EarlyCancel>) -> Self {
-        let early_cancels = || table.iter().map(|(_, &cancel)| cancel);
+        let early_cancels = || table.sorted().copied();
         Self {
             sorted: early_cancels().collect(),
             keys: early_cancels().map(|cancel| cancel.key).collect(),

@@ -74,7 +74,7 @@ impl Default for Fences {
 impl Fences {
     pub fn restore(table: &Table<Fence>) -> Self {
         let mut fences = Self::default();
-        table.iter().for_each(|(_, fence)| fences.raise(fence.scope, fence.key));
+        table.sorted().for_each(|fence| fences.raise(fence.scope, fence.key));
         fences
     }
 

@@ -72,14 +72,14 @@ impl Grants {
     pub fn restore(table: &Table<Grant>, owner_of: impl Fn(AccountId) -> SenderId) -> Self {
         let mut grants = Self::default();
         table
-            .iter()
-            .for_each(|(_, grant)| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
+            .sorted()
+            .for_each(|grant| grants.put(Grant { owner: owner_of(grant.account), ..grant.clone() }));
         grants
     }
 
     pub fn set_back(&mut self, back: SetBack) {
         let before = std::mem::take(self);
-        for (_, grant) in before.table.iter() {
+        for grant in before.table.sorted() {
             let mut grant = grant.clone();
             if let Some(terms) = &mut grant.terms {
                 terms.expires = terms.expires.map(|at| back.deadline(at, grant.latest));

@@ -5,33 +5,31 @@
 //! so stops growing when a quarter of it is idle. Which rows are kept decides nothing.
 
 use crate::Engine;
-use crate::store::Slot;
+use crate::store::Cursor;
 
 /// Nothing is dropped from a table that is smaller than this.
 const KEPT_ROWS: usize = 1 << 19;
 const LOOKS: usize = 4;
+/// The looks of this many orders are taken together, so that their cache misses overlap.
+const ORDERS_TOGETHER: usize = 16;
 
-/// The next order list and the next position to look at.
 #[derive(Default)]
-pub struct EvictionCursors([Slot; 2]);
-
-/// The slots to look at now, in a table of `rows` that uses `slots`.
-fn turn(cursor: &mut Slot, rows: usize, slots: usize) -> impl Iterator<Item = Slot> + use<> {
-    let first = *cursor as usize % slots.max(1);
-    let end = if rows < KEPT_ROWS { first } else { slots.min(first + LOOKS) };
-    *cursor = end as Slot;
-    first as Slot..end as Slot
+pub struct EvictionCursors {
+    lists: Cursor,
+    positions: Cursor,
+    orders: usize,
 }
 
 impl Engine {
     /// The caller must hold no slot of an empty order list or a blank position.
     pub(crate) fn drop_idle_rows(&mut self) {
-        let EvictionCursors([list, position]) = &mut self.eviction;
-        for slot in turn(list, self.order_index.slab.len(), self.order_index.slab.slots()) {
-            self.order_index.drop_if_idle(slot);
+        let EvictionCursors { lists, positions, orders } = &mut self.eviction;
+        *orders = (*orders + 1) % ORDERS_TOGETHER;
+        if *orders == 0 && self.order_index.slab.len() >= KEPT_ROWS {
+            self.order_index.drop_idle(self.order_index.slab.next_slots(lists, LOOKS * ORDERS_TOGETHER));
         }
-        for slot in turn(position, self.ledger.positions.len(), self.ledger.positions.slots()) {
-            self.ledger.drop_if_idle(slot);
+        if *orders == 0 && self.ledger.positions.len() >= KEPT_ROWS {
+            self.ledger.drop_idle(self.ledger.positions.next_slots(positions, LOOKS * ORDERS_TOGETHER));
         }
     }
 

@@ -144,7 +144,7 @@ fn position(old: &released::Position) -> Position {
 fn order(old: &released::Resting) -> Resting {
     let released::Resting { key, priority, sender, account, price, remaining, market, side, reduce_only } =
         *old;
-    let (priority, (list, link, whereabouts)) = (Priority(priority), Default::default());
+    let priority = Priority(priority);
     Resting {
         key,
         priority,
@@ -155,9 +155,7 @@ fn order(old: &released::Resting) -> Resting {
         market,
         side,
         reduce_only,
-        list,
-        link,
-        whereabouts,
+        location: Default::default(),
     }
 }
 

@@ -5,7 +5,7 @@
 
 use wide::u32x8;
 
-use crate::store::{Slot, prefetch};
+use crate::store::prefetch;
 
 /// A cell is 0, or else some bits of the hash above the row's number in its table.
 const ROW_BITS: u32 = 20;
@@ -38,15 +38,15 @@ fn tag(hash: u64) -> u32 {
 struct Table {
     groups: Box<[Group]>,
     /// It holds the rows from `first` on, and has room for those before `end`.
-    first: Slot,
-    end: Slot,
+    first: u32,
+    end: u32,
 }
 
 impl Table {
-    fn new(first: Slot, rows: usize) -> Self {
+    fn new(first: u32, rows: usize) -> Self {
         let rows = rows.clamp(LEAST_ROWS, MOST_ROWS);
         let groups = vec![Group::default(); rows.div_ceil(ROWS_PER_GROUP)].into();
-        Self { groups, first, end: first + rows as Slot }
+        Self { groups, first, end: first + rows as u32 }
     }
 
     #[inline(always)]
@@ -56,7 +56,7 @@ impl Table {
 
     /// The row that `is_match` accepts, or else the empty cell that ends the search.
     #[inline(always)]
-    fn search(&self, hash: u64, is_match: &impl Fn(Slot) -> bool) -> Result<Slot, Vacancy> {
+    fn search(&self, hash: u64, is_match: &impl Fn(u32) -> bool) -> Result<u32, Vacancy> {
         let mut at = self.home(hash);
         loop {
             let group = &self.groups[at];
@@ -100,7 +100,7 @@ impl KeyIndex {
     }
 
     #[inline(always)]
-    pub fn find(&self, hash: u64, is_match: impl Fn(Slot) -> bool) -> Result<Slot, Vacancy> {
+    pub fn find(&self, hash: u64, is_match: impl Fn(u32) -> bool) -> Result<u32, Vacancy> {
         match self.full.iter().find_map(|table| table.search(hash, &is_match).ok()) {
             Some(slot) => Ok(slot),
             None => self.newest.search(hash, &is_match),
@@ -109,7 +109,7 @@ impl KeyIndex {
 
     /// Slots must count up from 0.
     #[inline(always)]
-    pub fn insert(&mut self, Vacancy { hash, group, cell }: Vacancy, slot: Slot) {
+    pub fn insert(&mut self, Vacancy { hash, group, cell }: Vacancy, slot: u32) {
         self.newest.groups[group].0[cell] = tag(hash) << ROW_BITS | (slot - self.newest.first);
         if slot + 1 == self.newest.end {
             self.add_table();

@@ -18,7 +18,7 @@ use tidewater_types::{Fate, Height, Key, Outcome, SenderId, UnixMillis, codec};
 use crate::key_index::{KeyIndex, Vacancy};
 use crate::key_row::{KeyRow, Name, Stage};
 use crate::limits::KEY_GRACE_MS;
-use crate::store::{Frozen, Pages, Slot, Sum};
+use crate::store::{Frozen, Pages, Sum};
 
 /// A power of two.
 pub const BUCKET_MS: u64 = 32;
@@ -55,7 +55,7 @@ impl Bucket {
     }
 
     #[inline(always)]
-    fn find(&self, name: Name) -> Result<Slot, Vacancy> {
+    fn find(&self, name: Name) -> Result<u32, Vacancy> {
         self.index.find(self.hasher.hash_one(name), |slot| self.rows[slot].name() == name)
     }
 
@@ -64,7 +64,7 @@ impl Bucket {
     }
 
     #[inline(always)]
-    fn push(&mut self, vacancy: Vacancy, row: KeyRow) -> Slot {
+    fn push(&mut self, vacancy: Vacancy, row: KeyRow) -> u32 {
         self.sum.add(row.sum());
         let slot = self.rows.push(row);
         self.index.insert(vacancy, slot);
@@ -72,7 +72,7 @@ impl Bucket {
     }
 
     #[inline(always)]
-    fn update(&mut self, slot: Slot, change: impl FnOnce(KeyRow) -> KeyRow) {
+    fn update(&mut self, slot: u32, change: impl FnOnce(KeyRow) -> KeyRow) {
         let row = &mut self.rows[slot];
         self.sum.subtract(row.sum());
         *row = change(*row);
@@ -84,7 +84,7 @@ impl Bucket {
 #[derive(Clone, Copy)]
 pub struct Ticket {
     bucket: u64,
-    slot: Slot,
+    slot: u32,
 }
 
 #[derive(Default)]

@@ -39,7 +39,7 @@ pub struct Labels {
 
 impl Labels {
     pub fn restore(table: Table<Tag>) -> Self {
-        let sorted = table.iter().map(|(_, tag)| (tag.order.sender, tag.label, tag.order.key)).collect();
+        let sorted = table.sorted().map(|tag| (tag.order.sender, tag.label, tag.order.key)).collect();
         Self { table, sorted }
     }
 

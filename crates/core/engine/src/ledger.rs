@@ -14,7 +14,7 @@ use crate::distress::Rank;
 use crate::margin_cache::MarginCache;
 use crate::market::{MILLION, Market, Markets};
 use crate::risk_index::RiskIndex;
-use crate::store::{Pages, Slot, Table, prefetch};
+use crate::store::{Keyed, Pages, Slot, Table, prefetch};
 
 #[derive(Clone, Default)]
 struct Holdings {
@@ -24,7 +24,6 @@ struct Holdings {
     positions: Vec<(MarketId, Slot)>,
 }
 
-/// An account's number is its slot.
 #[derive(Default)]
 pub struct Ledger {
     pub accounts: Table<Account>,
@@ -43,14 +42,14 @@ impl Ledger {
     pub fn restore(markets: &Markets, accounts: Table<Account>, positions: &Table<Position>) -> Self {
         let mut ledger = Self::default();
         markets.ids().for_each(|_| ledger.risk_index.add_market());
-        for (_, account) in accounts.iter() {
+        for account in accounts.iter() {
             ledger.margins.push(MarginCache::default());
             ledger.holdings.push(Holdings { slack_at_triggers: account.balance, positions: Vec::new() });
             ledger.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
             ledger.bankrupt += u32::from(account.is_bankrupt());
         }
         ledger.accounts = accounts;
-        for (_, saved) in positions.iter() {
+        for saved in positions.sorted() {
             let slot = ledger.position(saved.account, saved.market);
             ledger.store(&markets[saved.market], slot, *saved);
             ledger.risk_index.catch_up(usize::MAX);
@@ -85,10 +84,17 @@ impl Ledger {
         })
     }
 
-    /// Drops the position in this slot, if it is blank and no order is behind it.
-    pub fn drop_if_idle(&mut self, slot: Slot) {
-        if self.positions.get(slot).is_some_and(|position| position.worst_lots() == 0) {
-            let Position { account, .. } = self.positions.remove(slot);
+    /// Drops those of these positions that are blank, and have no order behind them.
+    pub fn drop_idle(&mut self, slots: impl Iterator<Item = Slot>) {
+        let idle = |slot| Some((slot, self.positions.get(slot).filter(|it| it.worst_lots() == 0)?.id()));
+        let idle: Vec<_> = slots.filter_map(idle).collect();
+        for &(_, id @ (account, _)) in &idle {
+            self.positions.prefetch_index(self.positions.hash(id));
+            self.holdings.prefetch(account.0);
+        }
+        idle.iter().for_each(|&(_, (account, _))| self.prefetch_appraisal(account, 2));
+        for (slot, (account, _)) in idle {
+            self.positions.remove(slot);
             self.holdings[account.0].positions.retain(|&(_, held)| held != slot);
         }
     }
@@ -148,9 +154,9 @@ impl Ledger {
     /// Follows a change in the resting orders behind a position.
     #[inline(always)]
     pub fn expose(&mut self, markets: &Markets, slot: Slot, side: Side, lots: i64) {
-        let position = self.positions.derived_mut(slot);
-        let before = position.worst_lots();
-        position.open_lots[side as usize] += lots;
+        let before = self.positions[slot].worst_lots();
+        self.positions.derived_mut(slot)[side as usize] += lots;
+        let position = &self.positions[slot];
         self.margins[position.account.0].expose(markets, position, position.worst_lots() - before);
     }
 

@@ -3,7 +3,8 @@
 //! An [`Engine`] is a pure function of the calls made to it, in integers. Its fields are of two kinds.
 //! *State* lives in `store::Table`s and the key buckets, which keep a running hash of it and share it
 //! with snapshots. All else (price levels, lists, cached margins) is *derived*: a restore rebuilds it,
-//! possibly in another layout, so no result may depend on slot numbers or on the order of a hash table.
+//! possibly in another layout. `store`'s types keep that from results: a slot has no number, order or encoding,
+//! a table lists its rows only by id, and only a row's derived part can change without the hash following.
 //!
 //! To follow a message, start at `messages`. The trading rules are in `docs/trading.md` and `docs/risk.md`.
 

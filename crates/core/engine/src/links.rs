@@ -43,12 +43,12 @@ pub struct Links {
 impl Links {
     pub fn restore(table: &Table<LinkRow>) -> Self {
         let mut links = Self::default();
-        table.iter().for_each(|(_, row)| links.put(row.clone()));
+        table.sorted().for_each(|row| links.put(row.clone()));
         links
     }
 
     pub fn set_back(&mut self, back: SetBack) {
-        for (_, row) in std::mem::take(self).table.iter() {
+        for row in std::mem::take(self).table.sorted() {
             self.put(match *row {
                 LinkRow::Hold(link, label, until) => LinkRow::Hold(link, label, back.time(until)),
                 LinkRow::Signers(link, ref signers) => {

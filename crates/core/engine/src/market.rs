@@ -11,7 +11,7 @@ use crate::funding::Funding;
 use crate::limits::*;
 use crate::margin_cache::Bounds;
 use crate::oracle::Prices;
-use crate::store::{Keyed, Row, Table};
+use crate::store::{Keyed, Numbered, Row, Table};
 
 pub const MILLION: i128 = 1_000_000;
 
@@ -50,6 +50,8 @@ pub struct Market {
     pub prices: Prices,
     pub funding: Funding,
 }
+
+impl Numbered for Market {}
 
 impl Keyed for Market {
     type Id = MarketId;
@@ -205,7 +207,6 @@ fn is_visible(character: char) -> bool {
     )
 }
 
-/// A market's number is its slot.
 pub struct Markets {
     pub table: Table<Market>,
     /// Rises whenever the worth or margin of some lot changes.
@@ -226,13 +227,13 @@ impl Index<MarketId> for Markets {
 
     #[inline(always)]
     fn index(&self, market: MarketId) -> &Market {
-        &self.table[market.0.into()]
+        &self.table[u32::from(market.0)]
     }
 }
 
 impl Markets {
     pub fn restore(table: Table<Market>) -> Self {
-        let bounds = table.iter().map(|(_, market)| Bounds::around(market)).collect();
+        let bounds = table.iter().map(Bounds::around).collect();
         Self { table, version: 1, bounds, bounded_since: 1 }
     }
 
@@ -253,7 +254,7 @@ impl Markets {
 
     #[inline]
     pub fn get(&self, market: MarketId) -> Result<&Market, Rejection> {
-        self.table.get(market.0.into()).ok_or(Rejection::UnknownMarket)
+        self.table.get(u32::from(market.0)).ok_or(Rejection::UnknownMarket)
     }
 
     /// The market, unless it is unknown or delisted.
@@ -271,16 +272,18 @@ impl Markets {
             return Err(Rejection::OutOfRange);
         }
         let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
-        if self.table.iter().any(|(_, listed)| listed.spec.symbol == spec.symbol) {
+        if self.table.iter().any(|listed| listed.spec.symbol == spec.symbol) {
             return Err(Rejection::AlreadyExists);
         }
         self.bounds.push(Bounds::around(&market));
-        Ok(MarketId(self.table.insert(market) as u16))
+        let id = market.id;
+        self.table.insert(market);
+        Ok(id)
     }
 
     /// The only way to change a market. Its margins follow.
     pub fn change<R>(&mut self, market: MarketId, change: impl FnOnce(&mut Market) -> R) -> R {
-        self.table.update(market.0.into(), |market| {
+        self.table.update(u32::from(market.0), |market| {
             let before = (market.mark, market.initial, market.maintenance);
             let result = change(market);
             market.set_margins();

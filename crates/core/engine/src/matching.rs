@@ -90,7 +90,7 @@ impl Engine {
                     reach.stopped = taker.self_trade != SelfTrade::CancelResting;
                 } else {
                     let maker = makers.entry(order.account).or_insert_with(|| {
-                        let lots = self.ledger.positions[self.order_index.slab[order.list].position].lots;
+                        let lots = self.ledger.positions[self.order_index.slab[order.list()].position].lots;
                         Maker::new(lots, self.ledger.least_free(&self.markets, order.account, 1))
                     });
                     match maker.fill((&self.ledger, &self.markets), taker, order, taker.lots - reach.lots) {
@@ -158,7 +158,7 @@ impl Engine {
             },
             taker: Party { account: taker.account, order: taker.order, fee: taker_fee },
         };
-        self.settle(fill, self.order_index.slab[order.list].position, taker.position, kind);
+        self.settle(fill, self.order_index.slab[order.list()].position, taker.position, kind);
         // A client of the base protocol never heard of the cut, and would take the order to rest on.
         if ends_early {
             self.block.removed(&Resting { remaining: Size(0), ..order }, Removal::ReduceOnly);

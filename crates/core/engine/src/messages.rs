@@ -15,7 +15,7 @@ use crate::engine::Verdict;
 use crate::open_block::{Claim, Phase, may_be_mended};
 use crate::order::{Resting, order_id};
 use crate::placement::name_of;
-use crate::prefetch::{Guesses, Notes, sighting};
+use crate::prefetch::{Guesses, Notes};
 
 /// The most entries that go through the pipeline together.
 const CHUNK: usize = 1024;
@@ -57,7 +57,7 @@ impl Engine {
         }
         // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
         if let Action::Cancel { order } = entry.action
-            && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), sighting(notes))
+            && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), notes.named)
             && !self.sweeps.is_dead(order)
             && entry.sender != SenderId::OPERATOR
             && let (account, outcome) =
@@ -82,7 +82,7 @@ impl Engine {
             claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
             let label = self.label_for(entry);
             if let Some(old) = entry.action.predecessor() {
-                self.succeed(entry, order, old, sighting(notes), &mut claim);
+                self.succeed(entry, order, old, notes.named, &mut claim);
             }
             if let Some(label) = label {
                 self.attach_label(entry, label, &mut claim);

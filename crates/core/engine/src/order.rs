@@ -7,7 +7,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::{AccountId, Key, MarketId, Price, SenderId, Side, Size};
 
 use crate::queue::QueuePlace;
-use crate::store::{Keyed, NONE, Row, Slot, Sum, Table, pair, some};
+use crate::store::{Extended, Keyed, NONE, Row, Slot, Sum, Table, pair, some};
 use crate::ticks::Priority;
 
 /// One cache line.
@@ -24,27 +24,50 @@ pub struct Resting {
     pub market: MarketId,
     pub side: Side,
     pub reduce_only: bool,
-    /// `NONE` once a tombstone has been detached.
     #[borsh(skip)]
-    pub list: Slot,
-    #[borsh(skip)]
-    pub link: Link,
-    #[borsh(skip)]
-    pub whereabouts: Whereabouts,
+    pub location: Location,
 }
 
+const _: () = assert!(size_of::<Option<Resting>>() == 64);
+
+/// Where an order is in its order list and on the book. Derived.
 #[derive(Clone, Copy, Default)]
-pub struct Whereabouts {
-    /// The level, with [`NOTED`]. For a tombstone, its account's next older one.
+pub struct Location {
+    /// `NONE` once a tombstone has been detached.
+    pub list: Slot,
+    pub link: Link,
+    /// For a tombstone, its account's next older one.
     level_or_below: Slot,
     /// `None` for a tombstone.
     place: Option<QueuePlace>,
 }
 
-/// The order has a note. The row has no room for another field, and no level has so high a slot.
-const NOTED: Slot = 1 << 31;
+impl Location {
+    pub fn in_list(list: Slot) -> Self {
+        Self { list, ..Self::default() }
+    }
 
-const _: () = assert!(size_of::<Option<Resting>>() == 64);
+    #[inline(always)]
+    pub fn enqueue(&mut self, (level, place): (Slot, QueuePlace)) {
+        (self.level_or_below, self.place) = (level, Some(place));
+    }
+
+    /// Moves it to another place in its level.
+    #[inline(always)]
+    pub fn move_to(&mut self, place: QueuePlace) {
+        self.place = self.place.map(|before| place.flagged_if(before.is_flagged()));
+    }
+
+    /// The row has no room for another field, so its place carries the flag.
+    pub fn mark_noted(&mut self) {
+        self.place = self.place.map(|place| place.flagged_if(true));
+    }
+
+    #[inline(always)]
+    pub fn entomb(&mut self, below: Slot) {
+        (self.level_or_below, self.place) = (below, None);
+    }
+}
 
 impl Resting {
     pub fn name(&self) -> OrderRef {
@@ -52,49 +75,44 @@ impl Resting {
     }
 
     #[inline(always)]
+    pub fn list(&self) -> Slot {
+        self.location.list
+    }
+
+    #[inline(always)]
     pub fn is_tombstone(&self) -> bool {
-        self.whereabouts.place.is_none()
+        self.location.place.is_none()
     }
 
     #[inline(always)]
     pub fn is_attached(&self) -> bool {
-        self.list != NONE
+        self.location.list != NONE
     }
 
-    #[inline(always)]
-    pub fn enqueue(&mut self, level: Slot, place: QueuePlace) {
-        self.whereabouts = Whereabouts { level_or_below: level, place: Some(place) };
-    }
-
-    /// Moves it to another place in its level.
-    #[inline(always)]
-    pub fn set_place(&mut self, place: QueuePlace) {
-        self.whereabouts.place = Some(place);
-    }
-
-    pub fn mark_noted(&mut self) {
-        self.whereabouts.level_or_below |= NOTED;
-    }
-
+    /// Whether it may have a note or a label.
     #[inline(always)]
     pub fn is_noted(&self) -> bool {
-        self.whereabouts.level_or_below & NOTED != 0
+        self.location.place.is_some_and(QueuePlace::is_flagged)
     }
 
     /// Its level and its place there.
     #[inline(always)]
     pub fn place(&self) -> (Slot, QueuePlace) {
-        (self.whereabouts.level_or_below & !NOTED, self.whereabouts.place.expect("the order is on the book"))
-    }
-
-    #[inline(always)]
-    pub fn entomb(&mut self, below: Slot) {
-        self.whereabouts = Whereabouts { level_or_below: below, place: None };
+        (self.location.level_or_below, self.location.place.expect("the order is on the book"))
     }
 
     #[inline(always)]
     pub fn below(&self) -> Slot {
-        self.whereabouts.level_or_below
+        self.location.level_or_below
+    }
+}
+
+impl Extended for Resting {
+    type Derived = Location;
+
+    #[inline(always)]
+    fn derived_mut(&mut self) -> &mut Location {
+        &mut self.location
     }
 }
 
@@ -114,20 +132,8 @@ impl Row for Resting {
 
     #[inline(always)]
     fn sum(&self) -> Sum {
-        let Self {
-            key,
-            priority,
-            sender,
-            account,
-            price,
-            remaining,
-            market,
-            side,
-            reduce_only,
-            list: _,
-            link: _,
-            whereabouts: _,
-        } = *self;
+        let Self { key, priority, sender, account, price, remaining, market, side, reduce_only, location: _ } =
+            *self;
         let key = u128::from_le_bytes(key.0);
         let flags = pair(market.0.into(), (side as u32) << 1 | u32::from(reduce_only));
         Sum::of_words([
@@ -180,13 +186,13 @@ impl ListEnds {
 
     /// `from` and the orders after it.
     pub fn forwards(orders: &Table<Resting>, from: Option<Slot>) -> impl Iterator<Item = Slot> {
-        iter::successors(from, |&slot| some(orders[slot].link.next))
+        iter::successors(from, |&slot| some(orders[slot].location.link.next))
     }
 
     /// The order before `slot`.
     #[inline(always)]
     pub fn previous(orders: &Table<Resting>, slot: Slot) -> Option<Slot> {
-        some(orders[slot].link.previous)
+        some(orders[slot].location.link.previous)
     }
 
     /// The order after `slot`, or the first.
@@ -195,7 +201,7 @@ impl ListEnds {
         match slot {
             None => self.first(),
             Some(slot) if slot == self.last => None,
-            Some(slot) => some(orders[slot].link.next),
+            Some(slot) => some(orders[slot].location.link.next),
         }
     }
 
@@ -210,7 +216,7 @@ impl ListEnds {
 
     #[inline(always)]
     pub fn unlink(&mut self, orders: &mut Table<Resting>, order: &Resting) {
-        let link = order.link;
+        let link = order.location.link;
         self.point(orders, link, link.next, link.previous);
     }
 

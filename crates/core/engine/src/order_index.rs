@@ -55,7 +55,7 @@ impl Keyed for OrderList {
 pub struct OrderIndex {
     pub slab: Slab<OrderList>,
     pub scopes: ScopeIndex,
-    skip_pointers: BTreeMap<(Slot, Key), Slot>,
+    skip_pointers: BTreeMap<(ListId, Key), Slot>,
 }
 
 impl OrderIndex {
@@ -75,9 +75,15 @@ impl OrderIndex {
         })
     }
 
-    /// Drops the order list in this slot, if it has no rows.
-    pub fn drop_if_idle(&mut self, slot: Slot) {
-        if self.slab.get(slot).is_some_and(|list| list.len == 0) {
+    /// Drops those of these order lists that have no rows.
+    pub fn drop_idle(&mut self, slots: impl Iterator<Item = Slot>) {
+        let idle: Vec<Slot> =
+            slots.filter(|&slot| self.slab.get(slot).is_some_and(|list| list.len == 0)).collect();
+        idle.iter().for_each(|&slot| self.slab.prefetch_index(self.slab.hash(self.slab[slot].id())));
+        for step in 0..3 {
+            idle.iter().for_each(|&slot| self.scopes.prefetch_removal(&self.slab, slot, step));
+        }
+        for slot in idle {
             self.scopes.remove(&mut self.slab, slot);
             self.slab.remove(slot);
         }
@@ -86,27 +92,27 @@ impl OrderIndex {
     #[inline]
     pub fn add(&mut self, orders: &mut Table<Resting>, slot: Slot) {
         let order = orders[slot];
-        let previous = self.last_up_to(orders, order.list, order.key);
-        let list = &mut self.slab[order.list];
+        let previous = self.last_up_to(orders, order.list(), order.key);
+        let list = &mut self.slab[order.list()];
         list.orders.insert(orders, previous, slot);
         list.len += 1;
         if list.len > SKIP_GAP && may_be_skip_pointer(orders, &order) {
             list.skip_pointers += 1;
-            self.skip_pointers.insert((order.list, order.key), slot);
+            self.skip_pointers.insert((list.id(), order.key), slot);
         }
         if !list.is_in_scopes {
-            self.scopes.insert(list, order.list);
+            self.scopes.insert(list, order.list());
         }
     }
 
     #[inline]
     pub fn remove(&mut self, orders: &mut Table<Resting>, order: &Resting) {
-        let list = &mut self.slab[order.list];
+        let list = &mut self.slab[order.list()];
         list.orders.unlink(orders, order);
         list.len -= 1;
         if list.skip_pointers > 0
             && may_be_skip_pointer(orders, order)
-            && self.skip_pointers.remove(&(order.list, order.key)).is_some()
+            && self.skip_pointers.remove(&(list.id(), order.key)).is_some()
         {
             list.skip_pointers -= 1;
         }
@@ -123,7 +129,8 @@ impl OrderIndex {
         let is_after = |slot: Slot| orders[slot].key.as_u128() > key.as_u128();
         let mut at = self.slab[list].orders.last()?;
         if is_after(at) && self.slab[list].skip_pointers > 0 {
-            let mut later = self.skip_pointers.range((list, key)..=(list, Key([u8::MAX; 16])));
+            let id = self.slab[list].id();
+            let mut later = self.skip_pointers.range((id, key)..=(id, Key([u8::MAX; 16])));
             at = later.next().map_or(at, |(_, &pointer)| pointer);
         }
         while is_after(at) {
@@ -144,11 +151,11 @@ impl OrderIndex {
             } else {
                 // One number sorts faster than three.
                 let name = u128::from(pair(list.account.0, list.sender.0)) << 16 | u128::from(list.market.0);
-                found.push(name << 32 | u128::from(slot));
+                found.push((name, slot));
             }
         }
-        found.sort_unstable();
-        found.into_iter().map(|found| found as Slot).collect()
+        found.sort_unstable_by_key(|&(name, _)| name);
+        found.into_iter().map(|(_, slot)| slot).collect()
     }
 
     /// Every order list of the account that holds orders, and perhaps others.

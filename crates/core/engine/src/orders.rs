@@ -20,7 +20,7 @@ impl Engine {
     #[inline]
     pub(crate) fn rest(&mut self, order: Resting, level: Slot) -> Slot {
         let slot = self.orders.insert(order);
-        self.books.add(self.orders.derived_mut(slot), slot, level);
+        self.orders.derived_mut(slot).enqueue(self.books.add(&order, slot, level));
         self.order_index.add(&mut self.orders, slot);
         self.tombstones.count_new_order(&order);
         self.expose(&order, order.remaining.0.into());
@@ -43,7 +43,9 @@ impl Engine {
             self.reduce_only.reduce(order, order.remaining);
         }
         let account = order.account;
-        if self.tombstones.entomb(order, found.slot) {
+        let (below, is_full) = self.tombstones.push(order, found.slot);
+        self.orders.derived_mut(found.slot).entomb(below);
+        if is_full {
             self.reclaim(account);
         }
     }
@@ -88,7 +90,7 @@ impl Engine {
 
     #[inline(always)]
     pub(crate) fn expose(&mut self, order: &Resting, lots: i64) {
-        let position = self.order_index.slab[order.list].position;
+        let position = self.order_index.slab[order.list()].position;
         self.ledger.expose(&self.markets, position, order.side, lots);
     }
 }

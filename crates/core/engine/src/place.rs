@@ -7,7 +7,7 @@ use crate::Engine;
 use crate::account::closable;
 use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, has_room_for_order};
 use crate::matching::{Taker, reaches};
-use crate::order::Resting;
+use crate::order::{Location, Resting};
 use crate::order_index::OrderList;
 use crate::prefetch::Guesses;
 use crate::store::Slot;
@@ -88,9 +88,7 @@ impl Engine {
             market,
             side,
             reduce_only,
-            list,
-            link: Default::default(),
-            whereabouts: Default::default(),
+            location: Location::in_list(list),
         };
         // A large sweep since it got its priority has killed only what rested then.
         if self.sweeps.any() && self.sweeps.is_dead(&{ rest }) {

@@ -25,8 +25,33 @@ const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
 /// Orders of each order list that are loaded before a sweep. Most order lists have fewer.
 const LISTED_AHEAD: usize = 16;
 
-/// What one stage leaves for the next: mostly hashes at first, and then slots.
-pub type Notes = [u32; 8];
+/// What one stage leaves for the next.
+#[derive(Clone, Copy)]
+pub struct Notes {
+    /// The order that a cancel or a replace names.
+    pub named: Sighting,
+    list: Sighting,
+    level: Sighting,
+    /// The row that an order will reclaim, and later that row's order list.
+    tombstone: Slot,
+    /// The account must be appraised, its authority checked, or the order's key has a row already.
+    is_stale: bool,
+    is_new: bool,
+    is_known: bool,
+}
+
+impl Notes {
+    const BLANK: Self = Self {
+        named: Sighting::NONE,
+        list: Sighting::NONE,
+        level: Sighting::NONE,
+        tombstone: NONE,
+        is_stale: false,
+        is_new: false,
+        is_known: false,
+    };
+}
+
 /// Enough for the groups in all stages and the one that runs, and a power of two.
 const NOTES: usize = ((STAGES + 1) * GAP).next_power_of_two();
 
@@ -35,12 +60,6 @@ const NOTES: usize = ((STAGES + 1) * GAP).next_power_of_two();
 fn group<T>(items: &[T], step: usize, stage: usize) -> Range<usize> {
     let end = |steps: usize| items.len().min(steps.saturating_sub(stage) * GAP);
     end(step)..end(step + 1)
-}
-
-/// Where the order that a cancel or a replace names was found, and the hash of its id.
-#[inline(always)]
-pub fn sighting(&[slot, .., hash]: &Notes) -> Sighting {
-    Sighting { slot, hash }
 }
 
 /// Where an order's order list and level were found.
@@ -54,8 +73,8 @@ impl Guesses {
     pub const NONE: Self = Self { list: NONE, level: NONE };
 
     #[inline(always)]
-    pub fn of(&[_, list, level, ..]: &Notes) -> Self {
-        Self { list, level }
+    pub fn of(notes: &Notes) -> Self {
+        Self { list: notes.list.slot, level: notes.level.slot }
     }
 }
 
@@ -71,7 +90,7 @@ impl Engine {
         items: &[T],
         mut run: impl FnMut(&mut Self, usize, &T, &Notes),
     ) {
-        let mut notes = [[NONE; 8]; NOTES];
+        let mut notes = [Notes::BLANK; NOTES];
         for step in 0..items.len().div_ceil(GAP) + STAGES {
             self.stage::<0, T>(items, step, &mut notes);
             self.stage::<1, T>(items, step, &mut notes);
@@ -96,7 +115,9 @@ impl Engine {
             lists.iter().filter_map(|&list| self.order_index.slab.get(list)?.orders.first()).collect();
         for _ in 0..LISTED_AHEAD {
             rows.iter().for_each(|&row| self.orders.prefetch_row(row));
-            rows.retain_mut(|row| some(self.orders[*row].link.next).map(|next| *row = next).is_some());
+            rows.retain_mut(|row| {
+                some(self.orders[*row].location.link.next).map(|next| *row = next).is_some()
+            });
         }
     }
 
@@ -117,10 +138,10 @@ impl Engine {
     #[inline(always)]
     fn prefetch_detachment(&self, slot: Slot) -> Slot {
         let Some(order) = self.orders.get(slot) else { return NONE };
-        self.order_index.slab.prefetch_row(order.list);
-        self.orders.prefetch_row(order.link.previous);
-        self.orders.prefetch_row(order.link.next);
-        order.list
+        self.order_index.slab.prefetch_row(order.list());
+        self.orders.prefetch_row(order.location.link.previous);
+        self.orders.prefetch_row(order.location.link.next);
+        order.list()
     }
 
     #[inline(always)]
@@ -131,7 +152,13 @@ impl Engine {
     }
 
     #[inline(always)]
-    fn prefetch_cancel(&self, sender: SenderId, old: Key, stage: usize, [order, .., hash]: &mut Notes) {
+    fn prefetch_cancel(
+        &self,
+        sender: SenderId,
+        old: Key,
+        stage: usize,
+        Sighting { slot: order, hash }: &mut Sighting,
+    ) {
         match stage {
             0 => *hash = look_up(&self.orders, order_id(sender, old)),
             1 => *order = guess(&self.orders, *hash),
@@ -154,33 +181,34 @@ impl Engine {
         entry: &Entry,
         order: &Order,
         stage: usize,
-        [replaced, list, level, tombstone, stale, is_new, ..]: &mut Notes,
+        Notes { named, list, level, tombstone, is_stale, is_new, .. }: &mut Notes,
     ) {
         if stage == 1 {
-            *stale = self.ledger.is_stale(&self.markets, order.account).into();
+            *is_stale = self.ledger.is_stale(&self.markets, order.account);
         }
-        if stage > 0 && *stale != 0 {
+        if stage > 0 && *is_stale {
             self.ledger.prefetch_appraisal(order.account, stage);
         }
         match stage {
             0 => {
-                *list = look_up(&self.order_index.slab, (order.account, entry.sender, order.market));
-                *level = look_up(&self.books.slab, level_id(order.market, order.side, order.price));
+                list.hash = look_up(&self.order_index.slab, (order.account, entry.sender, order.market));
+                level.hash = look_up(&self.books.slab, level_id(order.market, order.side, order.price));
                 self.tombstones.prefetch(order.account, entry.sender);
                 self.ledger.prefetch_margin(order.account);
             }
             1 => {
-                (*list, *level) = (guess(&self.order_index.slab, *list), guess(&self.books.slab, *level));
+                (list.slot, level.slot) =
+                    (guess(&self.order_index.slab, list.hash), guess(&self.books.slab, level.hash));
                 // A replace reclaims the order that it has just cancelled.
-                let replaced = some(*replaced).filter(|_| entry.action.predecessor().is_some());
+                let replaced = some(named.slot).filter(|_| entry.action.predecessor().is_some());
                 *tombstone = replaced.or_else(|| self.tombstones.top(order.account)).unwrap_or(NONE);
                 self.orders.prefetch_row(*tombstone);
             }
             2 => {
-                self.prefetch_position(*list);
-                let authorised_at = self.order_index.slab.get(*list).and_then(|list| list.authorised_at);
-                *is_new = (authorised_at != Some(self.grants.version())).into();
-                self.prefetch_last_order(*list);
+                self.prefetch_position(list.slot);
+                let authorised_at = self.order_index.slab.get(list.slot).and_then(|list| list.authorised_at);
+                *is_new = authorised_at != Some(self.grants.version());
+                self.prefetch_last_order(list.slot);
                 if *tombstone == NONE {
                     self.orders.prefetch_free(2 * GAP);
                 }
@@ -189,12 +217,12 @@ impl Engine {
             _ => {
                 self.prefetch_position(*tombstone);
                 self.orders.prefetch_insertion(order_id(entry.sender, entry.key));
-                if let Some(level) = self.books.slab.get(*level) {
+                if let Some(level) = self.books.slab.get(level.slot) {
                     self.books.queues.prefetch_end(level.orders);
                 }
             }
         }
-        if stage >= 2 && *is_new != 0 {
+        if stage >= 2 && *is_new {
             self.prefetch_grant(entry.sender, *order, stage);
         }
     }
@@ -216,22 +244,28 @@ impl Engine {
 
     /// All that an order reads if it was cancelled first.
     #[inline(always)]
-    fn prefetch_authority(&self, sender: SenderId, order: &Order, stage: usize, [list, ..]: &mut Notes) {
+    fn prefetch_authority(
+        &self,
+        sender: SenderId,
+        order: &Order,
+        stage: usize,
+        Notes { list, .. }: &mut Notes,
+    ) {
         match stage {
-            0 => *list = look_up(&self.order_index.slab, (order.account, sender, order.market)),
-            1 => *list = guess(&self.order_index.slab, *list),
-            2 => self.prefetch_position(*list),
+            0 => list.hash = look_up(&self.order_index.slab, (order.account, sender, order.market)),
+            1 => list.slot = guess(&self.order_index.slab, list.hash),
+            2 => self.prefetch_position(list.slot),
             _ => {}
         }
     }
 
     /// Loads what fills would change, for the taker and for the front of the book.
-    fn prefetch_take(&self, order: &Order, stage: usize, [_, list, ..]: &Notes) {
+    fn prefetch_take(&self, order: &Order, stage: usize, Notes { list, .. }: &Notes) {
         if stage == 0 || self.markets.get(order.market).is_err() {
             return;
         }
         if stage == 2
-            && let Some(list) = self.order_index.slab.get(*list)
+            && let Some(list) = self.order_index.slab.get(list.slot)
         {
             self.ledger.prefetch_account(list.account);
         }
@@ -242,10 +276,10 @@ impl Engine {
             }
             let maker = &self.orders[slot];
             if stage == 2 {
-                self.order_index.slab.prefetch_row(maker.list);
+                self.order_index.slab.prefetch_row(maker.list());
                 self.ledger.prefetch_account(maker.account);
             } else {
-                self.prefetch_position(maker.list);
+                self.prefetch_position(maker.list());
                 look_up(&self.orders, maker.id());
                 self.tombstones.prefetch(maker.account, maker.sender);
             }
@@ -262,18 +296,17 @@ impl Prefetch for Routed {
             engine.keys.prefetch(sender, key);
         }
         if let Action::Cancel { order } = *action {
-            return engine.prefetch_cancel(sender, order, stage, notes);
+            return engine.prefetch_cancel(sender, order, stage, &mut notes.named);
         }
         if let Some(old) = action.predecessor() {
-            engine.prefetch_cancel(sender, old.key(), stage, notes);
+            engine.prefetch_cancel(sender, old.key(), stage, &mut notes.named);
         }
         let Some(order) = action.order() else { return };
-        let [.., is_known, _] = notes;
         if stage < 2 {
             // Its cancel has most likely overtaken it, so it will not rest.
-            *is_known = (stage == 1 && engine.keys.prefetch_row(sender, key)).into();
+            notes.is_known = stage == 1 && engine.keys.prefetch_row(sender, key);
         }
-        if order.time_in_force == TimeInForce::PostOnly && *is_known == 0 {
+        if order.time_in_force == TimeInForce::PostOnly && !notes.is_known {
             engine.prefetch_order(&self.entry, order, stage, notes);
         }
     }
@@ -301,23 +334,29 @@ impl Prefetch for (Entry, Claim) {
 /// An order that a snapshot puts back.
 impl Prefetch for Resting {
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, [position, list, level, ..]: &mut Notes) {
+    fn prefetch(
+        &self,
+        engine: &Engine,
+        stage: usize,
+        Notes { named: position, list, level, .. }: &mut Notes,
+    ) {
         match stage {
             0 => {
-                *position = look_up(&engine.ledger.positions, (self.account, self.market));
-                *list = look_up(&engine.order_index.slab, (self.account, self.sender, self.market));
-                *level = look_up(&engine.books.slab, level_id(self.market, self.side, self.price));
+                position.hash = look_up(&engine.ledger.positions, (self.account, self.market));
+                list.hash = look_up(&engine.order_index.slab, (self.account, self.sender, self.market));
+                level.hash = look_up(&engine.books.slab, level_id(self.market, self.side, self.price));
                 engine.tombstones.prefetch(self.account, self.sender);
                 engine.ledger.prefetch_margin(self.account);
             }
             1 => {
-                guess(&engine.ledger.positions, *position);
-                (*list, *level) = (guess(&engine.order_index.slab, *list), guess(&engine.books.slab, *level));
+                guess(&engine.ledger.positions, position.hash);
+                (list.slot, level.slot) =
+                    (guess(&engine.order_index.slab, list.hash), guess(&engine.books.slab, level.hash));
             }
-            2 => engine.prefetch_last_order(*list),
+            2 => engine.prefetch_last_order(list.slot),
             _ => {
                 engine.orders.prefetch_insertion(self.id());
-                if let Some(level) = engine.books.slab.get(*level) {
+                if let Some(level) = engine.books.slab.get(level.slot) {
                     engine.books.queues.prefetch_end(level.orders);
                 }
             }
@@ -328,11 +367,11 @@ impl Prefetch for Resting {
 /// The row of an order that is being swept.
 impl Prefetch for Slot {
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, [list, ..]: &mut Notes) {
+    fn prefetch(&self, engine: &Engine, stage: usize, Notes { list, .. }: &mut Notes) {
         match stage {
             0 => engine.orders.prefetch_row(*self),
-            1 => *list = engine.prefetch_detachment(*self),
-            2 => engine.prefetch_position(*list),
+            1 => list.slot = engine.prefetch_detachment(*self),
+            2 => engine.prefetch_position(list.slot),
             _ => {
                 if let Some(order) = engine.orders.get(*self).filter(|order| !order.is_tombstone()) {
                     look_up(&engine.orders, order.id());

@@ -66,8 +66,7 @@ pub struct Guards {
 
 impl Guards {
     pub fn restore(table: Table<Guard>) -> Self {
-        let tripped =
-            table.iter().filter(|(_, guard)| guard.has_tripped).map(|(_, guard)| guard.sender).collect();
+        let tripped = table.sorted().filter(|guard| guard.has_tripped).map(|guard| guard.sender).collect();
         Self { table, tripped, unswept: BTreeSet::new() }
     }
 
@@ -85,7 +84,8 @@ impl Guards {
     }
 
     pub fn set_back(&mut self, back: SetBack) {
-        for slot in self.table.iter().map(|(slot, _)| slot).collect::<Vec<_>>() {
+        for slot in self.table.sorted().filter_map(|guard| self.table.find(guard.sender)).collect::<Vec<_>>()
+        {
             self.table.update(slot, |guard| {
                 guard.set_by = back.key(guard.set_by);
                 guard.fills.iter_mut().for_each(|(end, _)| *end = back.time(*end));

@@ -16,7 +16,7 @@ use crate::Engine;
 use crate::account::Position;
 use crate::limits::{MAX_LEVELS_SHOWN, PAGE};
 use crate::order::{ListEnds, Resting};
-use crate::store::Slot;
+use crate::store::{Slot, some};
 
 impl Engine {
     /// `None` for a query that needs history, or admission, rather than the state.
@@ -72,7 +72,7 @@ impl Engine {
     }
 
     pub(crate) fn market_views(&self) -> Vec<MarketView> {
-        let views = self.markets.table.iter().map(|(_, market)| MarketView {
+        let views = self.markets.table.iter().map(|market| MarketView {
             id: market.id,
             spec: market.spec.clone(),
             mark: market.mark,
@@ -130,12 +130,12 @@ impl Engine {
     fn overstated_margin(&self, account: AccountId) -> i128 {
         let mut exact = BTreeMap::new();
         for order in self.overstating(account).chain(self.dead_on(account)) {
-            let slot = self.order_index.slab[order.list].position;
-            let position = exact.entry(slot).or_insert(self.ledger.positions[slot]);
+            let slot = self.order_index.slab[order.list()].position;
+            let (_, position) = exact.entry(order.market).or_insert((slot, self.ledger.positions[slot]));
             position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
         }
         let initial = |position: &Position| position.standing(&self.markets[position.market]).initial;
-        exact.iter().map(|(&slot, exact)| initial(&self.ledger.positions[slot]) - initial(exact)).sum()
+        exact.values().map(|(slot, exact)| initial(&self.ledger.positions[*slot]) - initial(exact)).sum()
     }
 
     fn labelled_orders(&self, account: AccountId, after: Option<OrderRef>) -> Answer {
@@ -154,10 +154,8 @@ impl Engine {
     /// Merges the account's order lists, each of which is in order of key.
     fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<OpenOrder>, bool) {
         let head = |from: Option<Slot>| {
-            let slot = ListEnds::forwards(&self.orders, from).find(|&slot| {
-                !self.orders[slot].is_tombstone() && !self.sweeps.is_dead(&self.orders[slot])
-            })?;
-            Some(Reverse((self.orders[slot].name(), slot)))
+            ListEnds::forwards(&self.orders, from)
+                .find(|&slot| !self.orders[slot].is_tombstone() && !self.sweeps.is_dead(&self.orders[slot]))
         };
         let first = |list: Slot| {
             let key =
@@ -168,15 +166,21 @@ impl Engine {
                 };
             head(self.order_index.after(&self.orders, list, key))
         };
-        let mut heads: BinaryHeap<_> =
+        let mut slots: Vec<Slot> =
             self.order_index.of_account(account).into_iter().filter_map(first).collect();
+        let ranked = |(list, &slot): (usize, &Slot)| Reverse((self.orders[slot].name(), list));
+        let mut heads: BinaryHeap<_> = slots.iter().enumerate().map(ranked).collect();
         let mut orders = Vec::new();
         while orders.len() < PAGE
-            && let Some(Reverse((order, slot))) = heads.pop()
+            && let Some(Reverse((order, list))) = heads.pop()
         {
-            let Resting { market, side, price, remaining, reduce_only, list, .. } = self.orders[slot];
+            let Resting { market, side, price, remaining, reduce_only, location, .. } =
+                self.orders[slots[list]];
             orders.push(OpenOrder { order, market, side, price, remaining, reduce_only });
-            heads.extend(head(self.order_index.slab[list].orders.after(&self.orders, Some(slot))));
+            if let Some(next) = head(some(location.link.next)) {
+                slots[list] = next;
+                heads.push(ranked((list, &next)));
+            }
         }
         (orders, !heads.is_empty())
     }
@@ -186,7 +190,7 @@ impl Engine {
             .ledger
             .accounts
             .iter()
-            .map(|(_, account)| (Money(account.balance), self.position_views(account.id)));
+            .map(|account| (Money(account.balance), self.position_views(account.id)));
         Audit { accounts: accounts.collect(), ..self.audit_totals() }
     }
 }

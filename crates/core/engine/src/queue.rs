@@ -6,40 +6,57 @@
 use std::iter;
 use std::num::NonZeroU32;
 
-use crate::store::{NONE, Pages, Slot, prefetch, some};
+use crate::store::{NONE, Pages, Slot, prefetch};
 
 const CELLS: u32 = u32::BITS;
+const NO_RUN: u32 = u32::MAX;
+const FLAG: u32 = 1 << 31;
 
-/// An order's run and cell.
+#[inline(always)]
+fn some_run(run: u32) -> Option<u32> {
+    (run != NO_RUN).then_some(run)
+}
+
+/// An order's run and cell, and a flag that means nothing to the queue.
 #[derive(Clone, Copy)]
 pub struct QueuePlace(NonZeroU32);
 
 impl QueuePlace {
     #[inline(always)]
-    fn new(run: Slot, cell: u32) -> Self {
+    fn new(run: u32, cell: u32) -> Self {
         Self(NonZeroU32::MIN.saturating_add(run * CELLS + cell))
     }
 
     #[inline(always)]
-    fn run(self) -> Slot {
-        (self.0.get() - 1) / CELLS
+    pub fn flagged_if(self, is_flagged: bool) -> Self {
+        Self(self.0 | (u32::from(is_flagged) * FLAG))
+    }
+
+    #[inline(always)]
+    pub fn is_flagged(self) -> bool {
+        self.0.get() >= FLAG
+    }
+
+    #[inline(always)]
+    fn run(self) -> u32 {
+        (self.0.get() % FLAG - 1) / CELLS
     }
 
     #[inline(always)]
     fn cell(self) -> u32 {
-        (self.0.get() - 1) % CELLS
+        (self.0.get() % FLAG - 1) % CELLS
     }
 }
 
 #[derive(Clone, Copy)]
 pub struct Queue {
-    first: Slot,
-    last: Slot,
+    first: u32,
+    last: u32,
 }
 
 impl Default for Queue {
     fn default() -> Self {
-        Self { first: NONE, last: NONE }
+        Self { first: NO_RUN, last: NO_RUN }
     }
 }
 
@@ -47,8 +64,8 @@ impl Default for Queue {
 struct Run {
     /// Never 0 while the run is in a queue.
     in_use: u32,
-    previous: Slot,
-    next: Slot,
+    previous: u32,
+    next: u32,
 }
 
 #[derive(Default)]
@@ -56,7 +73,7 @@ pub struct Queues {
     runs: Pages<Run, 4096>,
     /// Apart from the runs, which so are few enough cache lines to stay near.
     cells: Pages<[Slot; CELLS as usize], 512>,
-    free: Vec<Slot>,
+    free: Vec<u32>,
 }
 
 impl Queues {
@@ -82,7 +99,7 @@ impl Queues {
 
     /// From the front.
     pub fn orders(&self, queue: Queue) -> impl Iterator<Item = Slot> {
-        iter::successors(some(queue.first), |&run| some(self.runs[run].next)).flat_map(move |run| {
+        iter::successors(some_run(queue.first), |&run| some_run(self.runs[run].next)).flat_map(move |run| {
             let rest = |bits: &u32| Some(bits & (bits - 1)).filter(|&bits| bits != 0);
             iter::successors(Some(self.runs[run].in_use), rest)
                 .map(move |bits| self.cells[run][bits.trailing_zeros() as usize])
@@ -94,7 +111,7 @@ impl Queues {
         &self,
         queue: Queue,
     ) -> impl Iterator<Item = impl Iterator<Item = (QueuePlace, Slot)> + Clone> {
-        iter::successors(some(queue.last), |&run| some(self.runs[run].previous)).map(move |run| {
+        iter::successors(some_run(queue.last), |&run| some_run(self.runs[run].previous)).map(move |run| {
             let rest = |bits: &u32| Some(bits ^ 1 << bits.ilog2()).filter(|&bits| bits != 0);
             let (cells, slots) = (iter::successors(Some(self.runs[run].in_use), rest), &self.cells[run]);
             cells.map(move |bits| (QueuePlace::new(run, bits.ilog2()), slots[bits.ilog2() as usize]))
@@ -122,7 +139,7 @@ impl Queues {
     /// The cell behind the queue's last order, unless that ends its run.
     #[inline(always)]
     fn next_cell(&self, queue: &Queue) -> Option<u32> {
-        Some(CELLS - self.runs[some(queue.last)?].in_use.leading_zeros()).filter(|&cell| cell < CELLS)
+        Some(CELLS - self.runs[some_run(queue.last)?].in_use.leading_zeros()).filter(|&cell| cell < CELLS)
     }
 
     #[inline(never)]
@@ -131,23 +148,23 @@ impl Queues {
             self.cells.push([NONE; CELLS as usize]);
             self.runs.push(Run::default())
         });
-        self.runs[run] = Run { in_use: 0, previous: queue.last, next: NONE };
+        self.runs[run] = Run { in_use: 0, previous: queue.last, next: NO_RUN };
         match queue.last {
-            NONE => queue.first = run,
+            NO_RUN => queue.first = run,
             last => self.runs[last].next = run,
         }
         queue.last = run;
     }
 
     #[inline(never)]
-    fn unlink(&mut self, queue: &mut Queue, run: Slot) {
+    fn unlink(&mut self, queue: &mut Queue, run: u32) {
         let Run { previous, next, .. } = self.runs[run];
         match previous {
-            NONE => queue.first = next,
+            NO_RUN => queue.first = next,
             _ => self.runs[previous].next = next,
         }
         match next {
-            NONE => queue.last = previous,
+            NO_RUN => queue.last = previous,
             _ => self.runs[next].previous = previous,
         }
         self.free.push(run);

@@ -43,7 +43,7 @@ pub struct Credential {
     pub next_from: Key,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Subject {
     Login(PublicKey),
     Credential(SenderId),
@@ -89,12 +89,12 @@ impl Registry {
     pub fn restore(table: &Table<Fact>, owned: impl Iterator<Item = (SenderId, AccountId)>) -> Self {
         let mut registry = Self { owned: owned.collect(), ..Self::default() };
         registry.owned.iter().for_each(|(owner, _)| registry.owners.insert(owner.0));
-        table.iter().for_each(|(_, &fact)| registry.put(fact));
+        table.sorted().for_each(|&fact| registry.put(fact));
         registry
     }
 
     pub fn set_back(&mut self, back: SetBack) {
-        for mut fact in self.table.iter().map(|(_, &fact)| fact).collect::<Vec<_>>() {
+        for mut fact in self.table.sorted().copied().collect::<Vec<_>>() {
             if let Fact::Freeze { by, .. }
             | Fact::Restriction { by, .. }
             | Fact::Credential(_, Credential { next_from: by, .. }) = &mut fact

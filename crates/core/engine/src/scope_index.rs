@@ -75,6 +75,21 @@ impl ScopeIndex {
         entries.iter().filter(is_in).map(|member| member.list).collect()
     }
 
+    /// Starts loading what [`remove`](Self::remove) touches, in steps 0 to 2.
+    pub fn prefetch_removal(&self, lists: &Slab<OrderList>, slot: Slot, step: usize) {
+        let OrderList { account, sender, places, is_in_scopes: true, .. } = lists[slot] else { return };
+        for (by, name) in [account.0, sender.0].into_iter().enumerate() {
+            let entries = &self.0[by][name];
+            match step {
+                0 => prefetch(entries),
+                1 => {
+                    [places[by] as usize, entries.len() - 1].into_iter().for_each(|at| prefetch(&entries[at]))
+                }
+                _ => lists.prefetch_row(entries[entries.len() - 1].list),
+            }
+        }
+    }
+
     /// Starts loading both arrays, or if they are `on_their_way` then their ends.
     pub fn prefetch(&self, account: AccountId, sender: SenderId, on_their_way: bool) {
         for entries in self.0.iter().zip([account.0, sender.0]).filter_map(|(arrays, name)| arrays.get(name))

@@ -6,7 +6,7 @@ use tidewater_types::{HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis}
 
 use crate::limits::{MAX_HOLDERS, MAX_MINTED, MAX_MINTED_PER_HOLDER, MINT_PARTS};
 use crate::set_back::SetBack;
-use crate::store::{Keyed, Row, Table};
+use crate::store::{Keyed, Numbered, Row, Table};
 use crate::timers::Timers;
 
 #[derive(Clone, BorshSerialize, BorshDeserialize)]
@@ -19,6 +19,8 @@ pub struct Sender {
     pub dead_man_key: Key,
 }
 
+impl Numbered for Sender {}
+
 impl Keyed for Sender {
     type Id = PublicKey;
 
@@ -29,7 +31,6 @@ impl Keyed for Sender {
 
 impl Row for Sender {}
 
-/// A sender's number is its slot.
 #[derive(Default)]
 pub struct Senders {
     pub table: Table<Sender>,
@@ -41,10 +42,10 @@ pub struct Senders {
 impl Senders {
     pub fn restore(table: Table<Sender>) -> Self {
         let mut switches = Timers::default();
-        for (_, Sender { identity, dead_man, .. }) in table.iter() {
+        for Sender { identity, dead_man, .. } in table.iter() {
             dead_man.iter().for_each(|&at| switches.insert(identity.holder, at, identity.sender));
         }
-        let minted = table.iter().map(|(_, sender)| sender.minted as usize).sum();
+        let minted = table.iter().map(|sender| sender.minted as usize).sum();
         Self { table, switches, minted }
     }
 

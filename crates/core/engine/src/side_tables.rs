@@ -76,7 +76,7 @@ impl Engine {
         &mut self,
         SideTables { ladders, early_cancels, guards, notes, labels, links, sweeps }: SideTables,
     ) {
-        let names = notes.iter().map(|(_, note)| note.order).chain(labels.iter().map(|(_, tag)| tag.order));
+        let names = notes.sorted().map(|note| note.order).chain(labels.sorted().map(|tag| tag.order));
         names.for_each(|name| _ = self.mark_noted(name));
         (self.ladders, self.early_cancels, self.guards) =
             (Fences::restore(&ladders), EarlyCancels::restore(early_cancels), Guards::restore(guards));

@@ -21,7 +21,7 @@ use crate::grants::{Grant, Grants};
 use crate::keys::{FrozenBucket, Keys};
 use crate::ledger::Ledger;
 use crate::market::{Market, Markets};
-use crate::order::Resting;
+use crate::order::{Location, Resting};
 use crate::prefetch::Guesses;
 use crate::registry::{Fact, Registry};
 use crate::senders::{Sender, Senders};
@@ -203,10 +203,7 @@ impl Saved {
             policy: self.policy,
             keys: self.keys,
             senders: Senders::restore(self.senders),
-            registry: Registry::restore(
-                &self.registry,
-                self.accounts.iter().map(|(_, it)| (it.owner, it.id)),
-            ),
+            registry: Registry::restore(&self.registry, self.accounts.iter().map(|it| (it.owner, it.id))),
             grants: Grants::restore(&self.grants, |account| self.accounts[account.0].owner),
             fences: Fences::restore(&self.fences),
             ledger: Ledger::restore(&markets, self.accounts, &self.positions),
@@ -228,7 +225,7 @@ impl Saved {
             let orders: Vec<Resting> = run.iter().map(|&(_, place)| self.orders[place]).collect();
             engine.pipeline(&orders, |engine, _, &order, notes| {
                 let list = engine.order_list(order.account, order.sender, order.market);
-                engine.rest(Resting { list, ..order }, Guesses::of(notes).level);
+                engine.rest(Resting { location: Location::in_list(list), ..order }, Guesses::of(notes).level);
             });
         }
         engine.books.take_changes().for_each(drop);

@@ -11,7 +11,7 @@ use crate::market::Market;
 impl Engine {
     /// Whether an order can run now, and if not, why. It costs a pass over the markets.
     pub fn status(&self) -> Status {
-        let listed = || self.markets.table.iter().map(|(_, market)| market).filter(|market| !market.delisted);
+        let listed = || self.markets.table.iter().filter(|market| !market.delisted);
         let which =
             |is_so: &dyn Fn(&Market) -> bool| listed().filter(|it| is_so(it)).map(|it| it.id).collect();
         let controls = &self.totals.controls;
@@ -53,7 +53,7 @@ impl Engine {
         };
         let tickers = match only {
             Some(market) => vec![ticker(self.markets.get(market).map_err(|_| QueryError::NotFound)?)],
-            None => self.markets.table.iter().map(|(_, market)| ticker(market)).collect(),
+            None => self.markets.table.iter().map(ticker).collect(),
         };
         Ok(MarketAnswer::Tickers { height: self.header.height, time: self.header.time, tickers })
     }
@@ -61,9 +61,7 @@ impl Engine {
     /// What all long positions are worth at their mark prices.
     pub fn open_interest(&self) -> Money {
         let markets = self.markets.table.iter();
-        Money(
-            markets.map(|(_, it)| i128::from(self.ledger.risk_index.open_interest(it.id)) * it.worth()).sum(),
-        )
+        Money(markets.map(|it| i128::from(self.ledger.risk_index.open_interest(it.id)) * it.worth()).sum())
     }
 
     /// The turns in which an account lost some of a position by force, since this engine was loaded.
@@ -72,7 +70,7 @@ impl Engine {
     }
 
     pub(crate) fn market_risks(&self) -> Vec<MarketRisk> {
-        let risks = self.markets.table.iter().map(|(_, market)| MarketRisk {
+        let risks = self.markets.table.iter().map(|market| MarketRisk {
             market: market.id,
             funding_rate_ppb: market.funding.rate_ppb,
             funded_at: market.funding.at,

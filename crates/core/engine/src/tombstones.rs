@@ -42,7 +42,7 @@ pub struct Tombstones {
     accounts: Pages<AccountOrders, 4096>,
     /// Each sender's count of open orders.
     sent: Pages<u32, 4096>,
-    next_to_tidy: Slot,
+    next_to_tidy: u32,
 }
 
 impl Tombstones {
@@ -71,18 +71,19 @@ impl Tombstones {
         self.sent[order.sender.0] += 1;
     }
 
-    /// Makes a row that has just left the book its account's newest tombstone. Says whether that must now reclaim one.
+    /// Makes a row that has just left the book its account's newest tombstone. Returns the one before, and whether
+    /// the account must now reclaim one.
     #[inline(always)]
-    pub fn entomb(&mut self, order: &mut Resting, slot: Slot) -> bool {
+    pub fn push(&mut self, order: &Resting, slot: Slot) -> (Slot, bool) {
         self.sent[order.sender.0] -= 1;
         let counts = &mut self.accounts[order.account.0];
-        order.entomb(counts.top);
+        let below = counts.top;
         *counts = AccountOrders {
             open_orders: counts.open_orders - 1,
             tombstones: counts.tombstones + 1,
             top: slot,
         };
-        counts.tombstones > MAX_TOMBSTONES_PER_ACCOUNT
+        (below, counts.tombstones > MAX_TOMBSTONES_PER_ACCOUNT)
     }
 
     /// The row that the account's next order will reclaim. `None` also if there is no such account.
@@ -136,7 +137,7 @@ impl Engine {
         for _ in 0..TIDY_STEPS_PER_BLOCK.min(self.tombstones.accounts.len()) {
             if !self.reclaim(AccountId(self.tombstones.next_to_tidy)) {
                 self.tombstones.next_to_tidy =
-                    (self.tombstones.next_to_tidy + 1) % self.tombstones.accounts.len() as Slot;
+                    (self.tombstones.next_to_tidy + 1) % self.tombstones.accounts.len() as u32;
             }
         }
     }

@@ -15,12 +15,12 @@ pub struct Places(Pages<Option<NonZeroU32>, 4096>);
 impl Places {
     #[inline]
     fn of(&self, slot: Slot) -> Option<usize> {
-        self.0.get(slot)?.map(|place| place.get() as usize - 1)
+        self.0.get(slot.0)?.map(|place| place.get() as usize - 1)
     }
 
     #[inline]
     pub fn prefetch(&self, slot: Slot) {
-        self.0.prefetch(slot);
+        self.0.prefetch(slot.0);
     }
 }
 
@@ -54,7 +54,7 @@ impl<Rank: Copy + Ord> Heap<Rank> {
     /// Adds `slot`, or changes its rank. It must not be in another heap of these `places`.
     pub fn set(&mut self, places: &mut Places, slot: Slot, rank: Rank) {
         let at = places.of(slot).unwrap_or_else(|| {
-            while places.0.len() <= slot as usize {
+            while places.0.len() <= slot.0 as usize {
                 places.0.push(None);
             }
             self.cells.push((rank, slot));
@@ -66,7 +66,7 @@ impl<Rank: Copy + Ord> Heap<Rank> {
     /// Takes `slot` out, if it is in. It must not be in another heap of these `places`.
     pub fn remove(&mut self, places: &mut Places, slot: Slot) {
         let Some(at) = places.of(slot) else { return };
-        places.0[slot] = None;
+        places.0[slot.0] = None;
         let last = self.cells.pop().expect("the slot is in this heap");
         if at < self.cells.len() {
             self.sift(places, at, last);
@@ -92,7 +92,7 @@ impl<Rank: Copy + Ord> Heap<Rank> {
             };
             let next = parent.or_else(child);
             self.cells[at] = next.map_or(cell, |next| self.cells[next]);
-            places.0[self.cells[at].1] = NonZeroU32::new(at as u32 + 1);
+            places.0[self.cells[at].1.0] = NonZeroU32::new(at as u32 + 1);
             let Some(next) = next else { return };
             at = next;
         }

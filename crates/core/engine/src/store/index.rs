@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::quality::RandomState;
 use wide::u32x8;
 
-use super::{Slot, prefetch};
+use super::prefetch;
 
 const GROUPS: usize = 128;
 const CELLS: usize = 7;
@@ -34,7 +34,7 @@ pub struct Index {
 struct Group {
     /// The last is always empty. It fills the vector.
     hashes: [u32; CELLS + 1],
-    slots: [Slot; CELLS],
+    slots: [u32; CELLS],
     /// How many entries found this group full and went on to the next.
     passed: u32,
 }
@@ -68,7 +68,7 @@ impl Segment {
 
     /// The group and cell with this hash whose slot `is_match` accepts.
     #[inline(always)]
-    fn find(&self, hash: u32, mut is_match: impl FnMut(Slot) -> bool) -> Option<(usize, usize)> {
+    fn find(&self, hash: u32, mut is_match: impl FnMut(u32) -> bool) -> Option<(usize, usize)> {
         for at in path(hash) {
             let group = &self.groups[at];
             let mut cells = group.matches(hash);
@@ -87,7 +87,7 @@ impl Segment {
     }
 
     #[inline(always)]
-    fn insert(&mut self, hash: u32, slot: Slot) {
+    fn insert(&mut self, hash: u32, slot: u32) {
         self.len += 1;
         for at in path(hash) {
             let group = &mut self.groups[at];
@@ -102,7 +102,7 @@ impl Segment {
     }
 
     #[inline(always)]
-    fn take(&mut self, hash: u32, is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
+    fn take(&mut self, hash: u32, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
         let (at, cell) = self.find(hash, is_match)?;
         self.groups[at].hashes[cell] = EMPTY;
         self.len -= 1;
@@ -112,7 +112,7 @@ impl Segment {
         Some(self.groups[at].slots[cell])
     }
 
-    fn entries(&self) -> impl Iterator<Item = (u32, Slot)> {
+    fn entries(&self) -> impl Iterator<Item = (u32, u32)> {
         let cells = self.groups.iter().flat_map(|group| group.hashes.into_iter().zip(group.slots));
         cells.filter(|&(hash, _)| hash != EMPTY)
     }
@@ -132,13 +132,13 @@ impl Index {
 
     /// The slot with this hash that `is_match` accepts.
     #[inline(always)]
-    pub fn find(&self, hash: u32, is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
+    pub fn find(&self, hash: u32, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
         let segment = &self.segments[self.segment_of(hash)];
         segment.find(hash, is_match).map(|(at, cell)| segment.groups[at].slots[cell])
     }
 
     #[inline(always)]
-    pub fn insert(&mut self, hash: u32, slot: Slot) {
+    pub fn insert(&mut self, hash: u32, slot: u32) {
         while self.segments[self.segment_of(hash)].len >= SPLIT_AT {
             self.split(hash);
         }
@@ -148,7 +148,7 @@ impl Index {
 
     /// Removes what [`find`](Self::find) would return.
     #[inline(always)]
-    pub fn take(&mut self, hash: u32, is_match: impl FnMut(Slot) -> bool) -> Option<Slot> {
+    pub fn take(&mut self, hash: u32, is_match: impl FnMut(u32) -> bool) -> Option<u32> {
         let segment = self.segment_of(hash);
         self.segments[segment].take(hash, is_match)
     }

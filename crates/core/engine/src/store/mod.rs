@@ -4,24 +4,17 @@ mod bits;
 mod heap;
 mod index;
 mod pages;
+mod slab;
+mod slot;
 mod table;
 
 pub use bits::Bits;
 pub use heap::{Heap, Places};
 pub use pages::{Frozen, Pages};
-pub use table::{FrozenTable, Keyed, Row, Sighting, Slab, Sum, Table};
+pub use slab::{Cursor, Keyed, Sighting, Slab};
+pub use slot::{Address, NONE, Numbered, Slot, some};
+pub use table::{Extended, FrozenTable, Row, Sum, Table};
 pub use tidewater_types::cache::prefetch;
-
-/// A row's place in its container. It differs between replicas, so it never decides anything.
-pub type Slot = u32;
-
-/// The end of a list.
-pub const NONE: Slot = Slot::MAX;
-
-#[inline(always)]
-pub fn some(slot: Slot) -> Option<Slot> {
-    (slot != NONE).then_some(slot)
-}
 
 #[inline(always)]
 pub fn pair(high: u32, low: u32) -> u64 {

@@ -7,7 +7,7 @@
 use std::ops::{Index, IndexMut};
 use std::sync::Arc;
 
-use super::{Slot, prefetch, prefetch_beyond};
+use super::{prefetch, prefetch_beyond};
 
 type Page<T, const N: usize> = Box<[T; N]>;
 
@@ -82,42 +82,42 @@ impl<T, const N: usize> Pages<T, N> {
     }
 
     #[inline(always)]
-    pub fn get(&self, slot: Slot) -> Option<&T> {
-        Some(match self.own.get(slot as usize / N)? {
-            Some(page) => &page[slot as usize % N],
-            None => self.get_shared(slot),
+    pub fn get(&self, place: u32) -> Option<&T> {
+        Some(match self.own.get(place as usize / N)? {
+            Some(page) => &page[place as usize % N],
+            None => self.get_shared(place),
         })
     }
 
     #[cold]
-    fn get_shared(&self, slot: Slot) -> &T {
-        self.shared[slot as usize / N].as_ref().expect("the page is shared").get(slot as usize % N)
+    fn get_shared(&self, place: u32) -> &T {
+        self.shared[place as usize / N].as_ref().expect("the page is shared").get(place as usize % N)
     }
 
     #[inline(always)]
-    pub fn prefetch(&self, slot: Slot) {
-        if let Some(item) = self.get(slot) {
+    pub fn prefetch(&self, place: u32) {
+        if let Some(item) = self.get(place) {
             prefetch(item);
         }
     }
 
     pub fn iter(&self) -> impl Iterator<Item = &T> {
-        (0..self.len as Slot).map(|slot| &self[slot])
+        (0..self.len as u32).map(|place| &self[place])
     }
 }
 
 impl<T: Clone + Default, const N: usize> Pages<T, N> {
     #[inline(always)]
-    pub fn push(&mut self, item: T) -> Slot {
+    pub fn push(&mut self, item: T) -> u32 {
         if self.len.is_multiple_of(N) {
             self.add_page();
         }
-        let slot = self.len as Slot;
+        let place = self.len as u32;
         self.len += 1;
-        let place = &mut self[slot];
-        *place = item;
-        prefetch_beyond(std::slice::from_ref(place));
-        slot
+        let cell = &mut self[place];
+        *cell = item;
+        prefetch_beyond(std::slice::from_ref(cell));
+        place
     }
 
     #[cold]
@@ -128,8 +128,8 @@ impl<T: Clone + Default, const N: usize> Pages<T, N> {
 
 impl<T: Clone, const N: usize> Pages<T, N> {
     #[cold]
-    fn get_shared_mut(&mut self, slot: Slot) -> &mut T {
-        let (number, at) = (slot as usize / N, slot as usize % N);
+    fn get_shared_mut(&mut self, place: u32) -> &mut T {
+        let (number, at) = (place as usize / N, place as usize % N);
         match self.shared[number].take_if(|shared| shared.is_worn()) {
             Some(shared) => &mut self.own[number].insert(shared.into_page())[at],
             None => self.shared[number].as_mut().expect("the page is shared").patch(at),
@@ -158,22 +158,22 @@ impl<T: Clone, const N: usize> Pages<T, N> {
     }
 }
 
-impl<T, const N: usize> Index<Slot> for Pages<T, N> {
+impl<T, const N: usize> Index<u32> for Pages<T, N> {
     type Output = T;
 
     #[inline(always)]
-    fn index(&self, slot: Slot) -> &T {
-        self.get(slot).expect("the slot exists")
+    fn index(&self, place: u32) -> &T {
+        self.get(place).expect("the item exists")
     }
 }
 
-impl<T: Clone, const N: usize> IndexMut<Slot> for Pages<T, N> {
+impl<T: Clone, const N: usize> IndexMut<u32> for Pages<T, N> {
     #[inline(always)]
-    fn index_mut(&mut self, slot: Slot) -> &mut T {
-        if self.own[slot as usize / N].is_none() {
-            return self.get_shared_mut(slot);
+    fn index_mut(&mut self, place: u32) -> &mut T {
+        if self.own[place as usize / N].is_none() {
+            return self.get_shared_mut(place);
         }
-        &mut self.own[slot as usize / N].as_mut().expect("it was just checked")[slot as usize % N]
+        &mut self.own[place as usize / N].as_mut().expect("it was just checked")[place as usize % N]
     }
 }
 

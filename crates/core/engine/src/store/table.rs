@@ -1,21 +1,16 @@
-//! Rows found by id or by slot, and the running hash of those that are state.
+//! Slabs whose rows are state, and their running hash.
 
-use std::hash::Hash;
 use std::io::{self, Read, Write};
-use std::ops::{Deref, Index as IndexOp, IndexMut};
+use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
-use super::index::Index;
-use super::{Frozen, NONE, Pages, Slot};
+use super::{Address, Frozen, Keyed, NONE, Sighting, Slab, Slot};
 
-pub trait Keyed: Clone {
-    type Id: Copy + Eq + Hash;
-
-    fn id(&self) -> Self::Id;
-}
+/// Rows that are read from a snapshot before any is indexed, so that their cache misses overlap.
+const READ_TOGETHER: u32 = 32;
 
 /// A piece of state. Its encoding is what is hashed and what a snapshot stores, so fields that Borsh
 /// skips are derived.
@@ -29,6 +24,13 @@ pub trait Row: Keyed + BorshSerialize + BorshDeserialize {
     fn sum(&self) -> Sum {
         if self.is_blank() { Sum::default() } else { Sum::of(self) }
     }
+}
+
+/// A row that shares its cache line with derived data. That alone can change without the table's sum following.
+pub trait Extended: Row {
+    type Derived;
+
+    fn derived_mut(&mut self) -> &mut Self::Derived;
 }
 
 /// The sum of the XXH3-128 hashes of a set of values. It does not depend on their order, and a change
@@ -57,139 +59,6 @@ impl Sum {
     #[inline(always)]
     pub fn subtract(&mut self, other: Self) {
         self.0 = self.0.wrapping_sub(other.0);
-    }
-}
-
-/// The hash of an id, and a guess at its slot.
-#[derive(Clone, Copy)]
-pub struct Sighting {
-    pub slot: Slot,
-    pub hash: u32,
-}
-
-/// While nothing has been removed, slots count up from 0.
-pub struct Slab<T> {
-    rows: Pages<Option<T>>,
-    free: Vec<Slot>,
-    index: Index,
-    len: usize,
-}
-
-impl<T> Default for Slab<T> {
-    fn default() -> Self {
-        Self { rows: Pages::default(), free: Vec::new(), index: Index::default(), len: 0 }
-    }
-}
-
-impl<T: Keyed> Slab<T> {
-    pub fn len(&self) -> usize {
-        self.len
-    }
-
-    /// One more than the highest slot that was ever used.
-    pub fn slots(&self) -> usize {
-        self.rows.len()
-    }
-
-    #[inline(always)]
-    pub fn get(&self, slot: Slot) -> Option<&T> {
-        self.rows.get(slot)?.as_ref()
-    }
-
-    #[inline(always)]
-    pub fn hash(&self, id: T::Id) -> u32 {
-        self.index.hash(id)
-    }
-
-    #[inline(always)]
-    pub fn find(&self, id: T::Id) -> Option<Slot> {
-        self.index.find(self.hash(id), |slot| self[slot].id() == id)
-    }
-
-    /// With a good guess it needs no hash, and nothing that follows waits for the index.
-    #[inline(always)]
-    pub fn find_near(&self, id: T::Id, guess: Slot) -> Option<(Slot, &T)> {
-        let guessed = self.get(guess).filter(|row| row.id() == id).map(|row| (guess, row));
-        guessed.or_else(|| self.search(id))
-    }
-
-    #[inline(never)]
-    fn search(&self, id: T::Id) -> Option<(Slot, &T)> {
-        self.find(id).map(|slot| (slot, &self[slot]))
-    }
-
-    pub fn by_id(&self, id: T::Id) -> Option<&T> {
-        self.find(id).map(|slot| &self[slot])
-    }
-
-    /// In order of slot.
-    pub fn iter(&self) -> impl Iterator<Item = (Slot, &T)> {
-        (0..).zip(self.rows.iter()).filter_map(|(slot, row)| Some((slot, row.as_ref()?)))
-    }
-
-    /// The row's id must be new.
-    #[inline(always)]
-    pub fn insert(&mut self, row: T) -> Slot {
-        let hash = self.hash(row.id());
-        let slot = self.free.pop().unwrap_or_else(|| self.rows.push(None));
-        self.rows[slot] = Some(row);
-        self.index.insert(hash, slot);
-        self.len += 1;
-        slot
-    }
-
-    #[inline(always)]
-    pub fn remove(&mut self, slot: Slot) -> T {
-        let row = self.rows[slot].take().expect("the slot holds a row");
-        self.index.take(self.hash(row.id()), |held| held == slot).expect("every row is in its index");
-        self.len -= 1;
-        self.free.push(slot);
-        row
-    }
-
-    #[inline(always)]
-    pub fn prefetch_index(&self, hash: u32) {
-        self.index.prefetch(hash);
-    }
-
-    #[inline(always)]
-    pub fn prefetch_insertion(&self, id: T::Id) {
-        self.index.prefetch_insertion(self.hash(id));
-    }
-
-    /// Starts loading the slot that will be reused after `others` have been.
-    #[inline(always)]
-    pub fn prefetch_free(&self, others: usize) {
-        if let Some(&slot) = self.free.iter().nth_back(others) {
-            self.prefetch_row(slot);
-        }
-    }
-
-    /// The slot that most likely has this hash, found without reading any row.
-    #[inline(always)]
-    pub fn guess(&self, hash: u32) -> Option<Slot> {
-        self.index.find(hash, |_| true)
-    }
-
-    #[inline(always)]
-    pub fn prefetch_row(&self, slot: Slot) {
-        self.rows.prefetch(slot);
-    }
-}
-
-impl<T> IndexOp<Slot> for Slab<T> {
-    type Output = T;
-
-    #[inline(always)]
-    fn index(&self, slot: Slot) -> &T {
-        self.rows[slot].as_ref().expect("the slot holds a row")
-    }
-}
-
-impl<T: Clone> IndexMut<Slot> for Slab<T> {
-    #[inline(always)]
-    fn index_mut(&mut self, slot: Slot) -> &mut T {
-        self.rows[slot].as_mut().expect("the slot holds a row")
     }
 }
 
@@ -248,11 +117,11 @@ impl<T: Row> Table<T> {
     /// Takes a row that was just located out of the state, but leaves it in its slot until
     /// [`release`](Self::release). The caller must make it blank, so that no snapshot stores it.
     #[inline(always)]
-    pub fn unlist(&mut self, Sighting { slot, hash }: Sighting) -> &mut T {
+    pub fn unlist(&mut self, Sighting { slot, hash }: Sighting) -> &T {
         let Self { slab: Slab { rows, index, len, .. }, sum } = self;
-        index.take(hash, |held| held == slot).expect("every row is in its index");
+        index.take(hash, |held| held == slot.0).expect("every row is in its index");
         *len -= 1;
-        let row = rows[slot].as_mut().expect("the slot holds a row");
+        let row = rows[slot.0].as_ref().expect("the slot holds a row");
         sum.subtract(row.sum());
         row
     }
@@ -266,23 +135,25 @@ impl<T: Row> Table<T> {
     /// Frees the slot of a row that was unlisted.
     #[inline(always)]
     pub fn release(&mut self, slot: Slot) {
-        self.slab.rows[slot] = None;
+        self.slab.rows[slot.0] = None;
         self.slab.free.push(slot);
     }
 
     /// `change` must keep the row's id.
-    pub fn update<R>(&mut self, slot: Slot, change: impl FnOnce(&mut T) -> R) -> R {
-        let row = &mut self.slab[slot];
+    pub fn update<R>(&mut self, at: impl Address<T>, change: impl FnOnce(&mut T) -> R) -> R {
+        let row = &mut self.slab[at.slot()];
         self.sum.subtract(row.sum());
         let result = change(row);
         self.sum.add(row.sum());
         result
     }
 
-    /// For changing derived fields only.
     #[inline(always)]
-    pub fn derived_mut(&mut self, slot: Slot) -> &mut T {
-        &mut self.slab[slot]
+    pub fn derived_mut(&mut self, at: impl Address<T>) -> &mut T::Derived
+    where
+        T: Extended,
+    {
+        self.slab[at.slot()].derived_mut()
     }
 
     pub fn freeze(&mut self) -> FrozenTable<T> {
@@ -312,12 +183,20 @@ impl<T: Row> BorshSerialize for FrozenTable<T> {
 impl<T: Row> BorshDeserialize for Table<T> {
     fn deserialize_reader<R: Read>(reader: &mut R) -> io::Result<Self> {
         let mut table = Self::default();
-        for _ in 0..u32::deserialize_reader(reader)? {
-            let row = T::deserialize_reader(reader)?;
-            if table.find(row.id()).is_some() {
-                return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a row"));
+        let (mut left, mut rows) = (u32::deserialize_reader(reader)?, Vec::new());
+        while left > 0 {
+            for _ in 0..left.min(READ_TOGETHER) {
+                let row = T::deserialize_reader(reader)?;
+                table.prefetch_insertion(row.id());
+                rows.push(row);
+                left -= 1;
             }
-            table.insert(row);
+            for row in rows.drain(..) {
+                if table.find(row.id()).is_some() {
+                    return Err(io::Error::new(io::ErrorKind::InvalidData, "the snapshot repeats a row"));
+                }
+                table.insert(row);
+            }
         }
         Ok(table)
     }
