@@ -9,13 +9,13 @@ use tidewater_config::keys;
 use tidewater_types::action::Operation;
 use tidewater_types::client::{Verdict, fresh_key};
 use tidewater_types::venue::Budgets;
-use tidewater_types::{Action, Effect, Entry, HolderId, Refusal, Rejection, Side, TimeInForce};
+use tidewater_types::{Action, Effect, Entry, HolderId, Order, Refusal, Rejection, Side, Size, TimeInForce};
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
 
 use crate::binary::Binary;
 use crate::eventually;
-use crate::support::{ALICE, Venue, order};
+use crate::support::{ALICE, BOB, Venue, order};
 
 /// One sender that repeats an action under fresh keys, over several connections, until it is dropped.
 struct Flood {
@@ -143,4 +143,26 @@ async fn a_cancel_kills_an_order_that_comes_blocks_later_through_another_region(
     let placed = far.resubmit(key, quote()).await.await.unwrap();
     assert_eq!(placed.effect, Effect::Rejected(Rejection::CancelledFirst));
     assert_eq!(far.open_orders(ALICE).await.unwrap(), []);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn costly_messages_are_throttled_by_their_cost_and_their_sender_can_see_that() {
+    let venue = Venue::start().await;
+    venue.operate(Operation::SetCapacity { per_second: 20_000 }).await;
+    let (alice, bob) = (venue.login("alice", 0).await, venue.login("bob", 0).await);
+    for _ in 0..50 {
+        bob.execute(order(BOB, Side::Sell, 50_000, TimeInForce::PostOnly)).await.unwrap();
+    }
+    let Action::Place(one) = order(ALICE, Side::Buy, 50_000, TimeInForce::FillOrKill) else { unreachable!() };
+    let probe = Action::Place(Order { size: Size(51 * one.size.0), ..one });
+    // Its list prices come to less than the capacity.
+    let flood = Flood::start(&venue, &venue.key("alice"), probe).await;
+    flood.wait_for_a_throttle().await;
+    eventually("the cost and the limit are shown", async || {
+        let usage = alice.usage().await.unwrap();
+        let takes = usage.classes[tidewater_types::Class::Take as usize];
+        usage.capacity_per_s == 20_000 && takes.is_limited && (8_000..=16_900).contains(&takes.cost_percent)
+    })
+    .await;
+    assert!(!bob.usage().await.unwrap().classes[tidewater_types::Class::Cancel as usize].is_limited);
 }

@@ -52,7 +52,9 @@ async fn a_trader_and_an_agent() {
     ok("keygen minted");
     assert_says(ok("mint-agent minted"), "registered as sender 5");
     assert_says(ok("whoami --as minted"), "holder      2");
-    for line in ["dead-man 60", "dead-man --off", "withdraw 0.5", "share", "block", "block 1 --records"] {
+    for line in
+        ["dead-man 60", "dead-man --off", "withdraw 0.5", "share", "usage", "block", "block 1 --records"]
+    {
         ok(line);
     }
     let markets: Value = serde_json::from_str(&ok("markets --json --gateway 3")).unwrap();

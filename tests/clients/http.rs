@@ -49,6 +49,7 @@ async fn a_trade_and_every_query() {
     assert_eq!(after["orders"], json!([]));
     assert_eq!(alice.get("/v1/markets").await.1["markets"][0]["spec"]["lot"], "0.001");
     assert_eq!(alice.get("/v1/policy").await.1["policy"]["budgets"]["cancel"], 45);
+    assert_eq!(alice.get("/v1/usage").await.1["usage"]["classes"][1]["cost_percent"], 100);
     assert!(alice.get("/v1/share").await.1["share"]["cancel"].as_u64() > Some(0));
     assert!(alice.get("/v1/blocks/newest").await.1["header"]["height"].as_u64() >= Some(height.0));
     let before = alice.get(&format!("/v1/blocks/{}", height.0 - 1)).await.1;

@@ -69,6 +69,25 @@ pub fn show(answer: Answer) -> io::Result<()> {
         Answer::Ledger { ledger } => super::history::show_ledger(ledger),
         Answer::Certificate { certificate } => super::history::show_certificate(certificate),
         Answer::Certificates { certificates } => certificates.iter().try_for_each(|it| print(json!(it))),
+        Answer::Usage { usage } => {
+            facts(&[(
+                "capacity",
+                &format!("{} a second, of a ceiling of {}", usage.capacity_per_s, usage.ceiling_per_s),
+            )])?;
+            let row = |it: tidewater_json::ClassUsage| {
+                [
+                    tidewater_types::Class::from(it.class).name().into(),
+                    it.offered_per_s.to_string(),
+                    format!("{}%", it.cost_percent),
+                    it.share_per_s.to_string(),
+                    if it.limited { "yes" } else { "no" }.into(),
+                ]
+            };
+            table(
+                ["class", "offered", "of list price", "share", "held to it"],
+                usage.classes.into_iter().map(row),
+            )
+        }
         Answer::Share { share } => table(
             ["class", "messages a second"],
             [("exit", share.exit), ("cancel", share.cancel), ("make", share.make), ("take", share.take)]

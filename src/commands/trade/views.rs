@@ -71,6 +71,8 @@ pub enum Command {
     },
     /// Show your current share of each class
     Share(Venue),
+    /// Show why you are throttled: your cost and share in each class, and the capacity in force
+    Usage(Venue),
     /// Show the venue's capacity and budgets, and your weight, or to the operator everyone's
     Policy(Venue),
     /// Show your sender number, holder and public key
@@ -122,6 +124,7 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
         Command::Market(command) => command.into_query(),
         Command::Trading(venue) => (venue, Query::Status),
         Command::Risk(venue) => (venue, Query::Risk),
+        Command::Usage(venue) => (venue, Query::Usage),
         Command::Share(venue) => (venue, Query::Share),
         Command::Policy(venue) => (venue, Query::Policy),
         Command::Block { height, records: true, venue } => {

@@ -122,6 +122,11 @@ impl Sender {
         ask!(self, Query::Share, Answer::Share(rates) => rates)
     }
 
+    /// Why this sender is throttled: its holder's cost and share in each class, and the capacity in force.
+    pub async fn usage(&self) -> Result<tidewater_types::query::usage::Usage, Error> {
+        ask!(self, Query::Usage, Answer::Usage(usage) => usage)
+    }
+
     /// A kept block's header, or the newest.
     pub async fn header(&self, height: Option<Height>) -> Result<BlockHeader, Error> {
         ask!(self, Query::Header { height }, Answer::Header(header) => header)

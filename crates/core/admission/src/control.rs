@@ -6,7 +6,6 @@ use tidewater_types::venue::Policy;
 
 use crate::gossip::Demand;
 use crate::seconds;
-use crate::strain::Strain;
 
 /// The excess over capacity that the venue absorbs before it limits anyone, as time at capacity. A venue
 /// that is offered half its capacity in every 100 ms can be 50 ms ahead, and must throttle nobody.
@@ -40,11 +39,10 @@ pub struct Limits {
     pub classes: [Limit; 4],
     /// The logarithm of the factor on capacity that makes up for errors in the measure of demand.
     trim: f64,
-    /// The part of all demand that fits.
-    pub fitting: f64,
 }
 
 impl Limits {
+    #[inline]
     pub fn is_limiting(&self) -> bool {
         self.classes.iter().any(|class| class.enforced)
     }
@@ -77,9 +75,10 @@ impl Gate {
 
 pub struct Controller {
     delay_s: f64,
-    configured_per_s: f64,
+    pub ceiling_per_s: u32,
+    /// What the machines were found to carry, if that sets a limit.
+    pub working_per_s: Option<u32>,
     budgets: [f64; 4],
-    strain: Strain,
     venue_gate: Gate,
     class_gates: [Gate; 4],
     /// How long copies have been refused without a break, and how long since the last.
@@ -95,9 +94,9 @@ impl Controller {
     pub fn new(delay_us: Micros) -> Self {
         let mut controller = Self {
             delay_s: seconds(delay_us),
-            configured_per_s: 0.0,
+            ceiling_per_s: 0,
+            working_per_s: None,
             budgets: [0.0; 4],
-            strain: Strain::default(),
             venue_gate: Gate::default(),
             class_gates: Default::default(),
             refusing_s: 0.0,
@@ -111,15 +110,12 @@ impl Controller {
     }
 
     pub fn set_policy(&mut self, policy: &Policy) {
-        self.configured_per_s = f64::from(policy.capacity.max(1));
+        self.ceiling_per_s = policy.capacity;
         // A class with no guarantee still needs a claim on what the others leave.
         self.budgets = policy.budgets.0.map(|percent| (f64::from(percent) / 100.0).max(1e-6));
     }
 
-    pub fn set_backlog(&mut self, backlog_us: Micros) {
-        self.strain.backlog_us = backlog_us;
-    }
-
+    #[inline]
     pub fn limits(&self) -> Limits {
         self.limits
     }
@@ -142,7 +138,6 @@ impl Controller {
         let overloaded = self.venue_gate.step(span_s, offered.iter().sum(), capacity_per_s, burst_s);
         let demands_per_s = venue.curves.each_ref().map(|curve| curve.total_per_s());
         let trimmed_per_s = capacity_per_s * self.limits.trim.exp();
-        self.limits.fitting = (trimmed_per_s / demands_per_s.iter().sum::<f64>()).min(1.0);
         for (class, limit) in self.limits.classes.iter_mut().enumerate() {
             let guarantee_per_s = capacity_per_s * self.budgets[class];
             // A class within its guarantee is never limited, so it takes back at once what it lent.
@@ -168,10 +163,7 @@ impl Controller {
         for (rate_per_s, &count) in rates.zip(venue.flow.offered.iter().chain(&venue.flow.admitted)) {
             *rate_per_s += blend * (count as f64 / span_s - *rate_per_s);
         }
-        let (admitted_per_s, offered_per_s) =
-            (load.admitted_per_s.iter().sum(), load.offered_per_s.iter().sum());
-        load.capacity_per_s =
-            self.strain.capacity_per_s(span_s, self.configured_per_s, admitted_per_s, offered_per_s);
+        load.capacity_per_s = self.ceiling_per_s.min(self.working_per_s.unwrap_or(u32::MAX)).max(1).into();
     }
 
     /// Steers what is really admitted to the capacity. Curves overstate what pulsing holders can take,

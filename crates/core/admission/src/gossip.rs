@@ -13,7 +13,7 @@ const OVERLOAD_BUNCH_US: Micros = 300_000;
 /// A source that has been silent for this long is left out.
 const SILENCE_US: Micros = 150_000;
 
-/// Copies by class.
+/// Cost by class.
 #[derive(Clone, Debug, Default, BorshSerialize, BorshDeserialize)]
 pub struct Flow {
     pub offered: [u64; 4],
@@ -40,13 +40,11 @@ impl Flow {
 pub struct Usage {
     /// The time since the author's last report.
     pub span_us: Micros,
-    /// How late its turns run.
-    pub late_us: Micros,
     pub limits: Option<Limits>,
     pub used: Vec<Used>,
 }
 
-/// One sender's copies in one class, at one worker.
+/// One sender's copies in one class, at one worker, by their list price.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Used {
     pub holder: HolderId,

@@ -2,22 +2,21 @@
 
 mod account;
 mod deficit;
-mod first_come;
 mod tally;
 
 use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_types::peer::Throttle;
-use tidewater_types::venue::Policy;
+use tidewater_types::peer::{Bill, Throttle};
+use tidewater_types::venue::{Policy, weight_of};
 use tidewater_types::{Class, HolderId, Micros, SenderId};
 
 use self::account::{Account, Grant};
 use self::deficit::{Deficit, Refill};
-use self::first_come::FirstCome;
 use self::tally::Tally;
 use crate::control::Limits;
 use crate::curve::Curve;
 use crate::gossip::Used;
+use crate::markups::Markups;
 use crate::report::Busiest;
 use crate::seconds;
 use crate::table::Table;
@@ -80,6 +79,7 @@ struct ClassLedger {
     refill: Refill,
     /// The time that one copy takes at the floor.
     floor_s: f64,
+    floor_per_s: u64,
     busiest: Busiest,
 }
 
@@ -92,7 +92,7 @@ pub struct Ledger {
     unsettled: Tally,
     unreported: Tally,
     dice: Xoshiro256PlusPlus,
-    first_come: FirstCome,
+    markups: Markups,
 }
 
 impl Ledger {
@@ -105,6 +105,7 @@ impl Ledger {
             slow: Windows::new(SLOW_HALF_US),
             refill: Refill::new(capacity_per_s),
             floor_s: 0.0,
+            floor_per_s: 0,
             busiest: Busiest::default(),
         };
         Self {
@@ -115,7 +116,7 @@ impl Ledger {
             unsettled: Tally::default(),
             unreported: Tally::default(),
             dice: Xoshiro256PlusPlus::seed_from_u64(seed),
-            first_come: FirstCome::default(),
+            markups: Markups::default(),
         }
     }
 
@@ -126,13 +127,13 @@ impl Ledger {
     pub fn set_limits(&mut self, now_us: Micros, limits: &Limits) {
         for (ledger, limit) in self.classes.iter_mut().zip(&limits.classes) {
             ledger.refill.set(now_us, limit);
-            ledger.floor_s = 1.0 / limit.floor_per_s;
+            (ledger.floor_s, ledger.floor_per_s) = (1.0 / limit.floor_per_s, limit.floor_per_s as u64);
         }
-        self.first_come.fitting = if limits.is_limiting() { limits.fitting } else { 1.0 };
     }
 
     pub fn roll(&mut self, now_us: Micros) {
         self.settle(now_us);
+        self.markups.age(now_us);
         for ledger in &mut self.classes {
             ledger.fast.roll(now_us);
             if ledger.slow.roll(now_us) {
@@ -159,13 +160,33 @@ impl Ledger {
     fn settle(&mut self, now_us: Micros) {
         for used in self.unsettled.entries.drain(..) {
             let ledger = &mut self.classes[used.class as usize];
-            ledger.offer(now_us, &used, self.shards, &self.weights).0.holder.count_here(used.offered);
+            let demand = demand(&used, self.markups.note_admitted(used.holder, used.class, used.admitted));
+            ledger.offer(now_us, &used, demand, self.shards, &self.weights).holder.count_here(demand);
             self.unreported.add(used);
         }
     }
 
     pub fn share_per_s(&self, holder: HolderId, class: Class) -> f64 {
         self.classes[class as usize].refill.level_per_s * f64::from(weight_of(&self.weights, holder))
+    }
+
+    /// The holder's part of the class's guarantee, if all who sent in it lately wanted theirs.
+    #[inline]
+    pub fn floor_per_s(&self, holder: HolderId, class: Class) -> u64 {
+        self.classes[class as usize].floor_per_s * u64::from(weight_of(&self.weights, holder))
+    }
+
+    pub fn ration_per_s(&self, id: HolderId, class: Class) -> u32 {
+        let ledger = &self.classes[class as usize];
+        let slot = ledger.holders.get((id.0 / self.shards) as usize).filter(|_| ledger.refill.enforced);
+        let share_per_s = self.share_per_s(id, class) / self.markups.of(id, class);
+        slot.map_or(0, |slot| slot.holder.ration_per_s(share_per_s, self.floor_per_s(id, class) as f64))
+    }
+
+    /// What messages of this list price will cost, going by the holder's last.
+    #[inline]
+    pub fn expected_cost(&self, holder: HolderId, class: Class, listed: u32) -> u32 {
+        marked_up(listed, self.markups.of(holder, class))
     }
 
     pub fn busiest(&self, class: Class) -> impl Iterator<Item = HolderId> {
@@ -194,7 +215,7 @@ impl Ledger {
         cost: u32,
     ) -> Result<(), Throttle> {
         let used = Used { holder, sender, class, offered: cost, admitted: cost, relieved: 0 };
-        if cfg!(feature = "first-come") || self.classes[class as usize].refill.enforced {
+        if self.classes[class as usize].refill.enforced {
             return self.judge_limited(now_us, used);
         }
         self.count_judged(used);
@@ -210,52 +231,78 @@ impl Ledger {
     #[inline]
     fn judge_limited(&mut self, now_us: Micros, used: Used) -> Result<(), Throttle> {
         let ledger = &mut self.classes[used.class as usize];
-        let (mut account, lead_s) = ledger.offer(now_us, &used, self.shards, &self.weights);
+        let markup = self.markups.of(used.holder, used.class);
+        let expected = marked_up(used.offered, markup);
+        let mut account = ledger.offer(now_us, &used, used.offered, self.shards, &self.weights);
         account.holder.count_here(used.offered);
-        let verdict = if cfg!(feature = "first-come") {
-            self.first_come.judge(now_us)
-        } else {
-            // Copies that went elsewhere were counted late, which makes them look bunched.
-            let late_s = if account.holder.is_spread() { self.delay_s } else { 0.0 };
-            account.judge(now_us, used.offered, lead_s - FLOOR_LEAD_S - late_s, &mut self.dice)
-        };
+        // Copies that went elsewhere were counted late, which makes them look bunched.
+        account.lead_s -= FLOOR_LEAD_S + if account.holder.is_spread() { self.delay_s } else { 0.0 };
+        let verdict = account.judge(now_us, used.offered, markup, &mut self.dice);
+        if verdict.is_ok() {
+            self.markups.note_admitted(used.holder, used.class, used.offered);
+        } else if expected > used.offered {
+            let (unlisted, rest) = (Used { offered: 0, ..used }, expected - used.offered);
+            ledger.offer(now_us, &unlisted, rest, self.shards, &self.weights).holder.count_here(rest);
+        }
         let [admitted, relieved] =
             [verdict.is_ok(), verdict == Ok(Grant::Relief)].map(|is_so| used.offered * u32::from(is_so));
         self.unreported.add(Used { admitted, relieved, ..used });
         verdict.map(drop)
     }
 
-    /// Counts what another replica judged.
-    pub fn charge(&mut self, now_us: Micros, used: &Used) {
+    /// Counts what another replica judged, and returns it as demand.
+    pub fn charge(&mut self, now_us: Micros, used: &Used) -> u32 {
+        let demand = demand(used, self.markups.note_admitted(used.holder, used.class, used.admitted));
         let ledger = &mut self.classes[used.class as usize];
-        let (mut account, _) = ledger.offer(now_us, used, self.shards, &self.weights);
+        let mut account = ledger.offer(now_us, used, demand, self.shards, &self.weights);
         if account.refill.enforced && used.admitted > 0 {
             account.charge(now_us, used);
+        }
+        demand
+    }
+
+    pub fn pay(&mut self, now_us: Micros, Bill { holder, sender, class, listed, extra }: Bill) {
+        self.markups.note_bill(now_us, holder, class, listed, extra);
+        let used = Used { holder, sender, class, offered: extra, admitted: extra, relieved: 0 };
+        let mut account =
+            self.classes[class as usize].offer(now_us, &used, extra, self.shards, &self.weights);
+        // A bill does not say where its messages came in, and must not change the part that seems to come here.
+        account.holder.count_here((f64::from(extra) * account.holder.part_here_before(extra)) as u32);
+        if account.refill.enforced {
+            account.charge(now_us, &used);
         }
     }
 }
 
-fn weight_of(weights: &[(HolderId, u32)], holder: HolderId) -> u32 {
-    weights.binary_search_by_key(&holder, |&(id, _)| id).map_or(1, |found| weights[found].1.max(1))
+#[inline]
+fn marked_up(listed: u32, markup: f64) -> u32 {
+    (f64::from(listed) * markup) as u32
+}
+
+/// What was admitted counts at list price until its bill comes. What was refused gets none, so it is marked up.
+#[inline]
+fn demand(used: &Used, markup: f64) -> u32 {
+    used.admitted.saturating_add(marked_up(used.offered.saturating_sub(used.admitted), markup))
 }
 
 impl ClassLedger {
-    /// Counts offered copies. Also returns how far ahead of the floor their holder was before them.
+    /// Counts offered copies against the floor, and as this much `demand`.
     #[inline]
     fn offer(
         &mut self,
         now_us: Micros,
         used: &Used,
+        demand: u32,
         shards: u32,
         weights: &[(HolderId, u32)],
-    ) -> (Account<'_>, f64) {
+    ) -> Account<'_> {
         let Slot { holder, owner } = self.holders.entry((used.holder.0 / shards) as usize);
         if (holder.fast_epoch, holder.slow_epoch) != (self.fast.epoch, self.slow.epoch) {
             holder.catch_up(&mut self.fast, &mut self.slow, || weight_of(weights, used.holder));
         }
-        self.fast.count(&mut holder.fast, holder.weight, used.offered);
-        self.slow.count(&mut holder.slow, holder.weight, used.offered);
-        self.busiest.note(used.holder, holder.slow.young, used.offered);
+        self.fast.count(&mut holder.fast, holder.weight, demand);
+        self.slow.count(&mut holder.slow, holder.weight, demand);
+        self.busiest.note(used.holder, holder.slow.young, demand);
 
         let is_owner = used.sender.0 == used.holder.0;
         let sender = if is_owner { owner } else { self.minted.entry(used.sender.0 as usize) };
@@ -268,15 +315,14 @@ impl ClassLedger {
         // The window may have dropped the last copy sooner than the promise does.
         let gap_s = now_s - std::mem::replace(&mut holder.last_s, now_s);
         let after_last_s = if gap_s < FLOOR_MEMORY_S.min(now_s) { each_s - gap_s } else { 0.0 };
-        let lead_s = after_last_s.max(holder.floor_done_s.old - now_s);
         let takes_s = f64::from(used.offered) * each_s;
+        // The promise allows one unit of cost beyond the rate, however many the copy has.
+        let lead_s = after_last_s.max(holder.floor_done_s.old - now_s).max(0.0) + takes_s - each_s;
         for done_s in [&mut holder.floor_done_s.old, &mut holder.floor_done_s.young] {
             *done_s = done_s.max(now_s) + takes_s;
         }
-        (
-            Account { holder, sender, is_owner, refill: &self.refill, fast: &self.fast, slow: &self.slow },
-            lead_s,
-        )
+        let (refill, fast, slow) = (&self.refill, &self.fast, &self.slow);
+        Account { holder, sender, is_owner, floor_per_s: 1.0 / each_s, lead_s, refill, fast, slow }
     }
 }
 
@@ -297,6 +343,10 @@ impl Holder {
     #[inline]
     fn part_here(&self) -> f64 {
         f64::from(self.slow_here.old) / f64::from(self.slow.old.max(1))
+    }
+
+    fn part_here_before(&self, counted: u32) -> f64 {
+        f64::from(self.slow_here.old) / f64::from(self.slow.old.saturating_sub(counted).max(1))
     }
 
     /// Drops the windows that closed since the holder was last seen.

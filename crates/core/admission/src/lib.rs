@@ -5,31 +5,36 @@
 //! used, so each knows its holders' venue-wide usage one network delay later. The shards of a replica
 //! pool their demand, and from the sum each works out the same *level*: the weighted max-min rate of a
 //! class. A holder's deficit is refilled at that level. Each gateway runs a [`Shedder`], which spares
-//! the workers most of a flood.
+//! the workers most of a flood. The leader runs a [`CapacityFinder`], for machines that carry less than the
+//! operator allows. All of them count cost: a message's list price at once, and the rest when its bill comes.
 //!
 //! Nothing here is replicated state, so floating point is safe: a disagreement costs only fairness.
 
+mod capacity;
 mod control;
 mod curve;
 mod gossip;
+mod heavy;
 mod lateness;
 mod ledger;
+mod markups;
 mod report;
 mod restrictions;
 mod shedder;
-mod strain;
 mod table;
 mod throttled;
 mod window;
 
 use bytes::Bytes;
-use tidewater_types::peer::{Shed, Throttle};
+use tidewater_types::peer::{Bill, Ration, Shed, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, SenderId, Shard, codec};
 
+pub use capacity::{CapacityFinder, Load};
 use control::{Controller, Limits};
 use gossip::{Demand, Flow, Source, Usage, Used};
-use lateness::Lateness;
+use heavy::Heavy;
+pub use lateness::Lateness;
 use ledger::Ledger;
 use restrictions::Restrictions;
 pub use shedder::{Offer, Shedder};
@@ -42,6 +47,13 @@ const USAGE_US: Micros = 2_000;
 /// A worker that has not run for this long was paused, and must not judge by what it knew before.
 const PAUSE_US: Micros = 100_000;
 
+/// How an admitted message's holder is sending. A heavy one's messages may wait behind the light ones'.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Admitted {
+    Light,
+    Heavy,
+}
+
 /// One worker's admission.
 pub struct Admission {
     shard: Shard,
@@ -53,8 +65,7 @@ pub struct Admission {
     ledger: Ledger,
     restrictions: Restrictions,
     controller: Controller,
-    backlog_us: Micros,
-    lateness: Lateness,
+    heavy: Heavy,
     /// What this shard's holders sent to any replica since the last step.
     shard_flow: Flow,
     /// What the other shards' holders did.
@@ -80,8 +91,7 @@ impl Admission {
             ledger: Ledger::new(layout.shards, delay_us, u64::from(replica.0)),
             restrictions: Restrictions::default(),
             controller: Controller::new(delay_us),
-            backlog_us: 0,
-            lateness: Lateness::new(layout.pace_us, step_us),
+            heavy: Heavy::new(layout.shards),
             shard_flow: Flow::default(),
             sibling_flow: Flow::default(),
             judged: Flow::default(),
@@ -103,19 +113,14 @@ impl Admission {
         self.restrictions.set(limits);
     }
 
-    /// Says how far execution or replication trails. A lasting backlog lowers the capacity.
-    pub fn set_backlog(&mut self, backlog_us: Micros) {
-        self.backlog_us = backlog_us;
+    /// Takes the newest committed figure of the [`CapacityFinder`].
+    pub fn set_working_capacity(&mut self, per_s: Option<u32>) {
+        self.controller.working_per_s = per_s;
     }
 
-    /// Says how long after it was due the worker has got round to a turn. Lasting lateness is a backlog too.
-    pub fn note_turn(&mut self, now_us: Micros, late_us: Micros) {
-        self.lateness.note_turn(now_us, late_us);
-    }
-
-    /// How late the worker's recent turns were.
-    pub fn late_us(&self) -> Micros {
-        self.lateness.own_us()
+    /// Whether the venue is offered more than its capacity, and so holds some class to its level.
+    pub fn is_limiting(&self) -> bool {
+        self.controller.limits().is_limiting()
     }
 
     /// Judges one copy of a holder of this shard. Refused copies count as demand too.
@@ -130,7 +135,7 @@ impl Admission {
         sender: SenderId,
         class: Class,
         cost: u32,
-    ) -> Result<(), Throttle> {
+    ) -> Result<Admitted, Throttle> {
         self.wake(now_us);
         if let Err(throttle) = self.restrictions.check(now_us, holder, class) {
             // It is no demand, since no level would admit it.
@@ -138,27 +143,47 @@ impl Admission {
             self.throttled.note(now_us, holder, class, cost);
             return Err(throttle);
         }
-        let verdict = self.ledger.judge(now_us, holder, sender, class, cost);
-        let admitted = if verdict.is_ok() { cost } else { 0 };
-        self.restrictions.charge(now_us, holder, class, admitted);
-        if verdict.is_err() {
-            self.throttled.note(now_us, holder, class, cost);
+        if let Err(throttle) = self.ledger.judge(now_us, holder, sender, class, cost) {
+            self.count_refused(now_us, holder, class, cost);
+            return Err(throttle);
         }
-        self.shard_flow.count(class, cost, admitted);
-        self.judged.count(class, cost, admitted);
-        verdict.map_err(|throttle| Throttle {
-            rationed: throttle.ban_us > 0 && self.lateness.is_late(),
-            ..throttle
-        })
+        self.restrictions.charge(now_us, holder, class, cost);
+        self.shard_flow.count(class, cost, cost);
+        self.judged.count(class, cost, cost);
+        let is_heavy = match class {
+            Class::Exit => false,
+            _ if self.is_limiting() => self.heavy.is_throttled(now_us, holder, class),
+            _ => {
+                let cost = self.ledger.expected_cost(holder, class, cost);
+                self.heavy.is_fast(now_us, holder, class, cost, self.ledger.floor_per_s(holder, class))
+            }
+        };
+        Ok(if is_heavy { Admitted::Heavy } else { Admitted::Light })
     }
 
-    /// Counts copies that a gateway's [`Shedder`] refused.
-    pub fn count_shed(&mut self, now_us: Micros, Shed { holder, sender, class, copies }: Shed) {
+    /// Counts copies that a gateway's [`Shedder`] refused, and returns the terms on which it should go on.
+    pub fn count_shed(&mut self, now_us: Micros, Shed { holder, sender, class, copies }: Shed) -> Ration {
         self.wake(now_us);
         self.ledger.count_judged(Used { holder, sender, class, offered: copies, admitted: 0, relieved: 0 });
-        self.shard_flow.count(class, copies, 0);
-        self.judged.count(class, copies, 0);
-        self.throttled.note(now_us, holder, class, copies);
+        self.count_refused(now_us, holder, class, copies);
+        let (share_per_s, per_s) =
+            (self.share_per_s(holder, class) as u32, self.ledger.ration_per_s(holder, class));
+        Ration { sender, class, share_per_s: share_per_s.max(1), per_s }
+    }
+
+    #[inline]
+    fn count_refused(&mut self, now_us: Micros, holder: HolderId, class: Class, cost: u32) {
+        self.shard_flow.count(class, self.ledger.expected_cost(holder, class, cost), 0);
+        self.judged.count(class, cost, 0);
+        self.throttled.note(now_us, holder, class, cost);
+        self.heavy.note_throttle(now_us, holder, class);
+    }
+
+    /// Charges what messages cost beyond their list price. Every replica's executor tells its own workers.
+    pub fn pay(&mut self, now_us: Micros, bill: Bill) {
+        self.wake(now_us);
+        self.ledger.pay(now_us, bill);
+        self.shard_flow.count(bill.class, bill.extra, bill.extra);
     }
 
     /// What to tell the same shard on the other replicas, if anything. Call it once a pace.
@@ -168,34 +193,34 @@ impl Admission {
             return None;
         }
         let used = self.ledger.take_unreported(now_us);
-        if used.is_empty() && !self.limits_are_news && !self.lateness.is_late() {
+        if used.is_empty() && !self.limits_are_news {
             return None;
         }
         self.reported_us = now_us;
         let limits = std::mem::take(&mut self.limits_are_news).then(|| self.controller.limits());
-        let usage = Usage { span_us, late_us: self.late_us(), limits, used };
+        let usage = Usage { span_us, limits, used };
         Some(codec::encode(&usage).into())
     }
 
     /// Takes in another replica's [`take_usage`](Self::take_usage). Bytes that don't decode are ignored.
     pub fn apply_usage(&mut self, now_us: Micros, from: ReplicaId, bytes: &[u8]) {
         self.wake(now_us);
+        let is_limiting = self.is_limiting();
         let (Some(peer), Ok(usage)) = (self.peers.get_mut(from.index()), borsh::from_slice::<Usage>(bytes))
         else {
             return;
         };
-        if !peer.is_timely(now_us, usage.span_us, self.controller.limits().is_limiting()) {
+        if !peer.is_timely(now_us, usage.span_us, is_limiting) {
             return;
         }
-        self.lateness.hear(now_us, from, usage.late_us);
         if let Some(limits) = usage.limits {
             peer.remember(now_us, limits);
         }
         for used in &usage.used {
-            let Used { class, offered, admitted, .. } = *used;
-            self.ledger.charge(now_us, used);
+            let Used { class, admitted, .. } = *used;
+            let demand = self.ledger.charge(now_us, used);
             self.restrictions.charge(now_us, used.holder, class, admitted);
-            self.shard_flow.count(class, offered, admitted);
+            self.shard_flow.count(class, demand, admitted);
         }
     }
 
@@ -211,17 +236,13 @@ impl Admission {
     /// Takes in another shard's [`tick`](Self::tick). Bytes that don't decode are ignored.
     pub fn apply_demand(&mut self, now_us: Micros, from: Shard, bytes: &[u8]) {
         self.wake(now_us);
+        let is_limiting = self.is_limiting();
         let sibling = self.siblings.get_mut(usize::from(from.0)).filter(|_| from != self.shard);
         let (Some(sibling), Ok(demand)) = (sibling, borsh::from_slice::<Demand>(bytes)) else { return };
-        if sibling.is_timely(now_us, demand.span_us, self.controller.limits().is_limiting()) {
+        if sibling.is_timely(now_us, demand.span_us, is_limiting) {
             self.sibling_flow.add(&demand.flow);
             sibling.remember(now_us, demand);
         }
-    }
-
-    /// The messages a second that `holder` can have in each class, in the order of [`Class::ALL`].
-    pub fn share(&self, holder: HolderId) -> [u32; 4] {
-        Class::ALL.map(|class| self.share_per_s(holder, class) as u32)
     }
 
     fn share_per_s(&self, holder: HolderId, class: Class) -> f64 {
@@ -251,8 +272,7 @@ impl Admission {
         }
         let complete = shards_heard == self.siblings.len();
         let peers = self.nearest.iter().filter_map(|peer| self.peers[peer.index()].recent(now_us));
-        let was_limiting = self.controller.limits().is_limiting();
-        self.controller.set_backlog(self.backlog_us.max(self.lateness.as_backlog_us(now_us)));
+        let was_limiting = self.is_limiting();
         let limits = self.controller.step(&venue, complete, peers);
         self.limits_are_news |= complete && (was_limiting || limits.is_limiting());
         self.ledger.set_limits(now_us, &limits);

@@ -1,8 +1,9 @@
-//! What admission shows the operator.
+//! What admission shows traders and the operator.
 
 use std::cmp::Reverse;
 
 use tidewater_types::machine::{HolderLoad, Status};
+use tidewater_types::query::usage::{ClassUsage, Usage};
 use tidewater_types::{Class, HolderId, Micros};
 
 use crate::Admission;
@@ -13,11 +14,27 @@ const LISTED: usize = 24;
 const NOTICED_COPIES: u32 = 16;
 
 impl Admission {
+    pub fn usage(&self, now_us: Micros, holder: HolderId) -> Usage {
+        let class = |class: Class| ClassUsage {
+            is_limited: self.controller.limits().classes[class as usize].enforced
+                || self.restrictions.rate_per_s(holder, class).is_some(),
+            share_per_s: self.share_per_s(holder, class) as u32,
+            offered_per_s: self.ledger.offered_per_s(now_us, holder, class) as u32,
+            cost_percent: self.ledger.expected_cost(holder, class, 100),
+        };
+        Usage {
+            capacity_per_s: self.controller.load.capacity_per_s as u32,
+            ceiling_per_s: self.controller.ceiling_per_s,
+            classes: Class::ALL.map(class),
+        }
+    }
+
     /// Adds levels, load and the busiest holders to `status`. The counters are this worker's own, and
     /// the gauges describe the whole venue.
     pub fn report(&self, now_us: Micros, status: &mut Status) {
         let (load, limits) = (&self.controller.load, self.controller.limits());
         status.add("admission_capacity_per_s", &[], load.capacity_per_s);
+        status.add("admission_ceiling_per_s", &[], self.controller.ceiling_per_s.into());
         for class in Class::ALL {
             let (index, labels) = (class as usize, [("class", class.name())]);
             let (offered, admitted) = (self.judged.offered[index], self.judged.admitted[index]);
@@ -46,6 +63,7 @@ impl Admission {
                         .max(refused.into()),
                     throttled_per_s: refused.into(),
                     share_per_s: self.share_per_s(holder, class),
+                    cost_percent: self.ledger.expected_cost(holder, class, 100),
                 });
             }
         }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_types::bucket::Bucket;
 use tidewater_types::peer::Throttle;
 use tidewater_types::{Class, HolderId, Micros};
 
@@ -11,8 +12,8 @@ const NEVER_RETRY_MS: u32 = 1_000;
 
 struct Limit {
     per_second: u32,
-    /// When all that any replica admitted would be through at that rate.
-    paid_at_us: f64,
+    /// What any replica admitted.
+    used: Bucket,
 }
 
 #[derive(Default)]
@@ -26,7 +27,7 @@ impl Restrictions {
     pub fn set(&mut self, limits: &[(HolderId, u32)]) {
         let limit = |&(holder, per_second): &(HolderId, u32)| {
             let unchanged = self.0.get(&holder).filter(|old| old.per_second == per_second);
-            (holder, Limit { per_second, paid_at_us: unchanged.map_or(0.0, |old| old.paid_at_us) })
+            (holder, Limit { per_second, used: unchanged.map(|old| old.used).unwrap_or_default() })
         };
         self.0 = limits.iter().map(limit).collect();
     }
@@ -38,13 +39,13 @@ impl Restrictions {
     #[inline]
     pub fn check(&self, now_us: Micros, holder: HolderId, class: Class) -> Result<(), Throttle> {
         let Some(limit) = is_limited(class).then(|| self.0.get(&holder)).flatten() else { return Ok(()) };
-        let wait_us = limit.paid_at_us - (now_us + BURST_US) as f64;
+        let wait_us = limit.used.ahead_us(now_us + BURST_US);
         let retry_after_ms = match limit.per_second {
             0 => NEVER_RETRY_MS,
-            _ if wait_us > 0.0 => (wait_us / 1e3).ceil() as u32,
+            _ if wait_us > 0 => wait_us.div_ceil(1_000) as u32,
             _ => return Ok(()),
         };
-        Err(Throttle { rate_per_s: limit.per_second, retry_after_ms, ban_us: 0, rationed: false })
+        Err(Throttle { rate_per_s: limit.per_second, retry_after_ms, ration_per_s: 0 })
     }
 
     /// Counts what was admitted, here or at another replica.
@@ -53,8 +54,7 @@ impl Restrictions {
         if is_limited(class)
             && let Some(limit) = self.0.get_mut(&holder)
         {
-            let takes_us = 1e6 * f64::from(admitted) / f64::from(limit.per_second.max(1));
-            limit.paid_at_us = limit.paid_at_us.max(now_us as f64) + takes_us;
+            limit.used.fill(now_us, admitted.into(), limit.per_second.into());
         }
     }
 }

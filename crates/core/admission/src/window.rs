@@ -30,8 +30,8 @@ impl<T: Default> Pair<T> {
 impl Pair<u32> {
     #[inline]
     pub fn add(&mut self, count: u32) {
-        self.old += count;
-        self.young += count;
+        self.old = self.old.saturating_add(count);
+        self.young = self.young.saturating_add(count);
     }
 }
 
@@ -150,8 +150,9 @@ impl Histogram {
     #[inline]
     fn raise(&mut self, count: u32, weight: Weight, copies: u32) {
         self.remove(count, weight);
-        let bin = self.bin(count + copies, weight);
-        bin.copies += u64::from(count + copies);
+        let count = count.saturating_add(copies);
+        let bin = self.bin(count, weight);
+        bin.copies += u64::from(count);
         bin.weight += u64::from(weight.units);
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::{Anchor, Cut, WorkerTips};
 use tidewater_types::marks::Marks;
 use tidewater_types::planted::Bug;
@@ -36,8 +37,9 @@ impl Track {
     }
 }
 
-fn reaches(worker: &WorkerTips, watermark: &Watermark) -> bool {
-    worker.tips.iter().zip(watermark.seqs).all(|(tip, seq)| tip.seq >= seq)
+fn reaches(worker: &WorkerTips, watermark: &Watermark, anchor: &Anchor) -> bool {
+    let mut lanes = LaneKind::ALL.into_iter().zip(worker.tips).zip(watermark.seqs);
+    lanes.all(|((kind, tip), seq)| tip.seq >= seq || kind == LaneKind::Heavy && anchor.constants.passes_heavy)
 }
 
 /// How far the present workers' input has been ordered.
@@ -100,12 +102,12 @@ impl Watermarks {
             let running = track.incarnation == worker.incarnation
                 && worker.incarnation.0 != 0
                 && linked[replica].is_some_and(|vertex| vertex.workers[shard] == worker.incarnation);
-            while let Some(watermark) = track.pending.pop_front_if(|first| reaches(worker, first)) {
+            while let Some(watermark) = track.pending.pop_front_if(|first| reaches(worker, first, anchor)) {
                 (track.covered, track.mark) = (watermark, track.mark.max(watermark.mark.unwrap_or_default()));
             }
-            // A worker whose heavy cancels the leader holds back is not late.
+            // A worker whose heavy batches the leader holds back is not late.
             let delivered =
-                track.pending.iter().rev().find(|it| reaches(&certified.0[usize::from(place)], it));
+                track.pending.iter().rev().find(|it| reaches(&certified.0[usize::from(place)], it, anchor));
             let mark = delivered.and_then(|it| it.mark).unwrap_or_default().max(track.mark);
             let has_gateways = track.newest().mark.is_some() || track.covered.mark.is_some();
             self.marks.set(place, (running && has_gateways).then_some(mark));

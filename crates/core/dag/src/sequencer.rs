@@ -17,8 +17,9 @@ pub struct Choices<'a> {
     pub time: UnixMillis,
     pub constants: Constants,
     pub successors: [ReplicaId; REPLICAS],
-    /// How far it would take each cancel lane: as far as its replica holds it, or for heavy cancels as far as the
-    /// executors have room for. The other lanes are not read.
+    pub capacity: Option<u32>,
+    /// How far it would take each cancel lane, which is as far as its replica holds it, and each heavy lane, which is
+    /// as far as the executors have room for. The other lanes are not read.
     pub cancels: &'a Cut,
 }
 
@@ -115,7 +116,7 @@ impl Sequencer {
         }
         for (lane, _) in moved(parent, &anchor) {
             self.is_busy = true;
-            self.ordered = if lane.kind == LaneKind::Orders { anchor.time } else { self.ordered };
+            self.ordered = if lane.kind != LaneKind::Cancels { anchor.time } else { self.ordered };
         }
 
         let coverage = self.watermarks.cover(own.round, &anchor, &furthest, linked);
@@ -133,6 +134,7 @@ impl Sequencer {
             // A worker that is waited for again takes nothing back, unless the clock has been set back.
             let before = Some(parent.seal.complete).filter(|&before| before <= anchor.time);
             self.seal(own, linked, coverage.complete.max(before.unwrap_or(0)), &mut anchor);
+            anchor.seal.capacity = choices.capacity;
         }
         anchor
     }
@@ -147,6 +149,7 @@ impl Sequencer {
             trading: self.start == Start::Warm,
             outage_ms: std::mem::replace(&mut self.outage_ms, outage_ms).min(outage_ms),
             disks_full: with_room < QUORUM.min(linked.iter().flatten().count()),
+            capacity: None,
         };
         (self.sealed_us, self.is_busy) = (own.round, false);
         self.ordered = self.ordered.min(anchor.time);
@@ -191,7 +194,7 @@ impl Sequencer {
 }
 
 /// Orders go exactly as far as they are certified, and cancels at least as far. `furthest` also takes the heavy
-/// cancels that are certified and held back.
+/// batches that are certified and held back.
 fn advance_lanes(parent: &Anchor, linked: &Linked, cancels: &Cut, anchor: &mut Anchor, furthest: &mut Cut) {
     for (lane, _) in parent.cut.lanes() {
         let certified = certified(linked, lane, &parent.cut);
@@ -199,7 +202,7 @@ fn advance_lanes(parent: &Anchor, linked: &Linked, cancels: &Cut, anchor: &mut A
         let chosen = if anchor.constants.overlap || chosen.seq < certified.seq { chosen } else { certified };
         let tip = match lane.kind {
             LaneKind::Cancels if chosen.seq > certified.seq => chosen,
-            LaneKind::HeavyCancels => chosen,
+            LaneKind::Heavy => chosen,
             LaneKind::Cancels | LaneKind::Orders => certified,
         };
         anchor.cut.raise(lane, tip);

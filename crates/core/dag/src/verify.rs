@@ -68,7 +68,8 @@ impl Verifier {
         self.sequencer = history.sequencer.clone().or(self.sequencer.take());
         let Some(sequencer) = &mut self.sequencer else { return Ok(()) };
         let Anchor { time, constants, successors, .. } = *anchor;
-        let choices = Choices { time, constants, successors, cancels: &anchor.cut };
+        let choices =
+            Choices { time, constants, successors, capacity: anchor.seal.capacity, cancels: &anchor.cut };
         let derived = sequencer.next(parent, &history.vertices, own, &history.linked(), choices);
         self.derived += 1;
         if derived.cut != anchor.cut {

@@ -38,6 +38,7 @@ impl Engine {
         }
         let agents: Vec<SenderId> = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED + 1).collect();
         let (searched, mut first) = (&agents[..agents.len().min(MAX_AGENTS_SEARCHED)], None);
+        self.meter.steps += searched.len();
         for &agent in searched {
             first = first.or(self.remove_for_owner(sender, OrderRef { sender: agent, key: order }, cause));
         }

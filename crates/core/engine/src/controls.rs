@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::block::Record;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::risk::Control;
 use tidewater_types::seal::Seal;
@@ -28,6 +29,8 @@ pub enum Setting {
 pub struct Controls {
     pub stopped: bool,
     pub disks_full: bool,
+    /// As the last seal had it.
+    capacity: Option<u32>,
     /// The time of the last block in which makers could cancel. `None` before the first.
     pub traded_at: Option<UnixMillis>,
     pub reopening_until: UnixMillis,
@@ -64,6 +67,9 @@ impl Engine {
             // What the operator said before this outage was about another.
             let decided = controls.decided.entry(Setting::Reopening).or_default();
             *decided = Key::new(before, 0).max(*decided);
+        }
+        if std::mem::replace(&mut controls.capacity, seal.capacity) != seal.capacity {
+            self.block.record(&Record::Capacity { per_s: seal.capacity });
         }
         controls.disks_full = seal.disks_full;
         let is_closed = controls.stopped || controls.disks_full;

@@ -8,11 +8,13 @@ use tidewater_types::peer::Notice;
 use tidewater_types::seal::Seal;
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{
-    AccountId, Digest, Effect, Epoch, Fate, GatewayId, Height, HolderId, Key, Rejection, SenderId, UnixMillis,
+    AccountId, Digest, Effect, Entry, Epoch, Fate, GatewayId, Height, HolderId, Key, Rejection, SenderId,
+    UnixMillis,
 };
 
 use crate::book::Books;
 use crate::controls::Controls;
+use crate::cost::Meter;
 use crate::distress::Turns;
 use crate::early_cancels::EarlyCancels;
 use crate::fences::Fences;
@@ -27,7 +29,7 @@ use crate::links::Links;
 use crate::market::Markets;
 use crate::matching::Plan;
 use crate::notes::Note;
-use crate::open_block::{OpenBlock, Phase};
+use crate::open_block::{Claim, OpenBlock, Phase};
 use crate::order::Resting;
 use crate::order_index::OrderIndex;
 use crate::protection::Guards;
@@ -105,6 +107,7 @@ pub struct Engine {
     pub(crate) eviction: EvictionCursors,
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
+    pub(crate) meter: Meter,
     /// The hash of the policy, and the version that it was taken at.
     pub(crate) policy_sum: Option<(u64, Sum)>,
 }
@@ -154,6 +157,7 @@ impl Engine {
             eviction: EvictionCursors::default(),
             block: OpenBlock::default(),
             plan: Plan::default(),
+            meter: Meter::default(),
             policy_sum: None,
         }
     }
@@ -206,6 +210,7 @@ impl Engine {
         self.links.forget(self.now);
         self.grants.forget(self.now);
         self.tidy();
+        self.meter.steps = 0;
         set_back.into_iter().for_each(|back| self.set_back(back));
 
         let (body, body_hash) = self.block.body.finish();
@@ -225,13 +230,23 @@ impl Engine {
 
     pub(crate) fn run_phase(&mut self, phase: Phase, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut queue = mem::take(&mut self.block.queues[phase as usize]);
-        self.pipeline(&queue, |engine, _, (entry, claim), _| {
-            let fate = engine.run(entry, *claim);
-            notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
-            engine.block.body.catch_up();
-        });
+        self.pipeline(&queue, |engine, _, (entry, claim), _| engine.run_at_seal(entry, *claim, notify));
         queue.clear();
         self.block.queues[phase as usize] = queue;
+    }
+
+    #[inline]
+    pub(crate) fn run_at_seal(
+        &mut self,
+        entry: &Entry,
+        claim: Claim,
+        notify: &mut impl FnMut(GatewayId, Notice),
+    ) {
+        // What the venue does by itself is nobody's cost.
+        self.meter.steps = 0;
+        let fate = self.run(entry, claim);
+        notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
+        self.block.body.catch_up();
     }
 
     #[inline]

@@ -42,6 +42,14 @@ pub const FUND_PARTS: i128 = 4;
 
 /// The most resting orders that one incoming order may meet. Its rest is then dropped.
 pub const MAX_MATCHES: usize = 4096;
+/// A message's list price covers this many steps, and each further step costs 1.
+pub const FREE_STEPS: usize = 32;
+/// For each resting order that an order meets, and as many again if it goes on to trade.
+pub const STEPS_PER_ORDER_MET: usize = 4;
+/// A sweep of only some of a sender's or an account's orders takes a step for this many of them.
+pub const ORDERS_PER_SEARCH_STEP: usize = 256;
+/// A take that has waited this long for its holder's turn is rejected.
+pub const LONGEST_TURN_WAIT_MS: u16 = 1_000;
 /// Liquidation's budget in a block, in steps: a position reviewed, or a fill. The block's messages use it up.
 pub const MAX_LIQUIDATION_STEPS: usize = 8192;
 pub const MIN_LIQUIDATION_STEPS: usize = 1024;

@@ -98,6 +98,7 @@ impl Engine {
                     }
                 }
             }
+            self.charge(entry, gateway);
             self.note_queued(entry, claim);
             self.block.queue(phase, entry, claim);
         } else if let Some(phase) = Phase::of(&entry.action) {
@@ -153,6 +154,7 @@ impl Engine {
     fn conclude(&mut self, entry: &Entry, claim: Claim, account: Option<AccountId>, effect: Effect) -> Fate {
         let outcome = Outcome { height: self.open_height(), effect };
         self.keys.settle(claim.ticket, outcome);
+        self.charge(entry, claim.gateway);
         if self.labels.any() {
             self.conclude_label(entry, account);
         }

@@ -98,6 +98,8 @@ pub struct Claim {
     pub guesses: Guesses,
     /// It was committed in an earlier block.
     pub has_waited: bool,
+    /// For its holder's turn to take.
+    pub waited_ms: u16,
     /// How the cancel half of a replace failed, or that it has waited too long.
     pub veto: Option<Rejection>,
     /// It will most likely be rejected before its price is looked at. This only spares prefetching.
@@ -115,6 +117,7 @@ impl Claim {
             filled: Size(0),
             guesses: Guesses::NONE,
             has_waited: false,
+            waited_ms: 0,
             veto: None,
             is_doomed,
         }

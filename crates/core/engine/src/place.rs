@@ -5,7 +5,9 @@ use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size
 
 use crate::Engine;
 use crate::account::closable;
-use crate::limits::{MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, has_room_for_order};
+use crate::limits::{
+    MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
+};
 use crate::matching::{Taker, reaches};
 use crate::order::{Location, Resting};
 use crate::order_index::OrderList;
@@ -66,10 +68,12 @@ impl Engine {
                 self_trade,
             };
             let reach = self.plan(&taker, MAX_MATCHES);
+            self.meter.steps += STEPS_PER_ORDER_MET * reach.orders_met;
             if time_in_force == TimeInForce::FillOrKill && reach.lots < taker.lots {
                 return Err(Rejection::CannotFill);
             }
             self.check_open_interest(&taker, reach.lots)?;
+            self.meter.steps += STEPS_PER_ORDER_MET * reach.orders_met;
             self.carry_out(&taker);
             self.follow_trades();
             filled = reach.lots as u32;

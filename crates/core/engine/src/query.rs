@@ -48,6 +48,7 @@ impl Engine {
             Query::Fate { .. }
             | Query::Market(_)
             | Query::Details { .. }
+            | Query::Usage
             | Query::Fills { .. }
             | Query::Past(_)
             | Query::Share

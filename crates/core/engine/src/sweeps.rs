@@ -13,7 +13,7 @@ use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, orders};
 
 use crate::Engine;
 use crate::fences::Scope;
-use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, SMALL_SWEEP};
+use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, ORDERS_PER_SEARCH_STEP, SMALL_SWEEP};
 use crate::order::{ListEnds, Resting};
 use crate::order_index::ListId;
 use crate::store::{Keyed, Slot};
@@ -85,6 +85,7 @@ impl Sweeps {
 impl Engine {
     /// Ends every order that rests in `scope`, and returns how many were alive.
     pub(crate) fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
+        self.meter.steps += self.searched(scope) / ORDERS_PER_SEARCH_STEP;
         let orders = if self.most_in(scope) > SMALL_SWEEP { self.count(scope) } else { 0 };
         if orders > SMALL_SWEEP && self.overlapping(scope).iter().all(|&other| other == scope) {
             let earlier = self.sweeps.by_scope.get(&scope);
@@ -250,6 +251,18 @@ impl Engine {
     fn most_in(&self, Scope { sender, account, .. }: Scope) -> u32 {
         let sent = sender.map_or(u32::MAX, |sender| self.tombstones.sent_orders(sender));
         sent.min(account.map_or(u32::MAX, |account| self.tombstones.open_orders(account)))
+    }
+
+    /// The orders among which those in `scope` must be picked out, less any that may be dead.
+    fn searched(&self, scope: Scope) -> usize {
+        if scope.market.is_none() && scope.sender.is_some() != scope.account.is_some() {
+            return 0;
+        }
+        let wider = self.sweeps.by_scope.values().filter(|it| {
+            let Scope { sender, account, .. } = it.scope;
+            sender.is_some() && sender == scope.sender || account.is_some() && account == scope.account
+        });
+        self.most_in(scope).saturating_sub(wider.map(|sweep| sweep.pending).sum()) as usize
     }
 
     /// The orders in `scope`, dead or alive. It reads none of them.

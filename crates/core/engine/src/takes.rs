@@ -1,7 +1,8 @@
 //! The orders that may take liquidity. They run at a seal, in order of arrival.
 //!
 //! A take runs only once all that arrived before it has been committed, so that it can't pass a cancel. One that a
-//! seal does not cover *waits* for a later seal. What waits is state.
+//! seal does not cover *waits* for a later seal. So does one whose holder has had its [turn](crate::take_turns). What
+//! waits is state.
 
 use std::collections::BTreeMap;
 use std::{cmp, mem};
@@ -12,8 +13,10 @@ use tidewater_types::seal::Seal;
 use tidewater_types::{Entry, GatewayId, Rejection};
 
 use crate::Engine;
+use crate::limits::LONGEST_TURN_WAIT_MS;
 use crate::open_block::{Claim, Phase};
 use crate::placement::name_of;
+use crate::take_turns::TakeTurns;
 use crate::ticks::Priority;
 
 /// A take between two blocks.
@@ -21,6 +24,7 @@ use crate::ticks::Priority;
 pub struct Waiting {
     gateway: GatewayId,
     priority: Priority,
+    waited_ms: u16,
     entry: Entry,
 }
 
@@ -49,9 +53,22 @@ impl Engine {
             .map(|(entry, claim)| (entry, Claim { has_waited: true, ..claim }))
             .collect();
         takes.sort_by_cached_key(|(_, claim)| claim.priority.turn_to_take(claim.gateway, seal));
+        let (mut turns, mut waiting) = (TakeTurns::new(self, seal), waiting);
+        self.pipeline(&takes, |engine, _, &(ref entry, mut claim), _| {
+            if turns.is_over(engine, entry.sender, &takes) && !engine.is_stopped(entry, claim) {
+                claim.waited_ms += if claim.has_waited { turns.span_ms } else { 0 };
+                if claim.waited_ms < LONGEST_TURN_WAIT_MS {
+                    return waiting.push((entry.clone(), Claim { has_waited: true, ..claim }));
+                }
+                claim.veto = Some(Rejection::Overloaded);
+            }
+            let before = engine.meter.extra_total;
+            engine.run_at_seal(entry, claim, notify);
+            turns.spend(engine, entry.sender, engine.meter.extra_total - before);
+        });
+        takes.clear();
+        takes.append(&mut waiting);
         self.block.queues[Phase::Takes as usize] = takes;
-        self.run_phase(Phase::Takes, notify);
-        self.block.queues[Phase::Takes as usize].extend(waiting);
     }
 
     /// Whether the order will be rejected whatever the book holds, and so has nothing to wait for.
@@ -61,18 +78,30 @@ impl Engine {
             || self.check_standing(entry, order, claim, self.keys.is_cancelled(claim.ticket)).is_err()
     }
 
-    /// Between blocks: the takes that wait, in the order of their commits.
+    /// Between blocks: the takes that wait.
     pub(crate) fn waiting(&self) -> Vec<Waiting> {
         let takes = self.block.queues[Phase::Takes as usize].iter().cloned();
-        takes.map(|(entry, Claim { gateway, priority, .. })| Waiting { gateway, priority, entry }).collect()
+        takes
+            .map(|(entry, Claim { gateway, priority, waited_ms, .. })| Waiting {
+                gateway,
+                priority,
+                waited_ms,
+                entry,
+            })
+            .collect()
     }
 
     /// False if one of them has no queued key.
     pub(crate) fn restore_waiting(&mut self, waiting: Vec<Waiting>) -> bool {
-        for Waiting { gateway, priority, entry } in waiting {
+        for Waiting { gateway, priority, waited_ms, entry } in waiting {
             let content = entry.action.fingerprint();
             let Some(ticket) = self.keys.queued(entry.sender, entry.key, content) else { return false };
-            let claim = Claim { priority, has_waited: true, ..Claim::new(gateway, content, ticket, false) };
+            let claim = Claim {
+                priority,
+                waited_ms,
+                has_waited: true,
+                ..Claim::new(gateway, content, ticket, false)
+            };
             self.block.queue(Phase::Takes, &entry, claim);
         }
         true

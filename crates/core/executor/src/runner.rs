@@ -10,7 +10,7 @@ use tidewater_types::batch::Routed;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::Halt;
-use tidewater_types::peer::{Notice, Replay, Step, ToGateway};
+use tidewater_types::peer::{Done, Notice, Replay, Step, ToGateway};
 use tidewater_types::{GatewayId, Key, SenderId, codec};
 
 /// Batches run together up to this size, since the engine overlaps the cache misses of those that do.
@@ -58,6 +58,8 @@ pub struct Runner {
     /// The histories of the anchors since then.
     histories: Vec<Bytes>,
     entries: Vec<Routed>,
+    /// All that has run, by its list price.
+    listed: Done,
 }
 
 impl Runner {
@@ -70,11 +72,16 @@ impl Runner {
             done: Vec::new(),
             histories: Vec::new(),
             entries: Vec::new(),
+            listed: Done::default(),
         }
     }
 
     pub fn header(&self) -> BlockHeader {
         self.released.as_ref().map_or(self.engine.header(), |released| released.header())
+    }
+
+    pub fn done(&self) -> Done {
+        Done { cost: self.listed.cost + self.engine.extra_cost_total(), ..self.listed }
     }
 
     /// Tells a gateway whether the venue has gone on without a key.
@@ -132,6 +139,8 @@ impl Runner {
             self.done.push(step);
             job.quiet = job.quiet.saturating_sub(1);
         }
+        self.listed.bytes += bytes as u64;
+        self.listed.cost += self.entries.iter().map(|it| u64::from(it.entry.action.cost())).sum::<u64>();
         self.engine.apply(&self.entries, &mut |gateway, notice| notify(gateway, notice, quiet));
         Progress::Ran { entries: self.entries.len(), urgent: job.urgent && quiet && job.quiet == 0 }
     }

@@ -48,7 +48,7 @@ pub struct Copies {
     lookups_at_next_block: Vec<Ticket>,
     same_key: Vec<Ticket>,
     retries: Retries,
-    shedder: Shedder,
+    pub shedder: Shedder,
     pub tally: Tally,
 }
 
@@ -187,7 +187,7 @@ impl Copies {
             return;
         }
         if let Decline::Throttled(class, throttle) = decline {
-            self.shedder.throttled(copy.since_us, offer(copy.holder, &copy.entry, class), throttle);
+            self.shedder.throttled(cx.now.mono_us, offer(copy.holder, &copy.entry, class), throttle);
             if copy.entry.action.keep_only_cancels() {
                 return self.hold(ticket, cx);
             }

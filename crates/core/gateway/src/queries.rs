@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
-use tidewater_types::query::Query;
+use tidewater_types::query::usage::Usage;
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
 
@@ -138,6 +139,14 @@ impl Queries {
         Some((asked.question.waiter, asked.sent_to))
     }
 
+    /// A worker says the same to both of the questions that it is asked.
+    pub fn answer_from(&self, id: u64, usage: Usage) -> Answer {
+        match self.asked.get(&id).map(|asked| &asked.question.query) {
+            Some(Query::Share) => Answer::Share(usage.classes.map(|class| class.share_per_s)),
+            _ => Answer::Usage(usage),
+        }
+    }
+
     fn in_flight(&mut self, question: &Question) -> Option<&mut u32> {
         let Waiter::Client { .. } = question.waiter else { return None };
         let allowance =
@@ -211,14 +220,14 @@ impl Queries {
                         .filter(|&(node, height)| asked.seen.is_known_to(node, height))
                         .map(|it| it.0)
                 }
-                Query::Share => routes.worker(routes.shard(*holder)),
+                Query::Share | Query::Usage => routes.worker(routes.shard(*holder)),
                 // A follower may be behind an outcome that this gateway has already given.
                 Query::Fate { .. } if !asked.forgotten => routes.reader_for(&asked.seen, true),
                 Query::Audit => routes.auditor(&asked.seen),
                 _ => routes.reader_for(&asked.seen, false),
             };
             match asked.sent_to {
-                Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskShare { id, holder: *holder }),
+                Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder: *holder }),
                 Some(node) => {
                     let asker = Identity { sender: *asker, holder: *holder };
                     out.send(node, ToExecutor::Query { id, asker, query: query.clone() });

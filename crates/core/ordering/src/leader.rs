@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
+use tidewater_admission::{CapacityFinder, Load};
 use tidewater_dag::{Choices, HistoryWriter, Linked, Sequencer};
 use tidewater_types::dag::{Anchor, Constants, Link, Proof, Start};
 use tidewater_types::peer::Receipt;
@@ -22,6 +23,7 @@ const SEQUENCER_EVERY_BLOCKS: u64 = 16;
 pub struct Leader {
     sequencer: Sequencer,
     overlap: Overlap,
+    capacity: CapacityFinder,
     writer: HistoryWriter,
     /// Each replica's vertices that no anchor has brought yet.
     waiting: [VecDeque<Arc<Vertex>>; REPLICAS],
@@ -46,6 +48,7 @@ impl Leader {
         Self {
             sequencer: Sequencer::new(start, epoch, sealed_us, view.chain.tip()),
             overlap: Overlap::new(now_us, view),
+            capacity: CapacityFinder::new(now_us, view.timers.pace_us, view.chain.tip().seal.capacity),
             writer: HistoryWriter::default(),
             waiting: std::array::from_fn(|replica| {
                 let replica = ReplicaId(replica as u8);
@@ -120,17 +123,26 @@ impl Leader {
 
         let pressed = now_us.saturating_sub(self.sequencer.sealed_us()) > timers.longest_block_us / 2;
         let overdue = pressed.then(|| tidewater_dag::needed_mark(parent.height));
-        let cancels = &self.overlap.advance(now_us, view, &linked, overdue);
+        let pressure = view.quorum_pressure(now_us);
+        let cancels = &self.overlap.advance(now_us, view, &linked, pressure, overdue);
+        let load = Load {
+            backlog_us: (Micros::from(pressure.executor_us) + self.overlap.held_us())
+                .max(1_000 * Micros::from(pressure.workers_ms)),
+            done_per_s: 1_000 * u32::from(pressure.cost_per_ms),
+            is_throttling: view.load.is_throttling(),
+        };
+        let capacity = self.capacity.step(now_us, load);
         let longest_block_us = timers.longest_block_after_us(self.began_round_trip_us);
         let constants = Constants {
             overlap: view.overlaps(),
+            passes_heavy: self.overlap.is_overloaded(),
             lane_patience_us: timers.lane_patience_us,
             shortest_block_us: timers.shortest_block_us.min(longest_block_us),
             idle_block_us: timers.idle_block_us.min(longest_block_us),
             longest_block_us,
             outage_us: view.outage_us,
         };
-        let choices = Choices { time, constants, successors: self.successors, cancels };
+        let choices = Choices { time, constants, successors: self.successors, capacity, cancels };
         let mut sequencer = self.sequencer.clone();
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
         let gist = |it: &Anchor| (it.height, it.members, it.start, it.rules);

@@ -1,7 +1,7 @@
 //! How far the leader would take each cancel lane before it is certified.
 //!
 //! A cancel's proof may overlap the vote: a replica votes for such a tip only once it holds it, or has seen four
-//! receipts, so four votes imply a certificate. Cancels are proposed as they arrive here. Heavy cancels are
+//! receipts, so four votes imply a certificate. Cancels are proposed as they arrive here. The heavy lanes are
 //! proposed oldest first, as fast as the executors run them.
 
 use std::collections::{BTreeMap, VecDeque};
@@ -10,6 +10,7 @@ use tidewater_dag::{Linked, certified};
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Cut;
 use tidewater_types::peer::Receipt;
+use tidewater_types::vertex::Pressure;
 use tidewater_types::{Height, Micros, QUORUM};
 
 use crate::pacer::Pacer;
@@ -37,14 +38,17 @@ struct Lane {
 pub struct Overlap {
     lanes: BTreeMap<LaneId, Lane>,
     pacer: Pacer,
-    /// The pacer left heavy cancels waiting last time.
-    is_holding: bool,
+    /// If the pacer left heavy batches waiting last time, how long the oldest had been here.
+    held_us: Option<Micros>,
+    /// The venue has throttled since the pacer began to hold them. Their holders are over their shares, so no seal
+    /// waits for them.
+    is_overloaded: bool,
 }
 
 impl Overlap {
     pub fn new(now_us: Micros, view: &View) -> Self {
         let pacer = Pacer::new(now_us, view.timers.pace_us);
-        let mut overlap = Self { lanes: BTreeMap::new(), pacer, is_holding: false };
+        let mut overlap = Self { lanes: BTreeMap::new(), pacer, held_us: None, is_overloaded: false };
         for (id, tip) in view.chain.tip().cut.lanes().filter(|(id, _)| id.kind != LaneKind::Orders) {
             overlap.note_arrivals(now_us, view.holdings.receipt(id).copied().as_slice(), view);
             let lane = overlap.lanes.entry(id).or_default();
@@ -54,7 +58,15 @@ impl Overlap {
     }
 
     pub fn is_holding(&self) -> bool {
-        self.is_holding
+        self.held_us.is_some()
+    }
+
+    pub fn held_us(&self) -> Micros {
+        self.held_us.unwrap_or(0)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.is_overloaded
     }
 
     /// A batch comes up when it arrives, and again when it is synced.
@@ -70,14 +82,27 @@ impl Overlap {
         }
     }
 
-    /// The parent's cut, with its cancel lanes moved on. Heavy cancels with a mark up to `overdue` are not
-    /// paced: the seal cannot wait for them any longer.
-    pub fn advance(&mut self, now_us: Micros, view: &View, linked: &Linked, overdue: Option<Height>) -> Cut {
+    /// The parent's cut, with its cancel lanes moved on. Heavy batches with a mark up to
+    /// `overdue` are not paced if the seal needs them, since it cannot wait any longer.
+    pub fn advance(
+        &mut self,
+        now_us: Micros,
+        view: &View,
+        linked: &Linked,
+        pressure: Pressure,
+        overdue: Option<Height>,
+    ) -> Cut {
         let mut cut = view.chain.tip().cut.clone();
         self.lanes.retain(|&lane, _| cut.tip(lane).is_some());
         self.set_limits(now_us, view, linked, &mut cut);
 
-        self.pacer.refill(now_us, view.quorum_backlog_us(now_us), self.is_holding);
+        self.is_overloaded |= view.load.is_throttling();
+        let overdue = overdue.filter(|_| !self.is_overloaded);
+        if self.is_overloaded {
+            self.pacer.refill_in_overload(now_us, pressure, self.is_holding());
+        } else {
+            self.pacer.refill(now_us, pressure.executor_us.into(), self.is_holding());
+        }
 
         // Light cancels sort first, and are never held back.
         while let Some(((kind, _), lane)) = (self.lanes.iter_mut())
@@ -87,10 +112,11 @@ impl Overlap {
             })
             .min_by_key(|(order, _)| *order)
         {
-            let (_, receipt) = lane.waiting[0];
+            let (sent_us, receipt) = lane.waiting[0];
             let is_free = kind == LaneKind::Cancels || overdue.is_some() && receipt.mark <= overdue;
             if !is_free && !self.pacer.has_credit() {
-                self.is_holding = true;
+                let on_its_way_us = view.peers.one_way_us(receipt.lane.replica).unwrap_or(0);
+                self.held_us = Some(now_us.saturating_sub(sent_us + on_its_way_us));
                 return cut;
             }
             lane.waiting.pop_front();
@@ -98,7 +124,7 @@ impl Overlap {
             self.pacer.spend(receipt.bytes);
             cut.raise(receipt.lane, receipt.tip);
         }
-        self.is_holding = false;
+        (self.held_us, self.is_overloaded) = (None, false);
         cut
     }
 

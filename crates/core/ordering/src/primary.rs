@@ -172,8 +172,17 @@ impl Primary {
             (NodeId::Executor(_), ToPrimary::SetClock(order)) => {
                 self.clock.obey(now_us, order, self.view.chain.tip().height.epoch());
             }
+            (NodeId::Worker(replica, shard), ToPrimary::Load { backlog_ms, is_throttling })
+                if replica == self.view.me =>
+            {
+                self.view.load.note_worker(shard, backlog_ms, is_throttling);
+            }
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
-            (NodeId::Executor(_), ToPrimary::Executed { index, height, header, snapshot, disk_low }) => {
+            (
+                NodeId::Executor(_),
+                ToPrimary::Executed { index, height, header, snapshot, disk_low, done },
+            ) => {
+                self.view.load.note_done(now_us, done);
                 self.feed.record(index, snapshot, disk_low);
                 self.divergence.record(self.view.me, height, header)?;
             }
@@ -350,7 +359,7 @@ impl Primary {
                 idle_us: self.waited_us(now_us),
                 round_trip_us: view.timers.round_trip_us,
                 leading: matches!(self.role, Role::Leading(_)),
-                backlog_us: view.quorum_backlog_us(now_us),
+                capacity: view.chain.committed().seal.capacity,
                 active: view.standing == Standing::Active,
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
             };
@@ -384,6 +393,7 @@ impl Machine for Primary {
             }
             NodeId::Worker(replica, shard) if replica == self.view.me => {
                 self.view.holdings.forget(shard);
+                self.view.load.note_worker(shard, 0, false);
                 let recalled = self.recalled.iter().filter(|batch| up && batch.lane.shard == shard);
                 recalled.for_each(|batch| out.send(peer, ToWorker::Returned(batch.clone())));
             }
@@ -412,7 +422,7 @@ impl Machine for Primary {
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.
         let replayed = self.joined.as_ref().is_some_and(|joined| self.feed.executed() >= joined.id.index);
-        self.view.backlog_us = if replayed { self.feed.backlog_us(now_us) } else { 0 };
+        self.view.load.backlog_us = if replayed { self.feed.backlog_us(now_us) } else { 0 };
         self.elect(now_us, out);
         let mut wake_us = self.speak(now, out);
         if let Some(adoption) = self.election.adoption() {

@@ -168,7 +168,7 @@ impl Primary {
             snapshot: self.feed.snapshot(),
             has_archive_gap: self.feed.has_archive_gap(&view.chain),
             base: view.holdings.replay_floor(&view.chain),
-            backlog_us: u32::try_from(view.backlog_us).unwrap_or(u32::MAX),
+            pressure: view.load.pressure(now_us),
             checkpoint: self.divergence.checkpoint(),
             successor: news.successor,
         }

@@ -7,12 +7,14 @@ use tidewater_types::dag::Standing;
 use tidewater_types::planted::Bug;
 use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
+use tidewater_types::vertex::Pressure;
 use tidewater_types::{Incarnation, Micros, ReplicaId};
 
 use crate::chain::Chain;
 use crate::commits::{Commits, round_trip_us};
 use crate::history::History;
 use crate::holdings::Holdings;
+use crate::load::Load;
 use crate::peers::Peers;
 use crate::quorum::{Ballot, commits};
 use crate::stalls::Stalls;
@@ -39,8 +41,7 @@ pub struct View {
     pub peers: Peers,
     pub trail: Trail,
     pub holdings: Holdings,
-    /// How far this replica's executor trails its commits.
-    pub backlog_us: Micros,
+    pub(crate) load: Load,
 }
 
 impl View {
@@ -66,7 +67,7 @@ impl View {
             trail: Trail::default(),
             peers: Peers::new(me, incarnation, timers),
             holdings: Holdings::new(layout.shards),
-            backlog_us: 0,
+            load: Load::new(layout.shards),
             history: History::default(),
             layout,
             chain,
@@ -80,12 +81,17 @@ impl View {
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
     }
 
-    /// How far execution trails commits on the fourth fastest replica. Gateways leave an executor that is far
-    /// behind, so a few slow ones need not slow the venue.
-    pub fn quorum_backlog_us(&self, now_us: Micros) -> Micros {
-        let others = self.peers.active(now_us).map(|it| Micros::from(it.gossip.backlog_us));
-        quorum_reaches(others.chain([self.backlog_us]).map(Reverse))
-            .map_or(0, |Reverse(backlog_us)| backlog_us)
+    /// That of the fourth best replica, in each respect. Gateways leave an executor or a worker that is far behind,
+    /// so a few slow ones need not slow the venue.
+    pub fn quorum_pressure(&self, now_us: Micros) -> Pressure {
+        let own = self.load.pressure(now_us);
+        let all = || self.peers.active(now_us).map(|it| it.gossip.pressure).chain([own]);
+        Pressure {
+            executor_us: quorum_reaches(all().map(|it| Reverse(it.executor_us))).map_or(0, |it| it.0),
+            workers_ms: quorum_reaches(all().map(|it| Reverse(it.workers_ms))).map_or(0, |it| it.0),
+            cost_per_ms: quorum_reaches(all().map(|it| it.cost_per_ms)).unwrap_or(0),
+            bytes_per_10_us: quorum_reaches(all().map(|it| it.bytes_per_10_us)).unwrap_or(0),
+        }
     }
 
     /// Makes the timers for a venue as slow as this one has proved to be.

@@ -25,6 +25,7 @@ fn asked_beside_a_worker_that_pruned(pruned: u64) -> Vec<u64> {
         header: Default::default(),
         snapshot: tidewater_types::peer::Stored { index: 20, unarchived: 0 },
         disk_low: false,
+        done: Default::default(),
     };
     for (from, message) in [
         (NodeId::Worker(me, Shard(1)), receipts),

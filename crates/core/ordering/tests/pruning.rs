@@ -63,7 +63,14 @@ fn pruned_with_gaps(laggard: Option<(Standing, u64)>, gaps: &[u8]) -> Option<u64
         }
         let (height, header) = Default::default();
         let snapshot = Stored { index: 1, unarchived: gaps.contains(&ME.0).into() };
-        let executed = ToPrimary::Executed { index: 1, height, header, snapshot, disk_low: false };
+        let executed = ToPrimary::Executed {
+            index: 1,
+            height,
+            header,
+            snapshot,
+            disk_low: false,
+            done: Default::default(),
+        };
         primary.handle_message(now, NodeId::Executor(ME), executed.into(), &mut out);
         primary.poll(now, &mut out).unwrap();
         disk.settle();

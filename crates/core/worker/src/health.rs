@@ -45,18 +45,13 @@ impl Health {
     /// How long the cancel lane has waited while others were committing. The leader may hold the other
     /// lanes back on purpose.
     pub fn lag_us(&self, now_us: Micros, authors: &[Author]) -> Micros {
-        self.wait_us(now_us, &authors[LaneKind::Cancels as usize])
+        let oldest_us = authors[LaneKind::Cancels as usize].waiting_since_us();
+        oldest_us.map_or(0, |oldest_us| now_us - oldest_us.max(self.stalled_us(now_us)))
     }
 
-    /// How much longer than the cancel lane the others wait: the queue for the executors. A slow link
-    /// delays all alike, and is no reason to throttle anyone.
+    /// How much longer that is than slow links and disks explain: the queue for replication.
     pub fn backlog_us(&self, now_us: Micros, authors: &[Author]) -> Micros {
-        let longest_us = authors.iter().map(|author| self.wait_us(now_us, author)).max().unwrap_or(0);
-        longest_us.saturating_sub(self.lag_us(now_us, authors).max(self.lag_limit_us / 2))
-    }
-
-    fn wait_us(&self, now_us: Micros, author: &Author) -> Micros {
-        author.waiting_since_us().map_or(0, |oldest_us| now_us - oldest_us.max(self.stalled_us(now_us)))
+        self.lag_us(now_us, authors).saturating_sub(self.lag_limit_us)
     }
 
     pub fn condition(&self, now_us: Micros, open: bool, authors: &[Author]) -> Condition {

@@ -1,15 +1,14 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
-use tidewater_admission::Admission;
+use tidewater_admission::{Admission, Admitted};
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::machine::Now;
 use tidewater_types::peer::{Decline, Submission};
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::Layout;
-use tidewater_types::{Class, GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
+use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
 
 use crate::author::Author;
-use crate::heavy::Heavy;
 use crate::hedges::Hedges;
 use crate::seen::Seen;
 use crate::watermark::Arrivals;
@@ -24,7 +23,6 @@ pub struct Intake {
     pub seen: Seen,
     pub duplicates: u64,
     pub hedges: Hedges,
-    heavy: Heavy,
     scratch: Vec<u8>,
 }
 
@@ -38,7 +36,6 @@ impl Intake {
             seen: Seen::new(incarnation.0),
             duplicates: 0,
             hedges: Hedges::new(layout, replica),
-            heavy: Heavy::new(layout.shards),
             scratch: Vec::new(),
         }
     }
@@ -65,14 +62,15 @@ impl Intake {
             return Ok(());
         }
         let (class, cost) = (entry.action.class(), entry.action.cost());
+        let mut kind = LaneKind::of(class);
         if let Some(class) = class {
-            self.admission
-                .admit(now_us, copy.holder, entry.sender, class, cost)
-                .map_err(|throttle| Decline::Throttled(class, throttle))?;
+            match self.admission.admit(now_us, copy.holder, entry.sender, class, cost) {
+                Ok(Admitted::Light) => {}
+                Ok(Admitted::Heavy) => kind = LaneKind::Heavy,
+                Err(throttle) => return Err(Decline::Throttled(class, throttle)),
+            }
         }
         self.seen.insert(entry.key, print);
-        let heavy = class == Some(Class::Cancel) && self.heavy.count(now_us, copy.holder, cost);
-        let kind = if heavy { LaneKind::HeavyCancels } else { LaneKind::of(class) };
         self.authors[kind as usize].push(&self.scratch);
         Ok(())
     }

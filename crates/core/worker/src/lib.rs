@@ -6,7 +6,6 @@
 
 mod author;
 mod health;
-mod heavy;
 mod hedges;
 mod hunger;
 mod intake;

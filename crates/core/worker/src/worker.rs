@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io;
 
+use tidewater_admission::Lateness;
 use tidewater_types::batch::{Batch, LaneId, LaneKind};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
@@ -48,6 +49,9 @@ pub struct Worker {
     repair: Repair,
     hunger: Hunger,
     health: Health,
+    lateness: Lateness,
+    /// The backlog, and whether the venue is throttling, as the primary last heard.
+    load_told: (u16, bool),
     /// A committed anchor that names this worker's lanes. It writes nothing before it knows one.
     since: Option<u64>,
     lanes: Vec<LaneProgress>,
@@ -105,6 +109,8 @@ impl Worker {
             repair: Repair::new(replica, &layout),
             hunger: Hunger::new(replica, &layout),
             health: Health::new(&Timers::of(&layout)),
+            lateness: Lateness::new(layout.pace_us),
+            load_told: (0, false),
             since: None,
             lanes: Vec::new(),
             owed: Vec::new(),
@@ -151,10 +157,11 @@ impl Worker {
                 self.intake.arrivals.note(now_us, gateway, mark);
             }
             (NodeId::Gateway(_), ToWorker::Shed(shed)) => {
-                shed.into_iter().for_each(|shed| self.intake.admission.count_shed(now_us, shed))
+                let rations = shed.into_iter().map(|shed| self.intake.admission.count_shed(now_us, shed));
+                out.send(from, ToGateway::Rations(rations.collect()));
             }
-            (NodeId::Gateway(_), ToWorker::AskShare { id, holder }) => {
-                out.send(from, ToGateway::Share { id, rates_per_s: self.intake.admission.share(holder) });
+            (NodeId::Gateway(_), ToWorker::AskUsage { id, holder }) => {
+                out.send(from, ToGateway::Usage { id, usage: self.intake.admission.usage(now_us, holder) });
             }
             (NodeId::Worker(..), ToWorker::Batch { batch }) => self.receive(now_us, batch, true)?,
             (NodeId::Worker(..), ToWorker::Fetched { lane, batches }) => {
@@ -181,13 +188,16 @@ impl Worker {
             (NodeId::Executor(_), ToWorker::Stream(true)) => _ = self.streams.insert(from),
             (NodeId::Executor(_), ToWorker::Stream(false)) => _ = self.streams.remove(&from),
             (NodeId::Executor(_), ToWorker::Policy(policy)) => self.intake.admission.set_policy(&policy),
+            (NodeId::Executor(_), ToWorker::Bills(bills)) => {
+                bills.into_iter().for_each(|bill| self.intake.admission.pay(now_us, bill))
+            }
             (NodeId::Executor(_), ToWorker::Restrictions(limits)) => {
                 self.intake.admission.set_restrictions(&limits)
             }
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
                 self.follow(now_us, *progress)?;
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
-                self.repair.set_lateness(self.intake.admission.late_us(), slow_us);
+                self.repair.set_lateness(self.lateness.late_us(), slow_us);
                 self.repair.ask(now_us, &self.lanes, &self.shelf, out);
             }
             (NodeId::Primary(_), ToWorker::Returned(batch)) => self.receive(now_us, batch, false)?,
@@ -280,8 +290,7 @@ impl Worker {
                 author.commit(seq);
             }
         }
-        let held_us = self.health.backlog_us(now_us, &self.intake.authors);
-        self.intake.admission.set_backlog(progress.backlog_us.max(held_us));
+        self.intake.admission.set_working_capacity(progress.capacity);
         self.hunger.note(now_us, &progress.lanes, &self.shelf);
         self.lanes = progress.lanes;
         Ok(())
@@ -359,6 +368,15 @@ impl Worker {
         }
     }
 
+    fn tell_load(&mut self, now_us: Micros, out: &mut Outbox) {
+        let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, &self.intake.authors));
+        let load @ (backlog_ms, is_throttling) =
+            ((backlog_us / 1_000).try_into().unwrap_or(u16::MAX), self.intake.admission.is_limiting());
+        if std::mem::replace(&mut self.load_told, load) != load {
+            out.send(NodeId::Primary(self.replica), ToPrimary::Load { backlog_ms, is_throttling });
+        }
+    }
+
     fn tell_health(&mut self, now_us: Micros, out: &mut Outbox) {
         // Whether it is slow is for gateways to judge, who can compare it with the others.
         let healthy = !self.is_draining && !matches!(self.condition(now_us), Condition::Unavailable(_));
@@ -406,6 +424,7 @@ impl Machine for Worker {
         match peer {
             NodeId::Primary(_) => {
                 self.health.lose_primary();
+                self.load_told = (0, false);
                 self.shelf.repeat_receipts();
                 self.heartbeat_due_us = 0;
             }
@@ -432,7 +451,7 @@ impl Machine for Worker {
             out.dial(primary);
             self.peers().take(self.replica.index()).for_each(|peer| out.dial(peer));
         }
-        self.intake.admission.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
+        self.lateness.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
         let heartbeat = now_us >= self.heartbeat_due_us;
         self.take_hedges(now, out);
         let mark = self.intake.hedges.hold_back(self.intake.arrivals.mark(now_us, &self.timers));
@@ -459,6 +478,7 @@ impl Machine for Worker {
         if heartbeat {
             self.heartbeat_due_us = now_us + HEARTBEAT_US;
             self.tell_health(now_us, out);
+            self.tell_load(now_us, out);
             self.repair.ask(now_us, &self.lanes, &self.shelf, out);
         }
         let fetch_due_us = self.serve_fetch(now_us, out)?;
@@ -487,7 +507,7 @@ impl Machine for Worker {
             &[],
             self.health.lag_us(now.mono_us, &self.intake.authors) as f64 / 1e6,
         );
-        status.add("turn_lateness_seconds", &[], self.intake.admission.late_us() as f64 / 1e6);
+        status.add("turn_lateness_seconds", &[], self.lateness.late_us() as f64 / 1e6);
         status.add("missing_batches", &[], missing as f64);
         status.add("late_gateways", &[], self.intake.arrivals.late() as f64);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);

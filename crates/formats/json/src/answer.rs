@@ -102,6 +102,9 @@ pub enum Answer {
     Signers {
         signers: Vec<crate::link::Signer>,
     },
+    Usage {
+        usage: crate::Usage,
+    },
     Details {
         details: Details,
     },
@@ -272,6 +275,7 @@ impl Answer {
                 Self::Accounts { accounts: accounts.iter().map(summary).collect(), more: *more }
             }
             A::Signers(signers) => Self::Signers { signers: signers.iter().map(|&it| it.into()).collect() },
+            &A::Usage(usage) => Self::Usage { usage: usage.into() },
             A::Details(details) => Self::Details { details: Details::describe(details, catalog)? },
             A::Past(PastAnswer::Orders(page)) => {
                 let page = page.clone().map(|order| (order, None));

@@ -12,7 +12,7 @@ pub struct Certificate {
     pub worker: String,
     /// Names that run of the worker, in hex.
     pub incarnation: String,
-    /// `cancels`, `heavy_cancels` or `orders`.
+    /// `cancels`, `heavy` or `orders`.
     pub lane: String,
     pub first_batch: u64,
     pub last_batch: u64,
@@ -39,7 +39,7 @@ impl From<&wire::Certificate> for Certificate {
     fn from(it: &wire::Certificate) -> Self {
         let lane = match it.lane.kind {
             LaneKind::Cancels => "cancels",
-            LaneKind::HeavyCancels => "heavy_cancels",
+            LaneKind::Heavy => "heavy",
             LaneKind::Orders => "orders",
         };
         Self {

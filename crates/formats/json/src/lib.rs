@@ -21,6 +21,7 @@ mod reply;
 mod request;
 mod risk;
 mod text;
+mod usage;
 
 pub use action::{Action, Budgets, MarketSpec};
 pub use admin::{Activity, Admin, AdminAnswer, AdminQuery};
@@ -40,6 +41,7 @@ pub use risk::{BalanceCause, MarketRisk, Status, Terms};
 pub use text::{Decimal, Hex, Key};
 use tidewater_types::client::MAX_REQUEST_BYTES;
 use tidewater_types::units::UnitError;
+pub use usage::{ClassUsage, Usage};
 
 /// Why a value has no counterpart in the other form.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]

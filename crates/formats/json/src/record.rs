@@ -130,6 +130,10 @@ pub enum Record {
         message: OrderName,
         details: Box<Details>,
     },
+    /// The cost a second that the machines were found to carry, or null once they set no limit.
+    Capacity {
+        per_s: Option<u32>,
+    },
 }
 
 /// An order is named by its sender and its key.
@@ -327,6 +331,7 @@ impl Record {
                     price: Decimal(spec.format_price(price)),
                 }
             }
+            R::Capacity { per_s } => Self::Capacity { per_s },
             R::Insurance { account, amount } => Self::Insurance { account: account.0, amount: amount.into() },
         })
     }

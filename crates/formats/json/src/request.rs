@@ -86,6 +86,8 @@ pub enum Query {
         from: u64,
     },
     Share,
+    /// The asker's cost and share in each class, and the capacity in force.
+    Usage,
     /// A kept block's header, or the newest.
     Header {
         height: Option<u64>,
@@ -262,6 +264,7 @@ impl Query {
             }
             Self::Fills { account, from } => Q::Fills { account: AccountId(account), from: Height(from) },
             Self::Share => Q::Share,
+            Self::Usage => Q::Usage,
             Self::Header { height } => Q::Header { height: height.map(Height) },
             Self::Block { height } => Q::Block { height: Height(height) },
             Self::Audit => Q::Audit,
@@ -316,6 +319,7 @@ impl Query {
             }
             Q::Fills { account, from } => Self::Fills { account: account.0, from: from.0 },
             Q::Share => Self::Share,
+            Q::Usage => Self::Usage,
             Q::Header { height } => Self::Header { height: height.map(|height| height.0) },
             Q::Block { height } => Self::Block { height: height.0 },
             Q::Audit => Self::Audit,

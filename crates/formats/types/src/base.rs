@@ -81,7 +81,7 @@ fn rejection(rejection: Rejection) -> Rejection {
         Rejection::Reopening | Rejection::Stopped | Rejection::DisksFull | Rejection::Delisted => {
             Rejection::Halted
         }
-        Rejection::Late => Rejection::OutOfRange,
+        Rejection::Late | Rejection::Overloaded => Rejection::OutOfRange,
         Rejection::UnknownOrder => Rejection::OrderGone,
         Rejection::Ambiguous => Rejection::OutOfRange,
         Rejection::CancelsOnly => Rejection::CancelledFirst,
@@ -123,6 +123,7 @@ fn answer(answer: Answer) -> Answer {
         | Answer::OpenOrders { .. }
         | Answer::Fills { .. }
         | Answer::Share(_)
+        | Answer::Usage(_)
         | Answer::Header(_)
         | Answer::Audit(_)
         | Answer::Status(_)
@@ -214,7 +215,7 @@ fn record(record: Record) -> Option<Record> {
         Record::Removed { order, account, market, size, cause } => {
             Record::Removed { order, account, market, size, cause: removal(cause) }
         }
-        Record::Balance(_) | Record::FundingRate { .. } => return None,
+        Record::Balance(_) | Record::FundingRate { .. } | Record::Capacity { .. } => return None,
         Record::Duplicate { .. }
         | Record::Expired { .. }
         | Record::Fill(_)

@@ -8,19 +8,19 @@ use bytes::Bytes;
 use crate::stamp::Stamp;
 use crate::{Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
 
-/// Each worker writes three lanes, so that no cancel waits behind orders, and no quiet holder's behind
-/// a heavy one's.
+/// Each worker writes three lanes, so that no quiet holder's cancel waits behind orders, or behind a heavy
+/// holder's messages.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, BorshSerialize, BorshDeserialize)]
 pub enum LaneKind {
     /// Exits, cancels, oracle prices and operator actions.
     Cancels,
-    /// What a holder cancels beyond a few thousand orders a second.
-    HeavyCancels,
+    /// All but the exits of a holder that sends thousands a second, or is being throttled.
+    Heavy,
     Orders,
 }
 
 impl LaneKind {
-    pub const ALL: [Self; 3] = [Self::Cancels, Self::HeavyCancels, Self::Orders];
+    pub const ALL: [Self; 3] = [Self::Cancels, Self::Heavy, Self::Orders];
 
     pub fn of(class: Option<Class>) -> Self {
         match class {

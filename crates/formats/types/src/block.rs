@@ -119,6 +119,11 @@ pub enum Record {
         message: OrderRef,
         detail: crate::detail::Detail,
     },
+    /// The cost a second that the machines were found to carry, or `None` once they set no limit. The capacity in
+    /// force is the lesser of this and the operator's.
+    Capacity {
+        per_s: Option<u32>,
+    },
 }
 
 /// An order's name.

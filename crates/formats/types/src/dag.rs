@@ -152,6 +152,8 @@ pub struct Link {
 pub struct Constants {
     /// Whether cancel lanes may be taken further than they are certified.
     pub overlap: bool,
+    /// Whether a seal may pass what is held back in the heavy lanes, since the venue is overloaded.
+    pub passes_heavy: bool,
     /// These are as in [`Timers`](crate::timers::Timers).
     pub lane_patience_us: Micros,
     pub shortest_block_us: Micros,

@@ -9,6 +9,7 @@ pub mod balance;
 pub mod base;
 pub mod batch;
 pub mod block;
+pub mod bucket;
 pub mod cache;
 pub mod client;
 pub mod codec;

@@ -123,6 +123,9 @@ pub struct HolderLoad {
     #[serde(default)]
     pub throttled_per_s: f64,
     pub share_per_s: f64,
+    /// What its messages have lately cost, as a percentage of their list price.
+    #[serde(default)]
+    pub cost_percent: u32,
 }
 
 impl Status {

@@ -214,6 +214,8 @@ impl Action {
     pub fn cost(&self) -> u32 {
         match self {
             Self::CancelMany { orders } => orders.len().max(1) as u32,
+            Self::Grant { markets, .. } => markets.len().max(1) as u32,
+            Self::GrantWithin(grant) => grant.markets.len().max(1) as u32,
             Self::Quote(ladder) => ladder.quotes().count().max(1) as u32,
             _ => 1,
         }

@@ -130,6 +130,8 @@ pub enum Rejection {
     Protected,
     #[error("the order is outside the limits of the agent's grant")]
     GrantLimit,
+    #[error("the order waited a second behind its holder's other costly orders, which were over its share")]
+    Overloaded,
 }
 
 /// Why one copy entered no batch. It says nothing of other copies of the key.

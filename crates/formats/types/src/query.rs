@@ -3,6 +3,7 @@
 pub mod certificate;
 pub mod market;
 pub mod past;
+pub mod usage;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 
@@ -73,6 +74,8 @@ pub enum Query {
     },
     /// Of the asker, if it is a [link](crate::link).
     Signers,
+    /// The asker's cost and share in each class, and the capacity in force.
+    Usage,
 }
 
 impl Query {
@@ -130,6 +133,7 @@ pub enum Answer {
     },
     Details(Vec<Detail>),
     Signers(Vec<crate::link::Signer>),
+    Usage(usage::Usage),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error, BorshSerialize, BorshDeserialize)]

@@ -27,11 +27,20 @@ pub struct Seal {
     pub outage_ms: u32,
     /// Too few replicas have room on their disks. Until a seal says otherwise, only cancels and exits run.
     pub disks_full: bool,
+    /// The cost a second that the machines were found to carry, while that limits the venue.
+    pub capacity: Option<u32>,
 }
 
 impl Default for Seal {
     /// A healthy venue with nothing on its way.
     fn default() -> Self {
-        Self { complete: UnixMillis::MAX, draw: 0, trading: true, outage_ms: 1_000, disks_full: false }
+        Self {
+            complete: UnixMillis::MAX,
+            draw: 0,
+            trading: true,
+            outage_ms: 1_000,
+            disks_full: false,
+            capacity: None,
+        }
     }
 }

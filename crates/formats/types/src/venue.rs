@@ -18,7 +18,7 @@ pub struct Budgets(pub [u8; 4]);
 /// The replicated settings that admission works from.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Policy {
-    /// Messages admitted per second by the whole venue.
+    /// The ceiling on the cost that the whole venue admits a second.
     pub capacity: u32,
     pub budgets: Budgets,
     /// The holders whose weight is not 1, in order.
@@ -29,6 +29,19 @@ impl Default for Policy {
     fn default() -> Self {
         Self { capacity: 2_000_000, budgets: Budgets([5, 45, 25, 25]), weights: Vec::new() }
     }
+}
+
+impl Policy {
+    #[inline]
+    pub fn weight(&self, holder: HolderId) -> u32 {
+        weight_of(&self.weights, holder)
+    }
+}
+
+/// `weights` are as in a [`Policy`].
+#[inline]
+pub fn weight_of(weights: &[(HolderId, u32)], holder: HolderId) -> u32 {
+    weights.binary_search_by_key(&holder, |&(id, _)| id).map_or(1, |found| weights[found].1.max(1))
 }
 
 /// Who a public key belongs to. It never changes once registered.

@@ -80,6 +80,17 @@ pub struct Echo {
     pub held_us: u32,
 }
 
+/// How a replica bears its load. The coarse units keep a calm replica's from changing.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Pressure {
+    /// How far its executor trails its commits, and how far behind its fullest worker is.
+    pub executor_us: u32,
+    pub workers_ms: u16,
+    /// What its executor has lately run.
+    pub cost_per_ms: u16,
+    pub bytes_per_10_us: u16,
+}
+
 /// What travels beside a vertex. It is no part of the DAG, and is never stored.
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Gossip {
@@ -108,8 +119,7 @@ pub struct Gossip {
     pub has_archive_gap: bool,
     /// Up to this anchor, the author or one of its workers has pruned. Snapshots and archives on a quorum cover it.
     pub base: u64,
-    /// How far the author's executor trails its commits.
-    pub backlog_us: u32,
+    pub pressure: Pressure,
     /// A recent block and the hash of its header.
     pub checkpoint: (Height, Digest),
     /// A leader names the replica that should take over.

@@ -34,6 +34,7 @@ pub fn router(api: Arc<Api>) -> Router {
         .routes(routes!(open_orders))
         .routes(routes!(fills))
         .routes(routes!(share))
+        .routes(routes!(usage))
         .routes(routes!(policy))
         .routes(routes!(block))
         .routes(routes!(audit))
@@ -261,6 +262,12 @@ struct Since {
 #[utoipa::path(get, path = "/v1/accounts/{account}/fills", params(("account" = u32, Path), Since), responses(Answers))]
 async fn fills(caller: Caller, Params(account, Since { from }): Params<u32, Since>) -> Answered {
     ask(caller, Query::Fills { account, from }).await
+}
+
+/// Why the caller is throttled: its cost and share in each class, and the capacity in force
+#[utoipa::path(get, path = "/v1/usage", responses(Answers))]
+async fn usage(caller: Caller) -> Answered {
+    ask(caller, Query::Usage).await
 }
 
 /// The caller's current share of each class

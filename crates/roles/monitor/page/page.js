@@ -56,8 +56,11 @@ function showOverview(venue) {
   ].join(" · ");
   byId("problems").replaceChildren(...problems.map((problem) => element("li", problem)));
   byId("hash-height").textContent = venue.hash_height ? `hashes after block ${venue.hash_height}` : "";
+  const lowered = venue.capacity_per_s < venue.ceiling_per_s
+    ? `: the machines carry less than the ceiling of ${compact(venue.ceiling_per_s)}`
+    : "";
   byId("capacity").textContent = venue.capacity_per_s
-    ? `Capacity is ${compact(venue.capacity_per_s)}. A level is each holder's share while its class is overloaded.`
+    ? `Capacity is ${compact(venue.capacity_per_s)}${lowered}. A level is each holder's share while its class is overloaded.`
     : "";
 
   fill("replicas", venue.replicas.map((it) => [
@@ -89,6 +92,7 @@ function showOverview(venue) {
     it.holder,
     it.class,
     compact(it.offered_per_s),
+    `${compact(it.cost_percent / 100)}×`,
     compact(it.share_per_s),
     it.throttled_per_s ? judged(`${Math.round((100 * it.throttled_per_s) / it.offered_per_s)}% throttled`, false) : "no",
   ]));

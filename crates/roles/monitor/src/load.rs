@@ -47,6 +47,10 @@ pub(crate) fn classes(before: &Sample, now: &Sample) -> [ClassLoad; 4] {
     })
 }
 
+pub(crate) fn highest(now: &Sample, name: &str) -> Option<f64> {
+    now.metrics(name, &[]).map(|(_, it)| it.value).reduce(f64::max)
+}
+
 /// Those that are throttled come first. Every worker sees all that a holder offers, and only what it refused itself.
 pub(crate) fn busiest(now: &Sample) -> Vec<HolderLoad> {
     let mut merged = BTreeMap::<_, HolderLoad>::new();

@@ -23,6 +23,7 @@ pub struct Overview {
     pub finances: Option<Finances>,
     pub classes: [ClassLoad; 4],
     pub capacity_per_s: Option<f64>,
+    pub ceiling_per_s: Option<f64>,
     pub holders: Vec<HolderLoad>,
     pub cancel_latency: Latency,
     pub order_latency: Latency,
@@ -77,10 +78,8 @@ impl Overview {
             diverged: hashes.diverged.into_iter().collect(),
             finances: Finances::of(now),
             classes: load::classes(before, now),
-            capacity_per_s: now
-                .metrics("admission_capacity_per_s", &[])
-                .map(|(_, it)| it.value)
-                .reduce(f64::max),
+            capacity_per_s: load::highest(now, "admission_capacity_per_s"),
+            ceiling_per_s: load::highest(now, "admission_ceiling_per_s"),
             holders: load::busiest(now),
             cancel_latency: load::latency(before, now, "cancel"),
             order_latency: load::latency(before, now, "order"),

@@ -126,7 +126,14 @@ mod tests {
     #[test]
     fn not_throttled_is_said_only_of_a_time_that_was_seen_whole() {
         let (holder, class) = (HolderId(7), Class::Make);
-        let load = HolderLoad { holder, class, offered_per_s: 9.0, throttled_per_s: 4.0, share_per_s: 5.0 };
+        let load = HolderLoad {
+            holder,
+            class,
+            offered_per_s: 9.0,
+            throttled_per_s: 4.0,
+            share_per_s: 5.0,
+            cost_percent: 100,
+        };
         let mut log = ThrottleLog::new(10_000);
         log.note(21_500, Some(&Status { holders: vec![load], ..Status::default() }));
         log.note(31_000, None);
@@ -146,7 +153,14 @@ mod tests {
         let (dir, now_ms) = (tempfile::tempdir().unwrap(), tidewater_net::now().wall_ms);
         let (path, ago) = (dir.path().join("logs/throttles"), |minutes: u64| now_ms - 60_000 * minutes);
         let (holder, class) = (HolderId(7), Class::Make);
-        let load = HolderLoad { holder, class, offered_per_s: 9.0, throttled_per_s: 4.0, share_per_s: 5.0 };
+        let load = HolderLoad {
+            cost_percent: 100,
+            holder,
+            class,
+            offered_per_s: 9.0,
+            throttled_per_s: 4.0,
+            share_per_s: 5.0,
+        };
         let (file, mut log) = ThrottleFile::open(path.clone(), ago(30)).unwrap();
         let added = log.note(ago(20), Some(&Status { holders: vec![load], ..Status::default() }));
         file.append(&added, &log).unwrap();

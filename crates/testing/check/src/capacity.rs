@@ -13,12 +13,14 @@ pub(crate) struct Capacity(Vec<(Micros, u32)>);
 
 impl Capacity {
     /// A figure holds from when clients first saw its block, or a later one.
-    pub fn new(run: &Run, chain: &Chain, headers: &Headers) -> Self {
+    pub fn new(run: &Run, chain: &Chain, headers: &Headers, floor: Option<u32>) -> Self {
         let ceiling = run.facts.capacity;
-        let floor = run.facts.capacity_floor.map_or(ceiling, |floor| floor.min(ceiling));
+        let floor = floor.map_or(ceiling, |floor| floor.min(ceiling));
         let mut steps = vec![(0, ceiling)];
-        for block in chain.blocks() {
-            let Some(committed) = block.capacity else { continue };
+        let (mut allowed, mut found) = (ceiling, None);
+        for block in chain.blocks().filter(|block| block.ceiling.is_some() || block.found.is_some()) {
+            (allowed, found) = (block.ceiling.unwrap_or(allowed), block.found.unwrap_or(found));
+            let committed = allowed.min(found.unwrap_or(allowed));
             let Some(seen_us) = headers.first_seen_from(block.header.height) else { break };
             let before_the_run = (seen_us < run.facts.start_us).then_some(0);
             let Some(from_us) = run.offset_us(seen_us).or(before_the_run) else { break };

@@ -12,7 +12,9 @@ use crate::certificates::Certificates;
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
 use crate::history::{ConnectionId, CopyId, Event, Reread, Sent, Stream, invalid};
-use crate::records::{CopyNumber, End, Evidence, KeyRecord, Kind, Offer, Transmission, list_price};
+use crate::records::{
+    CopyNumber, End, Evidence, KeyRecord, Kind, Offer, Transmission, list_price, short_name,
+};
 use crate::run::{Run, SECOND_US};
 use crate::spill::{Spill, SpillWriter};
 
@@ -174,6 +176,7 @@ impl Intake<'_> {
                 copy: copy.number,
                 holder: sender.holder,
                 class,
+                name: short_name(name),
                 cost,
                 admitted,
                 throttled: copy.end.is_throttled(),

@@ -40,6 +40,7 @@ use capacity::Capacity;
 use findings::Findings;
 use headers::Headers;
 use history::Stream;
+use records::Offers;
 use run::Run;
 use share::Shares;
 use spill::Spill;
@@ -88,11 +89,12 @@ pub fn check(history: &History) -> io::Result<Report> {
     chain::check_rereading(&chain, &rereads, &mut findings);
     chain::check_reopenings(&run, &chain, &headers, &mut findings);
     chain::check_solvency(&audits, &mut findings);
-    let capacity = Capacity::new(&run, &chain, &headers);
+    let capacity = Capacity::new(&run, &chain, &headers, run.facts.capacity_floor);
 
     let judge_shares = || -> io::Result<(Shares, Findings)> {
-        let shares = Shares::find(&run, &capacity, &copies, &by_second)?;
-        let findings = fairness::check(&run, &capacity, &shares, &by_second)?;
+        let offers = Offers { by_second: &by_second, costs: &chain.costs };
+        let shares = Shares::find(&run, &capacity, &copies, &offers)?;
+        let findings = fairness::check(&run, &capacity, &shares, &offers)?;
         Ok((shares, findings))
     };
     let (shares, money_findings) =

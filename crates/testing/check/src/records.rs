@@ -3,6 +3,7 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use tidewater_types::action::Fingerprint;
 use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
@@ -11,7 +12,7 @@ use tidewater_types::{
     TimeInForce,
 };
 
-use crate::spill::SpillWriter;
+use crate::spill::{Spill, SpillWriter};
 
 /// Names a copy in the whole history.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
@@ -56,6 +57,8 @@ impl Kind {
 pub(crate) fn list_price(action: &Action) -> u32 {
     let parts = match action {
         Action::CancelMany { orders } => orders.len(),
+        Action::Grant { markets, .. } => markets.len(),
+        Action::GrantWithin(grant) => grant.markets.len(),
         Action::Quote(ladder) => {
             ladder.bids.iter().chain(&ladder.asks).filter(|(_, size)| size.0 > 0).count()
         }
@@ -100,11 +103,12 @@ impl End {
         })
     }
 
-    /// A mass quote over its share is not refused, but cut down to its cancels.
+    /// A mass quote over its share is not refused, but cut down to its cancels, and an order may be rejected
+    /// after a wait.
     pub fn is_throttled(self) -> bool {
         match self {
             Self::Outcome { outcome, duplicate: false } => {
-                outcome.effect == Effect::Rejected(Rejection::CancelsOnly)
+                matches!(outcome.effect, Effect::Rejected(Rejection::CancelsOnly | Rejection::Overloaded))
             }
             end => end == Self::Throttled,
         }
@@ -213,6 +217,9 @@ pub(crate) struct Offer {
     pub copy: CopyNumber,
     pub holder: HolderId,
     pub class: Class,
+    /// Its message's [`short_name`].
+    pub name: u64,
+    /// The list price, until [`Offers`] reads it.
     pub cost: u32,
     pub admitted: bool,
     pub throttled: bool,
@@ -220,4 +227,23 @@ pub(crate) struct Offer {
     pub served: bool,
     /// A fault excuses it, or its replies went unheard, so that nobody knows whether it was admitted.
     pub unjudged: bool,
+}
+
+pub(crate) fn short_name(name: OrderRef) -> u64 {
+    std::hash::BuildHasher::hash_one(&foldhash::quality::FixedState::default(), name)
+}
+
+/// Each second's offers. Those that ran count by the cost that their blocks show.
+pub(crate) struct Offers<'a> {
+    pub by_second: &'a Spill<Offer>,
+    pub costs: &'a HashMap<u64, u32>,
+}
+
+impl Offers<'_> {
+    pub fn read(&self, second: usize, mut visit: impl FnMut(Offer)) -> io::Result<()> {
+        self.by_second.read(second, |offer| {
+            let cost = offer.admitted.then(|| self.costs.get(&offer.name)).flatten();
+            visit(Offer { cost: *cost.unwrap_or(&offer.cost), ..offer })
+        })
+    }
 }

@@ -8,9 +8,8 @@ use rayon::prelude::*;
 use tidewater_types::{Class, HolderId, Micros};
 
 use crate::capacity::Capacity;
-use crate::records::{CopyNumber, Offer};
+use crate::records::{CopyNumber, Offer, Offers};
 use crate::run::{CONTEXT_SECONDS, Run, SECOND_US};
-use crate::spill::Spill;
 
 pub(crate) const TENTH_US: Micros = 100_000;
 const CONTEXT_US: Micros = CONTEXT_SECONDS as u64 * SECOND_US;
@@ -24,16 +23,11 @@ pub(crate) struct Shares {
 
 impl Shares {
     /// `copies` says how many each stream holds.
-    pub fn find(
-        run: &Run,
-        capacity: &Capacity,
-        copies: &[u32],
-        by_second: &Spill<Offer>,
-    ) -> io::Result<Self> {
+    pub fn find(run: &Run, capacity: &Capacity, copies: &[u32], offers: &Offers) -> io::Result<Self> {
         let bits = |&copies: &u32| (0..copies.div_ceil(64)).map(|_| AtomicU64::new(0)).collect();
         let mut shares = Self { within: copies.iter().map(bits).collect(), throttled: Vec::new() };
         let seconds =
-            (0..run.seconds()).into_par_iter().map(|second| shares.judge(run, capacity, second, by_second));
+            (0..run.seconds()).into_par_iter().map(|second| shares.judge(run, capacity, second, offers));
         shares.throttled = seconds.collect::<io::Result<Vec<_>>>()?.concat();
         Ok(shares)
     }
@@ -52,14 +46,14 @@ impl Shares {
         run: &Run,
         capacity: &Capacity,
         second: usize,
-        by_second: &Spill<Offer>,
+        offers: &Offers,
     ) -> io::Result<[[bool; 4]; 10]> {
         let start_us = second as u64 * SECOND_US;
         let mut throttled = [[false; 4]; 10];
         let mut idle = IdleTest::new(start_us);
         let mut holders = HashMap::<(HolderId, Class), Activity>::default();
         for near in second.saturating_sub(CONTEXT_SECONDS)..=second + CONTEXT_SECONDS {
-            by_second.read(near, |offer| {
+            offers.read(near, |offer| {
                 idle.count(&offer);
                 holders.entry((offer.holder, offer.class)).or_default().add(&offer, start_us);
                 if near == second && offer.throttled {

@@ -122,6 +122,10 @@ class Reader:
         """This sender's share of each class, in messages a second."""
         return _present((await self._ask("share")).share)
 
+    async def usage(self) -> views.Usage:
+        """Why this sender is throttled: its cost and share in each class, and the capacity in force."""
+        return _present((await self._ask("usage")).usage)
+
     async def header(self, height: int | None = None) -> views.Header:
         """A kept block's header, or the newest."""
         return _present((await self._ask("header", height=height)).header)

@@ -39,6 +39,7 @@ class AnswerBody(Plain):
     certificate: past.KeyCertificate | None = None
     certificates: list[past.Certificate] | None = None
     share: PerClass | None = None
+    usage: views.Usage | None = None
     header: views.Header | None = None
     block: streams.WholeBlock | None = None
     policy: views.Policy | None = None

@@ -98,6 +98,12 @@ class FundingRate(Tagged):
     price: Decimal
 
 
+class Capacity(Tagged):
+    """The cost a second that the machines were found to carry, or None once they set no limit."""
+
+    per_s: int | None = None
+
+
 class Reduced(Tagged):
     """A resting reduce-only order lost this much of its size, since the position no longer backs it."""
 
@@ -142,7 +148,7 @@ class Detail(Tagged):
 
 Record: TypeAlias = (
     Ran | Duplicate | Expired | Fill | Removed | Level | Funding | Insurance | Balance | FundingRate
-    | Reduced | Sweep | Quoted | Labelled | Detail
+    | Reduced | Sweep | Quoted | Labelled | Detail | Capacity
 )  # fmt: skip
 
 

@@ -120,6 +120,24 @@ class Policy(Plain):
     weights: list[Weight]
 
 
+class ClassUsage(Plain, rename={"traffic_class": "class"}):
+    traffic_class: str
+    limited: bool
+    """Whether the holder is now held to its share."""
+    share_per_s: int
+    offered_per_s: int
+    cost_percent: int
+    """What its messages have lately cost, as a percentage of their list price."""
+
+
+class Usage(Plain):
+    """Rates are in cost a second. The capacity is below the ceiling while the machines carry less."""
+
+    capacity_per_s: int
+    ceiling_per_s: int
+    classes: list[ClassUsage]
+
+
 class Status(Plain):
     """Whether an order can run now, and if not, why."""
 

@@ -152,6 +152,7 @@ async def test_the_operator_and_the_oracle(client: tw.Client, login: Login) -> N
     assert (await trader.markets())[market].mark == D("100.5")
     assert tw.views.Weight(trader.holder, 2) in (await trader.policy()).weights
     assert (await trader.share()).cancel > 0
+    assert (await trader.usage()).classes[1].cost_percent == 100
 
 
 async def test_mistakes_are_named(client: tw.Client, login: Login) -> None:

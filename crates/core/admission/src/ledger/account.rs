@@ -13,8 +13,10 @@ use crate::window::{Pair, Windows};
 const LOCAL_LEEWAY: f64 = 1.25;
 /// How many times its share of a spread holder's copies are even considered.
 const DRAWN_SHARES: f64 = 2.5;
-/// The longest that a gateway refuses a sender by itself. A deficit saves up far more than this.
-const LONGEST_BAN_S: f64 = 0.02;
+/// How many shares a gateway passes on, so that the deficit still decides.
+const RATION_SHARES: f64 = 1.25;
+/// A smaller share, in messages, gets no ration.
+const LEAST_RATIONED_PER_S: f64 = 300.0;
 /// The part of a holder's share that its owner's key can always have, and the part that its starved
 /// minted keys can have between them. Together they are no more than the share, so neither adds to it.
 const RESERVED_PART: f64 = 0.5;
@@ -33,32 +35,48 @@ pub struct Account<'a> {
     pub sender: &'a mut Sender,
     /// The sender is the key that the operator onboarded, not one that it minted.
     pub is_owner: bool,
+    /// The holder's floor, and how far ahead of it the holder is.
+    pub floor_per_s: f64,
+    pub lead_s: f64,
     pub refill: &'a Refill,
     pub fast: &'a Windows,
     pub slow: &'a Windows,
 }
 
+impl Holder {
+    /// How many of its copies a gateway should pass on to this worker, given its share in copies. 0 is all.
+    #[inline]
+    pub(super) fn ration_per_s(&self, share_per_s: f64, floor_per_s: f64) -> u32 {
+        let lately_here = f64::from(self.fast_here.old) / f64::from(self.fast.old.max(1));
+        let part = (RATION_SHARES * self.part_here().max(lately_here)).min(1.0);
+        // A quiet key may be the only one that comes here.
+        let part = if self.senders.old > 1 { 1.0 } else { part };
+        let ration_per_s = (RATION_SHARES * part * share_per_s).max(floor_per_s).ceil();
+        if share_per_s > LEAST_RATIONED_PER_S { ration_per_s as u32 } else { 0 }
+    }
+}
+
 impl Account<'_> {
-    /// The holder will be over its floor for `over_floor_s` yet, if that is above 0.
+    /// Judges a copy of this list price, which is expected to cost `markup` times that.
     #[inline]
     pub fn judge(
         &mut self,
         now_us: Micros,
         cost: u32,
-        over_floor_s: f64,
+        markup: f64,
         dice: &mut impl Rng,
     ) -> Result<Grant, Throttle> {
         let holder = &*self.holder;
         let share = self.refill.share(now_us, holder.weight);
-        let fitting = share.allows(self.fast.age_s(now_us)) / f64::from(holder.fast.old);
-        let hot = fitting < 1.0;
+        let hot = share.allows(self.fast.age_s(now_us)) < f64::from(holder.fast.old);
         let held = if hot { share.since_onset() } else { share };
 
         // Seven replicas that each spent the whole deficit before hearing of the others would admit
         // in surges, so each spends about the part that matches its part of the holder's copies.
         // After a stall it has heard nothing recent of them, so savings go by the long window alone.
         let over = || share.allows(self.slow.age_s(now_us)) < f64::from(holder.slow.old);
-        let local = (holder.is_spread() && (hot || over())).then(|| {
+        // A holder whose bills are on their way would overspend too.
+        let local = ((holder.is_spread() || markup > 1.0) && (hot || over())).then(|| {
             let spread = |all: Pair<u32>, here: Pair<u32>| f64::from(all.old) / f64::from(here.old);
             let spread = spread(holder.fast, holder.fast_here).min(spread(holder.slow, holder.slow_here));
             held.part(LOCAL_LEEWAY / spread).saving((LOCAL_LEEWAY * spread * holder.part_here()).min(1.0))
@@ -68,32 +86,36 @@ impl Account<'_> {
 
         // That is too coarse for a share of a few messages, where all seven would take the next one
         // at the same instant. Considering only a random few of the copies puts them out of step.
+        // A large share needs none of that, and its copies are thinned at the gateways.
+        let is_rationed = share.rate_per_s > LEAST_RATIONED_PER_S * markup;
         let mut is_drawn = || {
             let drawn = DRAWN_SHARES * share.rate_per_s * self.slow.age_s(now_us) + 1.0;
-            !holder.is_spread() || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
+            !holder.is_spread() || is_rationed || dice.random::<f64>() * f64::from(holder.slow.old) < drawn
         };
 
-        let grant = if over_floor_s <= 0.0 || (credit >= 1.0 && is_drawn()) {
+        // The floor counts list prices until the bills come.
+        let is_overdrawing = markup > 1.0 && local.is_some_and(|local| local.credit(holder.local) < 1.0);
+        let grant = if (self.lead_s <= 0.0 && !is_overdrawing) || (credit >= 1.0 && is_drawn()) {
             Some(Grant::Plain)
         } else {
             self.rescue(share)
         };
         let Some(grant) = grant else {
-            // A ban ends before any copy could pass the floor test, and is short for a slight excess.
-            let ban_s =
-                if hot && credit < 1.0 { over_floor_s.min(LONGEST_BAN_S * (1.0 - fitting)) } else { 0.0 };
-            let wait_s = ban_s.max((1.0 - credit) / share.rate_per_s);
+            let wait_s = (1.0 - credit) / share.rate_per_s;
             return Err(Throttle {
                 rate_per_s: (share.rate_per_s as u32).max(1),
                 retry_after_ms: ((1e3 * wait_s) as u32).min(999) + 1,
-                ban_us: (1e6 * ban_s) as u16,
-                rationed: false,
+                ration_per_s: if hot {
+                    holder.ration_per_s(share.rate_per_s / markup, self.floor_per_s)
+                } else {
+                    0
+                },
             });
         };
         if let Some(local) = local {
-            local.charge(&mut self.holder.local, cost.into());
+            local.spend(&mut self.holder.local, f64::from(cost) * markup);
         }
-        held.charge(&mut self.holder.deficit, cost.into());
+        held.spend(&mut self.holder.deficit, cost.into());
         self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 });
         Ok(grant)
     }

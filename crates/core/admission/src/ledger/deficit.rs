@@ -15,7 +15,7 @@ const SAVED: f64 = 2.0;
 const SAVED_S: f64 = 0.15;
 /// The most that it can owe: what seven replicas can each admit from savings, and this time at its rate.
 const OWED: f64 = 7.0 * SAVED;
-const OWED_S: f64 = 1.0;
+const OWED_S: f64 = 0.5;
 /// How long replicas take to agree on the level, once an overload begins.
 const SETTLING_S: f64 = 0.5;
 
@@ -116,9 +116,18 @@ impl Share {
         ((self.granted - deficit.spent) * self.units).min(self.allows(self.saved_s))
     }
 
+    /// Charges what was admitted elsewhere. Replicas differ a little on the level, so this adds no debt beyond a limit.
     #[inline]
-    pub fn charge(self, deficit: &mut Deficit, messages: f64) {
-        let credit = (self.credit(*deficit) - messages).max(-OWED - OWED_S * self.rate_per_s);
-        deficit.spent = self.granted - credit / self.units;
+    pub fn charge(self, deficit: &mut Deficit, cost: f64) {
+        let credit = self.credit(*deficit);
+        let least = credit.min(-OWED - OWED_S * self.rate_per_s);
+        deficit.spent = self.granted - (credit - cost).max(least) / self.units;
+    }
+
+    /// Charges one message that is admitted here. However small the share, its size is owed in full.
+    #[inline]
+    pub fn spend(self, deficit: &mut Deficit, cost: f64) {
+        self.charge(deficit, 1.0);
+        deficit.spent += (cost - 1.0) / self.units;
     }
 }

@@ -1,6 +1,6 @@
 //! Seven replicas of two workers, stepped a millisecond at a time.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
 use bytes::Bytes;
@@ -9,6 +9,7 @@ use rand_distr::Poisson;
 use rand_distr::weighted::WeightedAliasIndex;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_admission::{Admission, Offer, Shedder};
+use tidewater_types::peer::{Ration, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
@@ -30,6 +31,11 @@ enum Note {
     Demand(Shard, Bytes),
 }
 
+enum Answer {
+    Throttle(Offer, Throttle),
+    Ration(Ration),
+}
+
 struct Stream {
     load: Load,
     count: Poisson<f64>,
@@ -49,8 +55,9 @@ pub struct Cluster {
     pub pause: Option<(Worker, Range<u64>)>,
     /// What is sent during this time arrives all together at its end.
     pub stall_ms: Range<u64>,
-    /// How long ago the copy of a throttle left its gateway.
+    /// How long a throttle takes to reach its gateway, and those on their way.
     pub throttle_age_us: u64,
+    throttles: VecDeque<(u64, Worker, Answer)>,
     random: Xoshiro256PlusPlus,
     pub now_ms: u64,
     /// Copies that have reached a worker.
@@ -100,6 +107,7 @@ impl Cluster {
             pause: None,
             stall_ms: 0..0,
             throttle_age_us: 0,
+            throttles: VecDeque::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(a + u64::from(capacity)),
             now_ms: 0,
             judged: 0,
@@ -139,6 +147,14 @@ impl Cluster {
     }
 
     fn deliver(&mut self) {
+        while let Some((_, to, answer)) = self.throttles.pop_front_if(|it| it.0 <= self.now_ms) {
+            let now_us = self.clock_us(to);
+            let shedder = self.shedders.entry(to).or_default();
+            match answer {
+                Answer::Throttle(offer, throttle) => shedder.throttled(now_us, offer, throttle),
+                Answer::Ration(ration) => shedder.renew(now_us, ration),
+            }
+        }
         for (to, note) in self.notes.remove(&self.now_ms).unwrap_or_default() {
             if let Some(resumes_ms) = self.paused_until_ms(to) {
                 self.notes.entry(resumes_ms).or_default().push((to, note));
@@ -191,11 +207,10 @@ impl Cluster {
         }
         self.judged += 1;
         let verdict = worker.admit(now_us, offer.holder, offer.sender, offer.class, offer.cost);
-        verdict
-            .inspect_err(|&throttle| {
-                shedder.throttled(now_us.saturating_sub(self.throttle_age_us), offer, throttle)
-            })
-            .is_ok()
+        let arrives_ms = self.now_ms + self.throttle_age_us / 1_000;
+        self.throttles
+            .extend(verdict.err().map(|throttle| (arrives_ms, to, Answer::Throttle(offer, throttle))));
+        verdict.is_ok()
     }
 
     fn poll(&mut self) {
@@ -205,7 +220,10 @@ impl Cluster {
             }
             let now_us = self.clock_us(from);
             let worker = self.workers.get_mut(&from).unwrap();
-            self.shedders.entry(from).or_default().report(now_us, |shed| worker.count_shed(now_us, shed));
+            let arrives_ms = self.now_ms + self.throttle_age_us / 1_000;
+            self.shedders.entry(from).or_default().report(now_us, |shed| {
+                self.throttles.push_back((arrives_ms, from, Answer::Ration(worker.count_shed(now_us, shed))))
+            });
             if let Some(bytes) = worker.tick(now_us) {
                 let sibling = (replica, Shard(1 - shard.0));
                 self.notes.entry(self.now_ms + 1).or_default().push((sibling, Note::Demand(shard, bytes)));

@@ -37,59 +37,6 @@ fn shares_stay_fair_while_a_sibling_is_down() {
     }
 }
 
-/// Runs until `end_ms` with an engine of this speed, and returns the longest backlog in seconds.
-fn run_behind(cluster: &mut Cluster, queued: &mut f64, engine_per_s: f64, end_ms: u64) -> f64 {
-    let mut longest_s = 0.0_f64;
-    while cluster.now_ms < end_ms {
-        let before = cluster.record.admitted;
-        cluster.run_until(cluster.now_ms + 5);
-        *queued = (*queued + (cluster.record.admitted - before) as f64 - engine_per_s * 0.005).max(0.0);
-        let backlog_s = *queued / engine_per_s;
-        cluster.workers.values_mut().for_each(|worker| worker.set_backlog((backlog_s * 1e6) as u64));
-        longest_s = longest_s.max(backlog_s);
-    }
-    longest_s
-}
-
-#[test]
-fn a_slow_cluster_sheds_heavy_holders_and_then_recovers() {
-    let makers = Load::new(MAKERS, 400_000.0, MAKING).skew(0.5);
-    let (mut cluster, mut queued) = (Cluster::new(CONTINENTAL, 2_000_000, &with_bystanders([makers])), 0.0);
-    run_behind(&mut cluster, &mut queued, 150_000.0, 2_000);
-    let longest_s = run_behind(&mut cluster, &mut queued, 150_000.0, 4_000);
-    assert!(longest_s < 0.2, "the backlog reached {longest_s} s");
-    assert!(cluster.record.venue_admitted_per_s(2_000..4_000) > 135_000.0);
-    assert!(cluster.record.copies(QUIET, Class::Cancel, 0..4_000).all(|copy| copy.admitted));
-
-    run_behind(&mut cluster, &mut queued, 1_000_000.0, 7_500);
-    assert!(cluster.record.copies(MAKERS, Class::Make, 7_000..7_500).all(|copy| copy.admitted));
-}
-
-#[test]
-fn a_brief_backlog_in_a_signal_throttles_nobody() {
-    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &signal(true));
-    let longest_s = run_behind(&mut cluster, &mut 0.0, 1_200_000.0, 2_000);
-    assert!(longest_s > 0.05);
-    assert_eq!(cluster.record.throttled(), 0);
-}
-
-#[test]
-fn a_busy_host_does_not_throttle_a_normal_day() {
-    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &calm());
-    cluster.workers.values_mut().for_each(|worker| worker.set_backlog(400_000));
-    cluster.run_until(3_000);
-    assert_eq!(cluster.record.throttled(), 0);
-}
-
-#[test]
-fn a_very_slow_cluster_still_bounds_its_backlog() {
-    let makers = Load::new(MAKERS, 150_000.0, MAKING);
-    let (mut cluster, mut queued) = (Cluster::new(CONTINENTAL, 2_000_000, &[makers]), 0.0);
-    run_behind(&mut cluster, &mut queued, 30_000.0, 4_000);
-    let longest_s = run_behind(&mut cluster, &mut queued, 30_000.0, 6_000);
-    assert!(longest_s < 1.2, "the backlog reached {longest_s} s");
-}
-
 #[test]
 fn what_a_stall_in_an_overload_left_unused_is_made_up_only_once() {
     let flood = |holders, route| Load::new(holders, 800.0, CANCELS).route(route);

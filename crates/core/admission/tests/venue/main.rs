@@ -1,10 +1,10 @@
 //! Fourteen workers in virtual time, with the regions' delays between them, held to the promises.
 
+mod capacity;
 mod cheats;
 mod cluster;
-mod comparison;
+mod cost;
 mod faults;
-mod full;
 mod load;
 mod operator;
 mod random;

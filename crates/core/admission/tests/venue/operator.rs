@@ -43,8 +43,10 @@ fn a_throttle_the_share_query_and_the_status_agree_on_the_rate() {
     let mut cancel_at = |at_us| worker.admit(at_us, HolderId(2), SenderId(2), Class::Cancel, 1);
     let throttle = (0..100).find_map(|_| cancel_at(now_us).err()).unwrap();
     assert_near(f64::from(throttle.rate_per_s), 2_000.0);
-    assert_eq!(cancel_at(now_us + 1_000 * u64::from(throttle.retry_after_ms)), Ok(()));
-    assert_eq!(worker.share(HolderId(2))[Class::Cancel as usize], throttle.rate_per_s);
+    assert!(cancel_at(now_us + 1_000 * u64::from(throttle.retry_after_ms)).is_ok());
+    let usage = worker.usage(now_us, HolderId(2)).classes[Class::Cancel as usize];
+    assert_eq!(usage.share_per_s, throttle.rate_per_s);
+    assert_near(usage.offered_per_s.into(), 39_800.0);
 
     let mut status = Status::default();
     worker.report(now_us, &mut status);
@@ -83,25 +85,5 @@ fn holders_that_are_throttled_at_a_low_rate_are_listed() {
     }
     for holder in 2..14 {
         assert!(listed.iter().any(|load| load.holder.0 == holder && load.throttled_per_s > 0.0), "{holder}");
-    }
-}
-
-#[test]
-fn a_message_of_many_parts_uses_as_much_share_as_that_many_messages() {
-    let admitted_in_a_second = |cost: u32| {
-        let mut cluster = Cluster::new(CONTINENTAL, 20_000, &[Load::new(2..12, 200_000.0, CANCELS)]);
-        let (home, mut admitted) = ((ReplicaId(0), Shard(0)), 0);
-        for ms in 1_000..3_000 {
-            cluster.run_until(ms);
-            let now_us = cluster.clock_us(home);
-            let worker = cluster.workers.get_mut(&home).unwrap();
-            let verdicts =
-                (0..20 / cost).map(|_| worker.admit(now_us, HolderId(20), SenderId(20), Class::Cancel, cost));
-            admitted += verdicts.flatten().count() as u32 * cost * u32::from(ms >= 2_000);
-        }
-        f64::from(admitted)
-    };
-    for cost in [1, 20] {
-        assert_near(admitted_in_a_second(cost), 20_000.0 / 11.0);
     }
 }

@@ -15,6 +15,7 @@
 //! | `recovering`, `active`, `low` | Its standing, and a disk that is nearly full |
 //! | `behind`, `current` | It stops voting, or votes for each parent again |
 //! | `strict`, `cold`, `new-term` | In `a`'s row: no overlap; a term that was won by a cold start, or by a takeover |
+//! | `overloaded` | In `a`'s row: this anchor's seal may pass the heavy lanes |
 
 use std::sync::Arc;
 
@@ -33,9 +34,10 @@ const FIRST_RUN: Incarnation = Incarnation(1);
 /// The place of `b`'s worker in a cut.
 pub const B: usize = 1;
 const KINDS: [(&str, LaneKind); 3] =
-    [("c", LaneKind::Cancels), ("h", LaneKind::HeavyCancels), ("o", LaneKind::Orders)];
+    [("c", LaneKind::Cancels), ("h", LaneKind::Heavy), ("o", LaneKind::Orders)];
 const CONSTANTS: Constants = Constants {
     overlap: true,
+    passes_heavy: false,
     lane_patience_us: 80_000,
     shortest_block_us: 10_000,
     idle_block_us: 100_000,
@@ -126,10 +128,15 @@ pub fn sequence(drawing: &str, order: u64) -> (Vec<Stored>, Vec<String>) {
 
         let linked =
             std::array::from_fn(|replica| if replica == 0 { Some(&own) } else { newest[replica].as_ref() });
-        let constants = Constants { overlap: !pens[0].is_strict, ..CONSTANTS };
+        let constants = Constants {
+            overlap: !pens[0].is_strict,
+            passes_heavy: own_cell.contains("overloaded"),
+            ..CONSTANTS
+        };
         let mut cancels = parent.cut.clone();
         cancels.0[B].tips = pens[0].wants;
-        let choices = Choices { time, constants, successors: parent.successors, cancels: &cancels };
+        let choices =
+            Choices { time, constants, successors: parent.successors, capacity: None, cancels: &cancels };
         let before = is_first.then(|| sequencer.clone());
         let anchor = sequencer.next(&parent, &history, &own, &linked, choices);
         changes.push(describe(&parent, &anchor));
@@ -234,6 +241,7 @@ impl Pen {
             "active" => vertex.standing = Standing::Active,
             "low" => vertex.disk_low = true,
             "behind" | "current" => self.is_behind = name == "behind",
+            "overloaded" => {}
             "strict" => self.is_strict = true,
             "cold" | "new-term" => {}
             _ => panic!("no such word: {word}"),

@@ -228,6 +228,23 @@ fn a_worker_whose_heavy_cancels_are_held_back_is_not_absent() {
 }
 
 #[test]
+fn in_an_overload_a_seal_passes_the_heavy_lanes_and_no_other() {
+    check(
+        "
+        ms | 10                                  | 20         | 30 | 40
+        a  |                                     | overloaded |    | overloaded
+        b  | h1 o1 after-h1 after-o1 mark9 time9 |            |    |
+        c  | h1 o1 mark9 time9                   |            |    |
+        d  | h1 o1 mark9 time9                   |            |    |
+        e  | h1                                  |            | o1 |
+        f  |                                     |            |    |
+        g  |                                     |            |    |
+        => |                                     |            | o1 | seals11 to9
+        ",
+    );
+}
+
+#[test]
 fn an_idle_block_lasts_longer() {
     check(
         "

@@ -79,6 +79,8 @@ impl Trial {
                 Record::Level { market, side, price, size } => {
                     _ = self.levels.insert((market, side, price), size);
                 }
+                // The rule is pinned in `cost.rs`. The twin shows that it depends on nothing but the state.
+                Record::Detail { detail: tidewater_types::detail::Detail::Cost(_), .. } => {}
                 record => {
                     assert_eq!(Some(record), expected.next(), "seed {seed}, block {}", block.header.height)
                 }

@@ -135,7 +135,7 @@ impl Traffic {
         let complete = self.pick(&[u64::MAX, self.now, self.now - 1, self.now - 3, self.now - 400]);
         let (trading, disks_full) = (!self.one_in(50), self.one_in(150));
         let outage_ms = self.mostly(u32::MAX, &[0, 1_000, 5_000]);
-        Seal { complete, draw: self.rng.random(), trading, outage_ms, disks_full }
+        Seal { complete, draw: self.rng.random(), trading, outage_ms, disks_full, capacity: None }
     }
 
     fn recent(&mut self) -> Entry {

@@ -2,6 +2,7 @@ mod admin;
 mod arrival;
 mod cancels;
 mod collusion;
+mod cost;
 mod crashes;
 mod desk;
 mod equivalence;

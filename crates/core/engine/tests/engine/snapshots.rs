@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "c7fdbb351643c40e69e0af6ebda0735ddd3ed5232bac175490b183d4b11ecc62"
+        "033e7df0c8468383edd92c154bc1b42fe833fb0f61ea2a4a2457656655ad1b37"
     );
 }
 

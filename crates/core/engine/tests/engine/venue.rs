@@ -104,8 +104,14 @@ pub struct Venue {
 
 impl Venue {
     /// No wait counts as an outage, so that a test can skip time.
-    pub const SEAL: Seal =
-        Seal { complete: u64::MAX, draw: 0, trading: true, outage_ms: u32::MAX, disks_full: false };
+    pub const SEAL: Seal = Seal {
+        complete: u64::MAX,
+        draw: 0,
+        trading: true,
+        outage_ms: u32::MAX,
+        disks_full: false,
+        capacity: None,
+    };
 
     /// With the market of the examples in `docs/trading.md`.
     pub fn new() -> Self {

@@ -193,7 +193,7 @@ impl Traffic {
         self.keys += 1;
         let (key, replica) = (Key::new(time, self.keys), (sender.0 % REPLICAS as u32) as u8);
         let kind = match LaneKind::of(action.class()) {
-            LaneKind::Cancels if is_heavy => LaneKind::HeavyCancels,
+            LaneKind::Cancels if is_heavy => LaneKind::Heavy,
             kind => kind,
         };
         let delay_us = Micros::from(replica > 2) * FAR_US + Micros::from(kind == LaneKind::Orders) * ORDER_US;

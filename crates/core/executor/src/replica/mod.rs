@@ -12,7 +12,7 @@ use tidewater_engine::Engine;
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::Anchor;
 use tidewater_types::machine::{Outbox, Status};
-use tidewater_types::peer::{Step, Stored, ToExecutor, ToPrimary, ToWorker};
+use tidewater_types::peer::{Bill, Step, Stored, ToExecutor, ToPrimary, ToWorker};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, ReplicaId, Shard};
 
@@ -130,14 +130,31 @@ impl ReplicaFeed {
         }
     }
 
+    fn send_bills(&self, bills: &[Bill], out: &mut Outbox) {
+        for shard in (0..self.layout.shards).map(Shard) {
+            let is_its = |bill: &&Bill| bill.holder.shard(self.layout.shards) == shard;
+            let its: Vec<Bill> = bills.iter().filter(is_its).copied().collect();
+            if !its.is_empty() {
+                out.send(NodeId::Worker(self.replica, shard), ToWorker::Bills(its));
+            }
+        }
+    }
+
     fn report(&mut self, runner: &Runner, snapshot: Stored, out: &mut Outbox) {
         let (index, height) = (runner.anchor.id.index, runner.anchor.height);
-        // The leader paces heavy cancels by how long anchors wait here, so each one is reported.
+        // The leader paces the heavy lanes by how long anchors wait here, so each one is reported.
         if self.reported.replace((index, snapshot)) != Some((index, snapshot)) {
             let header = runner.header().digest();
             out.send(
                 self.primary(),
-                ToPrimary::Executed { index, height, header, snapshot, disk_low: self.disk_low },
+                ToPrimary::Executed {
+                    index,
+                    height,
+                    header,
+                    snapshot,
+                    disk_low: self.disk_low,
+                    done: runner.done(),
+                },
             );
         }
     }
@@ -260,8 +277,10 @@ impl Feed for ReplicaFeed {
             context.out.send(self.primary(), ToPrimary::SetClock(order));
         }
         // News from the past would be worse than what the workers have.
+        let bills = runner.engine.take_bills();
         if self.caught_up {
             self.inform_workers(&runner.engine, context);
+            self.send_bills(&bills, context.out);
         }
         if self.anchors.is_empty() { Micros::MAX } else { context.now_us + RETRY_US }
     }

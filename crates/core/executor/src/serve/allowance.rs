@@ -2,6 +2,7 @@
 //! costs are estimates.
 
 use tidewater_types::Micros;
+use tidewater_types::bucket::Bucket;
 
 /// Work may take one part in this many of the time.
 const SHARE: Micros = 5;
@@ -12,8 +13,7 @@ const BYTES_PER_US: usize = 400;
 
 #[derive(Clone, Copy, Default)]
 pub struct Allowance {
-    /// When all work so far will have been paid for.
-    paid_us: Micros,
+    used: Bucket,
     /// The cost of all work so far.
     pub spent_us: Micros,
 }
@@ -21,7 +21,7 @@ pub struct Allowance {
 impl Allowance {
     /// When the next piece of work may start.
     pub fn opens_us(&self) -> Micros {
-        self.paid_us.saturating_sub(BURST_US * SHARE)
+        self.used.ahead_us(BURST_US * SHARE)
     }
 
     pub fn spend(&mut self, now_us: Micros, bytes: usize) {
@@ -30,11 +30,11 @@ impl Allowance {
 
     pub fn charge(&mut self, now_us: Micros, cost_us: Micros) {
         self.spent_us += cost_us;
-        self.paid_us = self.paid_us.max(now_us) + cost_us * SHARE;
+        self.used.fill(now_us, cost_us, 1_000_000 / SHARE);
     }
 
     /// Forgets what would still be owed at `at_us`.
     pub fn forgive_after(&mut self, at_us: Micros) {
-        self.paid_us = self.paid_us.min(at_us);
+        self.used.forgive_after(at_us);
     }
 }

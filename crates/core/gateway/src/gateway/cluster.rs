@@ -177,7 +177,10 @@ impl Machine for Gateway {
             ToGateway::LogOut(logouts) => {
                 logouts.into_iter().for_each(|logout| self.sessions.log_out(logout))
             }
-            ToGateway::Share { id, rates_per_s } => self.answer(now, id, Answer::Share(rates_per_s)),
+            ToGateway::Rations(rations) => {
+                rations.into_iter().for_each(|ration| self.copies.shedder.renew(now.mono_us, ration))
+            }
+            ToGateway::Usage { id, usage } => self.answer(now, id, self.queries.answer_from(id, usage)),
             ToGateway::Answer { id, .. } if !self.queries.is_with(id, from) => {}
             ToGateway::Answer { id, answer: Answer::Fate(Fate::TooOld) }
                 if self.routes.archive(from).is_some() =>

@@ -49,33 +49,33 @@ fn a_throttle_refuses_only_the_copy_that_it_names() {
 }
 
 #[test]
-fn a_banned_sender_is_refused_at_the_gateway_and_its_worker_is_told() {
+fn a_rationed_sender_is_refused_at_the_gateway_and_its_worker_is_told() {
     let mut rig = Rig::new();
     rig.submit_cancel(1);
     let sent = rig.submission();
     rig.run_ms(2);
-    rig.decline(&sent, throttled(10_000));
+    rig.decline(&sent, throttled(125));
     rig.verdicts();
     rig.submit_cancel(2);
     let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 8 };
     assert_eq!(rig.verdicts(), [(2, Verdict::Refused(refusal))]);
     assert_eq!(rig.submissions, []);
     let shed = Shed { holder: HolderId(ALICE.0), sender: ALICE, class: Class::Cancel, copies: 1 };
-    assert_eq!(rig.shed, [(worker(0), shed)]);
     rig.run_ms(8);
+    assert_eq!(rig.shed, [(worker(0), shed)]);
     rig.submit_cancel(3);
     rig.submission();
 }
 
 #[test]
-fn a_ban_spares_other_classes_other_senders_and_retries() {
+fn a_ration_spares_other_classes_other_senders_and_retries() {
     let mut rig = Rig::new();
     rig.connect(ConnectionId(2), &[BOB]);
     let earlier = rig.cancel();
     rig.run_ms(1);
     rig.submit_cancel(1);
     let sent = rig.submission();
-    rig.decline(&sent, throttled(10_000));
+    rig.decline(&sent, throttled(125));
     rig.verdicts();
     let action = Action::CancelAll { account: None, market: None, agent: None };
     let (exit, bobs) = (Entry { action, ..rig.cancel() }, Entry { sender: BOB, ..rig.cancel() });
@@ -329,7 +329,7 @@ fn a_throttled_mass_quote_goes_on_as_its_cancels() {
     rig.submit(1, &first);
     let whole = rig.submission();
     rig.run_ms(2);
-    let Decline::Throttled(_, throttle) = throttled(10_000) else { unreachable!() };
+    let Decline::Throttled(_, throttle) = throttled(125) else { unreachable!() };
     rig.decline(&whole, Decline::Throttled(Class::Make, throttle));
     assert_eq!(rig.submission().1.entry.action.class(), Some(Class::Cancel));
     rig.notify(&first, ran(&first));

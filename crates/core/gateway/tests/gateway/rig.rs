@@ -13,6 +13,7 @@ use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{
     Decline, Message, Notice, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
 };
+use tidewater_types::query::usage::{ClassUsage, Usage};
 use tidewater_types::query::{AccountView, Answer, BookView, GrantView, Query, QueryError};
 use tidewater_types::venue::{Identity, Layout};
 use tidewater_types::*;
@@ -26,8 +27,8 @@ pub const CERTIFICATE: CertificateHash = CertificateHash([0xdd; 32]);
 const REGISTERED: u32 = 8;
 const EPOCH_MS: UnixMillis = 1_800_000_000_000;
 
-pub const fn throttled(ban_us: u16) -> Decline {
-    Decline::Throttled(Class::Cancel, Throttle { rate_per_s: 9, retry_after_ms: 5, ban_us, rationed: false })
+pub const fn throttled(ration_per_s: u32) -> Decline {
+    Decline::Throttled(Class::Cancel, Throttle { rate_per_s: 9, retry_after_ms: 5, ration_per_s })
 }
 
 /// Alice's shard on this replica.
@@ -379,9 +380,10 @@ impl Rig {
                 self.marks.insert(node, mark);
             }
             Message::Worker(ToWorker::Shed(shed)) => self.shed.extend(shed.into_iter().map(|it| (node, it))),
-            Message::Worker(ToWorker::AskShare { id, holder }) => {
+            Message::Worker(ToWorker::AskUsage { id, holder }) => {
                 self.queried.push((node, Query::Share));
-                self.hear(node, ToGateway::Share { id, rates_per_s: [holder.0; 4] });
+                let classes = [ClassUsage { share_per_s: holder.0, ..ClassUsage::default() }; 4];
+                self.hear(node, ToGateway::Usage { id, usage: Usage { classes, ..Usage::default() } });
             }
             Message::Executor(ToExecutor::Attach(true)) => _ = self.attached.insert(node),
             Message::Executor(ToExecutor::Attach(false)) => _ = self.attached.remove(&node),

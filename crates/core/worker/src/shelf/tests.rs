@@ -22,7 +22,7 @@ fn progress(base: u64) -> Progress {
         idle_us: 0,
         round_trip_us: 0,
         leading: false,
-        backlog_us: 0,
+        capacity: None,
         active: true,
         lanes,
     }

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::Logout;
 use crate::block::{Block, BlockHeader};
+use crate::query::usage::Usage;
 use crate::query::{Answer, QueryError};
 use crate::venue::Identity;
 use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
@@ -12,13 +13,14 @@ use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
 pub enum ToGateway {
     /// From a worker: copies that entered no batch.
     Declined(Vec<(u64, Decline)>),
+    Rations(Vec<Ration>),
     /// From a worker, when the link comes up and on a change: whether it takes messages.
     Health {
         healthy: bool,
     },
-    Share {
+    Usage {
         id: u64,
-        rates_per_s: [u32; 4],
+        usage: Usage,
     },
     /// From an executor, after running committed anchors: the fate of each entry that came through
     /// this gateway, and the block that they sealed, if any.
@@ -75,10 +77,17 @@ pub struct Throttle {
     /// The holder's current share of the class.
     pub rate_per_s: u32,
     pub retry_after_ms: u32,
-    /// For this long, the gateway may refuse the sender's new keys in the class without asking.
-    pub ban_us: u16,
-    /// The worker is full. The gateway should itself hold the sender to a little over this rate, for a while.
-    pub rationed: bool,
+    /// If not 0, the gateway should for a while pass on no more of the sender's new keys in the class than this.
+    pub ration_per_s: u32,
+}
+
+/// A worker's answer to a [`Shed`](super::Shed): the holder's share now, and a new [`Throttle::ration_per_s`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Ration {
+    pub sender: SenderId,
+    pub class: Class,
+    pub share_per_s: u32,
+    pub per_s: u32,
 }
 
 /// The fate of one key.

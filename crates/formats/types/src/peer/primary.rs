@@ -35,6 +35,8 @@ pub enum ToPrimary {
     },
     /// From the leader's workers: the receipts that they will give for cancel batches that have just arrived.
     Arrived(Vec<Receipt>),
+    /// From a worker, when either changes: how far behind it is, and whether the venue is throttling.
+    Load { backlog_ms: u16, is_throttling: bool },
     /// From a worker, to pass on to the replica's other workers.
     Demand(Bytes),
     /// From the executor: send [`ToExecutor::Committed`] for every anchor after this index.
@@ -47,9 +49,17 @@ pub enum ToPrimary {
         snapshot: Stored,
         /// The replica's disk is nearly full.
         disk_low: bool,
+        done: Done,
     },
     /// From the executor, once it is caught up.
     SetClock(ClockOrder),
+}
+
+/// All that an executor has run since it started.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Done {
+    pub cost: u64,
+    pub bytes: u64,
 }
 
 /// What an executor has on its disk.

@@ -12,10 +12,10 @@ pub enum ToWorker {
     /// From a gateway. `mark` says: all that reached me before I published this block has now been
     /// sent. `None` says that the gateway has moved to another worker.
     Submit { copies: Vec<Submission>, mark: Option<Height> },
-    /// From a gateway: the copies that it refused itself, under [`Throttle::ban_us`].
+    /// From a gateway: the copies that it refused itself, under [`Throttle::ration_per_s`].
     Shed(Vec<Shed>),
     /// From a gateway.
-    AskShare { id: u64, holder: HolderId },
+    AskUsage { id: u64, holder: HolderId },
     /// From the batch's author, as it is made.
     Batch { batch: Batch },
     /// From its primary, after an upgrade: a batch that the release kept in the primary's log.
@@ -32,6 +32,8 @@ pub enum ToWorker {
     Policy(Policy),
     /// With each `Policy`: the holders that the operator holds to so many orders a second.
     Restrictions(Vec<(HolderId, u32)>),
+    /// From its executor: what this shard's holders were charged beyond list prices.
+    Bills(Vec<Bill>),
     /// From its primary, every few milliseconds.
     Progress(Box<Progress>),
     /// From its primary: another shard's [`ToPrimary::Demand`].
@@ -59,6 +61,16 @@ pub struct Shed {
     pub copies: u32,
 }
 
+/// For one or more messages of a sender that cost more than their list price.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Bill {
+    pub holder: HolderId,
+    pub sender: SenderId,
+    pub class: Class,
+    pub listed: u32,
+    pub extra: u32,
+}
+
 /// What a primary tells a worker about its shard.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Progress {
@@ -74,8 +86,8 @@ pub struct Progress {
     pub round_trip_us: Micros,
     /// The primary leads, and wants to hear of cancel batches before they are synced.
     pub leading: bool,
-    /// How far execution trails commits on most replicas.
-    pub backlog_us: Micros,
+    /// As the newest committed [seal](crate::seal::Seal::capacity) has it.
+    pub capacity: Option<u32>,
     /// The replica has caught up.
     pub active: bool,
     pub lanes: Vec<LaneProgress>,

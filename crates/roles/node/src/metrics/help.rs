@@ -4,6 +4,7 @@ const HELP: &str = "
 admission_admitted           Copies that this worker admitted
 admission_admitted_per_s     Cost admitted a second, over the whole venue
 admission_capacity_per_s     The cost a second that the venue now admits at most
+admission_ceiling_per_s      The most that the operator allows it to
 admission_level_per_s        A holder's share of a class, at weight 1
 admission_limited            1 while a class is overloaded, and holders are held to their shares
 admission_offered_per_s      Cost offered a second, over the whole venue

@@ -11,8 +11,10 @@ mod solvency;
 use std::io;
 use std::ops::RangeInclusive;
 
+use foldhash::HashMap;
 use tidewater_types::action::Operation;
 use tidewater_types::block::{Block, BlockHeader, OrderRef, Record};
+use tidewater_types::detail::Detail;
 use tidewater_types::{Action, Digest, Effect, Entry, Height, Outcome, Rejection, TimeInForce, UnixMillis};
 
 pub(crate) use money::replay_money;
@@ -26,13 +28,15 @@ use self::reopening::{Markets, Trading};
 use crate::findings::{Findings, Promise};
 use crate::headers;
 use crate::history::{Stream, invalid};
-use crate::records::{Evidence, KeyRecord, Position};
+use crate::records::{Evidence, KeyRecord, Position, short_name};
 use crate::spill::Spill;
 
 #[derive(Default)]
 pub(crate) struct Chain {
     blocks: Vec<BlockSummary>,
     /// How many fills had an order on both sides.
+    /// Of the messages that cost more than their list price, by [`short_name`].
+    pub costs: HashMap<u64, u32>,
     pub fills: u32,
 }
 
@@ -41,8 +45,9 @@ pub(crate) struct BlockSummary {
     pub entries: u64,
     pub duplicates: u64,
     pub has_run_any: bool,
-    /// The capacity that it commits, if it changes that.
-    pub capacity: Option<u32>,
+    /// The operator's ceiling, and what the machines were found to carry, if it changes those.
+    pub ceiling: Option<u32>,
+    pub found: Option<Option<u32>>,
     trading: Trading,
 }
 
@@ -108,13 +113,13 @@ pub(crate) fn index(
         check_order(height, records, &mut findings);
         let trading = markets.apply(&block.header, records, &mut findings);
         let ran = chain.blocks.last().map_or(0, |last| last.header.time)..=block.header.time;
-        let capacity = records.iter().rev().find_map(committed_capacity);
         let mut summary = BlockSummary {
             header: block.header,
             entries: 0,
             duplicates: 0,
             has_run_any: false,
-            capacity,
+            ceiling: records.iter().rev().find_map(committed_ceiling),
+            found: None,
             trading,
         };
         for (record, position) in records.iter().zip(first..) {
@@ -131,6 +136,10 @@ pub(crate) fn index(
                     summary.duplicates += 1;
                 }
                 Record::Expired { .. } => summary.entries += 1,
+                Record::Capacity { per_s } => summary.found = Some(per_s),
+                Record::Detail { message, detail: Detail::Cost(cost) } => {
+                    chain.costs.insert(short_name(message), cost);
+                }
                 Record::Fill(fill) => {
                     if let (Some(maker), Some(taker)) = (fill.maker.order, fill.taker.order) {
                         by_key.file(maker, Evidence::Made { fill: chain.fills })?;
@@ -157,7 +166,7 @@ pub(crate) fn index(
     Ok((chain, findings))
 }
 
-fn committed_capacity(record: &Record) -> Option<u32> {
+fn committed_ceiling(record: &Record) -> Option<u32> {
     match record {
         Record::Ran {
             entry: Entry { action: Action::Operate(operation), .. }, effect: Effect::Done, ..

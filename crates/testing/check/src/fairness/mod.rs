@@ -11,10 +11,9 @@ use tidewater_types::{Class, HolderId, Micros};
 use self::usage::{Traffic, Usage};
 use crate::capacity::Capacity;
 use crate::findings::{Findings, Promise};
-use crate::records::Offer;
+use crate::records::Offers;
 use crate::run::{CONTEXT_SECONDS, Run, SECOND_US};
 use crate::share::{Shares, TENTH_US};
-use crate::spill::Spill;
 
 const WINDOW_SLICES: usize = 20;
 
@@ -30,7 +29,7 @@ pub(crate) fn check(
     run: &Run,
     capacity: &Capacity,
     shares: &Shares,
-    by_second: &Spill<Offer>,
+    offers: &Offers,
 ) -> io::Result<Findings> {
     let check_second = |second: usize| -> io::Result<Findings> {
         let mut findings = Findings::default();
@@ -39,7 +38,7 @@ pub(crate) fn check(
         if windows.is_empty() {
             return Ok(findings);
         }
-        let traffic = Traffic::read(shares, by_second, second)?;
+        let traffic = Traffic::read(shares, offers, second)?;
         let slice_capacity = |slice: usize| {
             let start_us = second as Micros * SECOND_US + slice as Micros * TENTH_US;
             capacity.total(start_us..start_us + TENTH_US)

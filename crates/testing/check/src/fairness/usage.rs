@@ -7,10 +7,9 @@ use std::ops::Range;
 use foldhash::HashMap;
 use tidewater_types::{Class, HolderId, Micros};
 
-use crate::records::Offer;
+use crate::records::{Offer, Offers};
 use crate::run::SECOND_US;
 use crate::share::{Shares, TENTH_US};
-use crate::spill::Spill;
 
 const SECONDS: usize = 3;
 const SLICES: usize = SECONDS * 10;
@@ -34,10 +33,10 @@ pub(super) struct Traffic {
 }
 
 impl Traffic {
-    pub fn read(shares: &Shares, by_second: &Spill<Offer>, second: usize) -> io::Result<Self> {
+    pub fn read(shares: &Shares, offers: &Offers, second: usize) -> io::Result<Self> {
         let each_offer = |visit: &mut dyn FnMut(&Offer, usize)| {
             (second..second + SECONDS).try_for_each(|bucket| {
-                by_second.read(bucket, |offer| {
+                offers.read(bucket, |offer| {
                     if !offer.unjudged {
                         visit(&offer, ((offer.sent_us - second as u64 * SECOND_US) / STEP_US) as usize);
                     }

@@ -9,6 +9,7 @@ use tidewater_types::Micros;
 use super::{
     BurstReport, Cancels, Exits, FaultReport, GroupReport, Latency, MessageBytes, Report, Spread, Step,
 };
+use crate::capacity::Capacity;
 use crate::chain::Chain;
 use crate::findings::{Findings, Promise};
 use crate::headers::Headers;
@@ -28,7 +29,8 @@ impl Report {
         stale: &StaleFills,
         mut findings: Findings,
     ) -> Self {
-        let (facts, figures) = (run.facts, Figures { run, tally });
+        let (facts, figures) =
+            (run.facts, Figures { run, tally, committed: Capacity::new(run, chain, headers, Some(0)) });
         let groups = figures.by_group(|group| figures.group(group));
         for group in facts.groups.iter().filter(|group| group.expect == Expect::Throttled) {
             if groups[&group.name].throttled == 0 {
@@ -114,6 +116,7 @@ impl Spread {
 struct Figures<'a> {
     run: &'a Run<'a>,
     tally: &'a Tally,
+    committed: Capacity,
 }
 
 impl Figures<'_> {
@@ -227,6 +230,8 @@ impl Figures<'_> {
             Step {
                 start_s: start_us as f64 / 1e6,
                 seconds: length_us.min(measured_us - start_us) as f64 / 1e6,
+                capacity: (self.committed.total(start_us..start_us + length_us) * 1e6 / length_us as f64)
+                    as u32,
                 offered: total(Count::Offered),
                 admitted: total(Count::Admitted),
                 refused: total(Count::Refused),

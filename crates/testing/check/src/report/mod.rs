@@ -173,6 +173,8 @@ pub struct FaultReport {
 pub struct Step {
     pub start_s: f64,
     pub seconds: f64,
+    /// The mean of what the blocks commit, whatever the floor.
+    pub capacity: u32,
     /// Copies, as are `admitted`, `refused`, `duplicates` and `wrongly_throttled`.
     pub offered: u64,
     pub admitted: u64,

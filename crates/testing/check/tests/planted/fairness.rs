@@ -1,5 +1,7 @@
 use tidewater_check::Promise::{Unfair, WronglyThrottled};
 use tidewater_check::history::{ConnectionId, Event};
+use tidewater_types::block::{OrderRef, Record};
+use tidewater_types::detail::Detail;
 use tidewater_types::*;
 
 use crate::script::*;
@@ -162,6 +164,37 @@ fn the_committed_capacity_is_followed_down_to_the_floor() {
     committed(600, Some(800), 36).holds();
     committed(600, None, 44).breaks(Unfair);
     committed(600, None, 45).holds();
+}
+
+#[test]
+fn the_capacity_that_the_machines_carry_is_followed_until_it_is_given_back() {
+    let found = |figures: &[Option<u32>], admitted| {
+        let mut script = overload([admitted; 2]);
+        script.facts.capacity_floor = Some(500);
+        figures.iter().for_each(|&per_s| script.record(next(0), Record::Capacity { per_s }));
+        script
+    };
+    found(&[Some(600)], 30).holds();
+    found(&[Some(600)], 50).breaks(Unfair);
+    found(&[Some(100)], 22).breaks(Unfair);
+    found(&[Some(5_000)], 50).holds();
+    found(&[Some(600), None], 30).breaks(Unfair);
+}
+
+#[test]
+fn a_message_counts_by_the_cost_that_its_block_shows() {
+    let with_one_more = |cost| {
+        let mut script = overload([50, 50]);
+        for at_us in (T..6 * T).step_by(100 * MS as usize) {
+            let action = Action::DeadMan { at: None };
+            let Entry { sender, key, .. } = script.run(at_us, MAKER, action, Effect::Done);
+            let message = OrderRef { sender, key };
+            script.record(next(at_us), Record::Detail { message, detail: Detail::Cost(cost) });
+        }
+        script
+    };
+    with_one_more(10).holds();
+    with_one_more(11).breaks(Unfair);
 }
 
 #[test]

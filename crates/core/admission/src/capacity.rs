@@ -1,0 +1,98 @@
+//! Finds the capacity that the machines really carry. The leader runs this, and its seals commit the figure.
+//!
+//! While there is a backlog, what gets done is the venue's speed. The figure lies below that speed by enough to work
+//! the backlog off. While there is none the estimate rises, ever faster, until it meets one or all that is offered fits.
+
+use tidewater_types::Micros;
+
+use crate::seconds;
+use crate::window::Pair;
+
+/// Only the least backlog over one or two such spans counts, as in CoDel. A seal or a late wake-up makes a queue that
+/// empties by itself, and says nothing of the load.
+const SPAN_US: Micros = 25_000;
+/// With two paces more, the backlog that a full venue is held to.
+const TARGET_US: Micros = 2_000;
+/// A backlog must last this much longer, and reach this, so that neither a signal nor a stall throttles anybody.
+const PATIENCE_S: f64 = 0.2;
+const ONSET_S: f64 = 0.04;
+/// A backlog is worked off over about this time, but with no less than this part of the speed admitted.
+const DRAIN_S: f64 = 0.25;
+const LEAST_PART: f64 = 0.4;
+/// How slowly the estimate follows what gets done.
+const LEARN_S: f64 = 0.3;
+/// After `t` seconds with no backlog, the estimate's logarithm rises by this times `t` a second.
+const PROBE_PER_S2: f64 = 2.0;
+/// A figure of which less than this part is used says nothing of a higher one, and stays where it is.
+const USED_PART: f64 = 0.7;
+/// A backlog at less than this rate more likely comes from a busy host than from the load, and shedding would
+/// reach quiet holders without curing it. So the figure falls further only as the backlog grows past `SEVERE_S`.
+const MODEST_PER_S: f64 = 100_000.0;
+const SEVERE_S: f64 = 0.5;
+/// The most that one step counts for, so that a pause of the leader's own is no evidence.
+const LONGEST_STEP_US: Micros = 50_000;
+
+/// What the leader sees of the whole venue.
+#[derive(Clone, Copy)]
+pub struct Load {
+    /// How long admitted messages wait for the executors or the workers.
+    pub backlog_us: Micros,
+    /// The cost that the executors run.
+    pub done_per_s: u32,
+    pub is_throttling: bool,
+}
+
+pub struct CapacityFinder {
+    target_s: f64,
+    stepped_us: Micros,
+    least_us: Pair<Micros>,
+    span_began_us: Micros,
+    /// How long the backlog has been over the target, and how long under it. One of them is 0.
+    behind_s: f64,
+    clear_s: f64,
+    /// Set while the venue admits less than the operator's ceiling.
+    speed_per_s: Option<f64>,
+}
+
+impl CapacityFinder {
+    /// Carries on from the figure that the last leader `committed`.
+    pub fn new(now_us: Micros, pace_us: Micros, committed: Option<u32>) -> Self {
+        Self {
+            target_s: seconds(TARGET_US + 2 * pace_us),
+            stepped_us: now_us,
+            least_us: Pair::default(),
+            span_began_us: now_us,
+            behind_s: 0.0,
+            clear_s: 0.0,
+            speed_per_s: committed.map(f64::from),
+        }
+    }
+
+    /// The cost a second to admit, or `None` if the machines set no limit.
+    pub fn step(&mut self, now_us: Micros, load: Load) -> Option<u32> {
+        let span_s = seconds((now_us - std::mem::replace(&mut self.stepped_us, now_us)).min(LONGEST_STEP_US));
+        if now_us >= self.span_began_us + SPAN_US {
+            (self.least_us, self.span_began_us) =
+                (Pair { old: self.least_us.young, young: Micros::MAX }, now_us);
+        }
+        self.least_us.young = self.least_us.young.min(load.backlog_us);
+        let (backlog_s, done_per_s) =
+            (seconds(self.least_us.old.min(self.least_us.young)), f64::from(load.done_per_s));
+        let excess_s = (backlog_s - self.target_s).max(0.0);
+        (self.behind_s, self.clear_s) =
+            if excess_s > 0.0 { (self.behind_s + span_s, 0.0) } else { (0.0, self.clear_s + span_s) };
+
+        let is_onset = self.behind_s >= PATIENCE_S && backlog_s > self.target_s + ONSET_S;
+        let mut speed_per_s = self.speed_per_s.take().or(is_onset.then_some(done_per_s))?;
+        if excess_s > 0.0 {
+            speed_per_s += (done_per_s - speed_per_s) * span_s / LEARN_S;
+        } else if self.clear_s >= PATIENCE_S && !load.is_throttling {
+            return None;
+        } else if done_per_s > USED_PART * speed_per_s {
+            speed_per_s *= 1.0 + PROBE_PER_S2 * self.clear_s * span_s;
+        }
+        let least_per_s = MODEST_PER_S / (backlog_s / SEVERE_S).clamp(1.0, 10.0).powi(2);
+        let speed_per_s = *self.speed_per_s.insert(speed_per_s.max(least_per_s));
+        Some((speed_per_s * (1.0 - excess_s / DRAIN_S).max(LEAST_PART)).max(least_per_s) as u32)
+    }
+}

@@ -1,0 +1,159 @@
+//! Machines that carry less than the operator allows.
+
+use std::collections::VecDeque;
+
+use tidewater_admission::{CapacityFinder, Lateness};
+use tidewater_types::Class;
+
+use crate::cluster::{CONTINENTAL, Cluster};
+use crate::load::*;
+
+const STEP_MS: u64 = 5;
+const PACE_US: u64 = 2_000;
+/// From the leader's choice of a figure until the workers have it: a seal and a commit.
+const COMMIT_MS: u64 = 40;
+
+#[derive(Clone, Copy)]
+enum Bottleneck {
+    Executors,
+    /// A copy that they refuse costs them half as much as one that they admit.
+    Workers,
+    /// A backlog that has nothing to do with the load.
+    Host(u64),
+}
+
+/// A cluster whose work waits in one queue.
+struct Venue {
+    cluster: Cluster,
+    bottleneck: Bottleneck,
+    finder: CapacityFinder,
+    lateness: Lateness,
+    queued: f64,
+    done_per_s: f64,
+    figures: VecDeque<Option<u32>>,
+}
+
+impl Venue {
+    fn new(bottleneck: Bottleneck, loads: &[Load]) -> Self {
+        Self {
+            cluster: Cluster::new(CONTINENTAL, 2_000_000, loads),
+            bottleneck,
+            finder: CapacityFinder::new(0, PACE_US, None),
+            lateness: Lateness::new(PACE_US),
+            queued: 0.0,
+            done_per_s: 0.0,
+            figures: vec![None; (COMMIT_MS / STEP_MS) as usize].into(),
+        }
+    }
+
+    fn committed(&self) -> Option<u32> {
+        self.figures[0]
+    }
+
+    /// Runs until `end_ms` at this speed, and returns the longest backlog in seconds.
+    fn run(&mut self, per_s: f64, end_ms: u64) -> f64 {
+        let (mut longest_s, step_s) = (0.0_f64, STEP_MS as f64 / 1e3);
+        while self.cluster.now_ms < end_ms {
+            let before = (self.cluster.record.admitted, self.cluster.judged);
+            self.cluster.run_until(self.cluster.now_ms + STEP_MS);
+            let (admitted, judged) =
+                ((self.cluster.record.admitted - before.0) as f64, (self.cluster.judged - before.1) as f64);
+            let work =
+                if let Bottleneck::Workers = self.bottleneck { (admitted + judged) / 2.0 } else { admitted };
+            let served = (self.queued + work).min(per_s * step_s);
+            self.queued += work - served;
+            let done_per_s = served / step_s * if work > 0.0 { admitted / work } else { 1.0 };
+            self.done_per_s += (done_per_s - self.done_per_s) * step_s / 0.1;
+
+            let (now_us, wait_us) = (self.cluster.now_ms * 1_000, (self.queued / per_s * 1e6) as u64);
+            let backlog_us = match self.bottleneck {
+                Bottleneck::Executors => wait_us,
+                Bottleneck::Host(backlog_us) => backlog_us,
+                Bottleneck::Workers => {
+                    // A turn takes in what came during the last, so its length is a part of the whole wait.
+                    self.lateness.note_turn(now_us, wait_us / 8);
+                    self.cluster.throttle_age_us = wait_us;
+                    self.lateness.backlog_us()
+                }
+            };
+            self.figures.pop_front();
+            let is_throttling = self.cluster.workers.values().take(2).any(|worker| worker.is_limiting());
+            let load =
+                tidewater_admission::Load { backlog_us, done_per_s: self.done_per_s as u32, is_throttling };
+            self.figures.push_back(self.finder.step(now_us, load));
+            self.cluster.workers.values_mut().for_each(|worker| worker.set_working_capacity(self.figures[0]));
+            longest_s = longest_s.max(self.queued / per_s);
+        }
+        longest_s
+    }
+
+    /// Asserts that the venue holds its backlog and uses its machines from now until `end_ms`.
+    fn assert_settled(&mut self, per_s: f64, end_ms: u64) {
+        let span_ms = self.cluster.now_ms as u32..end_ms as u32;
+        let longest_s = self.run(per_s, end_ms);
+        let used = self.cluster.record.venue_admitted_per_s(span_ms) / per_s;
+        assert!(longest_s < 0.04 && used > 0.95, "a backlog of {longest_s} s, with {used} of the speed used");
+    }
+}
+
+#[test]
+fn the_speed_of_the_executors_is_found_followed_and_given_back() {
+    let makers = Load::new(MAKERS, 600_000.0, MAKING).skew(0.5).during(500..10_000);
+    let mut venue = Venue::new(Bottleneck::Executors, &with_bystanders([makers]));
+    venue.run(300_000.0, 800);
+    assert!(venue.committed().is_some_and(|figure| figure < 300_000));
+    venue.run(300_000.0, 2_500);
+    venue.assert_settled(300_000.0, 4_000);
+    venue.run(150_000.0, 5_500);
+    venue.assert_settled(150_000.0, 7_000);
+    venue.run(300_000.0, 9_000);
+    venue.assert_settled(300_000.0, 10_000);
+    venue.run(300_000.0, 11_000);
+    assert_eq!(venue.committed(), None);
+    assert!(venue.cluster.record.copies(QUIET, Class::Cancel, 0..11_000).all(|copy| copy.admitted));
+}
+
+#[test]
+fn full_workers_shed_heavy_holders_at_the_gateways_and_then_recover() {
+    let mut venue = Venue::new(Bottleneck::Workers, &with_bystanders([Load::new(MAKERS, 900_000.0, MAKING)]));
+    venue.run(400_000.0, 4_000);
+    let longest_s = venue.run(400_000.0, 6_000) / 8.0;
+    assert!(longest_s < 0.025, "turns were {longest_s} s late");
+    let admitted_per_s = venue.cluster.record.venue_admitted_per_s(4_000..6_000);
+    assert!(admitted_per_s > 300_000.0, "{admitted_per_s} a second were admitted");
+    assert!(venue.cluster.record.copies(QUIET, Class::Cancel, 0..6_000).all(|copy| copy.admitted));
+
+    venue.run(4_000_000.0, 8_500);
+    assert!(venue.cluster.record.copies(MAKERS, Class::Make, 8_000..8_500).all(|copy| copy.admitted));
+}
+
+#[test]
+fn a_brief_backlog_in_a_signal_throttles_nobody() {
+    for per_s in [1_200_000.0, 700_000.0, 400_000.0] {
+        let mut venue = Venue::new(Bottleneck::Executors, &signal(true));
+        assert!(venue.run(per_s, 2_500) > 0.05);
+        assert_eq!(venue.cluster.record.throttled(), 0, "at {per_s} a second");
+    }
+}
+
+#[test]
+fn one_stall_does_not_make_a_worker_seem_full() {
+    let mut lateness = Lateness::new(PACE_US);
+    lateness.note_turn(2_000_000, 2_000_000);
+    assert_eq!(lateness.backlog_us(), 0);
+}
+
+#[test]
+fn a_busy_host_does_not_throttle_a_normal_day() {
+    let mut venue = Venue::new(Bottleneck::Host(400_000), &calm());
+    venue.run(1e6, 3_000);
+    assert_eq!(venue.cluster.record.throttled(), 0);
+}
+
+#[test]
+fn a_very_slow_cluster_still_bounds_its_backlog() {
+    let mut venue = Venue::new(Bottleneck::Executors, &[Load::new(MAKERS, 150_000.0, MAKING)]);
+    venue.run(30_000.0, 4_000);
+    let longest_s = venue.run(30_000.0, 6_000);
+    assert!(longest_s < 1.2, "the backlog reached {longest_s} s");
+}

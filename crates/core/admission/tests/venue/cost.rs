@@ -1,0 +1,91 @@
+//! Messages that cost more than one.
+
+use tidewater_admission::Admitted;
+use tidewater_types::peer::Bill;
+use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+
+use crate::cluster::{CONTINENTAL, Cluster, Worker};
+use crate::load::*;
+
+const HOME: Worker = (ReplicaId(0), Shard(0));
+const BILL_MS: usize = 70;
+
+/// Beside ten flooders, one holder offers `each_ms` messages a millisecond. Returns what they cost in each
+/// millisecond from 2 s to `end_ms`.
+fn spend(capacity: u32, each_ms: u32, listed: u32, extra: u32, end_ms: u64) -> Vec<f64> {
+    let flood = Load::new(2..12, 10.0 * f64::from(capacity), CANCELS);
+    let (mut cluster, mut admitted) = (Cluster::new(CONTINENTAL, capacity, &[flood]), Vec::new());
+    let (holder, sender, class) = (HolderId(20), SenderId(20), Class::Cancel);
+    for ms in 1_000..end_ms {
+        cluster.run_until(ms);
+        let now_us = cluster.clock_us(HOME);
+        let worker = cluster.workers.get_mut(&HOME).unwrap();
+        let verdicts = (0..each_ms).map(|_| worker.admit(now_us, holder, sender, class, listed));
+        admitted.push(verdicts.flatten().count() as u32);
+        let ran = admitted.len().checked_sub(BILL_MS).map_or(0, |at| admitted[at]);
+        for worker in ReplicaId::all().map(|replica| (replica, HOME.1)).filter(|_| ran * extra > 0) {
+            let (now_us, bill) = (
+                cluster.clock_us(worker),
+                Bill { holder, sender, class, listed: ran * listed, extra: ran * extra },
+            );
+            cluster.workers.get_mut(&worker).unwrap().pay(now_us, bill);
+        }
+    }
+    admitted.drain(1_000..).map(|count| f64::from(count * (listed + extra))).collect()
+}
+
+fn assert_gets_a_share(spent: &[f64], capacity: u32, tolerance: f64) {
+    let shares = spent.iter().sum::<f64>() * 1e3 / spent.len() as f64 / (f64::from(capacity) / 11.0);
+    assert!((shares - 1.0).abs() < tolerance, "it got {shares} shares");
+}
+
+#[test]
+fn a_message_of_many_parts_uses_as_much_share_as_that_many_messages() {
+    for cost in [1, 20] {
+        assert_gets_a_share(&spend(20_000, 20 / cost, cost, 0, 3_000), 20_000, 0.05);
+    }
+}
+
+#[test]
+fn a_tiny_share_pays_for_a_large_message_in_full() {
+    assert_gets_a_share(&spend(440, 1, 200, 0, 62_000), 440, 0.1);
+}
+
+#[test]
+fn a_holder_whose_bills_come_late_gets_its_share_and_no_lumps() {
+    let spent = spend(110_000, 2, 1, 499, 8_000).split_off(2_000);
+    assert_gets_a_share(&spent, 110_000, 0.1);
+    let most = spent.chunks(100).map(|tenth| tenth.iter().sum::<f64>()).fold(0.0, f64::max);
+    assert!(most <= 4_000.0, "it spent {most} in 100 ms, with a share of 1,000");
+}
+
+#[test]
+fn a_holder_is_heavy_by_its_rate_or_its_bills_but_never_in_exits() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000_000, &[Load::new(100..5_000, 40_000.0, [1.0; 4])]);
+    cluster.run_until(1_000);
+    let now_us = cluster.clock_us(HOME);
+    let worker = cluster.workers.get_mut(&HOME).unwrap();
+    worker.pay(
+        now_us,
+        Bill { holder: HolderId(4), sender: SenderId(4), class: Class::Take, listed: 1, extra: 24 },
+    );
+    let mut light = |holder, class| {
+        let verdicts = (0..200).map(|_| worker.admit(now_us, HolderId(holder), SenderId(holder), class, 1));
+        verdicts.take_while(|verdict| *verdict == Ok(Admitted::Light)).count()
+    };
+    assert_eq!(Class::ALL.map(|class| light(2, class)), [200, 50, 50, 50]);
+    assert!(light(4, Class::Take) < 5);
+}
+
+#[test]
+fn in_an_overload_only_a_holder_that_is_throttled_is_heavy() {
+    let loads = [Load::new(2..4, 800_000.0, CANCELS), Load::new(100..5_000, 40_000.0, CANCELS)];
+    let mut cluster = Cluster::new(CONTINENTAL, 200_000, &loads);
+    cluster.run_until(1_000);
+    let now_us = cluster.clock_us(HOME);
+    let worker = cluster.workers.get_mut(&HOME).unwrap();
+    let mut cancel = |at_us| worker.admit(at_us, HolderId(20), SenderId(20), Class::Cancel, 1);
+    let within_share: Vec<_> = (0..100_000).map_while(|_| cancel(now_us).ok()).collect();
+    assert!(within_share.len() > 1_000 && !within_share.contains(&Admitted::Heavy));
+    assert_eq!(cancel(now_us + 4_000), Ok(Admitted::Heavy));
+}
