@@ -3,6 +3,8 @@
 //! The venue is on loopback with no injected delay, so the differences between columns are the cost of
 //! the interfaces. Times are medians. The Python column needs `sdk/python/check.sh` to have been run.
 
+#[path = "clients/hyperliquid.rs"]
+mod hyperliquid;
 #[path = "../tests/clients/support/mod.rs"]
 #[expect(dead_code, unused_imports, reason = "shared with the tests")]
 mod support;
@@ -12,6 +14,7 @@ use std::time::Instant;
 
 use futures_util::future::join_all;
 use futures_util::{SinkExt, StreamExt};
+use procfs::process::all_processes;
 use serde_json::{Value, json};
 use support::{ALICE, Http, MARK, Venue, WebSocket, order};
 use tidewater_client::Sender;
@@ -24,6 +27,7 @@ const RESTING: u32 = 20_000;
 const CANCELS: usize = 200_000;
 const WINDOW: usize = 4_096;
 const HTTP_CONNECTIONS: usize = 256;
+const CPU_ROW: &str = "gateways' CPU for each of those";
 
 /// What each row measures, with a figure for each column so far.
 #[derive(Default)]
@@ -52,11 +56,21 @@ impl Table {
         self.record(name, times[repeats / 2].as_secs_f64() * 1e3, "ms");
     }
 
-    async fn rate(&mut self, work: impl Future) {
-        let began = Instant::now();
+    async fn rate(&mut self, venue: &Venue, work: impl Future) {
+        let (used_s, began) = (gateways_cpu_s(venue), Instant::now());
         work.await;
         self.record("cancels, many at once", CANCELS as f64 / began.elapsed().as_secs_f64(), "/s");
+        self.record(CPU_ROW, (gateways_cpu_s(venue) - used_s) * 1e6 / CANCELS as f64, "µs");
     }
+}
+
+fn gateways_cpu_s(venue: &Venue) -> f64 {
+    let is_gateway = |words: Vec<String>| {
+        words.iter().any(|word| word.starts_with("gateway")) && words.iter().any(|word| venue.path() == word)
+    };
+    let gateways = all_processes().unwrap().flatten().filter(|it| it.cmdline().is_ok_and(is_gateway));
+    let ticks: u64 = gateways.flat_map(|it| it.stat()).map(|stat| stat.utime + stat.stime).sum();
+    ticks as f64 / procfs::ticks_per_second() as f64
 }
 
 #[tokio::main]
@@ -74,21 +88,22 @@ async fn main() {
     let blocks = (*heights.iter().min().unwrap(), *heights.iter().max().unwrap());
 
     let mut table = Table::default();
-    rust(&mut table, &alice, blocks).await;
+    rust(&mut table, &venue, &alice, blocks).await;
     websocket(&mut table, &venue, blocks).await;
     http(&mut table, &venue).await;
     python(&mut table, &venue, blocks).await;
-    println!("| | Rust client | WebSocket | HTTP | Python SDK |\n|---|---|---|---|---|");
+    hyperliquid::measure(&mut table, &venue, &alice).await;
+    println!("| | Rust client | WebSocket | HTTP | Python SDK | Hyperliquid |\n|---|---|---|---|---|---|");
     for (name, figures) in table.0 {
         println!("| {name} | {} |", figures.join(" | "));
     }
 }
 
-async fn rust(table: &mut Table, alice: &Sender, (first, last): (u64, u64)) {
+async fn rust(table: &mut Table, venue: &Venue, alice: &Sender, (first, last): (u64, u64)) {
     let cancel = || Action::Cancel { order: fresh_key() };
     table.latency("one cancel", 200, async || _ = alice.execute(cancel()).await.unwrap()).await;
     table
-        .rate(async {
+        .rate(venue, async {
             assert!(alice.execute_all((0..CANCELS).map(|_| cancel())).await.iter().all(Result::is_ok))
         })
         .await;
@@ -138,7 +153,7 @@ async fn cancel_over(socket: &mut WebSocket, count: usize) {
 async fn websocket(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) {
     let socket = &mut WebSocket::login(venue, "alice").await;
     table.latency("one cancel", 200, async || cancel_over(socket, 1).await).await;
-    table.rate(cancel_over(socket, CANCELS)).await;
+    table.rate(venue, cancel_over(socket, CANCELS)).await;
     let mut ask = async |query: Value| {
         socket.send(json!({ "type": "query", "id": 1, "sender": socket.sender, "query": query })).await;
         match next_reply(socket).await {
@@ -187,7 +202,7 @@ async fn http(table: &mut Table, venue: &Venue) {
     let share = CANCELS.div_ceil(HTTP_CONNECTIONS);
     let all =
         connections.into_iter().map(|mut http| tokio::spawn(async move { cancel(&mut http, share).await }));
-    table.rate(async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
+    table.rate(venue, async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
     let mut get = async |path: &str| -> Answer {
         serde_json::from_slice(http.send("GET", path, String::new()).await.body()).unwrap()
     };
@@ -218,6 +233,7 @@ async fn python(table: &mut Table, venue: &Venue, (first, last): (u64, u64)) {
         .args([first, last].map(|height| height.to_string()));
     let output = command.output().await.expect("run sdk/python/check.sh first");
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    table.add(CPU_ROW, "n/a".into());
     for line in String::from_utf8(output.stdout).unwrap().lines() {
         let [name, value, unit] = line.split('\t').collect::<Vec<_>>()[..] else { panic!("{line}") };
         table.record(name, value.parse().unwrap(), unit);

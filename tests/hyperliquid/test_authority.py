@@ -79,7 +79,7 @@ def test_a_signature_means_only_what_was_signed(link: Link, other: Link) -> None
     ]:
         assert why in status(link.post(request).json())["error"]
     assert "never placed" in status(other.exchange.modify_order(oid, "BTC", True, 0.001, 49_000, GTC))["error"]
-    other.exchange.cancel("BTC", oid)
+    assert "never placed" in status(other.exchange.cancel("BTC", oid))["error"]
     assert (link.open_prices(), other.open_prices()) == (["48000"], [])
 
 

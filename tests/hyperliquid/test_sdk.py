@@ -15,7 +15,7 @@ def test_anybody_reads_the_markets(link: Link, other: Link) -> None:
     link.rest(True, 0.002, 49_000)
     link.rest(False, 0.003, 50_101)
     other.exchange.order("BTC", True, 0.001, 50_101, IOC)
-    info = Info(GATEWAYS[0], skip_ws=True)
+    info = Info(GATEWAYS[0] + "/", skip_ws=True)
 
     assert info.meta()["universe"] == [
         {"name": "BTC", "szDecimals": 3, "maxLeverage": 20, "tickSize": "1", "lotSize": "0.001"}

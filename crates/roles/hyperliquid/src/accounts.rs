@@ -6,7 +6,7 @@ use serde_json::{Value, json};
 use tidewater_types::label::{Label, LabelledOrder};
 use tidewater_types::query::past::OrderStatus;
 use tidewater_types::query::{AccountView, Answer, PositionView, Query};
-use tidewater_types::units::format_micros;
+use tidewater_types::units::{format_fixed, format_micros};
 use tidewater_types::{AccountId, Height, MarketId, Price, SenderId, UnixMillis};
 use tokio::time::Instant;
 
@@ -29,11 +29,12 @@ fn position(coin: &Coin, PositionView { size, cost, .. }: PositionView, mark: Pr
     let (profit, margin) =
         (i128::from(size.signum()) * value - cost.0, value.unsigned_abs().div_ceil(leverage.into()));
     // The cost is no whole number of ticks once a part of the position has been closed.
-    let entry = (cost.0.abs() * 1_000_000).checked_div(i128::from(lots) * i128::from(spec.lot_micros));
+    let units = i128::from(lots) * i128::from(spec.lot_micros);
+    let entry = cost.0.abs().checked_mul(10i128.pow(12)).and_then(|cost| cost.checked_div(units));
     let position = json!({
         "coin": coin.name,
         "szi": spec.format_lots(size),
-        "entryPx": entry.map(format_micros),
+        "entryPx": entry.map(|entry| format_fixed(entry, 12)),
         "positionValue": format_micros(value),
         "unrealizedPnl": format_micros(profit),
         "returnOnEquity": (profit * 1_000_000 * i128::from(leverage)).checked_div(cost.0.abs()).map(format_micros),

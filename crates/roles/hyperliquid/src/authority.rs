@@ -1,7 +1,7 @@
 //! Checks a request's signature against its link, without letting bad ones take the time of good ones.
 //!
-//! A request with no valid token never gets here. A connection whose last signature was good is checked at once.
-//! The others queue, first by holder and network address and then by holder, and a failure keeps its turn for a
+//! A request with no valid token never gets here. A connection whose last signature was good waits only for its
+//! holder's other good ones. The others queue, first by holder and network address and then by holder, and a failure keeps its turn for a
 //! while. So bad signatures use a few percent of a core for each holder, and only requests wait behind them that
 //! are of the same holder, and the first on their connection.
 
@@ -26,23 +26,28 @@ const PAUSE_PER_KIB: Duration = Duration::from_millis(2);
 /// How much longer it holds up that holder's requests from the same address.
 const ADDRESS_PAUSE: Duration = Duration::from_millis(10);
 
+/// The threads that one holder's good signatures may keep busy.
+const THREADS_PER_HOLDER: usize = 2;
+
 #[derive(Default)]
 pub struct Gates {
+    proven: Turns<HolderId, THREADS_PER_HOLDER>,
     by_address: Turns<(HolderId, IpAddr)>,
     by_holder: Turns<HolderId>,
 }
 
 impl Gates {
-    /// Runs `check` on a request of so many bytes. `is_proven` belongs to the connection.
+    /// Runs `check` on a request of so many bytes. It gives `None` if it had no signature to check.
+    /// `is_proven` belongs to the connection.
     pub async fn pass<T>(
         &self,
         (holder, from): (HolderId, IpAddr),
         is_proven: &AtomicBool,
         bytes: usize,
-        check: impl Future<Output = Result<T>>,
-    ) -> Result<T> {
+        check: impl Future<Output = Result<Option<T>>>,
+    ) -> Result<Option<T>> {
         let check = match is_proven.load(Ordering::Relaxed) {
-            true => match check.await {
+            true => match self.proven.run(holder, after_others(check)).await {
                 Ok(checked) => return Ok(checked),
                 // It pays like any other, or else a flood would only have to send a good one in between.
                 failed => Either::Left(ready(failed)),
@@ -52,9 +57,15 @@ impl Gates {
         let in_turn = pause_on_failure(check, PAUSE_PER_KIB * bytes.div_ceil(1024) as u32);
         let queued = pause_on_failure(self.by_holder.run(holder, in_turn), ADDRESS_PAUSE);
         let checked = Box::pin(self.by_address.run((holder, from), queued)).await;
-        is_proven.store(checked.is_ok(), Ordering::Relaxed);
+        is_proven.store(matches!(checked, Ok(Some(_))), Ordering::Relaxed);
         checked
     }
+}
+
+/// Lets the tasks that are ready go first. The holder's other requests then queue for its turn, and not for the threads.
+async fn after_others<T>(check: impl Future<Output = T>) -> T {
+    tokio::task::yield_now().await;
+    check.await
 }
 
 async fn pause_on_failure<T>(check: impl Future<Output = Result<T>>, pause: Duration) -> Result<T> {
@@ -107,7 +118,7 @@ mod tests {
                     let is_proven = AtomicBool::new(true);
                     let check = async {
                         checks.fetch_add(1, Ordering::Relaxed);
-                        Err::<(), _>(Failure::declined("bad"))
+                        Err::<Option<()>, _>(Failure::declined("bad"))
                     };
                     _ = gates.pass((HolderId(2), flooder), &is_proven, 300, check).await;
                 }
@@ -120,7 +131,7 @@ mod tests {
         let wait = async |holder, from, is_proven| {
             let began = Instant::now();
             gates
-                .pass((HolderId(holder), from), &AtomicBool::new(is_proven), 300, async { Ok(()) })
+                .pass((HolderId(holder), from), &AtomicBool::new(is_proven), 300, async { Ok(Some(())) })
                 .await
                 .unwrap();
             began.elapsed()
@@ -128,5 +139,23 @@ mod tests {
         assert_eq!(wait(3, flooder, false).await, Duration::ZERO);
         assert_eq!(wait(2, flooder, true).await, Duration::ZERO);
         assert!(wait(2, other, false).await <= PAUSE_PER_KIB);
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_good_signatures_lets_another_holder_pass() {
+        let (gates, checked) = (Arc::new(Gates::default()), Arc::new(std::sync::Mutex::new(Vec::new())));
+        let requests = std::iter::repeat_n(2, 1_000).chain([3]).map(|holder| {
+            let (gates, checked) = (gates.clone(), checked.clone());
+            tokio::spawn(async move {
+                let check = async {
+                    checked.lock().unwrap().push(holder);
+                    Ok(Some(()))
+                };
+                gates.pass((HolderId(holder), [10, 0, 0, 1].into()), &AtomicBool::new(true), 300, check).await
+            })
+        });
+        futures_util::future::join_all(requests.collect::<Vec<_>>()).await;
+        let ahead = checked.lock().unwrap().iter().position(|&holder| holder == 3).unwrap();
+        assert!(ahead < 100, "{ahead}");
     }
 }

@@ -19,6 +19,7 @@ use crate::shapes::text;
 use crate::signature::{Signature, action_hash, approval_digest};
 use crate::submit::Signed;
 use crate::trading::{Status, Trader};
+use crate::turns::network;
 use crate::{Address, authority};
 
 const DONE: &str = r#"{"status":"ok","response":{"type":"default"}}"#;
@@ -74,7 +75,8 @@ impl Caller {
     /// The JSON that answers `body`.
     pub async fn exchange(&self, body: &str) -> Result<String> {
         let link = self.link().await?;
-        let (party, is_proven) = ((link.channel.identity.holder, self.from), &self.connection().is_proven);
+        let (party, is_proven) =
+            ((link.channel.identity.holder, network(self.address)), &self.connection().is_proven);
         let checked =
             self.service.gates.pass(party, is_proven, body.len(), authenticate(&link, body)).await?;
         let Some((request, keys, expires_after)) = checked else { return Ok(DONE.into()) };

@@ -1,6 +1,6 @@
 //! The routes, and who is calling.
 
-use std::net::{IpAddr, Ipv6Addr, SocketAddr};
+use std::net::SocketAddr;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 
@@ -34,7 +34,10 @@ pub fn router(service: Arc<Service>) -> Router {
             )
             .route(&format!("{prefix}/ws"), get(socket::upgrade))
     };
-    let router = [String::new(), format!("{PATH}/{{token}}")].into_iter().fold(Router::new(), routes);
+    // Clients append to the URL that they are given, which may end in a slash.
+    let prefixes =
+        [String::new(), format!("{PATH}/{{token}}")].into_iter().flat_map(|it| [format!("{it}/"), it]);
+    let router = prefixes.fold(Router::new(), routes);
     router.layer(DefaultBodyLimit::max(limits::MESSAGE_BYTES)).with_state(service)
 }
 
@@ -70,8 +73,7 @@ impl Connection {
 pub struct Caller {
     pub service: Arc<Service>,
     pub place: Arc<Place>,
-    /// Of an IPv6 address, only the network: one user has all of it.
-    pub from: IpAddr,
+    pub address: SocketAddr,
     token: Option<Token>,
 }
 
@@ -83,13 +85,9 @@ impl FromRequestParts<Arc<Service>> for Caller {
             Option::<Path<String>>::from_request_parts(parts, service).await.map_err(Failure::invalid)?;
         let token = path.map(|Path(text)| text.parse()).transpose();
         let token = token.map_err(|why| Failure::new(StatusCode::UNAUTHORIZED, why))?;
-        let from =
-            match parts.extensions.get::<SocketAddr>().expect("the listener adds it").ip().to_canonical() {
-                IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
-                address => address,
-            };
+        let address = parts.extensions.remove().expect("the listener adds it");
         let place = parts.extensions.remove().expect("the listener adds it");
-        Ok(Self { service: service.clone(), place, from, token })
+        Ok(Self { service: service.clone(), place, address, token })
     }
 }
 
@@ -98,12 +96,16 @@ impl Caller {
         self.place.guest_state()
     }
 
+    pub fn has_token(&self) -> bool {
+        self.token.is_some()
+    }
+
     pub async fn link(&self) -> Result<Arc<Link>> {
         let token = self.token.ok_or_else(|| {
             let why = "accounts are private at this venue: use the URL that `tidewater link` printed, with its token";
             Failure::new(StatusCode::UNAUTHORIZED, why)
         })?;
-        let link = self.service.link(token, self.from).await?;
+        let link = self.service.link(token, self.address).await?;
         self.place.keep(link.channel.identity.holder);
         Ok(link)
     }
@@ -120,7 +122,7 @@ impl Caller {
 
     /// Where to ask about the markets.
     pub async fn channel(&self) -> Result<Arc<Channel>> {
-        if self.token.is_some() {
+        if self.has_token() {
             return Ok(self.link().await?.channel.clone());
         }
         let kept = &self.connection().public;

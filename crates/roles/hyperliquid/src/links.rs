@@ -2,11 +2,12 @@
 //! the first waits for a login.
 
 use std::collections::HashMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use tidewater_api::login_log;
 use tidewater_types::PublicKey;
 use tidewater_types::link::Signer;
 use tidewater_types::query::{Answer, Query};
@@ -14,7 +15,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::channel::{Channel, unpack};
 use crate::failure::Result;
-use crate::turns::Turns;
+use crate::turns::{Turns, network};
 use crate::{Address, Service, Token, lock};
 
 /// How long a gateway trusts its copy of a link's agents. An approval is answered this much later, so that the agent
@@ -41,7 +42,7 @@ pub struct Links {
 }
 
 impl Service {
-    pub async fn link(&self, token: Token, from: IpAddr) -> Result<Arc<Link>> {
+    pub async fn link(&self, token: Token, from: SocketAddr) -> Result<Arc<Link>> {
         let (key, Links { open, logins }) = (token.public_key(), &self.links);
         let known = || lock(open).get(&key).filter(|link| link.channel.is_usable()).cloned();
         if let Some(link) = known() {
@@ -59,6 +60,8 @@ impl Service {
                 }
             };
             let channel = Channel::open(&self.bridge, Some(key), forget).await;
+            let result = channel.as_ref().map(|it| it.identity.sender).map_err(|why| why.message.as_str());
+            login_log::note(key, result, || Some(from));
             if channel.is_err() {
                 sleep(LOGIN_PAUSE).await;
             }
@@ -68,7 +71,7 @@ impl Service {
             lock(open).insert(key, link.clone());
             Ok(link)
         };
-        Box::pin(logins.run(from, logging_in)).await
+        Box::pin(logins.run(network(from), logging_in)).await
     }
 }
 

@@ -26,6 +26,8 @@ use crate::shapes::text;
 /// How long a channel that lost the venue waits before it goes on from where it was.
 pub const RESUME_AFTER: Duration = Duration::from_secs(1);
 const MAX_SUBSCRIPTIONS: usize = 1024;
+/// With no token, as for the public elsewhere.
+const MAX_PUBLIC_SUBSCRIPTIONS: usize = 128;
 /// Posts under way. Beyond these the socket is not read.
 const MAX_POSTS: usize = 256;
 /// Messages that wait to be written.
@@ -165,10 +167,9 @@ impl Client {
                 if self.followed.contains_key(&name) {
                     return Err(Failure::declined(format!("Already subscribed: {subscription}")));
                 }
-                if self.followed.len() >= MAX_SUBSCRIPTIONS {
-                    return Err(Failure::declined(format!(
-                        "a connection may have {MAX_SUBSCRIPTIONS} subscriptions"
-                    )));
+                let most = if self.caller.has_token() { MAX_SUBSCRIPTIONS } else { MAX_PUBLIC_SUBSCRIPTIONS };
+                if self.followed.len() >= most {
+                    return Err(Failure::declined(format!("this connection may have {most} subscriptions")));
                 }
                 let follower = self.follower(&name).await?;
                 self.followed.insert(name, self.followers.spawn(follower));

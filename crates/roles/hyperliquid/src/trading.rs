@@ -182,7 +182,11 @@ impl<'a> Trader<'a> {
     }
 
     pub async fn cancel(&self, item: usize, oid: u64) -> Result<Status> {
-        self.signed.other(item, Action::Cancel { order: own_key(oid)? }).await.map(|_| Status::Success)
+        match self.signed.other(item, Action::Cancel { order: own_key(oid)? }).await? {
+            Effect::Cancelled { size: Size(1..), .. } => Ok(Status::Success),
+            // The venue took it for an order on its way. But a client learns an id only once its order has run.
+            _ => Err(gone()),
+        }
     }
 
     pub async fn cancel_by_cloid(&self, item: usize, Cloid(label): Cloid) -> Result<Status> {

@@ -2,11 +2,20 @@
 
 use std::collections::HashMap;
 use std::hash::Hash;
+use std::net::{IpAddr, Ipv6Addr, SocketAddr};
 use std::sync::{Arc, Mutex};
 
 use tokio::sync::Semaphore;
 
 use crate::lock;
+
+/// Who is behind an address, as far as that can be told. One user has a whole IPv6 network.
+pub fn network(address: SocketAddr) -> IpAddr {
+    match address.ip().to_canonical() {
+        IpAddr::V6(address) => Ipv6Addr::from_bits(address.to_bits() >> 64 << 64).into(),
+        address => address,
+    }
+}
 
 /// Runs `WIDTH` jobs of a party at once, in order of arrival. It remembers only the parties that have jobs.
 pub struct Turns<P, const WIDTH: usize = 1>(Mutex<HashMap<P, (Arc<Semaphore>, usize)>>);

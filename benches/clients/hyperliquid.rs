@@ -1,0 +1,86 @@
+//! The column for Hyperliquid's API, over HTTP. The times include signing.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use futures_util::future::join_all;
+use serde_json::{Value, json};
+use tidewater_client::Sender;
+use tidewater_hyperliquid::{PATH, Token, Wallet};
+use tidewater_types::client::fresh_key;
+use tidewater_types::{Action, Effect};
+use tokio::task::JoinSet;
+
+use crate::support::{ALICE, Http, Venue};
+use crate::{CANCELS, HTTP_CONNECTIONS, Table};
+
+struct Link {
+    path: String,
+    wallet: Wallet,
+    last_oid: AtomicU64,
+}
+
+impl Link {
+    fn signed_cancel(&self, wallet: &Wallet) -> String {
+        let oid = self.last_oid.fetch_add(1, Ordering::Relaxed);
+        let action = format!(r#"{{"type":"cancel","cancels":[{{"a":0,"o":{oid}}}]}}"#);
+        wallet.sign(&action, fresh_key().created()).unwrap()
+    }
+
+    async fn cancel(&self, http: &mut Http, count: usize) {
+        for _ in 0..count {
+            let reply =
+                http.send("POST", &format!("{}/exchange", self.path), self.signed_cancel(&self.wallet)).await;
+            assert!(reply.body().starts_with(br#"{"status":"ok""#), "{reply:?}");
+        }
+    }
+}
+
+pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
+    let wallet = Wallet::generate();
+    let token = Token::generate(ALICE, wallet.address());
+    let mint = Action::MintAgent { public_key: token.public_key(), proof: Box::new([0; 64]) };
+    let Effect::Registered { sender: agent } = alice.execute(mint).await.unwrap().effect else { panic!() };
+    alice.execute(Action::Grant { account: ALICE, agent, markets: vec![], expires: None }).await.unwrap();
+    let link = Arc::new(Link { path: format!("{PATH}/{token}"), wallet, last_oid: AtomicU64::new(0) });
+    let connections = async || join_all((0..HTTP_CONNECTIONS).map(|_| Http::connect(venue))).await;
+
+    let http = &mut Http::connect(venue).await;
+    table.latency("one cancel", 200, async || link.cancel(http, 1).await).await;
+    let all = connections().await.into_iter().map(|mut http| {
+        let link = link.clone();
+        tokio::spawn(async move { link.cancel(&mut http, CANCELS.div_ceil(HTTP_CONNECTIONS)).await })
+    });
+    table.rate(venue, async { join_all(all).await.into_iter().for_each(Result::unwrap) }).await;
+
+    let http = &mut Http::connect(venue).await;
+    let mut ask = async |question: Value| {
+        let (status, answer) = http.post(&format!("{}/info", link.path), question).await;
+        assert_eq!(status, 200, "{answer}");
+    };
+    // Its books always have 20 levels a side.
+    table.latency("book, 1 level", 500, async || ask(json!({ "type": "l2Book", "coin": "BTC" })).await).await;
+    table.add("book, 1,000 levels", "n/a".into());
+    table.latency("150 markets", 100, async || ask(json!({ "type": "metaAndAssetCtxs" })).await).await;
+    let open_orders = json!({ "type": "openOrders", "user": token.wallet });
+    table.latency("20,000 open orders", 5, async || ask(open_orders.clone()).await).await;
+    table.add("feed of 20,000 orders", "n/a".into());
+
+    // The flood knows the token, and comes from the same address.
+    link.cancel(http, 1).await;
+    let mut flood = JoinSet::new();
+    for mut http in connections().await {
+        let (path, forged) = (format!("{}/exchange", link.path), link.signed_cancel(&Wallet::generate()));
+        flood.spawn(async move {
+            loop {
+                assert!(
+                    http.send("POST", &path, forged.clone()).await.body().ends_with(br#""status":"err"}"#)
+                );
+            }
+        });
+    }
+    let name = "one cancel, in a flood of bad signatures";
+    (0..4).for_each(|_| table.add(name, "n/a".into()));
+    table.latency(name, 200, async || link.cancel(http, 1).await).await;
+    assert!(flood.try_join_next().is_none());
+}
