@@ -6,12 +6,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use futures_util::future::join_all;
 use serde_json::{Value, json};
 use tidewater_client::Sender;
-use tidewater_hyperliquid::{PATH, Token, Wallet};
+use tidewater_hyperliquid::Wallet;
 use tidewater_types::client::fresh_key;
-use tidewater_types::{Action, Effect};
 use tokio::task::JoinSet;
 
-use crate::support::{ALICE, Http, Venue};
+use crate::support::{Http, Venue, link};
 use crate::{CANCELS, HTTP_CONNECTIONS, Table};
 
 struct Link {
@@ -37,12 +36,8 @@ impl Link {
 }
 
 pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
-    let wallet = Wallet::generate();
-    let token = Token::generate(ALICE, wallet.address());
-    let mint = Action::MintAgent { public_key: token.public_key(), proof: Box::new([0; 64]) };
-    let Effect::Registered { sender: agent } = alice.execute(mint).await.unwrap().effect else { panic!() };
-    alice.execute(Action::Grant { account: ALICE, agent, markets: vec![], expires: None }).await.unwrap();
-    let link = Arc::new(Link { path: format!("{PATH}/{token}"), wallet, last_oid: AtomicU64::new(0) });
+    let (path, wallet) = link(alice).await;
+    let link = Arc::new(Link { path, wallet, last_oid: AtomicU64::new(0) });
     let connections = async || join_all((0..HTTP_CONNECTIONS).map(|_| Http::connect(venue))).await;
 
     let http = &mut Http::connect(venue).await;
@@ -62,7 +57,7 @@ pub async fn measure(table: &mut Table, venue: &Venue, alice: &Sender) {
     table.latency("book, 1 level", 500, async || ask(json!({ "type": "l2Book", "coin": "BTC" })).await).await;
     table.add("book, 1,000 levels", "n/a".into());
     table.latency("150 markets", 100, async || ask(json!({ "type": "metaAndAssetCtxs" })).await).await;
-    let open_orders = json!({ "type": "openOrders", "user": token.wallet });
+    let open_orders = json!({ "type": "openOrders", "user": link.wallet.address() });
     table.latency("20,000 open orders", 5, async || ask(open_orders.clone()).await).await;
     table.add("feed of 20,000 orders", "n/a".into());
 

@@ -1,11 +1,16 @@
-//! Hyperliquid's own clients, at the versions that `tests/hyperliquid/requirements.txt` pins.
+//! Hyperliquid's API: with its own clients, at the versions that `tests/hyperliquid/requirements.txt` pins, and without.
 
 use std::path::Path;
 
+use serde_json::{Value, json};
+use tidewater_cluster::Target;
+use tidewater_types::client::fresh_key;
+use tidewater_types::{NodeId, ReplicaId};
 use tokio::process::Command;
 
 use crate::python::succeeds;
-use crate::support::Venue;
+use crate::support::{ALICE, Http, Venue, WebSocket, link};
+use crate::{assert_says, eventually};
 
 #[tokio::test(flavor = "multi_thread")]
 async fn its_sdk_and_ccxt_trade_unmodified() {
@@ -31,4 +36,82 @@ async fn its_sdk_and_ccxt_trade_unmodified() {
     tokio::time::timeout(std::time::Duration::from_secs(600), succeeds(&mut pytest))
         .await
         .expect("a test hangs");
+}
+
+fn bid(price: &str) -> Value {
+    json!({ "a": 0, "b": true, "p": price, "s": "0.001", "r": false, "t": { "limit": { "tif": "Alo" } } })
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bad_input_and_an_outage_get_clear_answers_and_lose_nothing() {
+    let venue = Venue::start().await;
+    let alice = venue.login("alice", 0).await;
+    let (path, wallet) = link(&alice).await;
+    let (mut http, exchange) = (Http::connect(&venue).await, format!("{path}/exchange"));
+    let sign = |action: &str| wallet.sign(action, fresh_key().created()).unwrap();
+    let order = |order: Value| sign(&json!({ "type": "order", "orders": [order] }).to_string());
+    let with = |field: &str, value: Value| {
+        let mut changed = bid("49000");
+        changed[field] = value;
+        order(changed)
+    };
+    let cancels = json!({ "type": "cancel", "cancels": vec![json!({ "a": 0, "o": 1 }); 1_025] });
+    let twice = format!(r#"{{"type":"order","orders":[{}],"orders":[{}]}}"#, bid("49000"), bid("49001"));
+    for (body, status, why) in [
+        ("{".to_owned(), 422, "EOF"),
+        (order(bid("49000")).replace(r#""r":"0x"#, r#""r":"0xfff"#), 422, "64 hex digits"),
+        (order(bid("49000")).replace(r#""v":2"#, r#""v":9"#), 200, "the signer is neither"),
+        (sign(&twice), 422, "duplicate field `orders`"),
+        (sign(&cancels.to_string()), 422, "1 to 1024 items"),
+        (wallet.sign(r#"{"type":"scheduleCancel"}"#, 1).unwrap(), 200, "Unix milliseconds"),
+        (with("x", 1.into()), 422, "unknown field `x`"),
+        (with("c", "mine".into()), 422, "32 hex digits"),
+        (with("a", 10_000.into()), 200, "no asset 10000"),
+        (with("p", "-1".into()), 200, "out of range"),
+        (with("s", "0".into()), 200, "above 0"),
+        (with("s", "0.0001".into()), 200, "lot, 0.001"),
+        (" ".repeat(70_000), 413, "limit"),
+    ] {
+        let reply = http.post(&exchange, body).await;
+        assert_says(&reply.1, why);
+        assert!(reply.0 == status && (status == 200 || reply.1["code"] == status), "{reply:?}");
+    }
+    assert_eq!(alice.open_orders(ALICE).await.unwrap(), []);
+
+    let (mut http, mut socket) =
+        (Http::connect(&venue).await, WebSocket::open(&venue, &format!("{path}/ws")).await);
+    assert_eq!(socket.call("[").await["channel"], "error");
+    let subscription = json!({ "type": "orderUpdates", "user": wallet.address() });
+    let subscribed = socket.call(json!({ "method": "subscribe", "subscription": subscription })).await;
+    assert_eq!(subscribed["channel"], "subscriptionResponse");
+
+    let quorum = || (0..4).map(|replica| Target::Node(NodeId::Primary(ReplicaId(replica))));
+    quorum().for_each(|primary| venue.cluster.pause(primary).unwrap());
+    let doubted = order(bid("49000"));
+    let (status, reply) = http.post(&exchange, &doubted).await;
+    assert!(matches!(status, 503 | 504), "{reply}");
+    assert_eq!(socket.receive().await["channel"], "error");
+    quorum().for_each(|primary| venue.cluster.resume(primary).unwrap());
+
+    // On a slow machine the first may have expired meanwhile.
+    let mut rested = Vec::new();
+    for request in [Some(doubted), None] {
+        let request = request.unwrap_or_else(|| order(bid("49001")));
+        eventually("an outcome", async || {
+            let (status, reply) = http.post(&exchange, &request).await;
+            rested.extend(reply.pointer("/response/data/statuses/0/resting/oid").cloned());
+            status == 200
+        })
+        .await;
+    }
+    assert_eq!(alice.open_orders(ALICE).await.unwrap().len(), rested.len());
+    let (mut followed, mut last_price) = (Vec::new(), Value::Null);
+    while last_price != "49001" {
+        for update in socket.receive().await["data"].as_array().into_iter().flatten() {
+            followed.push(update["order"]["oid"].clone());
+            last_price = update["order"]["limitPx"].clone();
+        }
+    }
+    assert_eq!(followed, rested);
+    assert_eq!(venue.cluster.exited(), []);
 }

@@ -30,8 +30,10 @@ pub async fn run(Args { on, venue }: Args) -> anyhow::Result<()> {
     // Always a new wallet: what it signs for this venue would also be valid at Hyperliquid.
     let wallet = Wallet::generate();
     let token = Token::generate(account, wallet.address());
-    let mint = Action::MintAgent { public_key: token.public_key(), proof: Box::new([0; 64]) };
-    let Effect::Registered { sender: agent } = execute(mint).await? else { bail!("no key was minted") };
+
+    let Effect::Registered { sender: agent } = execute(token.mint()).await? else {
+        bail!("no key was minted")
+    };
     execute(Action::Grant { account, agent, markets: vec![], expires: None }).await?;
 
     let gateways = &session.cluster.gateways;

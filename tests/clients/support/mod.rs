@@ -1,7 +1,9 @@
 //! A real venue, and plain clients of its JSON API. The benchmark of the clients uses them too.
 
+mod link;
 mod venue;
 mod web;
 
+pub use link::link;
 pub use venue::{ALICE, BOB, MARK, Venue, order};
 pub use web::{Http, WebSocket, certificate_hash, dial, login_request};

@@ -89,11 +89,15 @@ pub struct WebSocket {
 }
 
 impl WebSocket {
+    pub async fn open(venue: &Venue, path: &str) -> Self {
+        let url = format!("wss://{}{path}", tls::GATEWAY_NAME);
+        let (stream, _) = tokio_tungstenite::client_async(url, dial_api(venue).await).await.unwrap();
+        Self { stream, sender: Value::Null }
+    }
+
     /// Also returns the hello.
     pub async fn connect(venue: &Venue) -> (Self, Value) {
-        let url = format!("wss://{}/v1/ws", tls::GATEWAY_NAME);
-        let (stream, _) = tokio_tungstenite::client_async(url, dial_api(venue).await).await.unwrap();
-        let mut socket = Self { stream, sender: Value::Null };
+        let mut socket = Self::open(venue, "/v1/ws").await;
         let hello = socket.receive().await;
         (socket, hello)
     }

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-use tidewater_types::{AccountId, PublicKey};
+use tidewater_types::{AccountId, Action, PublicKey};
 
 use crate::Address;
 
@@ -24,7 +24,11 @@ impl Token {
         Self { account, wallet, secret: rand::random() }
     }
 
-    /// The key for the account's owner to mint and grant.
+    /// What the account's owner sends, before it grants the new sender.
+    pub fn mint(&self) -> Action {
+        Action::MintAgent { public_key: self.public_key(), proof: Box::new([0; 64]) }
+    }
+
     pub fn public_key(&self) -> PublicKey {
         PublicKey::of_link(&[self.account.0.to_le_bytes().as_slice(), &self.wallet.0, &self.secret].concat())
     }

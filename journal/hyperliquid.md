@@ -1,0 +1,57 @@
+# Serving Hyperliquid's clients: keys, idempotency and privacy
+
+## Problem
+
+No client that anybody else wrote could connect. Hyperliquid's SDK and ccxt can be pointed at any URL, but reading
+their source showed four things that don't fit this venue:
+
+- A signature names no venue. What is signed here is valid there, and what is signed there is valid here.
+- Queries about accounts are unsigned.
+- The nonce is the bare millisecond, and a call that is repeated signs a new one.
+- An order's id is a number, which ccxt passes through a float.
+
+The options below were weighed, and only the chosen ones built (10578e1).
+
+## Keys and privacy
+
+| option | why not |
+|---|---|
+| The address is a sender's public key | Whoever sees a wallet's request to another venue can send it here. A stranger makes us recover a signature before we know whose it is |
+| An owner opts in to public reads | It gives up privacy, and does nothing about replays |
+| An Ed25519 key derived from a token and the address | The URL alone could trade, and ccxt prints URLs in its errors |
+| Each approved agent is a minted key | Only a holder can mint, so the wallet would have to be the owner. Agents could not cancel each other's orders, as these clients expect |
+
+**Chosen: a minted key that is the hash of a token**, which holds the account, the wallet's address and 128 random bits.
+Grants, limits, revocation and shares work as for any agent. The token ties a signature to one account at one venue,
+and names the holder before any signature is checked. We can't stop a signature from being valid elsewhere, so
+`tidewater link` always makes a new wallet, which owns nothing there. That is why ccxt's mainnet form is accepted.
+
+Approved agents are replicated state of that one sender. A gateway trusts its copy for 1 s, and an approval is
+answered 1 s late, so the agent that it replaces has stopped by then. The price is a query before the first request
+of an agent that has been quiet. The wallet itself never waits for one.
+
+## Idempotency
+
+An order's key is its nonce and one of 4,096 slots, chosen by the hash of what was signed and by whom. The signature's own bytes
+stay out, since anybody can turn one valid signature into another. The id is those 52 bits, so a cancel needs no look-up and no
+gateway remembers anything. Requests of one millisecond can meet in a slot; the loser tries three more, in a fixed order.
+
+That covers a resent request, not a repeated call. A check of the open orders at the gateway would miss a first call that
+is still in flight elsewhere, so the engine rejects a link's order whose label is open, or has traded within 60 s of being
+placed. For ever would break the SDK's examples, which reuse one `cloid`.
+
+## Cost
+
+`cargo bench --bench clients`, in the test profile on a crowded 32-core machine, so only CPU time means anything: the gateway
+used 211 µs a cancel, and 86 µs for one over the JSON API's HTTP. In a profile, recovering the signature was about a third
+and the kernel a quarter. A request with many items has one signature.
+
+A bad signature costs two recoveries. Connections that have not shown a good one queue by holder and address, and a failure keeps
+its turn for a while. That leaves a flood with a stolen URL 500 checks a second, and delays only that holder's new connections.
+
+## What was wrong at first
+
+- `orderStatus` called an order open just after its cancel was answered, since the history has only sealed blocks. It now
+  waits for the block of the link's last outcome.
+- `approveBuilderFee`, which is answered unchecked, let its connection skip the queue.
+- A cancel of a mistaken id was answered with `success`, since the engine took it for an order on its way.
