@@ -48,6 +48,7 @@ and the kernel a quarter. A request with many items has one signature.
 
 A bad signature costs two recoveries. Connections that have not shown a good one queue by holder and address, and a failure keeps
 its turn for a while. That leaves a flood with a stolen URL 500 checks a second, and delays only that holder's new connections.
+Unknown tokens queue by address, 256 at a time, so they can delay the first request of a link that shares their address.
 
 ## What was wrong at first
 

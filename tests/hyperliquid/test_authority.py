@@ -44,11 +44,11 @@ def test_a_resent_request_runs_once_at_any_gateway(link: Link, other: Link) -> N
 
 
 def test_requests_of_one_millisecond_all_run(link: Link) -> None:
-    # Five batches of 200 cannot avoid each other's keys for long.
-    nonce, batches = now_ms(), [{**bid(0), "orders": bid(48_000 + at)["orders"] * 200} for at in range(5)]
+    # Four such batches nearly always want some of the same keys, and there are always enough.
+    nonce, batches = now_ms(), [{**bid(0), "orders": bid(48_000 + at)["orders"] * 600} for at in range(4)]
     for request in [link.signed(batch, nonce) for batch in batches] * 2:
         link.post(request)
-    assert link.open_prices() == sorted([str(48_000 + at) for at in range(5)] * 200)
+    assert link.open_prices() == sorted([str(48_000 + at) for at in range(4)] * 600)
 
 
 def test_a_second_call_with_the_same_cloid_runs_once(link: Link, other: Link) -> None:

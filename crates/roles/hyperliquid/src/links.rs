@@ -22,7 +22,7 @@ use crate::{Address, Service, Token, lock};
 /// which it replaces has by then stopped working everywhere.
 pub const AGENTS_FRESH_FOR: Duration = Duration::from_secs(1);
 /// Logins under way for one network address. One that fails keeps its turn for the pause.
-const LOGINS_AT_ONCE: usize = 16;
+const LOGINS_AT_ONCE: usize = 256;
 const LOGIN_PAUSE: Duration = Duration::from_millis(100);
 
 pub struct Link {

@@ -179,9 +179,15 @@ async fn trades(
 }
 
 async fn poll(service: &Service, coins: &Coins, public: &Public, board: &Board) -> Result<Infallible> {
-    let channel = Channel::open(&service.bridge, None, || ()).await?;
-    let (data, mut since) = (MarketData { markets: &service.markets, channel: &channel }, channel.now());
+    let open = || Channel::open(&service.bridge, None, || ());
+    let mut channel = open().await?;
+    let mut since = channel.now();
     loop {
+        // The gateway closes one that has asked nothing, as when another's answers have always been fresh enough.
+        if !channel.is_usable() {
+            channel = open().await?;
+        }
+        let data = MarketData { markets: &service.markets, channel: &channel };
         match public {
             &Public::Context(market) => {
                 let coin = coins.of(market)?;
