@@ -25,7 +25,7 @@ use crate::repair::{KeptSnapshots, Leisure, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
 use crate::serve::{ArchiveReader, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
-use crate::snapshot::{Download, Downloaded, Lender, Schedule, Snapshots};
+use crate::snapshot::{Download, Downloaded, SnapshotServer, Schedule, Snapshots};
 use crate::space::SpaceWatch;
 use crate::surge::Surge;
 
@@ -62,7 +62,7 @@ pub struct Executor {
     snapshots: Snapshots,
     surge: Surge,
     load: Load,
-    lender: Lender,
+    snapshot_server: SnapshotServer,
     download: Option<Download>,
     notices: Notices,
     requests: Requests,
@@ -107,14 +107,14 @@ impl Executor {
             Role::Follower { upstreams } => Box::new(FollowerFeed::new(upstreams, &layout, &runner)),
         };
         Ok(Self {
-            kept: KeptSnapshots::new(Download::new(feed.lenders(), layout.longest_round_trip_us())),
+            kept: KeptSnapshots::new(Download::new(feed.source_peers(), layout.longest_round_trip_us())),
             layout,
             history: History::open(
                 &*disk,
                 &listing,
                 retention.discard_beyond_mb.filter(|_| !retention.everything),
             ),
-            repairs: Repairs::new(feed.lenders()),
+            repairs: Repairs::new(feed.source_peers()),
             space: SpaceWatch::new(retention.reserve_mb),
             archive_reader: ArchiveReader::new(
                 disk.background_queue(),
@@ -129,7 +129,7 @@ impl Executor {
             snapshots,
             surge: Surge::default(),
             load: Load::default(),
-            lender: Lender::default(),
+            snapshot_server: SnapshotServer::default(),
             download: None,
             notices: Notices::default(),
             requests: Requests::new(),
@@ -199,7 +199,7 @@ impl Executor {
             self.shown.push_front(header);
             self.shown.truncate(SHOWN_HASHES);
         }
-        let pinned = self.replay_streams.pinned().into_iter().chain(self.lender.pinned(now_us)).min();
+        let pinned = self.replay_streams.pinned().into_iter().chain(self.snapshot_server.pinned(now_us)).min();
         let retired = self.runner.engine.take_retired().into_iter().map(Arc::new).collect();
         let sealed = Sealed { replay: Arc::new(replay), block, retired };
         self.history.replays.push(sealed.replay.clone(), pinned);
@@ -291,7 +291,7 @@ impl Executor {
                 context,
             )?));
         };
-        let start = || Download::new(self.feed.lenders(), self.layout.longest_round_trip_us());
+        let start = || Download::new(self.feed.source_peers(), self.layout.longest_round_trip_us());
         Ok(feed_us
             .min(self.download.get_or_insert_with(start).poll(ToExecutor::NeedState { covering }, context)))
     }
@@ -345,7 +345,7 @@ impl Executor {
             archive_reader.index(height, now_us);
         }
         let desk_us = archive_reader.start(history, self.runner.header(), now_us);
-        let lender_us = self.lender.poll(&self.snapshots, disk, context);
+        let lender_us = self.snapshot_server.poll(&self.snapshots, disk, context);
         let tick_us = now_us + PACES_PER_TICK * self.layout.pace_us;
         tick_us.min(requests_us).min(blocks_us).min(replays_us).min(lender_us).min(desk_us)
     }

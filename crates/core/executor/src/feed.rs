@@ -30,7 +30,7 @@ pub trait Feed: Send {
     fn dials(&self) -> Vec<NodeId>;
 
     /// The peers to ask for a snapshot, best first.
-    fn lenders(&self) -> Vec<NodeId>;
+    fn source_peers(&self) -> Vec<NodeId>;
 
     fn handle_message(&mut self, from: NodeId, message: ToExecutor, context: &mut Context);
 

@@ -100,7 +100,7 @@ impl Feed for FollowerFeed {
         Vec::new()
     }
 
-    fn lenders(&self) -> Vec<NodeId> {
+    fn source_peers(&self) -> Vec<NodeId> {
         self.upstreams.nodes.clone()
     }
 

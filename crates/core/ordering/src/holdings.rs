@@ -32,7 +32,7 @@ pub struct Holdings {
     workers: Vec<Worker>,
     /// The last run of each worker to be heard from, and the runs that it has displaced.
     runs: Vec<Vec<Incarnation>>,
-    /// Lanes that have ended since the base: the last anchor that names each, and its tip there.
+    /// Lanes that have ended since the base: the last anchor that lists each, and its tip there.
     ended: Vec<(u64, LaneId, Tip)>,
     /// The anchors up to here have been searched for such lanes.
     searched: u64,
@@ -92,7 +92,7 @@ impl Holdings {
         self.workers[usize::from(shard.0)].starved = starved;
     }
 
-    /// Whether a worker has failed to get a batch that an uncommitted anchor names.
+    /// Whether a worker has failed to get a batch that an uncommitted anchor proposes.
     pub fn is_starved(&self) -> bool {
         self.workers.iter().any(|worker| worker.starved)
     }
@@ -218,7 +218,7 @@ impl Holdings {
         self.searched = committed;
     }
 
-    /// Every lane that an anchor of the chain names.
+    /// Every lane that an anchor of the chain lists.
     pub fn lanes(&self, chain: &Chain, peers: &Peers) -> BTreeMap<LaneId, LaneProgress> {
         let mut lanes = BTreeMap::new();
         let mut note = |lane: LaneId, tip: Tip, committed: bool| {
@@ -226,13 +226,13 @@ impl Holdings {
                 lane,
                 floor: chain.base().cut.tip(lane).unwrap_or_default(),
                 committed: committed.then_some(tip.seq),
-                named: 0,
+                proposed: 0,
                 held: std::array::from_fn(|replica| {
                     let vertex = peers.newest(ReplicaId(replica as u8));
                     vertex.and_then(|vertex| vertex.receipts.tip(lane)).map_or(0, |tip| tip.seq)
                 }),
             });
-            progress.named = tip.seq;
+            progress.proposed = tip.seq;
         };
         self.ended.iter().for_each(|&(_, lane, tip)| note(lane, tip, true));
         let committed = chain.committed();

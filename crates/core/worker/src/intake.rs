@@ -9,8 +9,8 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
 
 use crate::author::Author;
-use crate::hedges::Hedges;
-use crate::seen::Seen;
+use crate::delayed_retries::DelayedRetries;
+use crate::filter::DuplicateFilter;
 use crate::watermark::Arrivals;
 
 /// An encoded [`Routed`] starts with its gateway and its stamp, which are no part of the message.
@@ -20,9 +20,9 @@ pub struct Intake {
     pub admission: Admission,
     pub authors: [Author; 3],
     pub arrivals: Arrivals,
-    pub seen: Seen,
+    pub filter: DuplicateFilter,
     pub duplicates: u64,
-    pub hedges: Hedges,
+    pub delayed_retries: DelayedRetries,
     scratch: Vec<u8>,
 }
 
@@ -33,15 +33,15 @@ impl Intake {
             admission: Admission::new(layout, replica, shard),
             authors: LaneKind::ALL.map(author),
             arrivals: Arrivals::default(),
-            seen: Seen::new(incarnation.0),
+            filter: DuplicateFilter::new(incarnation.0),
             duplicates: 0,
-            hedges: Hedges::new(layout, replica),
+            delayed_retries: DelayedRetries::new(layout, replica),
             scratch: Vec::new(),
         }
     }
 
     /// Puts one copy into its lane's next batch, or says why not. One that has not `waited` may be kept
-    /// among the hedges first.
+    /// among the delayed retries first.
     pub fn take(
         &mut self,
         now: Now,
@@ -53,12 +53,12 @@ impl Intake {
         self.scratch.clear();
         let stamp = Stamp::at(self.arrivals.time(now_us.saturating_sub(copy.age_us.into())));
         codec::append(&mut self.scratch, &(gateway, stamp, entry));
-        let print = self.seen.print(&self.scratch[ARRIVAL_BYTES..]);
-        if !copy.insist && self.seen.contains(entry.key, print) {
+        let print = self.filter.print(&self.scratch[ARRIVAL_BYTES..]);
+        if !copy.insist && self.filter.contains(entry.key, print) {
             self.duplicates += 1;
             return Err(Decline::Duplicate);
         }
-        if !copy.insist && !waited && self.hedges.keep(now, gateway, copy, print) {
+        if !copy.insist && !waited && self.delayed_retries.keep(now, gateway, copy, print) {
             return Ok(());
         }
         let (class, cost) = (entry.action.class(), entry.action.cost());
@@ -70,7 +70,7 @@ impl Intake {
                 Err(throttle) => return Err(Decline::Throttled(class, throttle)),
             }
         }
-        self.seen.insert(entry.key, print);
+        self.filter.insert(entry.key, print);
         self.authors[kind as usize].push(&self.scratch);
         Ok(())
     }
@@ -80,9 +80,9 @@ impl Intake {
         let mut rest = &batch.body[..];
         while !rest.is_empty() {
             let Some((key, routed)) = Routed::split_off(&mut rest) else { return };
-            let print = self.seen.print(&routed[ARRIVAL_BYTES..]);
-            self.seen.insert(key, print);
-            self.hedges.observe(now_us, print);
+            let print = self.filter.print(&routed[ARRIVAL_BYTES..]);
+            self.filter.insert(key, print);
+            self.delayed_retries.observe(now_us, print);
         }
     }
 }

@@ -6,12 +6,12 @@
 
 mod author;
 mod health;
-mod hedges;
-mod hunger;
+mod delayed_retries;
+mod missing_batches;
 mod intake;
 mod repair;
-mod seen;
-mod shelf;
+mod filter;
+mod batch_store;
 mod watermark;
 mod worker;
 

@@ -8,12 +8,12 @@ use tidewater_types::peer::{LaneProgress, ToWorker};
 use tidewater_types::venue::Layout;
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
-use crate::shelf::Shelf;
+use crate::batch_store::BatchStore;
 
-/// A named batch is usually on its way from its author. Ask for it only after this long.
+/// A proposed batch is usually on its way from its author. Ask for it only after this long.
 const GRACE_US: Micros = 8_000;
-/// The same for one that others hold and no anchor names yet. It cannot be certified until it is fetched.
-const UNNAMED_GRACE_US: Micros = 100_000;
+/// The same for one that others hold and no anchor proposes yet. It cannot be certified until it is fetched.
+const UNPROPOSED_GRACE_US: Micros = 100_000;
 /// On top of the round trip.
 const TIMEOUT_US: Micros = 60_000;
 /// The turns that a request and its answer wait for, at both ends.
@@ -72,26 +72,26 @@ impl Repair {
         }
     }
 
-    pub fn ask(&mut self, now_us: Micros, lanes: &[LaneProgress], shelf: &Shelf, out: &mut Outbox) {
+    pub fn ask(&mut self, now_us: Micros, lanes: &[LaneProgress], batch_store: &BatchStore, out: &mut Outbox) {
         for (lane, _) in self.asked.extract_if(.., |_, until_us| *until_us <= now_us) {
             self.needs.entry(lane).and_modify(|need| need.failures += 1);
         }
         self.needs.retain(|&lane, need| {
-            shelf.tip(lane) < need.through && lanes.iter().any(|listed| listed.lane == lane)
+            batch_store.tip(lane) < need.through && lanes.iter().any(|listed| listed.lane == lane)
         });
         for listed in lanes {
-            let (lane, from) = (listed.lane, shelf.tip(listed.lane) + 1);
-            let gap_end = shelf.gap_end(lane);
+            let (lane, from) = (listed.lane, batch_store.tip(listed.lane) + 1);
+            let gap_end = batch_store.gap_end(lane);
             let held = self.nearest.iter().filter(|(other, _)| self.linked[other.index()]);
             let held = held.map(|(other, _)| listed.held[other.index()]).max().unwrap_or(0);
-            let is_named = listed.named >= from;
-            let to = gap_end.unwrap_or(if is_named { listed.named } else { held });
+            let is_proposed = listed.proposed >= from;
+            let to = gap_end.unwrap_or(if is_proposed { listed.proposed } else { held });
             if to < from {
                 continue;
             }
             // A batch behind a gap, or from an author out of reach, is not on its way.
             let coming = gap_end.is_none() && self.linked[lane.replica.index()];
-            let grace_us = if is_named { GRACE_US } else { UNNAMED_GRACE_US };
+            let grace_us = if is_proposed { GRACE_US } else { UNPROPOSED_GRACE_US };
             let ask_us = now_us + if coming { grace_us + self.slack_us } else { 0 };
             let need = self.needs.entry(lane).or_insert(Need { through: to, ask_us, failures: 0 });
             if need.failures == 0 {

@@ -16,10 +16,10 @@ use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
 
 use crate::health::{Condition, Health};
-use crate::hunger::Hunger;
+use crate::missing_batches::MissingBatches;
 use crate::intake::Intake;
 use crate::repair::Repair;
-use crate::shelf::Shelf;
+use crate::batch_store::BatchStore;
 
 const HEARTBEAT_US: Micros = 10_000;
 /// Admission's control step needs a poll this often.
@@ -45,9 +45,9 @@ pub struct Worker {
     /// The longest round trip that the layout gives.
     given_round_trip_us: Micros,
     intake: Intake,
-    shelf: Shelf,
+    batch_store: BatchStore,
     repair: Repair,
-    hunger: Hunger,
+    missing_batches: MissingBatches,
     health: Health,
     lateness: Lateness,
     /// The backlog, and whether the venue is throttling, as the primary last heard.
@@ -105,9 +105,9 @@ impl Worker {
             timers: Timers::of(&layout),
             given_round_trip_us: layout.longest_round_trip_us(),
             intake: Intake::new(replica, shard, &layout, incarnation),
-            shelf: Shelf::open(disk)?,
+            batch_store: BatchStore::open(disk)?,
             repair: Repair::new(replica, &layout),
-            hunger: Hunger::new(replica, &layout),
+            missing_batches: MissingBatches::new(replica, &layout),
             health: Health::new(&Timers::of(&layout)),
             lateness: Lateness::new(layout.pace_us),
             load_told: (0, false),
@@ -173,7 +173,7 @@ impl Worker {
                     let current = Some(batch.tip.seq) > committed;
                     self.receive(now_us, batch, current)?;
                 }
-                self.repair.ask(now_us, &self.lanes, &self.shelf, out);
+                self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
             (NodeId::Worker(replica, _), ToWorker::Usage(usage)) => {
                 self.intake.admission.apply_usage(now_us, replica, &usage)
@@ -198,7 +198,7 @@ impl Worker {
                 self.follow(now_us, *progress)?;
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
-                self.repair.ask(now_us, &self.lanes, &self.shelf, out);
+                self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
             }
             (NodeId::Primary(_), ToWorker::Returned(batch)) => self.receive(now_us, batch, false)?,
             (NodeId::Primary(_), ToWorker::Demand(shard, demand)) => {
@@ -226,9 +226,9 @@ impl Worker {
         }
     }
 
-    fn take_hedges(&mut self, now: Now, out: &mut Outbox) {
+    fn take_delayed_retries(&mut self, now: Now, out: &mut Outbox) {
         let mut declined = BTreeMap::<GatewayId, Vec<_>>::new();
-        while let Some((gateway, copy)) = self.intake.hedges.next_ready(now.mono_us) {
+        while let Some((gateway, copy)) = self.intake.delayed_retries.next_ready(now.mono_us) {
             if let Err(decline) = self.intake.take(now, gateway, &copy, true) {
                 declined.entry(gateway).or_default().push((copy.ticket, decline));
             }
@@ -242,7 +242,7 @@ impl Worker {
     fn receive(&mut self, now_us: Micros, batch: Batch, current: bool) -> Result<(), Halt> {
         if batch.lane.shard != self.shard {
             tracing::warn!(lane = ?batch.lane, seq = batch.tip.seq, "dropped a batch of another shard");
-        } else if self.shelf.store(&batch)? && current {
+        } else if self.batch_store.store(&batch)? && current {
             self.intake.observe(now_us, &batch);
             self.pass_on(batch);
         }
@@ -254,7 +254,7 @@ impl Worker {
         let Batch { lane, tip, mark, .. } = batch;
         if let Some(to_show) = &mut self.to_show
             && lane.kind != LaneKind::Orders
-            && self.shelf.tip(lane) >= tip.seq
+            && self.batch_store.tip(lane) >= tip.seq
         {
             to_show.push(Receipt { lane, tip, mark, bytes: batch.body.len() as u32 });
         }
@@ -266,8 +266,8 @@ impl Worker {
         self.health.record(now_us, &progress, &self.timers);
         self.intake.arrivals.clock.sample(now_us, progress.stamp_clock_us);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
-        self.intake.seen.advance(progress.time);
-        self.shelf.prune(&progress)?;
+        self.intake.filter.advance(progress.time);
+        self.batch_store.prune(&progress)?;
         // Lanes never open twice.
         let is_listed = |own| progress.lanes.iter().any(|listed| listed.lane == own);
         if self.since.is_some_and(|since| progress.committed >= since)
@@ -279,7 +279,7 @@ impl Worker {
             self.owed = progress.lanes.iter().filter_map(|it| Some((it.lane, it.committed?))).collect();
         }
         self.owed.retain(|&(lane, seq)| {
-            self.shelf.tip(lane) < seq && progress.lanes.iter().any(|listed| listed.lane == lane)
+            self.batch_store.tip(lane) < seq && progress.lanes.iter().any(|listed| listed.lane == lane)
         });
         // A peer that must fetch a lane's first batches holds its executor up for a round trip or two.
         let ready = self.since.is_some() || self.repair.is_linked_to_all() || now_us >= self.linked_by_us;
@@ -291,7 +291,7 @@ impl Worker {
             }
         }
         self.intake.admission.set_working_capacity(progress.capacity);
-        self.hunger.note(now_us, &progress.lanes, &self.shelf);
+        self.missing_batches.note(now_us, &progress.lanes, &self.batch_store);
         self.lanes = progress.lanes;
         Ok(())
     }
@@ -309,7 +309,7 @@ impl Worker {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
                 let batch = author.cut(now_us, since, mark);
-                self.shelf.store(&batch)?;
+                self.batch_store.store(&batch)?;
                 self.pass_on(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
                 if round {
@@ -336,7 +336,7 @@ impl Worker {
         is_due: bool,
         out: &mut Outbox,
     ) -> io::Result<()> {
-        let (primary, lanes) = (NodeId::Primary(self.replica), self.shelf.take_receipts()?);
+        let (primary, lanes) = (NodeId::Primary(self.replica), self.batch_store.take_receipts()?);
         if let Some(to_show) = self.to_show.as_mut().filter(|to_show| !to_show.is_empty()) {
             out.send(primary, ToPrimary::Arrived(std::mem::take(to_show)));
         }
@@ -350,8 +350,8 @@ impl Worker {
             let receipts = ToPrimary::Receipts {
                 incarnation: self.incarnation,
                 opened: self.since.is_some(),
-                pruned: self.shelf.pruned(),
-                starved: self.hunger.is_starved(now_us, &self.shelf),
+                pruned: self.batch_store.pruned(),
+                starved: self.missing_batches.is_starved(now_us, &self.batch_store),
                 sync_us: self.sync_us,
                 watermark,
                 lanes,
@@ -389,7 +389,7 @@ impl Worker {
         while now_us >= self.fetch_due_us
             && let Some(Fetch { asker, lane, from, to }) = self.fetches.pop_front()
         {
-            let batches = self.shelf.read(lane, from, to)?;
+            let batches = self.batch_store.read(lane, from, to)?;
             if batches.len() > 8 {
                 self.fetch_due_us = now_us + FETCH_GAP_US;
             }
@@ -425,7 +425,7 @@ impl Machine for Worker {
             NodeId::Primary(_) => {
                 self.health.lose_primary();
                 self.load_told = (0, false);
-                self.shelf.repeat_receipts();
+                self.batch_store.repeat_receipts();
                 self.heartbeat_due_us = 0;
             }
             NodeId::Worker(replica, _) => self.repair.set_link(replica, up),
@@ -453,15 +453,15 @@ impl Machine for Worker {
         }
         self.lateness.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
         let heartbeat = now_us >= self.heartbeat_due_us;
-        self.take_hedges(now, out);
-        let mark = self.intake.hedges.hold_back(self.intake.arrivals.mark(now_us, &self.timers));
+        self.take_delayed_retries(now, out);
+        let mark = self.intake.delayed_retries.hold_back(self.intake.arrivals.mark(now_us, &self.timers));
         let batch_due_us = self.cut_batches(now_us, mark, out)?;
         self.report(now_us, mark, heartbeat, out)?;
-        let sync_due_us = self.shelf.sync(now_us, self.timers.pace_us);
+        let sync_due_us = self.batch_store.sync(now_us, self.timers.pace_us);
         if now_us.saturating_sub(self.poll_due_us) > HEARTBEAT_US {
             self.woke_us = now_us;
         }
-        self.sync_us = self.shelf.time_syncs(now_us, self.woke_us);
+        self.sync_us = self.batch_store.time_syncs(now_us, self.woke_us);
         if !self.arrived.is_empty() && now_us >= self.stream_due_us {
             self.stream_due_us = now_us + self.timers.pace_us;
             out.multicast(
@@ -479,7 +479,7 @@ impl Machine for Worker {
             self.heartbeat_due_us = now_us + HEARTBEAT_US;
             self.tell_health(now_us, out);
             self.tell_load(now_us, out);
-            self.repair.ask(now_us, &self.lanes, &self.shelf, out);
+            self.repair.ask(now_us, &self.lanes, &self.batch_store, out);
         }
         let fetch_due_us = self.serve_fetch(now_us, out)?;
         let stream_due_us = if self.arrived.is_empty() { Micros::MAX } else { self.stream_due_us };
@@ -493,7 +493,7 @@ impl Machine for Worker {
         let missing: u64 = self
             .lanes
             .iter()
-            .map(|listed| listed.committed.unwrap_or(0).saturating_sub(self.shelf.tip(listed.lane)))
+            .map(|listed| listed.committed.unwrap_or(0).saturating_sub(self.batch_store.tip(listed.lane)))
             .sum();
         let condition = self.condition(now.mono_us);
         if let Condition::Slow(cause) | Condition::Unavailable(cause) = condition {
@@ -511,7 +511,7 @@ impl Machine for Worker {
         status.add("missing_batches", &[], missing as f64);
         status.add("late_gateways", &[], self.intake.arrivals.late() as f64);
         status.add("duplicates_filtered_total", &[], self.intake.duplicates as f64);
-        status.add("log_bytes", &[], self.shelf.disk_bytes() as f64);
+        status.add("log_bytes", &[], self.batch_store.disk_bytes() as f64);
         self.intake.admission.report(now.mono_us, &mut status);
         status
     }

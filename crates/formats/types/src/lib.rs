@@ -33,6 +33,7 @@ pub mod peer;
 pub mod planted;
 pub mod query;
 pub mod quick;
+pub mod reorder;
 pub mod replay;
 pub mod retention;
 pub mod risk;

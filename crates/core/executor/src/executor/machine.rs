@@ -4,7 +4,7 @@ use super::Executor;
 use crate::feed::Context;
 use crate::repair::{self};
 use crate::serve::Question;
-use crate::snapshot::Lender;
+use crate::snapshot::SnapshotServer;
 use tidewater_archive::Piece;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Repair, StateOffer, ToExecutor};
@@ -70,18 +70,18 @@ impl Machine for Executor {
                 self.replay_streams.acknowledge(from, height);
             }
             ToExecutor::NeedState { covering } => {
-                self.lender.offer(&mut self.snapshots, from, covering, self.runner.anchor.height, context);
+                self.snapshot_server.offer(&mut self.snapshots, from, covering, self.runner.anchor.height, context);
             }
             ToExecutor::NeedOldState(height) => {
                 // What is left beside a damaged one may be far later than another peer's.
                 let offer = if self.kept.has_damage() {
                     StateOffer::Nothing
                 } else {
-                    Lender::offer_old(&self.snapshots, self.history.catalog(), height)
+                    SnapshotServer::offer_old(&self.snapshots, self.history.catalog(), height)
                 };
                 out.send(from, ToExecutor::StateOffer(offer));
             }
-            ToExecutor::ReadState { index, offset } => self.lender.read(from, index, offset),
+            ToExecutor::ReadState { index, offset } => self.snapshot_server.read(from, index, offset),
             ToExecutor::StateOffer(_) | ToExecutor::StateChunk { .. } => {
                 let Some(download) = &mut self.download else {
                     let (origin, queue) = (&self.snapshots.origin, &mut *self.history.background);
@@ -96,7 +96,7 @@ impl Machine for Executor {
             }
             ToExecutor::Repair(Repair::Read { piece, offset }) => {
                 if let Some(piece) = Piece::parse(&piece) {
-                    self.archive_reader.lend(from, piece, offset);
+                    self.archive_reader.send_piece(from, piece, offset);
                 }
             }
             ToExecutor::Repair(reply) => {

@@ -11,7 +11,7 @@ pub const CHUNK_BYTES: usize = 256 << 10;
 const WINDOW_BYTES: u64 = 4 << 20;
 /// Of each kind in a request, and in all in its answer.
 pub const MOST_NAMES: usize = 64;
-/// A lender reads at low priority, and takes its readers in turn.
+/// A server reads at low priority, and takes its readers in turn.
 const PATIENCE_US: Micros = 3_000_000;
 
 enum Stage {

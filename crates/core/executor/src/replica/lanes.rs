@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, VecDeque};
 use bytes::Bytes;
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::dag::Cut;
+use tidewater_types::reorder::{BrokenChain, ReorderBuffer, weight};
 use tidewater_types::{Micros, Shard};
 
 /// Past this, batches that nobody asked for are dropped.
@@ -24,17 +25,12 @@ struct Lane {
     ready: VecDeque<Batch>,
     ready_bytes: usize,
     /// Batches beyond a gap.
-    early: BTreeMap<u64, Batch>,
-    early_bytes: usize,
+    early: ReorderBuffer,
     /// An anchor waits for this batch, so it is fetched whatever the read-ahead.
     needed: u64,
     /// No request goes out before this time.
     hold_until_us: Micros,
     touched_us: Micros,
-}
-
-fn weight(batch: &Batch) -> usize {
-    size_of::<Batch>() + batch.body.len()
 }
 
 impl Lane {
@@ -43,29 +39,16 @@ impl Lane {
     }
 
     fn insert(&mut self, batch: Batch) {
-        if batch.tip.seq > self.end().seq + 1 {
-            self.early_bytes += weight(&batch);
-            self.early_bytes -= self.early.insert(batch.tip.seq, batch).as_ref().map_or(0, weight);
-        } else if batch.tip.seq > self.end().seq {
-            self.extend(batch);
-        }
-        while let Some(entry) = self.early.first_entry()
-            && *entry.key() <= self.ready.back().map_or(self.taken, |batch| batch.tip).seq + 1
-        {
-            let batch = entry.remove();
-            self.early_bytes -= weight(&batch);
-            if batch.tip.seq > self.end().seq {
-                self.extend(batch);
+        let lane = batch.lane;
+        self.early.insert(batch);
+        while let Some(next) = self.early.pop_after(self.end()) {
+            match next {
+                Ok(batch) => {
+                    self.ready_bytes += weight(&batch);
+                    self.ready.push_back(batch);
+                }
+                Err(BrokenChain) => self.distrust(lane),
             }
-        }
-    }
-
-    fn extend(&mut self, batch: Batch) {
-        if batch.parent == self.end().digest {
-            self.ready_bytes += weight(&batch);
-            self.ready.push_back(batch);
-        } else {
-            self.distrust(batch.lane);
         }
     }
 
@@ -92,7 +75,7 @@ impl Lanes {
     }
 
     pub fn bytes(&self) -> usize {
-        self.lanes.values().map(|lane| lane.ready_bytes + lane.early_bytes).sum()
+        self.lanes.values().map(|lane| lane.ready_bytes + lane.early.bytes()).sum()
     }
 
     /// Keeps a batch that may never commit, if there is room.
@@ -150,7 +133,7 @@ impl Lanes {
         (from <= until && has_room && now_us >= lane.hold_until_us).then(|| {
             lane.hold_until_us = Micros::MAX;
             lane.touched_us = now_us;
-            (from, lane.early.keys().next().map_or(until, |early| until.min(early - 1)))
+            (from, lane.early.gap_end().map_or(until, |end| until.min(end)))
         })
     }
 

@@ -178,7 +178,7 @@ impl Feed for ReplicaFeed {
         workers.chain(executors).chain([self.primary()]).collect()
     }
 
-    fn lenders(&self) -> Vec<NodeId> {
+    fn source_peers(&self) -> Vec<NodeId> {
         self.layout.nearest(self.replica).into_iter().skip(1).map(NodeId::Executor).collect()
     }
 

@@ -131,7 +131,7 @@ impl ArchiveReader {
         self.waiting.extend(Client::Node(gateway), jobs);
     }
 
-    pub fn lend(&mut self, peer: NodeId, piece: Piece, offset: u64) {
+    pub fn send_piece(&mut self, peer: NodeId, piece: Piece, offset: u64) {
         self.waiting.extend(Client::Node(peer), [ReadJob::Chunk(peer, piece, offset)]);
     }
 

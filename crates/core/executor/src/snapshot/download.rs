@@ -7,14 +7,14 @@ use tidewater_types::failover::UsualWait;
 use tidewater_types::peer::{StateOffer, ToExecutor};
 use tidewater_types::{Micros, NodeId};
 
-use super::lender::CHUNK_BYTES;
+use super::server::CHUNK_BYTES;
 use crate::feed::Context;
 
 const WINDOW_BYTES: u64 = 8 << 20;
 const ASK_AGAIN_US: Micros = 20_000;
-/// How long a lender may be silent, beyond a few round trips. It doubles whenever all have been.
+/// How long a server may be silent, beyond a few round trips. It doubles whenever all have been.
 const PATIENCE_US: Micros = 400_000;
-/// How long a lender may promise a snapshot. It may be far behind itself, or have a slow disk.
+/// How long a server may promise a snapshot. It may be far behind itself, or have a slow disk.
 const PROMISE_US: Micros = 15_000_000;
 
 /// A whole snapshot file, not yet checked.
@@ -44,9 +44,9 @@ impl Read for Downloaded {
 }
 
 enum Stage {
-    /// Go to the next lender at this time.
+    /// Go to the next server at this time.
     Leaving(Micros),
-    /// Ask this lender at this time.
+    /// Ask this server at this time.
     Waiting(Micros),
     Asked,
     Reading {
@@ -59,7 +59,7 @@ enum Stage {
 }
 
 pub struct Download {
-    lenders: Vec<NodeId>,
+    source_peers: Vec<NodeId>,
     at: usize,
     stage: Stage,
     wait: UsualWait,
@@ -68,19 +68,19 @@ pub struct Download {
 }
 
 impl Download {
-    pub fn new(lenders: Vec<NodeId>, round_trip_us: Micros) -> Self {
+    pub fn new(source_peers: Vec<NodeId>, round_trip_us: Micros) -> Self {
         let wait = UsualWait::new(0, PATIENCE_US + 4 * round_trip_us);
-        Self { at: lenders.len() - 1, lenders, stage: Stage::Leaving(0), wait, arrived_us: 0, heard_us: 0 }
+        Self { at: source_peers.len() - 1, source_peers, stage: Stage::Leaving(0), wait, arrived_us: 0, heard_us: 0 }
     }
 
-    /// Returns the file once its last chunk is here. If that is of no use, the next lender is tried.
+    /// Returns the file once its last chunk is here. If that is of no use, the next server is tried.
     pub fn handle_message(
         &mut self,
         from: NodeId,
         message: ToExecutor,
         now_us: Micros,
     ) -> Option<Downloaded> {
-        if from != self.lenders[self.at] {
+        if from != self.source_peers[self.at] {
             return None;
         }
         let leaving = Stage::Leaving(now_us + ASK_AGAIN_US);
@@ -125,32 +125,32 @@ impl Download {
         let is_silent = now_us >= self.heard_us + self.wait.patience_us();
         let leaves = match self.stage {
             Stage::Leaving(at_us) => now_us >= at_us,
-            _ => is_silent || !context.links.contains(&self.lenders[self.at]),
+            _ => is_silent || !context.links.contains(&self.source_peers[self.at]),
         };
         if leaves {
             if is_silent
                 && !matches!(self.stage, Stage::Leaving(_))
-                && context.next_linked(&self.lenders, self.at) <= Some(self.at)
+                && context.next_linked(&self.source_peers, self.at) <= Some(self.at)
             {
                 self.wait.back_off();
             }
             self.stage = Stage::Leaving(now_us + ASK_AGAIN_US);
-            if let Some(at) = context.next_linked(&self.lenders, self.at) {
+            if let Some(at) = context.next_linked(&self.source_peers, self.at) {
                 (self.at, self.stage, self.arrived_us) = (at, Stage::Waiting(now_us), now_us);
             }
         }
-        let lender = self.lenders[self.at];
+        let snapshot_server = self.source_peers[self.at];
         match &mut self.stage {
             Stage::Leaving(at_us) => return *at_us,
             Stage::Waiting(at_us) if now_us < *at_us => return *at_us,
             Stage::Waiting(_) => {
-                context.out.send(lender, request);
+                context.out.send(snapshot_server, request);
                 (self.stage, self.heard_us) = (Stage::Asked, now_us);
             }
             Stage::Asked => {}
             Stage::Reading { index, length, requested, received, .. } => {
                 while *requested < (*length).min(*received + WINDOW_BYTES) {
-                    context.out.send(lender, ToExecutor::ReadState { index: *index, offset: *requested });
+                    context.out.send(snapshot_server, ToExecutor::ReadState { index: *index, offset: *requested });
                     *requested += CHUNK_BYTES as u64;
                 }
             }
@@ -161,7 +161,7 @@ impl Download {
     pub fn describe(&self) -> String {
         match &self.stage {
             Stage::Reading { length, received, .. } => {
-                format!("a snapshot from {}: {received} of {length} bytes", self.lenders[self.at])
+                format!("a snapshot from {}: {received} of {length} bytes", self.source_peers[self.at])
             }
             _ => "a peer to offer a snapshot".to_owned(),
         }

@@ -2,7 +2,7 @@
 
 mod download;
 mod file;
-mod lender;
+mod server;
 
 use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
@@ -17,7 +17,7 @@ use tidewater_types::{Micros, UnixMillis};
 
 pub use self::download::{Download, Downloaded};
 pub use self::file::{LoadError, Name, check, load, write};
-pub use self::lender::Lender;
+pub use self::server::SnapshotServer;
 use crate::history::History;
 use crate::runner::Runner;
 

@@ -93,7 +93,7 @@ pub struct Progress {
     pub lanes: Vec<LaneProgress>,
 }
 
-/// A lane that the primary's chain names. Any other lane of the same worker is over, or not yet open.
+/// A lane that the primary's chain lists. Any other lane of the same worker is over, or not yet open.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct LaneProgress {
     pub lane: LaneId,
@@ -101,8 +101,8 @@ pub struct LaneProgress {
     pub floor: Tip,
     /// `None` until the anchor that opens the lane is committed.
     pub committed: Option<u64>,
-    /// The furthest that any anchor names.
-    pub named: u64,
+    /// The furthest that any anchor proposes.
+    pub proposed: u64,
     /// Each replica's newest receipt.
     pub held: [u64; REPLICAS],
 }

@@ -10,12 +10,11 @@ use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
 use tidewater_types::peer::{Progress, Receipt};
 use tidewater_types::planted::Bug;
+use tidewater_types::reorder::{ReorderBuffer, weight};
 use tidewater_types::{Height, Micros};
 
 /// Batches that have arrived ahead of a gap.
 const EARLY_BYTES: usize = 32 << 20;
-/// What a batch is counted as, on top of its body.
-const BATCH_OVERHEAD_BYTES: usize = 128;
 /// The most that one read returns, so that it holds the worker up for well under a millisecond.
 const READ_BYTES: usize = 256 << 10;
 const READ_BATCHES: usize = 192;
@@ -45,7 +44,7 @@ struct Lane {
     slots: VecDeque<Slot>,
     /// The newest synced batch, and its mark.
     synced: (Tip, Option<Height>),
-    early: BTreeMap<u64, Batch>,
+    early: ReorderBuffer,
 }
 
 impl Lane {
@@ -59,7 +58,7 @@ impl Lane {
     }
 }
 
-pub struct Shelf {
+pub struct BatchStore {
     log: Log,
     lanes: BTreeMap<LaneId, Lane>,
     unsynced: VecDeque<(Position, Batch)>,
@@ -72,7 +71,7 @@ pub struct Shelf {
     pruned: u64,
 }
 
-impl Shelf {
+impl BatchStore {
     pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
         let mut found: BTreeMap<LaneId, (Lane, BTreeMap<u64, Slot>)> = BTreeMap::new();
         let mut pruned = 0;
@@ -117,20 +116,20 @@ impl Shelf {
 
     /// The last batch of the first gap, if later ones have arrived.
     pub fn gap_end(&self, lane: LaneId) -> Option<u64> {
-        self.lanes.get(&lane)?.early.keys().next().map(|seq| seq - 1)
+        self.lanes.get(&lane)?.early.gap_end()
     }
 
     /// Stores a batch, or keeps it until those before it come. Returns whether it was new.
     pub fn store(&mut self, batch: &Batch) -> Result<bool, Halt> {
         let lane = self.lanes.entry(batch.lane).or_default();
         let next = lane.tip().seq + 1;
-        if batch.tip.seq < next || lane.early.contains_key(&batch.tip.seq) {
+        if batch.tip.seq < next || lane.early.contains(batch.tip.seq) {
             return Ok(false);
         }
         lane.since = batch.since;
         if batch.tip.seq == next || self.early_bytes < EARLY_BYTES {
             self.early_bytes += weight(batch);
-            lane.early.insert(batch.tip.seq, batch.clone());
+            lane.early.insert(batch.clone());
         }
         self.extend(batch.lane).map(|()| true)
     }
@@ -138,20 +137,10 @@ impl Shelf {
     /// Moves waiting batches into the log, as far as they follow on.
     fn extend(&mut self, id: LaneId) -> Result<(), Halt> {
         let Some(lane) = self.lanes.get_mut(&id) else { return Ok(()) };
-        while let (tip, Some(first)) = (lane.tip(), lane.early.first_entry())
-            && *first.key() <= tip.seq + 1
-        {
-            let batch = first.remove();
-            self.early_bytes -= weight(&batch);
-            if batch.tip.seq <= tip.seq {
-                continue;
-            }
-            if batch.parent != tip.digest {
-                return Err(Halt::Unsafe(format!(
-                    "batch {} of {id:?} does not follow the one stored",
-                    batch.tip.seq
-                )));
-            }
+        self.early_bytes -= lane.early.bytes();
+        while let Some(next) = lane.early.pop_after(lane.tip()) {
+            let broken = |_| format!("batch {} of {id:?} does not follow the one stored", lane.tip().seq + 1);
+            let batch = next.map_err(broken).map_err(Halt::Unsafe)?;
             let position = self.log.append(&Record::BatchV1(batch.clone()));
             lane.slots.push_back(Slot { position, digest: batch.tip.digest, mark: batch.mark });
             if Bug::ReceiptBeforeSync.is_planted() {
@@ -160,6 +149,7 @@ impl Shelf {
             }
             self.unsynced.push_back((position, batch));
         }
+        self.early_bytes += lane.early.bytes();
         Ok(())
     }
 
@@ -193,7 +183,7 @@ impl Shelf {
         let mut moved = false;
         let listed = |id: &LaneId| progress.lanes.iter().any(|listed| listed.lane == *id);
         for (id, lane) in self.lanes.extract_if(.., |id, lane| lane.since <= progress.base && !listed(id)) {
-            self.early_bytes -= lane.early.values().map(weight).sum::<usize>();
+            self.early_bytes -= lane.early.bytes();
             self.changed.entry(id).or_default();
             moved = true;
         }
@@ -275,10 +265,6 @@ impl Shelf {
     pub fn disk_bytes(&self) -> u64 {
         self.log.disk_bytes()
     }
-}
-
-fn weight(batch: &Batch) -> usize {
-    batch.body.len() + BATCH_OVERHEAD_BYTES
 }
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ const FRESH_US: Micros = 2_000_000;
 const PIN_US: Micros = 10_000_000;
 
 #[derive(Default)]
-pub struct Lender {
+pub struct SnapshotServer {
     /// Who asked, the snapshot's index and the offset.
     reads: VecDeque<(NodeId, u64, u64)>,
     rested_us: Micros,
@@ -28,7 +28,7 @@ pub struct Lender {
     pin: Option<(Height, Micros)>,
 }
 
-impl Lender {
+impl SnapshotServer {
     /// Answers a node that needs a snapshot covering that anchor. `height` is this node's own.
     pub fn offer(
         &mut self,

@@ -32,14 +32,14 @@ impl Bucket {
     }
 }
 
-pub struct Seen {
+pub struct DuplicateFilter {
     /// Unknown to clients, who could otherwise make every entry fall in one place of a table.
     seed: u64,
     first: u64,
     buckets: VecDeque<Bucket>,
 }
 
-impl Seen {
+impl DuplicateFilter {
     pub fn new(seed: u64) -> Self {
         Self { seed, first: 0, buckets: VecDeque::new() }
     }

@@ -35,7 +35,7 @@ struct Waiting {
 }
 
 #[derive(Default)]
-pub struct Hedges {
+pub struct DelayedRetries {
     /// By this age of a key, a batch with its original has arrived from any replica.
     horizon_us: Micros,
     /// The suspects that no other replica's batch has held yet.
@@ -49,7 +49,7 @@ pub struct Hedges {
     mark: Option<Height>,
 }
 
-impl Hedges {
+impl DelayedRetries {
     pub fn new(layout: &Layout, replica: ReplicaId) -> Self {
         let farthest_us = ReplicaId::all().map(|other| layout.round_trip_us(replica, other) / 2).max();
         let horizon_us = farthest_us.filter(|&us| us >= FAR_US).map(|us| us + 2 * layout.pace_us + NEW_US);

@@ -3,7 +3,7 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::peer::{LaneProgress, Progress};
 use tidewater_types::{Incarnation, ReplicaId, Shard};
 
-use super::{Record, Shelf};
+use super::{Record, BatchStore};
 
 fn progress(base: u64) -> Progress {
     let lane = LaneId {
@@ -13,7 +13,7 @@ fn progress(base: u64) -> Progress {
         incarnation: Incarnation(1),
     };
     let floor = Tip { seq: base, digest: 0 };
-    let lanes = vec![LaneProgress { lane, floor, committed: Some(base), named: base, held: [0; 7] }];
+    let lanes = vec![LaneProgress { lane, floor, committed: Some(base), proposed: base, held: [0; 7] }];
     Progress {
         base,
         committed: base,
@@ -31,14 +31,14 @@ fn progress(base: u64) -> Progress {
 #[test]
 fn what_was_pruned_outlasts_a_restart_and_an_older_primary() {
     let disk = FakeDisk::default();
-    let mut shelf = Shelf::open(disk.handle()).unwrap();
-    shelf.prune(&progress(50)).unwrap();
-    shelf.sync(0, 0);
+    let mut batch_store = BatchStore::open(disk.handle()).unwrap();
+    batch_store.prune(&progress(50)).unwrap();
+    batch_store.sync(0, 0);
     disk.settle();
     disk.crash(0);
-    let mut shelf = Shelf::open(disk.handle()).unwrap();
-    shelf.prune(&progress(20)).unwrap();
-    assert_eq!(shelf.pruned(), 50);
+    let mut batch_store = BatchStore::open(disk.handle()).unwrap();
+    batch_store.prune(&progress(20)).unwrap();
+    assert_eq!(batch_store.pruned(), 50);
 }
 
 #[test]
@@ -55,5 +55,5 @@ fn batches_that_a_gap_cut_off_do_not_rejoin_a_lane_that_was_written_again() {
     log.sync();
     disk.settle();
     disk.crash(0);
-    assert_eq!(Shelf::open(disk.handle()).unwrap().tip(lane), 2);
+    assert_eq!(BatchStore::open(disk.handle()).unwrap().tip(lane), 2);
 }
