@@ -65,7 +65,10 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
     .map(|(sender, action)| Entry { sender, key: fresh_key(), action });
     let copy = |(ticket, entry)| Submission { ticket, holder: HolderId(2), insist: true, age_us: 0, entry };
     let mut out = Outbox::default();
-    out.send(WORKER, ToWorker::Submit { copies: (0..).zip(entries.clone()).map(copy).collect(), mark: None });
+    out.send(
+        WORKER,
+        ToWorker::Submit { copies: (0..).zip(entries.clone()).map(copy).collect(), watermark: None },
+    );
     let asker = Identity { sender: SenderId::OPERATOR, holder: HolderId(0) };
     out.send(EXECUTOR, ToExecutor::Query { id: 1, asker, query: Query::Audit });
     let answer = exchange(&mut net, out, |event| match event {

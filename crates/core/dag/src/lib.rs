@@ -24,6 +24,6 @@ mod verify;
 pub use certificate::{Certificate, Certificates};
 pub use cut::{Linked, batches, certified, moved, quorum_reaches, receipt};
 pub use history::{History, HistoryReader, HistoryWriter};
-pub use seal::needed_mark;
+pub use seal::needed_watermark;
 pub use sequencer::{Choices, Sequencer};
 pub use verify::Verifier;

@@ -5,17 +5,17 @@ use std::collections::{BTreeMap, VecDeque};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::batch::LaneKind;
 use tidewater_types::dag::{Anchor, Cut, WorkerTips};
-use tidewater_types::marks::Marks;
 use tidewater_types::planted::Bug;
 use tidewater_types::stamp::TICK_MS;
 use tidewater_types::vertex::{Vertex, Watermark};
+use tidewater_types::watermarks::WatermarkTracker;
 use tidewater_types::{Height, Incarnation, Micros, REPLICAS, UnixMillis};
 
 use crate::cut::Linked;
 
 /// Block `h` holds all that arrived before its gateway published `h - 2`, so a message that arrived
 /// after block `g` was published is in block `g + 3` at the latest.
-const MARK_DISTANCE: u64 = 2;
+const WATERMARK_DISTANCE: u64 = 2;
 /// Watermarks remembered for a worker whose batches are not being ordered.
 const MOST_PENDING: usize = 256;
 
@@ -27,8 +27,8 @@ struct Track {
     pending: VecDeque<Watermark>,
     /// The newest whose batches it does reach.
     covered: Watermark,
-    /// The highest mark that has been covered. It holds on while gateways leave the worker and come back.
-    mark: Height,
+    /// The highest watermark that has been covered. It holds on while gateways leave the worker and come back.
+    height: Height,
 }
 
 impl Track {
@@ -55,8 +55,8 @@ pub(crate) struct Coverage {
 pub(crate) struct Watermarks {
     /// By the worker's place in the cut.
     tracks: Vec<Track>,
-    marks: Marks<u16>,
-    /// For each recent mark, the latest stamp of what it speaks of. Takes with that stamp run only once every
+    tracker: WatermarkTracker<u16>,
+    /// For each recent watermark, the latest stamp of what it speaks of. Takes with that stamp run only once every
     /// worker is complete up to it.
     stamps: BTreeMap<Height, UnixMillis>,
 }
@@ -75,12 +75,13 @@ impl Watermarks {
             if is_first {
                 *track = Track { incarnation, ..Track::default() };
             }
-            let first = track.newest().mark.map_or(0, |mark| mark.0 + 1).max(needed_mark(parent.height).0);
-            for mark in first..=watermark.mark.map_or(0, |mark| mark.0).min(parent.height.0) {
-                // A gateway that has just come to this worker gave the mark to another, when it was new.
-                let is_new = track.newest().mark.is_some() || is_first;
-                let stamp = self.stamps.entry(Height(mark)).or_insert(watermark.marked);
-                *stamp = if is_new { watermark.marked.max(*stamp) } else { *stamp };
+            let first =
+                track.newest().height.map_or(0, |height| height.0 + 1).max(needed_watermark(parent.height).0);
+            for height in first..=watermark.height.map_or(0, |height| height.0).min(parent.height.0) {
+                // A gateway that has just come to this worker gave the watermark to another, when it was new.
+                let is_new = track.newest().height.is_some() || is_first;
+                let stamp = self.stamps.entry(Height(height)).or_insert(watermark.stamp);
+                *stamp = if is_new { watermark.stamp.max(*stamp) } else { *stamp };
             }
             track.pending.pop_back_if(|last| last.seqs == watermark.seqs);
             track.pending.truncate(MOST_PENDING - 1);
@@ -103,37 +104,39 @@ impl Watermarks {
                 && worker.incarnation.0 != 0
                 && linked[replica].is_some_and(|vertex| vertex.workers[shard] == worker.incarnation);
             while let Some(watermark) = track.pending.pop_front_if(|first| reaches(worker, first, anchor)) {
-                (track.covered, track.mark) = (watermark, track.mark.max(watermark.mark.unwrap_or_default()));
+                (track.covered, track.height) =
+                    (watermark, track.height.max(watermark.height.unwrap_or_default()));
             }
             // A worker whose heavy batches the leader holds back is not late.
             let delivered =
                 track.pending.iter().rev().find(|it| reaches(&certified.0[usize::from(place)], it, anchor));
-            let mark = delivered.and_then(|it| it.mark).unwrap_or_default().max(track.mark);
-            let has_gateways = track.newest().mark.is_some() || track.covered.mark.is_some();
-            self.marks.set(place, (running && has_gateways).then_some(mark));
+            let height = delivered.and_then(|it| it.height).unwrap_or_default().max(track.height);
+            let has_gateways = track.newest().height.is_some() || track.covered.height.is_some();
+            self.tracker.set(place, (running && has_gateways).then_some(height));
         }
-        self.marks.lowest(now_us, anchor.constants.lane_patience_us);
+        self.tracker.lowest(now_us, anchor.constants.lane_patience_us);
 
         let tracks = (0..).zip(&self.tracks);
-        let present = tracks.clone().filter(|(place, _)| self.marks.waits_for(place)).map(|(_, it)| it);
+        let present = tracks.clone().filter(|(place, _)| self.tracker.waits_for(place)).map(|(_, it)| it);
         let time = present.clone().map(|it| it.covered.time).min().unwrap_or(anchor.time).min(anchor.time);
         let complete = ((time + 1) / TICK_MS * TICK_MS).saturating_sub(1);
-        let needed = needed_mark(anchor.height);
+        let needed = needed_watermark(anchor.height);
         self.stamps = self.stamps.split_off(&needed);
         // A stamp from before the clock was set back is never reached.
         let stamp = self.stamps.get(&needed).copied().filter(|&stamp| stamp <= anchor.time + 1_000);
-        let is_marked = present.clone().all(|it| it.mark >= needed);
-        let absent = tracks.filter(|(place, it)| it.newest().mark.is_some() && !self.marks.waits_for(place));
+        let has_reached = present.clone().all(|it| it.height >= needed);
+        let absent =
+            tracks.filter(|(place, it)| it.newest().height.is_some() && !self.tracker.waits_for(place));
         Coverage {
             complete,
-            is_enough: is_marked && stamp.is_none_or(|stamp| stamp <= complete)
-                || Bug::SealWithoutMarks.is_planted(),
+            is_enough: has_reached && stamp.is_none_or(|stamp| stamp <= complete)
+                || Bug::SealWithoutWatermarks.is_planted(),
             absent: absent.map(|(place, _)| place).collect(),
         }
     }
 }
 
-/// The mark that the block after `height` waits for.
-pub fn needed_mark(height: Height) -> Height {
-    Height((height.0 + 1).saturating_sub(MARK_DISTANCE))
+/// The watermark that the block after `height` waits for.
+pub fn needed_watermark(height: Height) -> Height {
+    Height((height.0 + 1).saturating_sub(WATERMARK_DISTANCE))
 }

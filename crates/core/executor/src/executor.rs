@@ -25,7 +25,7 @@ use crate::repair::{KeptSnapshots, Leisure, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
 use crate::serve::{ArchiveReader, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
-use crate::snapshot::{Download, Downloaded, SnapshotServer, Schedule, Snapshots};
+use crate::snapshot::{Download, Downloaded, Schedule, SnapshotServer, Snapshots};
 use crate::space::SpaceWatch;
 use crate::surge::Surge;
 
@@ -199,7 +199,8 @@ impl Executor {
             self.shown.push_front(header);
             self.shown.truncate(SHOWN_HASHES);
         }
-        let pinned = self.replay_streams.pinned().into_iter().chain(self.snapshot_server.pinned(now_us)).min();
+        let pinned =
+            self.replay_streams.pinned().into_iter().chain(self.snapshot_server.pinned(now_us)).min();
         let retired = self.runner.engine.take_retired().into_iter().map(Arc::new).collect();
         let sealed = Sealed { replay: Arc::new(replay), block, retired };
         self.history.replays.push(sealed.replay.clone(), pinned);

@@ -385,17 +385,17 @@ impl Copies {
         }
     }
 
-    /// Sends what is waiting, followed by `mark`. Returns when it must be called again, if soon.
-    pub fn poll(&mut self, mark: Height, cx: &mut Context, out: &mut Outbox) -> Option<Micros> {
+    /// Sends what is waiting, followed by `watermark`. Returns when it must be called again, if soon.
+    pub fn poll(&mut self, watermark: Height, cx: &mut Context, out: &mut Outbox) -> Option<Micros> {
         let mut more = self.check_on_copies(cx);
         let queues = &mut self.queues;
         self.shedder
             .report(cx.now.mono_us, |shed| queues[usize::from(cx.routes.shard(shed.holder).0)].report(shed));
-        // With no blocks the mark would stand still, and hold up every seal.
+        // With no blocks the watermark would stand still, and hold up every seal.
         let has_blocks = cx.routes.executor().is_some() && cx.venue.is_live(cx.now);
         for (queue, workers) in self.queues.iter_mut().zip(&mut cx.routes.workers) {
             let workers = has_blocks.then_some(workers);
-            more |= queue.dispatch(cx.now.mono_us, workers, mark, &mut self.pending, out);
+            more |= queue.dispatch(cx.now.mono_us, workers, watermark, &mut self.pending, out);
         }
         let lookups_at_us = self.send_lookups(cx, out);
         if more { Some(cx.now.mono_us) } else { lookups_at_us }

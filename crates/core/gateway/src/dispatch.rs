@@ -1,4 +1,4 @@
-//! What goes to the workers of one shard: in each turn one message, with the copies and then the mark.
+//! What goes to the workers of one shard: in each turn one message, with the copies and then the watermark.
 
 use std::collections::VecDeque;
 use std::mem;
@@ -18,7 +18,7 @@ const SAVED_HEDGES: u32 = 1024;
 pub struct Dispatch {
     held: VecDeque<Ticket>,
     shed: Vec<Shed>,
-    /// The workers that wait for this gateway's marks, and the last that each was sent.
+    /// The workers that wait for this gateway's watermarks, and the last that each was sent.
     marked: Vec<(NodeId, Option<Height>)>,
     /// This turn's copies for workers other than the one in use.
     aside: Vec<(NodeId, Submission)>,
@@ -57,12 +57,12 @@ impl Dispatch {
         self.shed.push(shed);
     }
 
-    /// Without `workers`, it sends no copies and withdraws its marks. Says whether work is left.
+    /// Without `workers`, it sends no copies and withdraws its watermarks. Says whether work is left.
     pub fn dispatch(
         &mut self,
         now_us: Micros,
         workers: Option<&mut Workers>,
-        mark: Height,
+        watermark: Height,
         pending: &mut Pending,
         out: &mut Outbox,
     ) -> bool {
@@ -82,24 +82,24 @@ impl Dispatch {
         for (worker, last) in &mut self.marked {
             let mut copies = if *worker == current { mem::take(&mut submissions) } else { Vec::new() };
             copies.extend(self.aside.extract_if(.., |(to, _)| to == worker).map(|(_, copy)| copy));
-            let mark = Some(last.filter(|_| more).unwrap_or(mark));
-            if mem::replace(last, mark) != mark || !copies.is_empty() {
-                out.send(*worker, ToWorker::Submit { copies, mark });
+            let watermark = Some(last.filter(|_| more).unwrap_or(watermark));
+            if mem::replace(last, watermark) != watermark || !copies.is_empty() {
+                out.send(*worker, ToWorker::Submit { copies, watermark });
             }
         }
         while let Some(&(worker, _)) = self.aside.first() {
             let copies = self.aside.extract_if(.., |(to, _)| *to == worker).map(|(_, copy)| copy).collect();
-            out.send(worker, ToWorker::Submit { copies, mark: None });
+            out.send(worker, ToWorker::Submit { copies, watermark: None });
         }
         more
     }
 
-    /// The seal waits for a lane only while it shows marks, so they overlap when traffic moves.
+    /// The seal waits for a lane only while it shows watermarks, so they overlap when traffic moves.
     fn engage(&mut self, engaged: impl Iterator<Item = NodeId> + Clone, out: &mut Outbox) {
         for (worker, _) in
             self.marked.extract_if(.., |(worker, _)| engaged.clone().all(|other| other != *worker))
         {
-            out.send(worker, ToWorker::Submit { copies: Vec::new(), mark: None });
+            out.send(worker, ToWorker::Submit { copies: Vec::new(), watermark: None });
         }
         for worker in engaged {
             if self.marked.iter().all(|&(other, _)| other != worker) {

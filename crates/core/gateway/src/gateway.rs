@@ -23,13 +23,13 @@ use crate::feeds::{self, Feeds};
 use crate::jobs::{Claim, Finding, Purpose};
 use crate::limits::{MAX_CONNECTIONS, QUIET_PENDING};
 use crate::logins::{self, Logins};
-use crate::marks::Marks;
 use crate::pending::Pending;
 use crate::queries::{Queries, Question, Waiter};
 use crate::routes::Routes;
 use crate::sessions::Sessions;
 use crate::signatures::Signatures;
 use crate::venue::Venue;
+use crate::watermarks::Watermarks;
 use crate::{ConnectionId, Done, Job};
 
 /// A full gateway's clients are sent away over this time, so that they do not all reach the others at once.
@@ -51,7 +51,7 @@ pub struct Gateway {
     signatures: Signatures,
     logins: Logins,
     copies: Copies,
-    marks: Marks,
+    watermarks: Watermarks,
     queries: Queries,
     feeds: Feeds,
     jobs: Vec<Job>,
@@ -84,7 +84,7 @@ impl Gateway {
             signatures: Signatures::default(),
             logins: Logins::default(),
             copies: Copies::new(layout.shards, Pending::new(hash_seed, ticket_seed)),
-            marks: Marks::new(layout.pace_us),
+            watermarks: Watermarks::new(layout.pace_us),
             queries: Queries::new(query_seed),
             feeds: Feeds::default(),
             jobs: Vec::new(),
@@ -245,16 +245,16 @@ impl Gateway {
     }
 
     /// Says that all that quiet clients had sent by `at_us` has been handed over, and whether busy ones
-    /// have input `left`. Marks wait for it. A driver whose clients never wait for it needs neither this
+    /// have input `left`. Watermarks wait for it. A driver whose clients never wait for it needs neither this
     /// nor [`Self::set_output_written`]; any other calls both as often as it can.
     pub fn set_input_read(&mut self, at_us: Micros, left: bool) {
-        self.marks.input_read(at_us, left);
+        self.watermarks.input_read(at_us, left);
     }
 
-    /// Says that the replies so far were written by `at_us`. Returns when `poll` is due for a mark.
+    /// Says that the replies so far were written by `at_us`. Returns when `poll` is due for a watermark.
     pub fn set_output_written(&mut self, at_us: Micros) -> Option<Micros> {
-        self.marks.announced(at_us);
-        self.marks.due_us()
+        self.watermarks.announced(at_us);
+        self.watermarks.due_us()
     }
 
     /// The newest block that clients of this gateway can see.

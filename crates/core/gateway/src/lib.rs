@@ -17,7 +17,6 @@ mod gateway;
 mod jobs;
 pub mod limits;
 mod logins;
-mod marks;
 mod pending;
 mod queries;
 mod retries;
@@ -28,6 +27,7 @@ mod shape;
 mod signatures;
 mod tally;
 mod venue;
+mod watermarks;
 
 pub use gateway::Gateway;
 pub use jobs::{Done, Job};

@@ -79,9 +79,10 @@ impl Holdings {
         }
     }
 
-    /// Returns whether its mark has moved.
+    /// Returns whether its watermark has moved.
     pub fn note_watermark(&mut self, shard: Shard, watermark: Watermark) -> bool {
-        std::mem::replace(&mut self.workers[usize::from(shard.0)].watermark, watermark).mark != watermark.mark
+        std::mem::replace(&mut self.workers[usize::from(shard.0)].watermark, watermark).height
+            != watermark.height
     }
 
     pub fn watermarks(&self) -> Vec<Watermark> {

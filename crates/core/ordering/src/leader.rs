@@ -122,7 +122,7 @@ impl Leader {
         }
 
         let pressed = now_us.saturating_sub(self.sequencer.sealed_us()) > timers.longest_block_us / 2;
-        let overdue = pressed.then(|| tidewater_dag::needed_mark(parent.height));
+        let overdue = pressed.then(|| tidewater_dag::needed_watermark(parent.height));
         let pressure = view.quorum_pressure(now_us);
         let cancels = &self.overlap.advance(now_us, view, &linked, pressure, overdue);
         let load = Load {

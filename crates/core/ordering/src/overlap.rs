@@ -82,7 +82,7 @@ impl Overlap {
         }
     }
 
-    /// The parent's cut, with its cancel lanes moved on. Heavy batches with a mark up to
+    /// The parent's cut, with its cancel lanes moved on. Heavy batches with a watermark up to
     /// `overdue` are not paced if the seal needs them, since it cannot wait any longer.
     pub fn advance(
         &mut self,
@@ -113,7 +113,7 @@ impl Overlap {
             .min_by_key(|(order, _)| *order)
         {
             let (sent_us, receipt) = lane.waiting[0];
-            let is_free = kind == LaneKind::Cancels || overdue.is_some() && receipt.mark <= overdue;
+            let is_free = kind == LaneKind::Cancels || overdue.is_some() && receipt.watermark <= overdue;
             if !is_free && !self.pacer.has_credit() {
                 let on_its_way_us = view.peers.one_way_us(receipt.lane.replica).unwrap_or(0);
                 self.held_us = Some(now_us.saturating_sub(sent_us + on_its_way_us));

@@ -33,7 +33,7 @@ pub(crate) struct Speaker {
     told: Option<News>,
     /// The newest commit that has been told, under the term that was shown with it.
     committed: u64,
-    /// A receipt or a mark has not been told.
+    /// A receipt or a watermark has not been told.
     pub has_receipts: bool,
     /// How many messages of each size have been sent.
     pub sizes: BTreeMap<usize, u64>,

@@ -1,7 +1,7 @@
 //! A few of each replica's earlier vertices, for the day that this one leads.
 //!
 //! A term knows only the watermarks in its own anchors' histories. The newest speak of batches that are not
-//! certified yet, so without these a new leader could not seal on the marks that the last one had.
+//! certified yet, so without these a new leader could not seal on the watermarks that the last one had.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

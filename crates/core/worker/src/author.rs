@@ -47,8 +47,8 @@ impl Author {
         self.tip.seq
     }
 
-    pub fn cut(&mut self, now_us: Micros, since: u64, mark: Option<Height>) -> Batch {
-        let batch = Batch::new(self.lane, since, self.tip, mark, Bytes::copy_from_slice(&self.body));
+    pub fn cut(&mut self, now_us: Micros, since: u64, watermark: Option<Height>) -> Batch {
+        let batch = Batch::new(self.lane, since, self.tip, watermark, Bytes::copy_from_slice(&self.body));
         self.uncommitted.push_back((batch.tip.seq, now_us, self.body.len()));
         self.uncommitted_bytes += self.body.len();
         self.body.clear();

@@ -33,7 +33,7 @@ enum Record {
 struct Slot {
     position: Position,
     digest: u64,
-    mark: Option<Height>,
+    watermark: Option<Height>,
 }
 
 #[derive(Default)]
@@ -42,7 +42,7 @@ struct Lane {
     floor: Tip,
     /// The batches after the floor.
     slots: VecDeque<Slot>,
-    /// The newest synced batch, and its mark.
+    /// The newest synced batch, and its watermark.
     synced: (Tip, Option<Height>),
     early: ReorderBuffer,
 }
@@ -84,7 +84,10 @@ impl BatchStore {
                 if slots.last_key_value().is_some_and(|(&last, _)| last > batch.tip.seq) {
                     slots.split_off(&batch.tip.seq);
                 }
-                slots.insert(batch.tip.seq, Slot { position, digest: batch.tip.digest, mark: batch.mark });
+                slots.insert(
+                    batch.tip.seq,
+                    Slot { position, digest: batch.tip.digest, watermark: batch.watermark },
+                );
             }
             Record::FloorsV1 { pruned: index, floors } => {
                 pruned = index;
@@ -94,7 +97,7 @@ impl BatchStore {
         let mut lanes = BTreeMap::new();
         for (id, (mut lane, slots)) in found {
             lane.slots = (lane.floor.seq + 1..).map_while(|seq| slots.get(&seq).copied()).collect();
-            lane.synced = (lane.tip(), lane.slots.back().and_then(|slot| slot.mark));
+            lane.synced = (lane.tip(), lane.slots.back().and_then(|slot| slot.watermark));
             lanes.insert(id, lane);
         }
         Ok(Self {
@@ -142,9 +145,9 @@ impl BatchStore {
             let broken = |_| format!("batch {} of {id:?} does not follow the one stored", lane.tip().seq + 1);
             let batch = next.map_err(broken).map_err(Halt::Unsafe)?;
             let position = self.log.append(&Record::BatchV1(batch.clone()));
-            lane.slots.push_back(Slot { position, digest: batch.tip.digest, mark: batch.mark });
+            lane.slots.push_back(Slot { position, digest: batch.tip.digest, watermark: batch.watermark });
             if Bug::ReceiptBeforeSync.is_planted() {
-                lane.synced = (batch.tip, batch.mark);
+                lane.synced = (batch.tip, batch.watermark);
                 self.changed.entry(id).or_default();
             }
             self.unsynced.push_back((position, batch));
@@ -241,7 +244,7 @@ impl BatchStore {
                 self.lanes.get_mut(&batch.lane).filter(|lane| lane.slot(batch.tip.seq).is_some())
             {
                 if batch.tip.seq > lane.synced.0.seq {
-                    lane.synced = (batch.tip, batch.mark);
+                    lane.synced = (batch.tip, batch.watermark);
                 }
                 let bytes = self.changed.entry(batch.lane).or_default();
                 *bytes = bytes.saturating_add(batch.body.len() as u32);
@@ -251,8 +254,8 @@ impl BatchStore {
             self.log.trim(keep);
         }
         let receipt = |(lane, bytes)| {
-            let (tip, mark) = self.lanes.get(&lane).map_or_else(Default::default, |lane| lane.synced);
-            Receipt { lane, tip, mark, bytes }
+            let (tip, watermark) = self.lanes.get(&lane).map_or_else(Default::default, |lane| lane.synced);
+            Receipt { lane, tip, watermark, bytes }
         };
         Ok(std::mem::take(&mut self.changed).into_iter().map(receipt).collect())
     }

@@ -30,8 +30,8 @@ struct Waiting {
     copy: Submission,
     print: u64,
     due_us: Micros,
-    /// The worker's mark when it came. No later one may pass it, or it could be late.
-    mark: Option<Height>,
+    /// The worker's watermark when it came. No later one may pass it, or it could be late.
+    watermark: Option<Height>,
 }
 
 #[derive(Default)]
@@ -46,7 +46,7 @@ pub struct DelayedRetries {
     retrying: VecDeque<(HolderId, Micros)>,
     /// Their keys are old for another reason, such as distance or a slow clock.
     innocent: HashSet<SenderId, FixedState>,
-    mark: Option<Height>,
+    watermark: Option<Height>,
 }
 
 impl DelayedRetries {
@@ -71,7 +71,13 @@ impl DelayedRetries {
         let waits = suspected && !self.innocent.contains(&copy.entry.sender);
         if waits {
             let due_us = now.mono_us + self.horizon_us - age_us;
-            self.waiting.push_back(Waiting { gateway, copy: copy.clone(), print, due_us, mark: self.mark });
+            self.waiting.push_back(Waiting {
+                gateway,
+                copy: copy.clone(),
+                print,
+                due_us,
+                watermark: self.watermark,
+            });
         }
         waits
     }
@@ -104,11 +110,11 @@ impl DelayedRetries {
         Some((gateway, copy))
     }
 
-    /// The mark that the worker's batches may carry, if its gateways have reached `mark`.
-    pub fn hold_back(&mut self, mark: Option<Height>) -> Option<Height> {
-        self.mark = mark;
-        let oldest = self.waiting.front().and_then(|waiting| waiting.mark);
-        [mark, oldest].into_iter().flatten().min()
+    /// The watermark that the worker's batches may carry, if its gateways have reached `watermark`.
+    pub fn hold_back(&mut self, watermark: Option<Height>) -> Option<Height> {
+        self.watermark = watermark;
+        let oldest = self.waiting.front().and_then(|waiting| waiting.watermark);
+        [watermark, oldest].into_iter().flatten().min()
     }
 }
 

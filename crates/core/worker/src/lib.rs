@@ -5,13 +5,13 @@
 //! start with an empty, old or damaged disk its receipts are simply lower until it has fetched the rest.
 
 mod author;
-mod health;
-mod delayed_retries;
-mod missing_batches;
-mod intake;
-mod repair;
-mod filter;
 mod batch_store;
+mod delayed_retries;
+mod filter;
+mod health;
+mod intake;
+mod missing_batches;
+mod repair;
 mod watermark;
 mod worker;
 

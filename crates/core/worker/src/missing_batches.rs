@@ -47,6 +47,8 @@ impl MissingBatches {
     }
 
     pub fn is_starved(&self, now_us: Micros, batch_store: &BatchStore) -> bool {
-        self.awaited.iter().any(|(&lane, &(reach, due_us))| now_us >= due_us && batch_store.tip(lane) <= reach)
+        self.awaited
+            .iter()
+            .any(|(&lane, &(reach, due_us))| now_us >= due_us && batch_store.tip(lane) <= reach)
     }
 }

@@ -72,7 +72,13 @@ impl Repair {
         }
     }
 
-    pub fn ask(&mut self, now_us: Micros, lanes: &[LaneProgress], batch_store: &BatchStore, out: &mut Outbox) {
+    pub fn ask(
+        &mut self,
+        now_us: Micros,
+        lanes: &[LaneProgress],
+        batch_store: &BatchStore,
+        out: &mut Outbox,
+    ) {
         for (lane, _) in self.asked.extract_if(.., |_, until_us| *until_us <= now_us) {
             self.needs.entry(lane).and_modify(|need| need.failures += 1);
         }

@@ -3,19 +3,19 @@
 use std::collections::BTreeMap;
 
 use tidewater_types::followed_clock::FollowedClock;
-use tidewater_types::marks::Marks;
 use tidewater_types::timers::Timers;
 use tidewater_types::vertex::Watermark;
+use tidewater_types::watermarks::WatermarkTracker;
 use tidewater_types::{GatewayId, Height, Micros, UnixMillis};
 
 #[derive(Default)]
 pub struct Arrivals {
     pub clock: FollowedClock,
-    marks: Marks<GatewayId>,
+    tracker: WatermarkTracker<GatewayId>,
     /// When each gateway that uses this worker last sent to it.
     heard_us: BTreeMap<GatewayId, Micros>,
-    /// The mark of the last watermark, and when it was reached.
-    marked: (Option<Height>, UnixMillis),
+    /// The height of the last watermark, and when it was reached.
+    stamp: (Option<Height>, UnixMillis),
     /// The newest watermark that speaks of no batch which is still being filled.
     closed: Watermark,
 }
@@ -27,36 +27,42 @@ impl Arrivals {
         self.clock.read(at_us) / 1_000
     }
 
-    /// The gateway has forwarded all that it has read. With no `mark`, it has left.
-    pub fn note(&mut self, now_us: Micros, gateway: GatewayId, mark: Option<Height>) {
-        self.marks.set(gateway, mark);
-        match mark {
+    /// The gateway has forwarded all that it has read. With no `height`, it has left.
+    pub fn note(&mut self, now_us: Micros, gateway: GatewayId, height: Option<Height>) {
+        self.tracker.set(gateway, height);
+        match height {
             Some(_) => self.heard_us.insert(gateway, now_us),
             None => self.heard_us.remove(&gateway),
         };
     }
 
-    /// The lowest mark of the gateways that are waited for.
-    pub fn mark(&mut self, now_us: Micros, timers: &Timers) -> Option<Height> {
-        self.marks.lowest(now_us, timers.gateway_patience_us)
+    /// The lowest watermark of the gateways that are waited for.
+    pub fn height(&mut self, now_us: Micros, timers: &Timers) -> Option<Height> {
+        self.tracker.lowest(now_us, timers.gateway_patience_us)
     }
 
     /// How many gateways are no longer waited for.
     pub fn late(&self) -> usize {
-        self.marks.late()
+        self.tracker.late()
     }
 
     /// Moves the watermark on. All that has been taken in so far is in the batches up to `seqs`, which is `None`
     /// while one is being filled: a watermark from within it would not be covered before the one from its end.
-    pub fn advance(&mut self, now_us: Micros, mark: Option<Height>, seqs: Option<[u64; 3]>, timers: &Timers) {
-        if mark != self.marked.0 {
-            self.marked = (mark, self.time(now_us));
+    pub fn advance(
+        &mut self,
+        now_us: Micros,
+        height: Option<Height>,
+        seqs: Option<[u64; 3]>,
+        timers: &Timers,
+    ) {
+        if height != self.stamp.0 {
+            self.stamp = (height, self.time(now_us));
         }
         let Some(seqs) = seqs else { return };
-        let heard_us = self.heard_us.iter().filter(|(gateway, _)| self.marks.waits_for(gateway));
+        let heard_us = self.heard_us.iter().filter(|(gateway, _)| self.tracker.waits_for(gateway));
         let through_us = heard_us.map(|(_, &at_us)| at_us).min().unwrap_or(now_us);
         let time = self.time(through_us.max(now_us.saturating_sub(timers.quiet_gateway_us)));
-        self.closed = Watermark { seqs, time, marked: self.marked.1, mark };
+        self.closed = Watermark { seqs, time, stamp: self.stamp.1, height };
     }
 
     pub fn watermark(&self) -> Watermark {
@@ -74,10 +80,10 @@ mod tests {
         arrivals.clock.set(0, 0);
         arrivals.advance(10_000, Some(Height(4)), Some([1, 0, 1]), &timers);
         arrivals.advance(11_000, Some(Height(5)), None, &timers);
-        let at_the_cut = Watermark { seqs: [1, 0, 1], time: 10, marked: 10, mark: Some(Height(4)) };
+        let at_the_cut = Watermark { seqs: [1, 0, 1], time: 10, stamp: 10, height: Some(Height(4)) };
         assert_eq!(arrivals.watermark(), at_the_cut);
         arrivals.advance(12_000, Some(Height(5)), Some([2, 0, 1]), &timers);
-        let at_the_next = Watermark { seqs: [2, 0, 1], time: 12, marked: 11, mark: Some(Height(5)) };
+        let at_the_next = Watermark { seqs: [2, 0, 1], time: 12, stamp: 11, height: Some(Height(5)) };
         assert_eq!(arrivals.watermark(), at_the_next);
     }
 }

@@ -15,11 +15,11 @@ use tidewater_types::timers::Timers;
 use tidewater_types::venue::Layout;
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId, Shard};
 
-use crate::health::{Condition, Health};
-use crate::missing_batches::MissingBatches;
-use crate::intake::Intake;
-use crate::repair::Repair;
 use crate::batch_store::BatchStore;
+use crate::health::{Condition, Health};
+use crate::intake::Intake;
+use crate::missing_batches::MissingBatches;
+use crate::repair::Repair;
 
 const HEARTBEAT_US: Micros = 10_000;
 /// Admission's control step needs a poll this often.
@@ -64,8 +64,8 @@ pub struct Worker {
     arrived: Vec<Batch>,
     /// While the primary leads: the cancel batches that have arrived since it was last told.
     to_show: Option<Vec<Receipt>>,
-    /// The mark that the primary last heard.
-    mark_told: Option<Height>,
+    /// The watermark that the primary last heard.
+    watermark_told: Option<Height>,
     fetches: VecDeque<Fetch>,
     /// Lanes are cut together, at most once a pace, so that their batches share a packet.
     cut_due_us: Micros,
@@ -118,7 +118,7 @@ impl Worker {
             streams: BTreeSet::new(),
             arrived: Vec::new(),
             to_show: None,
-            mark_told: None,
+            watermark_told: None,
             fetches: VecDeque::new(),
             cut_due_us: 0,
             stream_due_us: 0,
@@ -152,9 +152,9 @@ impl Worker {
     fn handle(&mut self, now: Now, from: NodeId, message: ToWorker, out: &mut Outbox) -> Result<(), Halt> {
         let now_us = now.mono_us;
         match (from, message) {
-            (NodeId::Gateway(gateway), ToWorker::Submit { copies, mark }) => {
+            (NodeId::Gateway(gateway), ToWorker::Submit { copies, watermark }) => {
                 self.submit(now, gateway, &copies, out);
-                self.intake.arrivals.note(now_us, gateway, mark);
+                self.intake.arrivals.note(now_us, gateway, watermark);
             }
             (NodeId::Gateway(_), ToWorker::Shed(shed)) => {
                 let rations = shed.into_iter().map(|shed| self.intake.admission.count_shed(now_us, shed));
@@ -251,12 +251,12 @@ impl Worker {
 
     /// For a batch that has just been stored, and is not committed.
     fn pass_on(&mut self, batch: Batch) {
-        let Batch { lane, tip, mark, .. } = batch;
+        let Batch { lane, tip, watermark, .. } = batch;
         if let Some(to_show) = &mut self.to_show
             && lane.kind != LaneKind::Orders
             && self.batch_store.tip(lane) >= tip.seq
         {
-            to_show.push(Receipt { lane, tip, mark, bytes: batch.body.len() as u32 });
+            to_show.push(Receipt { lane, tip, watermark, bytes: batch.body.len() as u32 });
         }
         self.arrived.push(batch);
     }
@@ -300,7 +300,7 @@ impl Worker {
     fn cut_batches(
         &mut self,
         now_us: Micros,
-        mark: Option<Height>,
+        watermark: Option<Height>,
         out: &mut Outbox,
     ) -> Result<Micros, Halt> {
         let Some(since) = self.since else { return Ok(Micros::MAX) };
@@ -308,7 +308,7 @@ impl Worker {
         for kind in 0..self.intake.authors.len() {
             let author = &mut self.intake.authors[kind];
             if author.is_full() || round && !author.is_empty() {
-                let batch = author.cut(now_us, since, mark);
+                let batch = author.cut(now_us, since, watermark);
                 self.batch_store.store(&batch)?;
                 self.pass_on(batch.clone());
                 out.multicast(self.peers(), ToWorker::Batch { batch });
@@ -332,7 +332,7 @@ impl Worker {
     fn report(
         &mut self,
         now_us: Micros,
-        mark: Option<Height>,
+        watermark: Option<Height>,
         is_due: bool,
         out: &mut Outbox,
     ) -> io::Result<()> {
@@ -343,10 +343,10 @@ impl Worker {
         let authors = &self.intake.authors;
         let seqs =
             authors.iter().all(|it| it.is_empty()).then(|| authors.each_ref().map(|it| it.newest_seq()));
-        self.intake.arrivals.advance(now_us, mark, seqs, &self.timers);
+        self.intake.arrivals.advance(now_us, watermark, seqs, &self.timers);
         let watermark = self.intake.arrivals.watermark();
-        if is_due || !lanes.is_empty() || watermark.mark != self.mark_told {
-            self.mark_told = watermark.mark;
+        if is_due || !lanes.is_empty() || watermark.height != self.watermark_told {
+            self.watermark_told = watermark.height;
             let receipts = ToPrimary::Receipts {
                 incarnation: self.incarnation,
                 opened: self.since.is_some(),
@@ -454,9 +454,10 @@ impl Machine for Worker {
         self.lateness.note_turn(now_us, now_us.saturating_sub(self.poll_due_us));
         let heartbeat = now_us >= self.heartbeat_due_us;
         self.take_delayed_retries(now, out);
-        let mark = self.intake.delayed_retries.hold_back(self.intake.arrivals.mark(now_us, &self.timers));
-        let batch_due_us = self.cut_batches(now_us, mark, out)?;
-        self.report(now_us, mark, heartbeat, out)?;
+        let watermark =
+            self.intake.delayed_retries.hold_back(self.intake.arrivals.height(now_us, &self.timers));
+        let batch_due_us = self.cut_batches(now_us, watermark, out)?;
+        self.report(now_us, watermark, heartbeat, out)?;
         let sync_due_us = self.batch_store.sync(now_us, self.timers.pace_us);
         if now_us.saturating_sub(self.poll_due_us) > HEARTBEAT_US {
             self.woke_us = now_us;

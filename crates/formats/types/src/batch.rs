@@ -72,16 +72,16 @@ pub struct Batch {
     pub parent: u64,
     /// All that reached this worker's healthy gateways before they published this block is in this
     /// batch or an earlier one. `None` if the worker has no gateway.
-    pub mark: Option<Height>,
+    pub watermark: Option<Height>,
     /// [`Routed`] entries laid end to end.
     pub body: Bytes,
 }
 
 impl Batch {
     /// The batch that follows `previous` in `lane`.
-    pub fn new(lane: LaneId, since: u64, previous: Tip, mark: Option<Height>, body: Bytes) -> Self {
+    pub fn new(lane: LaneId, since: u64, previous: Tip, watermark: Option<Height>, body: Bytes) -> Self {
         let tip = Tip { seq: previous.seq + 1, digest: 0 };
-        let mut batch = Self { lane, tip, since, parent: previous.digest, mark, body };
+        let mut batch = Self { lane, tip, since, parent: previous.digest, watermark, body };
         batch.tip.digest = batch.hash();
         batch
     }
@@ -98,7 +98,7 @@ impl Batch {
     fn hash(&self) -> u64 {
         let mut hasher = blake3::Hasher::new();
         hasher.update(&self.body);
-        (self.lane, self.tip.seq, self.since, self.parent, self.mark)
+        (self.lane, self.tip.seq, self.since, self.parent, self.watermark)
             .serialize(&mut hasher)
             .expect("hashing cannot fail");
         u64::from_le_bytes(*hasher.finalize().as_bytes().first_chunk().expect("a hash has 32 bytes"))

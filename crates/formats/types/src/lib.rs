@@ -25,7 +25,6 @@ pub mod key;
 pub mod label;
 pub mod link;
 pub mod machine;
-pub mod marks;
 pub mod occupancy;
 pub mod orders;
 pub mod outcome;
@@ -43,6 +42,7 @@ pub mod timers;
 pub mod units;
 pub mod venue;
 pub mod vertex;
+pub mod watermarks;
 
 pub use action::{Action, Class, Entry, Order, Side, TimeInForce};
 pub use epoch::Epoch;

@@ -43,7 +43,7 @@ bugs! {
     /// A restarted replica counts as caught up once it has the anchors, before it has their batches or state.
     RejoinWithoutBatches,
     /// The leader seals blocks without waiting for the gateways' watermarks.
-    SealWithoutMarks,
+    SealWithoutWatermarks,
     /// A primary votes without an anchor's batches once one other has voted for it.
     SecondWithOne,
     /// The venue's clock leaps to the median of the clocks in reach, however few they are.

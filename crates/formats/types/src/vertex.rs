@@ -14,10 +14,10 @@ pub struct Watermark {
     pub seqs: [u64; 3],
     /// Its gateways have forwarded all that reached them up to this time.
     pub time: UnixMillis,
-    /// None of what `mark` speaks of has a later stamp than this.
-    pub marked: UnixMillis,
+    /// None of what `height` speaks of has a later stamp than this.
+    pub stamp: UnixMillis,
     /// They have forwarded all that reached them before they published this block. `None` if it has no gateway.
-    pub mark: Option<Height>,
+    pub height: Option<Height>,
 }
 
 /// One step in a primary's chain. It states everything anew, so a lost vertex is made good by the next.

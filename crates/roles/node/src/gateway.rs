@@ -27,8 +27,8 @@ use self::sockets::Sockets;
 use crate::Driver;
 use crate::shutdown::Shutdown;
 
-/// How long marks wait for a gateway that cannot keep up even with its quiet clients.
-const MAX_MARK_DELAY_US: Micros = 20_000;
+/// How long watermarks wait for a gateway that cannot keep up even with its quiet clients.
+const MAX_WATERMARK_DELAY_US: Micros = 20_000;
 
 pub(crate) fn run(
     cluster: &ClusterFile,
@@ -68,7 +68,7 @@ pub(crate) fn run(
     loop {
         // Whatever a client had sent by this time, the wait reports.
         let read_at_us = mono_us();
-        if !sockets.has_quiet_output() || read_at_us >= written_us + MAX_MARK_DELAY_US {
+        if !sockets.has_quiet_output() || read_at_us >= written_us + MAX_WATERMARK_DELAY_US {
             written_us = read_at_us;
             deadline_us = gateway.set_output_written(read_at_us).unwrap_or(Micros::MAX).min(deadline_us);
         }
@@ -81,7 +81,7 @@ pub(crate) fn run(
             caught_up_us = read_at_us;
         }
         let busy = unbridged || sockets.has_busy_input(&mut gateway);
-        gateway.set_input_read(caught_up_us.max(read_at_us.saturating_sub(MAX_MARK_DELAY_US)), busy);
+        gateway.set_input_read(caught_up_us.max(read_at_us.saturating_sub(MAX_WATERMARK_DELAY_US)), busy);
         pool.finished().for_each(|done| gateway.handle_done(now, done));
 
         let is_drained = drain.poll(now.mono_us, &mut gateway, &api);

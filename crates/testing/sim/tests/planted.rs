@@ -25,7 +25,7 @@ fn trap(bug: Bug) -> (Ambush, &'static str) {
         Bug::ReceiptBeforeSync => (Ambush::CutPowerToSlowWorkers, "uncertified"),
         Bug::RefuseWhatIsInDoubt => (Ambush::CutOffAGateway, "refused_but_executed"),
         Bug::RejoinWithoutBatches => (Ambush::LoseAllButThePivot, "says that it has caught up"),
-        Bug::SealWithoutMarks => (Ambush::LagAHome, "late"),
+        Bug::SealWithoutWatermarks => (Ambush::LagAHome, "late"),
         Bug::SecondWithOne | Bug::VoteWithoutBatches => (Ambush::StrandACancel, "uncertified"),
         Bug::TrustTheClocksInReach => (Ambush::MisleadTheClock, "clock"),
         Bug::VoteBeforeCatchUp => (Ambush::ForgetTheOverlap, "forked"),

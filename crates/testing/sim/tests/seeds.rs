@@ -3,7 +3,7 @@ use tidewater_sim::{Ambush, Coverage, Outcome, run, run_ambush, run_history, run
 #[test]
 fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
     let (mut coverage, mut failures) = (Coverage::default(), Vec::new());
-    // Few seeds judge the service promises, and only some of those need the marks to keep them.
+    // Few seeds judge the service promises, and only some of those need the watermarks to keep them.
     let mild = (303..3000).step_by(50);
     run_many((0..300).chain(mild), |outcome| {
         coverage.merge(&outcome.coverage);

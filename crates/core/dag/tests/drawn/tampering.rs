@@ -71,7 +71,7 @@ fn a_seal() {
     refuses(2, "seal", |it| anchor(it).seal.draw += 1);
     refuses(2, "seal", |it| anchor(it).seal.disks_full = true);
     refuses(2, "seal", |it| anchor(it).absent.push(1));
-    refuses(2, "seal", |it| forge(it, B, |vertex| vertex.watermarks[0].mark = Some(Height(8))));
+    refuses(2, "seal", |it| forge(it, B, |vertex| vertex.watermarks[0].height = Some(Height(8))));
     refuses(2, "members", |it| anchor(it).members[3] = Incarnation(2));
 }
 

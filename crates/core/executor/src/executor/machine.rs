@@ -70,7 +70,13 @@ impl Machine for Executor {
                 self.replay_streams.acknowledge(from, height);
             }
             ToExecutor::NeedState { covering } => {
-                self.snapshot_server.offer(&mut self.snapshots, from, covering, self.runner.anchor.height, context);
+                self.snapshot_server.offer(
+                    &mut self.snapshots,
+                    from,
+                    covering,
+                    self.runner.anchor.height,
+                    context,
+                );
             }
             ToExecutor::NeedOldState(height) => {
                 // What is left beside a damaged one may be far later than another peer's.

@@ -70,7 +70,14 @@ pub struct Download {
 impl Download {
     pub fn new(source_peers: Vec<NodeId>, round_trip_us: Micros) -> Self {
         let wait = UsualWait::new(0, PATIENCE_US + 4 * round_trip_us);
-        Self { at: source_peers.len() - 1, source_peers, stage: Stage::Leaving(0), wait, arrived_us: 0, heard_us: 0 }
+        Self {
+            at: source_peers.len() - 1,
+            source_peers,
+            stage: Stage::Leaving(0),
+            wait,
+            arrived_us: 0,
+            heard_us: 0,
+        }
     }
 
     /// Returns the file once its last chunk is here. If that is of no use, the next server is tried.
@@ -150,7 +157,9 @@ impl Download {
             Stage::Asked => {}
             Stage::Reading { index, length, requested, received, .. } => {
                 while *requested < (*length).min(*received + WINDOW_BYTES) {
-                    context.out.send(snapshot_server, ToExecutor::ReadState { index: *index, offset: *requested });
+                    context
+                        .out
+                        .send(snapshot_server, ToExecutor::ReadState { index: *index, offset: *requested });
                     *requested += CHUNK_BYTES as u64;
                 }
             }

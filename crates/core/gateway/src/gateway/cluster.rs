@@ -41,7 +41,7 @@ impl Gateway {
 
     fn publish(&mut self, now: Now, height: Height) {
         if self.venue.publish(now, height) {
-            self.marks.published(height);
+            self.watermarks.published(height);
             self.copies.block_published();
         }
     }
@@ -169,7 +169,8 @@ impl Machine for Gateway {
                 }
             }
             ToGateway::Identified { time, keys } => {
-                self.marks.logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
+                self.watermarks
+                    .logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
                 for key in keys {
                     self.logins.identified(now, time, key, &self.venue, &mut self.sessions);
                 }
@@ -214,9 +215,9 @@ impl Machine for Gateway {
         self.review_routes(now, out);
         self.sessions.dismiss_silent(now_us);
 
-        let mark = self.marks.release(now_us);
+        let watermark = self.watermarks.release(now_us);
         let (copies, mut cx) = self.copies(now);
-        let copies_us = copies.poll(mark, &mut cx, out);
+        let copies_us = copies.poll(watermark, &mut cx, out);
 
         while let Some(id) = self.queries.overdue(now_us, self.venue.outage_us) {
             self.answer(now, id, Answer::Error(QueryError::Unavailable));
@@ -232,7 +233,7 @@ impl Machine for Gateway {
             | self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, out);
 
         let silent_us = self.routes.workers.iter().map(|workers| workers.due_us).min();
-        let deadlines_us = [copies_us, silent_us, self.marks.due_us(), more.then_some(now_us)];
+        let deadlines_us = [copies_us, silent_us, self.watermarks.due_us(), more.then_some(now_us)];
         Ok(deadlines_us.into_iter().flatten().fold(now_us + TICK_US, Micros::min))
     }
 

@@ -253,23 +253,23 @@ fn keys_past_their_deadline_cannot_fill_the_gateway() {
 }
 
 #[test]
-fn a_mark_counts_from_when_its_block_was_written_to_clients() {
+fn a_watermark_counts_from_when_its_block_was_written_to_clients() {
     let mut rig = Rig::new();
     rig.run_ms(5);
-    let before = rig.marks[&worker(0)];
+    let before = rig.watermarks[&worker(0)];
     rig.gateway.set_input_read(rig.now.mono_us, false);
     rig.run_ms(9);
     let due_us = rig.gateway.set_output_written(rig.now.mono_us).unwrap();
     rig.run_ms(2);
-    for (read_at_us, mark) in [(due_us - 1, before), (due_us, Some(rig.height()))] {
+    for (read_at_us, watermark) in [(due_us - 1, before), (due_us, Some(rig.height()))] {
         rig.gateway.set_input_read(read_at_us, false);
         rig.settle();
-        assert_eq!(rig.marks[&worker(0)], mark);
+        assert_eq!(rig.watermarks[&worker(0)], watermark);
     }
 }
 
 #[test]
-fn a_mark_gives_clients_longer_where_the_pace_is_long() {
+fn a_watermark_gives_clients_longer_where_the_pace_is_long() {
     for (pace_us, transit_us) in [(1_000, 3_000), (2_000, 3_000), (8_000, 12_000)] {
         let mut rig = Rig::with(None, pace_us);
         rig.run_ms(25);
@@ -280,9 +280,9 @@ fn a_mark_gives_clients_longer_where_the_pace_is_long() {
 }
 
 #[test]
-fn a_mark_trails_its_block_and_waits_50_ms_for_unread_input() {
+fn a_watermark_trails_its_block_and_waits_50_ms_for_unread_input() {
     let mut rig = Rig::new();
-    let marked = |rig: &Rig| rig.marks[&worker(0)].unwrap().0;
+    let marked = |rig: &Rig| rig.watermarks[&worker(0)].unwrap().0;
     let height = rig.height().0;
     rig.run_ms(2);
     assert_eq!(marked(&rig), height - 1);
@@ -290,18 +290,18 @@ fn a_mark_trails_its_block_and_waits_50_ms_for_unread_input() {
     assert_eq!(marked(&rig), height);
 
     rig.run_ms(7);
-    let mut marks = Vec::new();
+    let mut watermarks = Vec::new();
     for _ in 0..54 {
         rig.gateway.set_input_read(rig.now.mono_us + 1000, true);
         rig.run_ms(1);
-        marks.push(marked(&rig) - height);
+        watermarks.push(marked(&rig) - height);
     }
-    assert_eq!(marks, [[0; 52].as_slice(), &[1, 1]].concat());
+    assert_eq!(watermarks, [[0; 52].as_slice(), &[1, 1]].concat());
 }
 
 #[test]
-fn marks_trail_further_while_a_crowd_logs_in_to_a_new_gateway() {
-    let trail = |rig: &Rig| rig.height().0 - rig.marks[&worker(0)].unwrap().0;
+fn watermarks_trail_further_while_a_crowd_logs_in_to_a_new_gateway() {
+    let trail = |rig: &Rig| rig.height().0 - rig.watermarks[&worker(0)].unwrap().0;
     let crowd = |from: u32| (from..from + 40).map(SenderId).collect::<Vec<_>>();
     let mut rig = Rig::new();
     let alice = rig.identities[&public(ALICE)];

@@ -27,8 +27,8 @@ fn a_failed_worker_is_left_and_its_copies_are_sent_again() {
         rig.run_ms(within_ms);
         let (to, copy) = rig.submission();
         assert_eq!((to, copy.insist, &copy.entry), (worker(1), fault == Fault::Down, &entry), "{fault:?}");
-        assert!(rig.marks[&worker(1)].is_some());
-        assert!(fault == Fault::Down || rig.marks[&worker(0)].is_none());
+        assert!(rig.watermarks[&worker(1)].is_some());
+        assert!(fault == Fault::Down || rig.watermarks[&worker(0)].is_none());
     }
 }
 
@@ -76,21 +76,21 @@ fn a_copy_that_a_worker_turned_away_can_still_be_throttled_by_the_next() {
 }
 
 #[test]
-fn traffic_goes_home_after_its_marks_and_nothing_is_sent_twice() {
+fn traffic_goes_home_after_its_watermarks_and_nothing_is_sent_twice() {
     let mut rig = Rig::new();
     rig.faults.insert(worker(0), Fault::Unfit);
     rig.run_ms(20);
     rig.faults.clear();
     rig.run_ms(980);
-    assert!(rig.marks[&worker(0)].is_some());
+    assert!(rig.watermarks[&worker(0)].is_some());
     rig.submit_order(1);
     assert_eq!(rig.submission().0, worker(1));
     rig.run_ms(50);
     rig.submit_order(2);
     assert_eq!(rig.submission().0, worker(0));
-    assert!(rig.marks[&worker(1)].is_some());
+    assert!(rig.watermarks[&worker(1)].is_some());
     rig.run_ms(100);
-    assert_eq!(rig.marks[&worker(1)], None);
+    assert_eq!(rig.watermarks[&worker(1)], None);
     assert_eq!(rig.submissions, []);
 }
 
@@ -196,11 +196,11 @@ fn a_gateway_that_was_paused_blames_nobody() {
 }
 
 #[test]
-fn a_gateway_with_no_executor_withdraws_its_marks() {
+fn a_gateway_with_no_executor_withdraws_its_watermarks() {
     let mut rig = Rig::new();
     rig.faults.extend((0..7).map(|replica| (executor(replica), Fault::Down)));
     rig.run_ms(1);
-    assert_eq!(rig.marks[&worker(0)], None);
+    assert_eq!(rig.watermarks[&worker(0)], None);
 }
 
 #[test]

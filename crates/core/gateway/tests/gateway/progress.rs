@@ -13,7 +13,7 @@ fn a_worker_that_the_venue_goes_on_without_is_left_before_its_lane_is_given_up()
     let (mut rig, mut traffic) = calm();
     traffic.run(&mut rig, 70, |to, _| (to != worker(0)).then_some(28));
     assert!(traffic.sent.iter().filter(|(_, to)| *to == worker(1)).count() >= 17, "{:?}", traffic.sent);
-    assert_eq!((rig.marks[&worker(0)], rig.marks[&worker(1)].is_some()), (None, true));
+    assert_eq!((rig.watermarks[&worker(0)], rig.watermarks[&worker(1)].is_some()), (None, true));
 }
 
 #[test]
@@ -188,7 +188,7 @@ fn a_worker_gets_no_credit_for_a_key_that_ran_through_another_gateway() {
         rig.fates.insert((ALICE, entry.key), ran(&entry));
         traffic.run(&mut rig, 7, |_, _| None);
     }
-    assert!(rig.marks[&worker(1)].is_some());
+    assert!(rig.watermarks[&worker(1)].is_some());
 }
 
 #[test]

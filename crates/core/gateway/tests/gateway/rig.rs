@@ -107,7 +107,7 @@ pub struct Rig {
     pub repairing: BTreeSet<NodeId>,
     pub submissions: Vec<(NodeId, Submission)>,
     pub shed: Vec<(NodeId, Shed)>,
-    pub marks: BTreeMap<NodeId, Option<Height>>,
+    pub watermarks: BTreeMap<NodeId, Option<Height>>,
     pub queried: Vec<(NodeId, Query)>,
     pub replies: Vec<(ConnectionId, Reply)>,
     linked: BTreeSet<NodeId>,
@@ -161,7 +161,7 @@ impl Rig {
             repairing: BTreeSet::new(),
             submissions: Vec::new(),
             shed: Vec::new(),
-            marks: BTreeMap::new(),
+            watermarks: BTreeMap::new(),
             queried: Vec::new(),
             replies: Vec::new(),
             linked: BTreeSet::new(),
@@ -375,9 +375,9 @@ impl Rig {
 
     fn serve(&mut self, node: NodeId, message: Message) {
         match message {
-            Message::Worker(ToWorker::Submit { copies, mark }) => {
+            Message::Worker(ToWorker::Submit { copies, watermark }) => {
                 self.submissions.extend(copies.into_iter().map(|copy| (node, copy)));
-                self.marks.insert(node, mark);
+                self.watermarks.insert(node, watermark);
             }
             Message::Worker(ToWorker::Shed(shed)) => self.shed.extend(shed.into_iter().map(|it| (node, it))),
             Message::Worker(ToWorker::AskUsage { id, holder }) => {

@@ -134,7 +134,7 @@ impl<'a> Replica<'a> {
         let Cell { vertex, gossip, is_deaf, is_starved, .. } = self.cell(row);
         if vertex.author == self.drawing.me {
             let lanes =
-                vertex.receipts.lanes().map(|(lane, tip)| Receipt { lane, tip, mark: None, bytes: 0 });
+                vertex.receipts.lanes().map(|(lane, tip)| Receipt { lane, tip, watermark: None, bytes: 0 });
             let receipts = ToPrimary::Receipts {
                 incarnation: RUN,
                 opened: false,

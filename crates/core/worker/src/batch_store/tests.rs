@@ -3,7 +3,7 @@ use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
 use tidewater_types::peer::{LaneProgress, Progress};
 use tidewater_types::{Incarnation, ReplicaId, Shard};
 
-use super::{Record, BatchStore};
+use super::{BatchStore, Record};
 
 fn progress(base: u64) -> Progress {
     let lane = LaneId {

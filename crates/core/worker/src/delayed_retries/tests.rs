@@ -18,7 +18,12 @@ fn offer(delayed_retries: &mut DelayedRetries, now_ms: u64, sender: SenderId, ag
     let key = Key::new(START_MS + now_ms - age_ms, 0);
     let entry = Entry { sender, key, action: Action::DeadMan { at: None } };
     let copy = Submission { ticket: now_ms, holder: HolderId(sender.0), insist: false, age_us: 0, entry };
-    delayed_retries.keep(Now { mono_us: now_ms * 1000, wall_ms: START_MS + now_ms }, GatewayId(0), &copy, now_ms)
+    delayed_retries.keep(
+        Now { mono_us: now_ms * 1000, wall_ms: START_MS + now_ms },
+        GatewayId(0),
+        &copy,
+        now_ms,
+    )
 }
 
 fn ready(delayed_retries: &mut DelayedRetries, now_ms: u64) -> Vec<u64> {
@@ -55,13 +60,19 @@ fn only_suspects_wait_and_only_in_a_storm_between_distant_replicas() {
 }
 
 #[test]
-fn a_suspect_holds_the_mark_until_its_original_comes() {
+fn a_suspect_holds_the_watermark_until_its_original_comes() {
     let mut delayed_retries = in_a_storm(200_000);
     delayed_retries.hold_back(Some(Height(5)));
     assert!(offer(&mut delayed_retries, 2, ALICE, 30));
-    assert_eq!((ready(&mut delayed_retries, 40), delayed_retries.hold_back(Some(Height(6)))), (vec![], Some(Height(5))));
+    assert_eq!(
+        (ready(&mut delayed_retries, 40), delayed_retries.hold_back(Some(Height(6)))),
+        (vec![], Some(Height(5)))
+    );
     delayed_retries.observe(41_000, 2);
-    assert_eq!((ready(&mut delayed_retries, 41), delayed_retries.hold_back(Some(Height(6)))), (vec![2], Some(Height(6))));
+    assert_eq!(
+        (ready(&mut delayed_retries, 41), delayed_retries.hold_back(Some(Height(6)))),
+        (vec![2], Some(Height(6)))
+    );
     assert!(offer(&mut delayed_retries, 42, ALICE, 30));
 }
 

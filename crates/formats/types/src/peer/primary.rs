@@ -82,12 +82,12 @@ pub enum ClockOrder {
     Ease,
 }
 
-/// A worker has synced all of `lane` up to `tip`, whose batch has this `mark`.
+/// A worker has synced all of `lane` up to `tip`, whose batch has this `watermark`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Receipt {
     pub lane: LaneId,
     pub tip: Tip,
-    pub mark: Option<Height>,
+    pub watermark: Option<Height>,
     /// The size of the batches that this receipt adds to the last.
     pub bytes: u32,
 }

@@ -9,9 +9,9 @@ use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, U
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToWorker {
-    /// From a gateway. `mark` says: all that reached me before I published this block has now been
+    /// From a gateway. `watermark` says: all that reached me before I published this block has now been
     /// sent. `None` says that the gateway has moved to another worker.
-    Submit { copies: Vec<Submission>, mark: Option<Height> },
+    Submit { copies: Vec<Submission>, watermark: Option<Height> },
     /// From a gateway: the copies that it refused itself, under [`Throttle::ration_per_s`].
     Shed(Vec<Shed>),
     /// From a gateway.

@@ -72,7 +72,7 @@ impl Nemesis {
         Ok(faults)
     }
 
-    /// Delays what a gateway's replica sends, by too little for anyone to leave it. Only the marks then
+    /// Delays what a gateway's replica sends, by too little for anyone to leave it. Only the watermarks then
     /// keep its clients' messages from being late.
     pub fn lag_a_home(&mut self, world: &mut World) -> Result<Fault, Failure> {
         world.run_for(EXCUSED_US)?;

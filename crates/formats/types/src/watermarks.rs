@@ -1,7 +1,7 @@
-//! Waiting for the slowest of several marks, with bounded patience.
+//! Waiting for the slowest of several watermarks, with bounded patience.
 //!
-//! A mark says that all that arrived before some block was published has been passed on. A worker
-//! waits for its gateways' marks, and a seal for the workers'.
+//! A watermark says that all that arrived before some block was published has been passed on. A worker
+//! waits for its gateways' watermarks, and a seal for the workers'.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -14,44 +14,44 @@ const PROBATION: u64 = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 struct Member {
-    mark: Height,
+    height: Height,
     /// Set once it has been given up on: when it last trailed by most of the patience.
     last_late_us: Option<Micros>,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
-pub struct Marks<K: Ord> {
+pub struct WatermarkTracker<K: Ord> {
     members: BTreeMap<K, Member>,
-    /// When the front of the field reached each mark, as far back as the patience and one more.
+    /// When the front of the field reached each watermark, as far back as the patience and one more.
     reached: VecDeque<(Height, Micros)>,
 }
 
-impl<K: Ord> Marks<K> {
-    /// Records a member's mark. `None` takes it out.
-    pub fn set(&mut self, member: K, mark: Option<Height>) {
-        match mark {
-            Some(mark) => {
-                self.members.entry(member).or_insert(Member { mark, last_late_us: None }).mark = mark
+impl<K: Ord> WatermarkTracker<K> {
+    /// Records a member's watermark. `None` takes it out.
+    pub fn set(&mut self, member: K, height: Option<Height>) {
+        match height {
+            Some(height) => {
+                self.members.entry(member).or_insert(Member { height, last_late_us: None }).height = height
             }
             None => _ = self.members.remove(&member),
         }
     }
 
-    /// The lowest mark still waited for. Lateness counts from when the leading half passed a member,
+    /// The lowest watermark still waited for. Lateness counts from when the leading half passed a member,
     /// so nobody is given up on for a delay that all of them share.
     pub fn lowest(&mut self, now_us: Micros, patience_us: Micros) -> Option<Height> {
-        let mut marks: Vec<Height> = self.members.values().map(|member| member.mark).collect();
-        let middle = marks.len() / 2;
-        marks.sort_unstable();
-        let front = *marks.get(middle)?;
-        if self.reached.back().is_none_or(|&(mark, _)| mark < front) {
+        let mut heights: Vec<Height> = self.members.values().map(|member| member.height).collect();
+        let middle = heights.len() / 2;
+        heights.sort_unstable();
+        let front = *heights.get(middle)?;
+        if self.reached.back().is_none_or(|&(height, _)| height < front) {
             self.reached.push_back((front, now_us));
         }
         while self.reached.get(1).is_some_and(|&(_, at_us)| at_us + patience_us < now_us) {
             self.reached.pop_front();
         }
         for member in self.members.values_mut() {
-            let passed = self.reached.iter().find(|&&(mark, _)| mark > member.mark);
+            let passed = self.reached.iter().find(|&&(height, _)| height > member.height);
             let late_us = passed.map_or(0, |&(_, at_us)| now_us - at_us);
             member.last_late_us = match member.last_late_us {
                 None => (late_us > patience_us).then_some(now_us),
@@ -59,7 +59,7 @@ impl<K: Ord> Marks<K> {
                 Some(at_us) => (now_us < at_us + PROBATION * patience_us).then_some(at_us),
             };
         }
-        self.members.values().filter(|member| member.last_late_us.is_none()).map(|member| member.mark).min()
+        self.members.values().filter(|member| member.last_late_us.is_none()).map(|member| member.height).min()
     }
 
     pub fn waits_for(&self, member: &K) -> bool {

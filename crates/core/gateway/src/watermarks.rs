@@ -1,4 +1,4 @@
-//! Marks: "all that reached me before I published this block has been sent". The seal of the block two
+//! Watermarks: "all that reached me before I published this block has been sent". The seal of the block two
 //! higher waits for them, which is what keeps the three-block promise.
 
 use std::collections::VecDeque;
@@ -9,7 +9,7 @@ use tidewater_types::{Height, Micros};
 /// the news to reach it, and for what it sent just before to reach the gateway. Where the pace is long,
 /// machines are slow and look at their sockets seldom, so it is at least a pace and a half.
 const IN_TRANSIT_US: Micros = 3_000;
-/// How much longer a mark waits for the unread input of a burst that is being admitted. It is less than
+/// How much longer a watermark waits for the unread input of a burst that is being admitted. It is less than
 /// any worker's patience.
 const UNREAD_US: Micros = 50_000;
 /// The time in transit while clients come back to a gateway that has just started. Each sends all that
@@ -22,7 +22,7 @@ const RETURN_US: Micros = 5_000_000;
 const CROWD: usize = 32;
 
 #[derive(Default)]
-pub struct Marks {
+pub struct Watermarks {
     transit_us: Micros,
     released: Height,
     /// The newest block that clients have not been sent word of yet.
@@ -36,7 +36,7 @@ pub struct Marks {
     returning_until_us: Micros,
 }
 
-impl Marks {
+impl Watermarks {
     pub fn new(pace_us: Micros) -> Self {
         Self { transit_us: IN_TRANSIT_US.max(pace_us * 3 / 2), ..Self::default() }
     }
@@ -62,14 +62,14 @@ impl Marks {
         self.waiting.extend(self.unannounced.take().map(|height| (height, now_us + transit_us)));
     }
 
-    /// The mark to send after the copies of this turn.
+    /// The watermark to send after the copies of this turn.
     pub fn release(&mut self, now_us: Micros) -> Height {
         if self.read_at_us.is_none() {
             self.announced(now_us);
         }
         let read_at_us = self.read_at_us.unwrap_or(now_us);
         while self.due_us().is_some_and(|due_us| due_us <= read_at_us) {
-            self.released = self.waiting.pop_front().expect("a mark is due").0;
+            self.released = self.waiting.pop_front().expect("a watermark is due").0;
         }
         self.released
     }
