@@ -67,10 +67,10 @@ pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCod
     Ok(ExitCode::SUCCESS)
 }
 
-/// Waits until a running node has stored all that it has answered so far.
+/// Waits until a running node has stored all that it has answered so far, and has fetched all that came before.
 fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     let advice = "Back up another node, or stop this one's processes and back up what they hold";
-    let heights = || -> Result<[u64; 2]> {
+    let heights = || -> Result<[u64; 4]> {
         let reports = fetch(cluster, &[node], PATIENCE)
             .remove(0)
             .with_context(|| format!("{node} does not answer. {advice}"))?;
@@ -78,21 +78,26 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
         if let Some(what) = &report.status.waiting_for {
             anyhow::bail!("{node} may be out of date, since it is waiting for: {what}. {advice}");
         }
-        Ok(["height", "snapshot_height"].map(|name| metric(report, name).unwrap_or(0.0) as u64))
+        let names = ["height", "snapshot_height", "archive_awaits_input", "archive_fetched_pieces_total"];
+        Ok(names.map(|name| metric(report, name).unwrap_or(0.0) as u64))
     };
-    let [sealed, _] = heights()?;
+    let [sealed, ..] = heights()?;
     remark(format_args!("Waiting for {node}'s next snapshot."));
-    let mut progress = (sealed, Instant::now());
+    let mut progress = (None, Instant::now());
     loop {
-        let [height, snapshot] = heights()?;
+        let [height, snapshot, awaits_input, fetched] = heights()?;
         // Cancels are answered while their block is still open.
-        if snapshot > sealed {
+        let (count, cause) = if snapshot <= sealed {
+            (height, "gets no blocks")
+        } else if awaits_input > 0 {
+            (fetched, "lacks old blocks, and is not getting them back")
+        } else {
             return Ok(());
+        };
+        if progress.0 != Some(count) {
+            progress = (Some(count), Instant::now());
         }
-        if height > progress.0 {
-            progress = (height, Instant::now());
-        }
-        ensure!(progress.1.elapsed() < PATIENCE, "{node} gets no blocks. {advice}");
+        ensure!(progress.1.elapsed() < PATIENCE, "{node} {cause}. {advice}");
         thread::sleep(Duration::from_millis(200));
     }
 }

@@ -79,6 +79,10 @@ impl Catalog {
         earlier.or(self.pieces.get_max().map(|&(piece, _)| piece))
     }
 
+    pub fn count(&self) -> u64 {
+        self.pieces.len() as u64
+    }
+
     pub fn contains(&self, piece: Piece) -> bool {
         self.pieces.contains_key(&piece)
     }

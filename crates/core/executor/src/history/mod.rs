@@ -222,6 +222,8 @@ impl History {
             status.add("history_bytes", &label, self.local.sound.bytes(kind) as f64);
             status.add("archive_gaps", &label, gaps.iter().filter(|gap| gap.kind == kind).count() as f64);
         }
+        let awaits_input = self.is_repairing && gaps.iter().any(|gap| gap.kind == Kind::Input);
+        status.add("archive_awaits_input", &[], f64::from(u8::from(awaits_input)));
         let damaged: usize = Kind::ALL.map(|kind| self.local.damaged.pieces(kind).count()).iter().sum();
         let waiting_ms =
             self.writer.unarchived().filter_map(|run| run.replays.front().zip(run.replays.back()));

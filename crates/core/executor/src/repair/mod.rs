@@ -12,6 +12,7 @@ mod streams;
 
 use std::collections::BTreeSet;
 use std::io;
+use std::ops::RangeInclusive;
 
 use tidewater_archive::{Archive, Kind, Piece, check};
 use tidewater_types::machine::Status;
@@ -31,8 +32,11 @@ use crate::task::{Pending, finished};
 
 /// The rest between two rounds.
 const ROUND_EVERY_US: Micros = 1_000_000;
-/// One piece is read and checked this often, newest first and round and round.
-const SCRUB_EVERY_US: Micros = 2_000_000;
+/// Pieces are read and checked newest first, and round and round. A pass takes this long if the limits below allow.
+const SCRUB_PASS_US: Micros = 60_000_000;
+const SCRUB_EVERY_US: RangeInclusive<Micros> = 100_000..=2_000_000;
+/// A few times what a normal day writes, so that a pass keeps up with the archive's growth.
+const SCRUB_BYTES_PER_US: u64 = 8;
 /// The rest after records were given up, or a replay failed.
 const CALM_US: Micros = 10_000_000;
 
@@ -209,7 +213,11 @@ impl Repairs {
     }
 
     fn scrub(&mut self, history: &mut History, now_us: Micros) {
-        (self.scrubbed, self.scrub_us) = (history.catalog().before(self.scrubbed), now_us + SCRUB_EVERY_US);
+        let catalog = history.catalog();
+        self.scrubbed = catalog.before(self.scrubbed);
+        let bytes = self.scrubbed.and_then(|piece| catalog.reaching_into(piece).find(|it| it.0 == piece));
+        let rest_us = (SCRUB_PASS_US / (catalog.count() + 1)).clamp(*SCRUB_EVERY_US.start(), *SCRUB_EVERY_US.end());
+        self.scrub_us = now_us + rest_us.max(bytes.map_or(0, |(_, bytes)| bytes / SCRUB_BYTES_PER_US));
         let files = history.background.files();
         self.scrubbing = self.scrubbed.map(|piece| {
             Pending::start(&mut *history.background, move || {

@@ -109,6 +109,17 @@ fn fates_that_no_replay_reaches_are_tried_once() {
 }
 
 #[test]
+fn damage_to_the_oldest_of_many_pieces_is_found_though_nobody_reads_it() {
+    let mut world = World::with_venue(2, frequent());
+    world.trade_ms(40_000, 1);
+    let oldest = world.files(NODE, "input").remove(0);
+    damage(&world.node(NODE).disk, &oldest);
+    world.wait_ms(120_000);
+    assert_eq!(world.metric(NODE, "archive_damage_found_total"), 1.0);
+    world.assert_whole(NODE);
+}
+
+#[test]
 fn a_damaged_first_snapshot_is_made_again() {
     let mut world = World::with_venue(1, frequent());
     world.trade_ms(3_500, 2);

@@ -116,7 +116,7 @@ impl World {
         let disk = std::sync::Arc::new(self.node(node).disk.copy());
         let verified = tidewater_executor::verify(disk, Some(Height(1)), None, |_| {}).unwrap();
         assert_eq!((verified.first, verified.hashed_blocks, verified.accounts), (Height(1), 0, 2));
-        assert_eq!(self.metric(node, "archive_gaps"), 0.0);
+        assert_eq!(self.metric(node, "archive_gaps") + self.metric(node, "archive_awaits_input"), 0.0);
         let newest = self.header(node).height.0;
         for height in (1..=newest).step_by(newest as usize / 40).map(Height) {
             let answer = self.query(node, SenderId::OPERATOR, Query::Block { height });

@@ -39,7 +39,10 @@ pub fn is_running(cluster: &ClusterFile, node: NodeId) -> bool {
 
 /// Copies `node`'s archive to the new folder `to`, and its replica's logs if all of that is here and stopped.
 pub fn back_up(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest> {
-    make_empty(to)?;
+    fill(to, || copy_node(cluster, node, to))
+}
+
+fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest> {
     let folder = cluster.folder.data(node);
     let epoch = data::lineage(&folder)?.epoch;
     let keepers = node.replica().map(|replica| source::log_keepers(cluster, replica)).unwrap_or_default();
@@ -68,7 +71,10 @@ pub fn back_up(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifes
 
 /// Makes a backup in the new folder `to` of an archive that no node holds, such as a store's.
 pub fn back_up_archive(cluster: &ClusterFile, archive: &dyn Files, to: &Path) -> Result<Manifest> {
-    make_empty(to)?;
+    fill(to, || copy_files(cluster, archive, to))
+}
+
+fn copy_files(cluster: &ClusterFile, archive: &dyn Files, to: &Path) -> Result<Manifest> {
     for (name, _) in archive.list()?.into_iter().filter(|(name, _)| source::is_archived(name)) {
         let mut file = File::create(to.join(&name))?;
         let copied = archive.open(&name).and_then(|mut from| io::copy(&mut from, &mut file));
@@ -79,14 +85,19 @@ pub fn back_up_archive(cluster: &ClusterFile, archive: &dyn Files, to: &Path) ->
     finish(cluster, anchor.height.epoch(), data::names(to)?, to)
 }
 
-fn make_empty(to: &Path) -> Result<()> {
+/// A failure leaves `to` empty, since `restore` would take a part of a backup for a copy of an archive.
+fn fill(to: &Path, copy: impl FnOnce() -> Result<Manifest>) -> Result<Manifest> {
     DirBuilder::new()
         .recursive(true)
         .mode(0o700)
         .create(to)
         .with_context(|| format!("cannot make {}", to.display()))?;
     ensure!(data::names(to)?.is_empty(), "{} is not empty", to.display());
-    Ok(())
+    copy().inspect_err(|_| {
+        for path in data::names(to).unwrap_or_default().iter().map(|name| to.join(name)) {
+            let _ = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+        }
+    })
 }
 
 fn finish(cluster: &ClusterFile, epoch: Epoch, names: Vec<String>, to: &Path) -> Result<Manifest> {
