@@ -43,21 +43,22 @@ fn hash(sender: SenderId, key: Key, parts: usize) -> (usize, u16) {
     ((hash % parts as u64) as usize, (hash >> 48) as u16)
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 struct Bucket {
     rows: Rows,
     last: Height,
-    /// A bit for each value of a pointer's bits.
-    taken: Vec<u64>,
+    /// The bits of each pointer.
+    taken: Vec<u16>,
 }
 
 impl Bucket {
     /// Says whether those bits were free.
     fn point(&mut self, bits: u16, height: Height) -> bool {
-        let (word, bit) = (&mut self.taken[usize::from(bits / 64)], 1 << (bits % 64));
-        if std::mem::replace(word, *word | bit) & bit != 0 {
+        // Only keys that were chosen for it fill one bucket so far, and the search must stay short.
+        if self.taken.len() >= 2 * KEYS_PER_PART || self.taken.contains(&bits) {
             return false;
         }
+        self.taken.push(bits);
         let last = std::mem::replace(&mut self.last, height);
         let step = i8::try_from(height.0.wrapping_sub(last.0) as i64).unwrap_or_else(|_| {
             self.rows.push(&height.0.to_le_bytes());
@@ -77,7 +78,7 @@ pub fn encode(
     pause: Pause,
 ) -> io::Result<Vec<Vec<u8>>> {
     let parts = count / KEYS_PER_PART + 1;
-    let mut buckets = vec![Bucket { rows: Rows::default(), last: Height(0), taken: vec![0; 1 << 10] }; parts];
+    let mut buckets = vec![Bucket::default(); parts];
     let mut held = 0..0;
     for (place, notice) in keys.enumerate() {
         if place.is_multiple_of(16 * KEYS_PER_PART) {

@@ -16,7 +16,7 @@ use crate::orders::{self, Change};
 use crate::{Event, Store, events};
 
 /// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
-const FLUSH_BYTES: usize = 32 << 20;
+const FLUSH_BYTES: usize = 24 << 20;
 const FLUSH_BLOCKS: u64 = 2_048;
 /// What a block costs to file besides its body, counted in bytes of body.
 const BLOCK_COST_BYTES: usize = 2 << 10;

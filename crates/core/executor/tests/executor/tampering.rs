@@ -8,7 +8,7 @@ use tidewater_dag::{Choices, HistoryWriter, Sequencer};
 use tidewater_executor::{Ledgers, Replayer, Verified, VerifyError, verify};
 use tidewater_store::FakeDisk;
 use tidewater_types::block::{Block, Record};
-use tidewater_types::dag::{Anchor, Link, Proof, Start, Term};
+use tidewater_types::dag::{Anchor, Link, Proof, Standing, Start, Term};
 use tidewater_types::peer::Replay;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::*;
@@ -92,6 +92,7 @@ fn ordered_archive(lie: fn(&mut Anchor)) -> FakeDisk {
         let parent = world.chain.last().unwrap().clone();
         let vertex = |author: ReplicaId, links| Vertex {
             round: world.now_us,
+            standing: Standing::Active,
             term,
             vote: parent.id,
             links,
