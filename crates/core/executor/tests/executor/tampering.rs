@@ -87,12 +87,13 @@ fn ordered_archive(lie: fn(&mut Anchor)) -> FakeDisk {
     let term = Term { number: 1, leader: ReplicaId(0), incarnation: run };
     let mut sequencer = Sequencer::new(Start::Cold, Default::default(), 0, &world.chain[0]);
     let mut links = [Link::default(); REPLICAS];
-    for number in 1..=60 {
+    // The first anchor admits the members, and a cold start seals nothing until they are active.
+    for number in 0..=60 {
         world.wait_ms(100);
         let parent = world.chain.last().unwrap().clone();
         let vertex = |author: ReplicaId, links| Vertex {
             round: world.now_us,
-            standing: Standing::Active,
+            standing: if number == 0 { Standing::Blank } else { Standing::Active },
             term,
             vote: parent.id,
             links,
