@@ -51,21 +51,46 @@ an account follows from its sender, but it would have to be frozen with each ver
 | zstd level 1 * | 37.0 |
 | With the entries as a zstd prefix (b6a3318) | 19.1 |
 | The same at level 5 *, or with long-distance matching * | 17.8, 17.4 |
-| **Pointing at the entries, and the rest by column (e2716e5)** | **12.6** |
+| Pointing at the entries, and the rest by column (e2716e5) | 12.6 |
+| **The same, with repeated fields XORed away (696b753)** † | **6.7** |
 
 I chose the prefix first because it was five lines, and made-up blocks gave 8.8 bytes. Real blocks also hold fills,
 ledger lines and levels. A profile of `signal-burst` then put 27% of the archive's 4 µs a message in zstd's match
 finder, which mostly searched random keys.
 
+Rows marked † are from 640 blocks of a later run, where the row before gave 12.8. A fill repeats its taker's key and account, a
+ledger line its fee, and a replace both of its keys. Records reach clients, so their layouts are frozen anyway.
+
+Fates took 17.5 bytes, mostly a second copy of each key. A block says all that they do, so they now hold 16 bits of a
+hash and a height, in 2.5 bytes (696b753). The price is that a look-up decodes a block: about 0.5 ms on a normal day.
+
+The DAG took 6.2 bytes in that run. zstd's level 9 gave 5.7 for nearly four times the CPU. Splitting its differences into
+streams of codes, steps and digests gave 5.3, and would tie the archive to their encoding. I kept neither. Its end is now the
+prefix of the anchor, which went from 1.2 bytes to 0.6.
+
 ## The index
 
 A row in the store for each message would be 80,000 inserts a second on every replica. So each account's new rows are
-gathered in memory and stored as one value, in sorted runs that skip the store's journal. fjall merges such runs; a
+gathered in memory and stored as one value, in sorted runs that skip the store's journal. A log-structured merge tree merges such runs; a
 copy-on-write B-tree would rewrite a page for each active account. That choice rests on this reasoning alone.
 
 Fills and ledger lines are stored whole. Orders are most of the traffic, so the index holds only the blocks that have
-them and 9 to 26 bytes for each later change, and a page decodes up to 16 blocks. It took 11.4 bytes a message
-for 100 million made-up messages, and 26 in the run above, where one message in 16 made a fill.
+them and 9 to 26 bytes for each later change, and a page decodes up to 8 blocks. It takes 11 bytes a message
+for 100 million made-up messages, and 19 in `calm` with random keys, where one message in 10 makes a fill.
 
-The first version kept a buffer for each list, and the same profile put 18% in finding and growing them. Rows now go
-to one log, and are sorted into lists when it is stored.
+| rows in memory | cores of a replica in `calm`, with the store's threads |
+|---|---|
+| A buffer for each list | not counted; 18% of a profile went to finding and growing them |
+| One log, and a hash table of lists (e2716e5) | 0.13 |
+| **Short sorted runs, written on another thread (1a5772d)** | **about 0.05** |
+
+I had trusted fjall to merge. Its source shows one step of merging for each write, which moves a few files, so it could not
+keep up for long. Merging in full would have rewritten each byte some twenty times on a day's index, by the usual
+estimate for four levels. So the bulky lists are cut into eras, and the tree under fjall is driven directly. The price is
+one seek for each era that a page crosses. That tree never compares its manifest's checksum, so the index does.
+
+## A replica that lacks something
+
+It first said "too old", which is final and was wrong, since the venue had the fate. Saying "unavailable" was safe, but the audit
+then saw retries refused with no fault to excuse it. The gateway now asks the other replicas in turn (c0ab268). It keeps links to
+four, and the fault model allows three bad disks.

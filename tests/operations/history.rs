@@ -130,9 +130,12 @@ fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
     succeed(venue.folder_of(primary(6)).path(), "backup afterwards");
     assert!(succeed(venue.folder_of(primary(6)).path(), "verify afterwards").contains("blocks 1 to "));
     // A backup that fails leaves nothing to be taken for one, or to be in the way of the next.
-    let stray = host.path().join("data/executor-0/discarded-epoch-0/records-0000000099999998-0000000099999999");
+    let stray =
+        host.path().join("data/executor-0/discarded-epoch-0/records-0000000099999998-0000000099999999");
     fs::write(&stray, "damaged").unwrap();
-    assert!(fail(host.path(), "backup undone --from data/executor-0/discarded-epoch-0").contains("is damaged"));
+    assert!(
+        fail(host.path(), "backup undone --from data/executor-0/discarded-epoch-0").contains("is damaged")
+    );
     fs::remove_file(stray).unwrap();
     succeed(host.path(), "backup undone --from data/executor-0/discarded-epoch-0");
     assert!(succeed(host.path(), "verify undone").contains("blocks 1 to "));

@@ -216,7 +216,8 @@ impl Repairs {
         let catalog = history.catalog();
         self.scrubbed = catalog.before(self.scrubbed);
         let bytes = self.scrubbed.and_then(|piece| catalog.reaching_into(piece).find(|it| it.0 == piece));
-        let rest_us = (SCRUB_PASS_US / (catalog.count() + 1)).clamp(*SCRUB_EVERY_US.start(), *SCRUB_EVERY_US.end());
+        let rest_us =
+            (SCRUB_PASS_US / (catalog.count() + 1)).clamp(*SCRUB_EVERY_US.start(), *SCRUB_EVERY_US.end());
         self.scrub_us = now_us + rest_us.max(bytes.map_or(0, |(_, bytes)| bytes / SCRUB_BYTES_PER_US));
         let files = history.background.files();
         self.scrubbing = self.scrubbed.map(|piece| {
