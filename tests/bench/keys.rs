@@ -37,7 +37,7 @@ name = "minters"
 senders = 4
 role = "owner"
 rate = 200
-mix = { quote = 4, limit = 4, take = 4, cancel = 4, junk_cancel = 1, probe = 1, mass_quote = 0.2, cancel_many = 0.2, grant = 0.2, cancel_all = 1 }
+mix = { quote = 4, limit = 4, take = 4, cancel = 4, junk_cancel = 1, probe = 1, mass_quote = 0.2, mass_pull = 0.1, cancel_many = 0.2, grant = 0.2, cancel_all = 1 }
 accounts_each = 2
 minted_agents = 3
 connections_each = 2

@@ -55,8 +55,10 @@ pub const CURSOR_EVERY_BLOCKS: u64 = 64;
 pub const TICKERS_EVERY_US: Micros = 50_000;
 
 /// Queries and new subscriptions of one connection that need no login. It may use two seconds' worth at once. All
-/// such connections together have the limits of one holder on queries.
+/// such connections together have the rate of one holder.
 pub const PUBLIC_QUERIES_PER_S: u64 = 100;
+/// Unanswered, of all of them. It is several times what one connection can ask at once.
+pub const MAX_PUBLIC_QUERIES: u32 = 1024;
 pub const MAX_PUBLIC_SUBSCRIPTIONS: u32 = 1 << 13;
 /// A connection that has this many subscriptions needs a login for more.
 pub const MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION: usize = 128;

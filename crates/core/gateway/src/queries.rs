@@ -11,8 +11,8 @@ use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
 
 use crate::feeds::SubscriptionId;
 use crate::limits::{
-    ANSWER_TIMEOUT_US, LOOKUPS_PER_QUERY, MAX_LOOKUPS_PER_HOLDER, MAX_QUERIES, MAX_QUERIES_PER_HOLDER,
-    QUERIES_PER_S,
+    ANSWER_TIMEOUT_US, LOOKUPS_PER_QUERY, MAX_LOOKUPS_PER_HOLDER, MAX_PUBLIC_QUERIES, MAX_QUERIES,
+    MAX_QUERIES_PER_HOLDER, QUERIES_PER_S,
 };
 use crate::routes::Routes;
 use crate::seen::Seen;
@@ -100,11 +100,12 @@ impl Queries {
             return self.asked.len() < MAX_QUERIES;
         }
         let allowance = self.allowances.entry((holder, sender.0 == holder.0)).or_default();
+        let most = if sender == SenderId::PUBLIC { MAX_PUBLIC_QUERIES } else { MAX_QUERIES_PER_HOLDER };
         let (room, cost_us) = match query.map(is_lookup) {
             Some(true) => {
                 (allowance.in_flight[1] < MAX_LOOKUPS_PER_HOLDER, QUERY_COST_US / LOOKUPS_PER_QUERY)
             }
-            Some(false) => (allowance.in_flight[0] < MAX_QUERIES_PER_HOLDER, QUERY_COST_US),
+            Some(false) => (allowance.in_flight[0] < most, QUERY_COST_US),
             None => (true, QUERY_COST_US),
         };
         let paid_at_us = allowance.paid_at_us.max(now_us) + cost_us;

@@ -37,7 +37,8 @@ pub(crate) enum Kind {
 impl Kind {
     pub fn of(action: &Action) -> Self {
         match action {
-            Action::Cancel { .. } | Action::CancelMany { .. } => Self::Cancel,
+            Action::Cancel { .. } | Action::CancelMany { .. } | Action::CancelLabelled(_) => Self::Cancel,
+            Action::Quote(ladder) if ladder.quotes().next().is_none() => Self::Cancel,
             Action::Quote(_) => Self::Quote,
             _ if let Some(order) = action.order() => {
                 if order.time_in_force == TimeInForce::PostOnly {

@@ -73,6 +73,8 @@ pub(crate) enum Count {
     Throttled,
     /// Cancels that took an order off the book.
     Removed,
+    /// Empty ladders, whose outcomes do not say what they removed.
+    Pulls,
     HeldToBlocks,
     Late,
     LateFromClient,

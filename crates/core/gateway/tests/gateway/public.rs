@@ -55,3 +55,15 @@ fn a_visitor_has_few_subscriptions_and_keeps_them_without_logging_in() {
     assert_eq!(dismissed.map(|&(connection, _)| connection).collect::<Vec<_>>(), [OTHER]);
     assert_eq!(rig.metric("gateway_subscriptions"), 1.0);
 }
+
+#[test]
+fn a_visitors_unanswered_queries_leave_room_for_anothers() {
+    let mut rig = Rig::new();
+    _ = [VISITOR, OTHER].map(|connection| rig.open(connection));
+    for id in 0..1_000 {
+        let query = Query::Header { height: None };
+        rig.gateway.handle_request(rig.now, VISITOR, Request::Query { id, asker: SenderId::PUBLIC, query });
+    }
+    rig.gateway.replies().for_each(drop);
+    assert!(!is_busy(&mut rig, OTHER));
+}

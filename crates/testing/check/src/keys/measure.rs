@@ -123,6 +123,8 @@ impl Case<'_> {
             }
             if let Some(Effect::Cancelled { size: Size(1..), .. } | Effect::Swept { orders: 1.. }) = effect {
                 tally.count(scope, Count::Removed);
+            } else if let Some(Effect::Quoted { .. }) = effect {
+                tally.count(scope, Count::Pulls);
             }
             if let Some(wait_us) = wait_us {
                 tally.wait(scope, Wait::Cancel, wait_us);

@@ -146,13 +146,13 @@ impl Figures<'_> {
     }
 
     fn cancels(&self, scope: Scope) -> Cancels {
-        let [sent, executed, removed] =
-            [Count::Keys, Count::Executed, Count::Removed].map(|count| self.tally.total(scope, count));
+        let [sent, executed, removed, pulls] = [Count::Keys, Count::Executed, Count::Removed, Count::Pulls]
+            .map(|count| self.tally.total(scope, count));
         Cancels {
             cancel_ms: self.spread([scope], Wait::Cancel),
             sent,
             missed: sent - executed,
-            removed_percent: (sent > 0).then(|| 100.0 * removed as f64 / sent as f64),
+            removed_percent: (sent > pulls).then(|| 100.0 * removed as f64 / (sent - pulls) as f64),
         }
     }
 
