@@ -20,7 +20,8 @@ use crate::link::{BULK, Link, URGENT};
 use crate::poller::{BOTH_WAYS, Owner, Poller};
 use crate::{Faults, News, Readiness, TlsStream, Wake, mono_us};
 
-/// A wake-up costs far more than a message does, so a busy loop takes its input this many times a pace.
+/// A wake-up costs far more than a message does, so a loop with many senders takes its input this many
+/// times a pace.
 pub const TURNS_PER_PACE: u64 = 4;
 
 #[derive(Debug, PartialEq, Eq)]
@@ -48,6 +49,8 @@ pub struct Net {
     sent_bytes: u64,
     woke_us: Micros,
     pace_us: Micros,
+    /// The least time from one wake-up to the next, unless a deadline comes first.
+    rest_us: Micros,
 }
 
 impl Net {
@@ -68,6 +71,13 @@ impl Net {
             sent_bytes: 0,
             woke_us: mono_us(),
             pace_us: cluster.pace_us,
+            rest_us: match me {
+                // Most of what these get must wait for the next batch anyway.
+                NodeId::Gateway(_) | NodeId::Worker(..) | NodeId::Follower(_) => {
+                    cluster.pace_us / TURNS_PER_PACE
+                }
+                NodeId::Primary(_) | NodeId::Executor(_) => 0,
+            },
         })
     }
 
@@ -164,8 +174,7 @@ impl Net {
         let own_us = self.deadline_us();
         // Resting outside the poller also spares each sender the cost of waking this thread.
         if own_us > 0 {
-            let rest_us =
-                deadline_us.min(self.woke_us + self.pace_us / TURNS_PER_PACE).saturating_sub(mono_us());
+            let rest_us = deadline_us.min(self.woke_us + self.rest_us).saturating_sub(mono_us());
             thread::sleep(Duration::from_micros(rest_us));
         }
         self.poller.wait(deadline_us.min(own_us), &mut self.ready)?;

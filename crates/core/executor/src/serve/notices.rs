@@ -5,7 +5,7 @@ use std::mem;
 use tidewater_types::block::BlockHeader;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
-use tidewater_types::{GatewayId, Height, NodeId, UnixMillis};
+use tidewater_types::{Effect, Fate, GatewayId, Height, NodeId, Rejection, UnixMillis};
 
 #[derive(Clone, Default)]
 struct Listener {
@@ -38,11 +38,11 @@ impl Notices {
         &mut self.gateways[place]
     }
 
-    /// `quiet` says that the entry came by a cancel lane.
+    /// `quiet` says that the entry came by the lane of quiet holders' cancels and exits.
     #[inline]
     pub fn push(&mut self, gateway: GatewayId, notice: Notice, quiet: bool) {
         if let Some(listener) = self.gateways.get_mut(usize::from(gateway.0))
-            && (listener.attached || quiet && listener.shadowed)
+            && (listener.attached || listener.shadowed && (quiet || is_of_a_cancel(&notice)))
         {
             listener.notices.push(notice);
             self.waiting = true;
@@ -73,4 +73,13 @@ impl Notices {
             }
         }
     }
+}
+
+#[inline]
+fn is_of_a_cancel(notice: &Notice) -> bool {
+    let Fate::Ran { outcome, .. } = notice.fate else { return false };
+    matches!(
+        outcome.effect,
+        Effect::Cancelled { .. } | Effect::Swept { .. } | Effect::Rejected(Rejection::OrderGone)
+    )
 }

@@ -222,6 +222,20 @@ fn a_primary_that_is_rejoining_hears_of_every_anchor() {
 }
 
 #[test]
+fn a_shadow_answers_the_cancels_of_the_heavy_lane_too() {
+    let mut world = World::with_venue(1, Retention::default());
+    let order = world.place(0, ALICE, Side::Buy);
+    world.commit(true);
+    world.ask(executor(0), ToExecutor::Attach(false));
+    world.ask(executor(0), ToExecutor::Shadow(true));
+    executed(&mut world);
+    let key = world.key();
+    world.batch(6, LaneKind::Heavy, vec![Entry { sender: ALICE, key, action: Action::Cancel { order } }]);
+    world.commit(false);
+    assert_eq!(executed(&mut world), [(vec![key], false)]);
+}
+
+#[test]
 fn a_shadow_sends_the_notices_of_cancels_and_nothing_else() {
     let mut world = World::with_venue(1, Retention::default());
     world.ask(executor(0), ToExecutor::Shadow(true));

@@ -39,8 +39,8 @@ pub enum ToExecutor {
     /// From a gateway: start or stop sending it [`super::ToGateway::Executed`] with notices. Every gateway
     /// with a link gets [`super::ToGateway::Heartbeat`].
     Attach(bool),
-    /// From a gateway that is attached elsewhere: start or stop sending it the notices of the cancel
-    /// lanes as well. The first to arrive answers the client, so one slow executor delays no quiet cancel.
+    /// From a gateway that is attached elsewhere: start or stop sending it the notices of cancels and
+    /// exits as well. The first to arrive answers the client, so one slow executor delays none of those.
     Shadow(bool),
     Identify(Vec<PublicKey>),
     /// Keys that are logged in. Those that no longer work are named in a [`super::ToGateway::LogOut`].
