@@ -21,7 +21,7 @@ use crate::feed::{Context, Feed, Links};
 use crate::follower::FollowerFeed;
 use crate::history::{Backlog, History, Sealed};
 use crate::load::Load;
-use crate::repair::{KeptSnapshots, Leisure, Mirror, Repairs};
+use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
 use crate::replica::ReplicaFeed;
 use crate::runner::{Progress, Runner};
 use crate::serve::{ArchiveReader, Heartbeats, Loaded, Notices, Reader, Requests, Streams};
@@ -262,20 +262,20 @@ impl Executor {
             });
         self.space.poll(&*self.disk, snapshot_bytes, now_us);
         let context = &mut Context { now_us, links: &self.links, out };
-        let leisure = match self.feed.is_caught_up() {
-            true if is_surging => Leisure::None,
-            true if self.load.is_heavy(now_us) => Leisure::ForInput,
-            true => Leisure::Full,
+        let headroom = match self.feed.is_caught_up() {
+            true if is_surging => Headroom::None,
+            true if self.load.is_heavy(now_us) => Headroom::ForInput,
+            true => Headroom::Full,
             // The venue may be waiting for four archives to cover batches that it can no longer fetch.
-            false if self.download.is_none() && self.snapshots.is_stalled(now_us) => Leisure::ForInput,
-            false => Leisure::None,
+            false if self.download.is_none() && self.snapshots.is_stalled(now_us) => Headroom::ForInput,
+            false => Headroom::None,
         };
         let height = self.runner.anchor.height;
         let repairs_us = self.repairs.poll(
             &mut self.history,
             &self.snapshots,
             height,
-            leisure,
+            headroom,
             !self.space.is_low,
             context,
         );
@@ -283,7 +283,7 @@ impl Executor {
         let feed_us = self.feed.poll(&mut self.runner, snapshot, context).min(repairs_us);
         let Some(covering) = self.feed.needs_snapshot() else {
             self.download = None;
-            if leisure != Leisure::Full || self.space.is_low {
+            if headroom != Headroom::Full || self.space.is_low {
                 return Ok(feed_us);
             }
             return Ok(feed_us.min(self.kept.poll(

@@ -44,7 +44,7 @@ type Replayed = Result<(Run, Option<Rebuild>), ReplayError>;
 
 /// How much the node can spare for repairs.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Leisure {
+pub enum Headroom {
     None,
     ForInput,
     Full,
@@ -118,12 +118,12 @@ impl Repairs {
         history: &mut History,
         snapshots: &Snapshots,
         newest: Height,
-        leisure: Leisure,
+        headroom: Headroom,
         has_room: bool,
         context: &mut Context,
     ) -> Micros {
         let now_us = context.now_us;
-        if let Some(mirror) = self.mirror.as_mut().filter(|_| leisure != Leisure::None) {
+        if let Some(mirror) = self.mirror.as_mut().filter(|_| headroom != Headroom::None) {
             mirror.poll(history, snapshots, newest.epoch(), now_us);
         }
         history.discard(|piece| self.mirror.as_ref().is_none_or(|mirror| mirror.holds(piece)));
@@ -140,10 +140,10 @@ impl Repairs {
         }
         let is_busy =
             self.checking.is_some() || self.replaying.is_some() || !history.writer.is_background_idle();
-        if leisure == Leisure::None || !has_room || is_busy {
+        if headroom == Headroom::None || !has_room || is_busy {
             return Micros::MAX;
         }
-        if leisure == Leisure::ForInput || now_us < self.calm_us {
+        if headroom == Headroom::ForInput || now_us < self.calm_us {
             return self.ask_peers(Scope::Input, history, newest.number(), context).0;
         }
         if !history.writer.is_idle() {
