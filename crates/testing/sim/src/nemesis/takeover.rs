@@ -12,6 +12,8 @@ pub enum Blow {
     MuteTheLeader,
     FreezeAFarReplica,
     FreezeTheLargestRegion,
+    /// That of `workloads/sick-partition.toml`: gateways still reach all seven.
+    CutOffThree,
 }
 
 impl Nemesis {
@@ -24,6 +26,11 @@ impl Nemesis {
             // The gateway beside it still hears it, and is told that it is well.
             Blow::MuteTheLeader => self.cut(world, &leader, &leader.elsewhere(world), false, span_us),
             Blow::FreezeAFarReplica => self.pause(world, &Target::replicas(world, &[ReplicaId(5)]), span_us),
+            Blow::CutOffThree => {
+                let few = Target::replicas(world, &[0, 3, 4].map(ReplicaId));
+                let most = Target::replicas(world, &[1, 2, 5, 6].map(ReplicaId));
+                self.cut(world, &few, &most, true, span_us);
+            }
             Blow::FreezeTheLargestRegion => {
                 let region = Vec::from_iter(ReplicaId::all().take(3));
                 self.pause(world, &Target::sites(world, &region), span_us);
