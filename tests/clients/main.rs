@@ -18,6 +18,7 @@ mod python;
 mod quoting;
 mod released;
 mod risk;
+mod sick;
 mod stolen_gateway;
 mod support;
 mod websocket;

@@ -10,6 +10,8 @@ use tokio::process::Command;
 use crate::failover::{assert_maker_holds, trade_while_gateways_die};
 use crate::support::Venue;
 
+const SICK: &str = "tests/live/test_sick.py";
+
 pub async fn succeeds(command: &mut Command) {
     let output = command.output().await.unwrap();
     let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
@@ -28,7 +30,13 @@ async fn the_sdk_passes_its_checks_and_its_market_maker_outlives_gateways() {
         python.current_dir(&sdk).kill_on_drop(true);
         python
     };
-    succeeds(python().args(["-m", "pytest", "-q", "tests/live"]).env("TIDEWATER_DIR", venue.path())).await;
+    let pytest = async |args: &[&str]| {
+        succeeds(python().args(["-m", "pytest", "-q"]).args(args).env("TIDEWATER_DIR", venue.path())).await
+    };
+    pytest(&["tests/live", "--ignore", SICK]).await;
+    let partition = crate::sick::cut_off_three(&venue);
+    pytest(&[SICK]).await;
+    venue.cluster.heal(partition);
 
     let mut maker = python();
     let maker = maker
