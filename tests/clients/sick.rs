@@ -31,7 +31,8 @@ struct Proxy {
 
 async fn bob_behind_a_proxy(venue: &Venue, is_alone: bool) -> (Sender, Proxy) {
     let mut options = Options::from_cluster(venue.cluster.file()).unwrap();
-    let (listener, mut first) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), options.gateways[3].clone());
+    let (listener, mut first) =
+        (TcpListener::bind("127.0.0.1:0").await.unwrap(), options.gateways[3].clone());
     let gateway = std::mem::replace(&mut first.address, listener.local_addr().unwrap().to_string());
     let (reads, mut is_reading) = watch::channel(true);
     let task = tokio::spawn(async move {

@@ -364,6 +364,12 @@ impl Copies {
 
     /// Sends again all that `worker` had not got committed. The engine runs a key only once.
     pub fn worker_failed(&mut self, worker: NodeId, failure: Failure, cx: &mut Context) {
+        // It may have turned these away for a batch that was cut off with it.
+        let NodeId::Worker(_, shard) = worker else { return };
+        let is_parked = |copy: &Copy| {
+            copy.stage == Stage::Parked && copy.in_doubt && cx.routes.shard(copy.holder) == shard
+        };
+        self.pending.select(is_parked).into_iter().for_each(|ticket| self.hold(ticket, cx));
         for ticket in self.pending.select(|copy| copy.stage == Stage::Sent(worker)) {
             let copy = self.pending.get(ticket).expect("just selected");
             // If a slow worker's batch has reached the next worker, it will most likely be committed.

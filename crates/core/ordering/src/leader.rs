@@ -12,6 +12,7 @@ use tidewater_types::timers::Timers;
 use tidewater_types::vertex::Vertex;
 use tidewater_types::{Micros, REPLICAS, ReplicaId, UnixMillis};
 
+use crate::deadline::Deadline;
 use crate::overlap::Overlap;
 use crate::view::View;
 
@@ -31,8 +32,7 @@ pub struct Leader {
     written: [Link; REPLICAS],
     /// The next anchor is the first of its block, or of the term.
     is_first: bool,
-    /// The timers' round trip when the open block began.
-    began_round_trip_us: Micros,
+    deadline: Deadline,
     successors: [ReplicaId; REPLICAS],
     proposed_us: Option<Micros>,
 }
@@ -54,7 +54,7 @@ impl Leader {
                 let replica = ReplicaId(replica as u8);
                 view.trail.of(replica, view.peers.newest(replica).map(|it| &it.vertex))
             }),
-            began_round_trip_us: round_trip_us,
+            deadline: Deadline::new(view),
             written: Default::default(),
             is_first: true,
             successors: successors(now_us, view),
@@ -132,7 +132,8 @@ impl Leader {
             is_throttling: view.load.is_throttling(),
         };
         let capacity = self.capacity.step(now_us, load);
-        let longest_block_us = timers.longest_block_after_us(self.began_round_trip_us);
+        let longest_block_us =
+            self.deadline.longest_block_us(now_us.saturating_sub(self.sequencer.sealed_us()), view);
         let constants = Constants {
             overlap: view.overlaps(),
             passes_heavy: self.overlap.is_overloaded(),
@@ -167,7 +168,7 @@ impl Leader {
             let trailing_ms = anchor.time.saturating_sub(anchor.seal.complete);
             tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, timers.round_trip_us, "sealing");
             (self.writer, self.written) = Default::default();
-            (self.successors, self.began_round_trip_us) = (successors(now_us, view), timers.round_trip_us);
+            (self.successors, self.deadline) = (successors(now_us, view), Deadline::new(view));
         }
         Some(Arc::new(Anchor { proof, ..anchor }))
     }

@@ -14,6 +14,7 @@ mod catch_up;
 mod chain;
 mod clock;
 mod commits;
+mod deadline;
 mod divergence;
 mod election;
 mod feed;

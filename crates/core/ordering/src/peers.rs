@@ -176,6 +176,15 @@ impl Peers {
         self.heard(now_us).filter(move |it| self.has_spoken_since(it.author, since_us))
     }
 
+    /// Whether too few for a quorum are heard, and say that they hear this one, as often as they should.
+    pub fn is_cut_off(&self, now_us: Micros, woke_us: Micros) -> bool {
+        let patience_us = self.timers.most_suspicion_us;
+        let heard = self.those(move |peer| peer.linked && peer.received_us + patience_us > now_us);
+        let in_touch =
+            heard.filter(|it| Micros::from(it.gossip.echoes[self.me.index()].held_us) < patience_us);
+        in_touch.count() + 1 < QUORUM && now_us > woke_us + patience_us
+    }
+
     pub fn active(&self, now_us: Micros) -> impl Iterator<Item = &Heard> + Clone {
         self.live(now_us).filter(|it| it.standing == Standing::Active)
     }

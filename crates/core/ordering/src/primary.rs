@@ -60,6 +60,8 @@ pub struct Primary {
     /// What an upgrade found in the log. The workers may lack it, until snapshots cover the old rules' anchors.
     recalled: Vec<Batch>,
     progress_due_us: Micros,
+    /// As the workers were last told.
+    is_cut_off: bool,
     dialled: bool,
     halt: Option<Halt>,
 }
@@ -96,6 +98,7 @@ impl Primary {
             sealed_us: BTreeMap::new(),
             recalled,
             progress_due_us: 0,
+            is_cut_off: false,
             dialled: false,
             halt: None,
         })
@@ -361,6 +364,7 @@ impl Primary {
                 leading: matches!(self.role, Role::Leading(_)),
                 capacity: view.chain.committed().seal.capacity,
                 active: view.standing == Standing::Active,
+                cut_off: self.is_cut_off,
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
             };
             out.send(NodeId::Worker(view.me, shard), ToWorker::Progress(Box::new(progress)));
@@ -433,7 +437,9 @@ impl Machine for Primary {
             Role::Leading(leader) => wake_us = wake_us.min(leader.wake_us(now_us, &self.view)),
             Role::HandingOver(_) => {}
         }
-        if now_us >= self.progress_due_us {
+        let is_cut_off = self.view.peers.is_cut_off(now_us, self.view.stalls.woke_us());
+        if std::mem::replace(&mut self.is_cut_off, is_cut_off) != is_cut_off || now_us >= self.progress_due_us
+        {
             self.progress_due_us = now_us + self.view.timers.heartbeat_us;
             self.prune(now_us);
             // A chain that has never been pruned starts at the genesis, whatever rules follow it.

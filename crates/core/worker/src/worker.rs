@@ -81,6 +81,8 @@ pub struct Worker {
     /// Every gateway hears from three workers of each shard, so these are a large venue's commonest packets.
     /// Whether it takes messages, as every linked gateway has been told.
     health_told: Option<bool>,
+    /// Whether its replica is cut off, as they have been told too.
+    is_cut_off: bool,
     is_draining: bool,
     dialled: bool,
     /// How long its first links may take, and when that ends.
@@ -129,6 +131,7 @@ impl Worker {
             woke_us: 0,
             sync_us: 0,
             health_told: None,
+            is_cut_off: false,
             is_draining: false,
             dialled: false,
             linking_us: LINKING_US + 4 * layout.longest_round_trip_us(),
@@ -195,6 +198,10 @@ impl Worker {
                 self.intake.admission.set_restrictions(&limits)
             }
             (NodeId::Primary(_), ToWorker::Progress(progress)) => {
+                if std::mem::replace(&mut self.is_cut_off, progress.cut_off) != progress.cut_off {
+                    let gateways = self.gateways.iter().copied().map(NodeId::Gateway);
+                    out.multicast(gateways, ToGateway::CutOff(progress.cut_off));
+                }
                 self.follow(now_us, *progress)?;
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
@@ -432,6 +439,7 @@ impl Machine for Worker {
             NodeId::Gateway(gateway) if up => {
                 self.gateways.insert(gateway);
                 out.send(peer, ToGateway::Health { healthy: self.health_told == Some(true) });
+                out.send(peer, ToGateway::CutOff(self.is_cut_off));
             }
             NodeId::Gateway(gateway) => {
                 self.gateways.remove(&gateway);

@@ -113,13 +113,6 @@ impl Timers {
         Self { shortest_block_us, idle_block_us, silence_us: self.silence_us + 2 * sync_us, ..self }
     }
 
-    /// The longest that a block may last if the round trip was `began_us` when it began. Clients see a gap of its
-    /// length and of what commits have slowed by since, and are promised four round trips or 250 ms.
-    pub fn longest_block_after_us(&self, began_us: Micros) -> Micros {
-        let slowed_us = self.round_trip_us.saturating_sub(began_us) * 5 / 2;
-        self.longest_block_us.min((4 * self.round_trip_us).max(250_000) - slowed_us)
-    }
-
     /// For this long after a seal, a leader may hand over. At a long pace no successor would be in time
     /// for the next, but it must still be able to.
     pub fn leaving_us(&self) -> Micros {

@@ -45,3 +45,9 @@ fn another_replica_freezes() {
 fn the_largest_region_freezes() {
     assert_cancels_within(Blow::FreezeTheLargestRegion, [80.0, 100.0]);
 }
+
+/// Their gateways must not wait for the takeover to learn of it.
+#[test]
+fn three_replicas_are_cut_off_with_the_leader() {
+    assert_cancels_within(Blow::CutOffThree, [95.0, 100.0]);
+}

@@ -110,6 +110,11 @@ impl Machine for Gateway {
         let (Message::Gateway(message), Some(peers)) = (message, self.routes.peers_of(from)) else { return };
         match message {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
+            ToGateway::CutOff(is_cut_off) => {
+                if let Some(workers) = self.routes.shard_of(from) {
+                    workers.set_cut_off(now.mono_us, from, is_cut_off);
+                }
+            }
             ToGateway::Declined(declines) => {
                 if declines.iter().any(|(_, decline)| *decline == Decline::Unavailable) {
                     peers.set_fit(from, false);

@@ -119,6 +119,7 @@ impl Routes {
         if let Some(executors) = self.executors_of(node) {
             executors.link_down(node);
         } else if let Some(workers) = self.shard_of(node) {
+            workers.set_cut_off(0, node, false);
             workers.peers.link_down(node);
         }
     }
@@ -131,7 +132,7 @@ impl Routes {
     }
 
     /// The shard that a worker belongs to.
-    fn shard_of(&mut self, node: NodeId) -> Option<&mut Workers> {
+    pub fn shard_of(&mut self, node: NodeId) -> Option<&mut Workers> {
         let NodeId::Worker(_, shard) = node else { return None };
         self.workers.get_mut(usize::from(shard.0))
     }

@@ -3,7 +3,8 @@
 //! A worker is *silent* once its oldest copy has waited twice the usual time, and nothing else that it was
 //! sent has been committed lately. The whole venue may be slow, so that alone blames nobody. Its cancels
 //! go to a spare too, within a budget, and the executors are asked about that oldest copy and a later one.
-//! The worker has failed once either shows that the venue went on without it.
+//! The worker has failed once either shows that the venue went on without it, or once it says that its
+//! replica is cut off, and another's has not been.
 
 use std::collections::VecDeque;
 
@@ -30,6 +31,8 @@ struct Account {
     /// The timed copies that it was sent after its last delivery, oldest first.
     later: VecDeque<Ticket>,
     passed_over: Option<PassedOver>,
+    /// Since when it has said that its replica is cut off.
+    cut_off_us: Option<Micros>,
 }
 
 #[derive(Clone, Copy)]
@@ -60,6 +63,8 @@ pub struct Workers {
     pub wait: UsualWait,
     pub trials: Trials,
     round_trip_us: Micros,
+    /// The least time for which a worker is waited on.
+    silence_us: Micros,
     time_at_us: Micros,
     probe_at_us: Micros,
     /// The rank of a silent worker.
@@ -76,6 +81,7 @@ impl Workers {
             wait: UsualWait::new(timers.round_trip_us + 10 * timers.pace_us, timers.silent_worker_us),
             trials: Trials::default(),
             round_trip_us: timers.round_trip_us,
+            silence_us: timers.silent_worker_us,
             time_at_us: 0,
             probe_at_us: 0,
             silent: None,
@@ -158,6 +164,12 @@ impl Workers {
         Some((ticket, self.peers.node(rank), self.peers.node(spare)))
     }
 
+    pub fn set_cut_off(&mut self, now_us: Micros, worker: NodeId, is_cut_off: bool) {
+        if let Some(rank) = self.peers.rank(worker) {
+            self.accounts[rank].cut_off_us = is_cut_off.then_some(now_us);
+        }
+    }
+
     /// This process did not run for a while, so the silence was its own.
     pub fn excuse(&mut self, now_us: Micros) {
         self.accounts.iter_mut().for_each(|account| account.delivered_us = now_us);
@@ -184,7 +196,8 @@ impl Workers {
         self.trials.review(now_us, self.wait.patience_us(), &mut self.peers);
         // A replica whose executor has fallen behind is most likely cut off.
         let current = self.peers.current_rank();
-        self.peers.review(now_us, starved, |rank| Some(rank) != current && executors.is_behind(rank), out)
+        let is_behind = |rank| executors.is_behind(rank) || self.accounts[rank].cut_off_us.is_some();
+        self.peers.review(now_us, starved, |rank| Some(rank) != current && is_behind(rank), out)
     }
 
     fn watch(
@@ -219,7 +232,17 @@ impl Workers {
             }
         }
         let Some(&oldest) = account.owed.front() else { return };
-        let since_us = pending.get(oldest).expect("the others were dropped").since_us;
+        let Copy { since_us, arrived_us, .. } = *pending.get(oldest).expect("the others were dropped");
+        // Word from those that were cut off with it may be on its way.
+        if let Some(cut_off_us) = account.cut_off_us
+            && now_us >= (cut_off_us + self.round_trip_us / 2).max(arrived_us + self.silence_us)
+            && now_us >= account.delivered_us + self.silence_us / 2
+            && self.peers.has_steady_spare(now_us, rank)
+        {
+            let cut_off = self.accounts.iter().enumerate().filter(|(_, it)| it.cut_off_us.is_some());
+            cut_off.for_each(|(rank, _)| executors.leave_behind(rank));
+            return self.fail(now_us, rank);
+        }
         let silent_at_us = (since_us + patience_us).max(account.delivered_us + patience_us * 2 / 3);
         let is_silent = now_us >= silent_at_us;
         if is_silent && let Some(PassedOver { sent_time, witness, .. }) = account.passed_over {

@@ -26,6 +26,20 @@ fn a_gateway_leaves_a_whole_minority_in_one_move() {
 }
 
 #[test]
+fn a_worker_that_says_it_is_cut_off_is_left_during_a_takeover_unless_all_say_so() {
+    for (cut, expected) in [(&[0, 1, 3][..], 5), (&[0, 1, 3, 5], 0)] {
+        let (mut rig, mut traffic) = calm();
+        (rig.sealing, rig.clock_stands) = (false, true);
+        traffic.run(&mut rig, 40, |_, _| None);
+        cut.iter().for_each(|&replica| rig.hear(worker(replica), peer::ToGateway::CutOff(true)));
+        traffic.run(&mut rig, 20, |_, _| None);
+        rig.submissions.clear();
+        rig.submit_order(u32::MAX);
+        assert_eq!(rig.submission().0, worker(expected));
+    }
+}
+
+#[test]
 fn a_worker_that_was_overtaken_is_left_with_its_executor_even_if_its_last_batch_came_through() {
     let mut rig = Rig::new();
     let (early, order) = (rig.submit_cancel(1), rig.submit_order(4));

@@ -24,6 +24,7 @@ fn progress(base: u64) -> Progress {
         leading: false,
         capacity: None,
         active: true,
+        cut_off: false,
         lanes,
     }
 }

@@ -117,6 +117,11 @@ impl Peers {
         (0..self.len()).find(|&rank| self.peers[rank].good_since_us.is_some() && Some(rank) != but)
     }
 
+    /// Whether another node has been good for longer than a hiccup that all share takes to end.
+    pub fn has_steady_spare(&self, now_us: Micros, but: usize) -> bool {
+        (0..self.len()).any(|rank| rank != but && self.peers[rank].has_been_good(now_us, self.overlap_us))
+    }
+
     pub fn last_good(&self) -> Option<usize> {
         self.peers.iter().rposition(|peer| peer.warm && peer.good_since_us.is_some())
     }

@@ -18,6 +18,9 @@ pub enum ToGateway {
     Health {
         healthy: bool,
     },
+    /// From a worker, on a change: whether its replica is out of touch with every quorum. It still takes
+    /// messages, since every other replica may be too.
+    CutOff(bool),
     Usage {
         id: u64,
         usage: Usage,

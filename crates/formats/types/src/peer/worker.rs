@@ -90,6 +90,8 @@ pub struct Progress {
     pub capacity: Option<u32>,
     /// The replica has caught up.
     pub active: bool,
+    /// It is out of touch with every quorum.
+    pub cut_off: bool,
     pub lanes: Vec<LaneProgress>,
 }
 

@@ -1,0 +1,35 @@
+//! How long the open block may wait for watermarks. Clients see a block when its seal commits, and are promised one
+//! in every four round trips or 250 ms, even while the venue is slowing down.
+
+use tidewater_types::Micros;
+
+use crate::view::View;
+
+pub struct Deadline {
+    /// The timers' round trip when the block began.
+    round_trip_us: Micros,
+    /// How old the block was when the one whose watermarks it needs committed.
+    needed_at_age_us: Option<Micros>,
+}
+
+impl Deadline {
+    /// For a block that begins now.
+    pub fn new(view: &View) -> Self {
+        Self { round_trip_us: view.timers.round_trip_us, needed_at_age_us: None }
+    }
+
+    pub fn longest_block_us(&mut self, age_us: Micros, view: &View) -> Micros {
+        let (timers, round_trip_us) = (&view.timers, view.timers.round_trip_us);
+        // The gap is the block's length, and what commits have slowed by since the last seal.
+        let slowed_us = round_trip_us.saturating_sub(self.round_trip_us) * 5 / 2;
+        let longest_us = timers.longest_block_us.min((4 * round_trip_us).max(250_000) - slowed_us);
+        // While earlier seals wait to commit, one more would close no gap, and no watermark for it can exist.
+        if view.chain.committed().height >= tidewater_dag::needed_watermark(view.chain.tip().height) {
+            self.needed_at_age_us.get_or_insert(age_us);
+        }
+        match self.needed_at_age_us.unwrap_or(age_us) {
+            waited_us if waited_us > round_trip_us => longest_us.max(waited_us + 2 * round_trip_us),
+            _ => longest_us,
+        }
+    }
+}
