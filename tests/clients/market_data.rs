@@ -85,14 +85,16 @@ async fn labels_accounts_and_the_numbers_behind_outcomes() {
         ["2", "1", "1"]
     );
 
-    let mut oracle = Http::login(&venue, "oracle").await;
-    let prices = json!({ "type": "prices", "prices": { "BTC-PERP": "50000", "GONE": "1", "M": "0" } });
-    let outcome = oracle
-        .post("/v1/actions", json!({ "key": fresh_key().to_string(), "action": prices }))
-        .await
-        .1["outcome"]
-        .take();
+    // Over WebSocket the details come with the outcome. A retry over HTTP reads them from the block.
+    let (mut socket, mut http) =
+        (WebSocket::login(&venue, "oracle").await, Http::login(&venue, "oracle").await);
+    socket.send(json!({ "type": "extend" })).await;
+    let action = json!({ "type": "prices", "prices": { "BTC-PERP": "50000", "GONE": "1", "M": "0" } });
+    let key = fresh_key().to_string();
+    let submit = json!({ "type": "submit", "id": 1, "sender": socket.sender, "key": key, "action": action });
+    let outcome = socket.call(submit).await["verdict"]["outcome"].take();
     let refused = outcome["details"]["refused_prices"].as_array().unwrap_or_else(|| panic!("{outcome}"));
     assert_eq!(refused.iter().map(|it| it["market"].as_str().unwrap()).collect::<Vec<_>>(), ["GONE", "M"]);
     assert_eq!(outcome["effect"]["market"], "GONE");
+    assert_eq!(http.post("/v1/actions", json!({ "key": key, "action": action })).await.1["outcome"], outcome);
 }

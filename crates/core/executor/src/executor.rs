@@ -184,6 +184,7 @@ impl Executor {
                 break true;
             }
         };
+        self.notices.explain(self.runner.engine.take_details(), out);
         self.notices.flush(self.runner.anchor.time, sealed, out);
         crate::logouts::announce(&mut self.runner.engine, self.feed.is_caught_up(), &self.links, out);
         Ok(more)

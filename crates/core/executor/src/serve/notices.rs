@@ -1,8 +1,10 @@
 //! Collects each attached or shadowed gateway's notices during one poll.
 
+use std::collections::BTreeMap;
 use std::mem;
 
-use tidewater_types::block::BlockHeader;
+use tidewater_types::block::{BlockHeader, OrderRef};
+use tidewater_types::detail::Detail;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
 use tidewater_types::{Effect, Fate, GatewayId, Height, NodeId, Rejection, UnixMillis};
@@ -46,6 +48,19 @@ impl Notices {
         {
             listener.notices.push(notice);
             self.waiting = true;
+        }
+    }
+
+    /// Call it before [`Self::flush`], so that each detail comes ahead of its outcome.
+    pub fn explain(&self, details: impl Iterator<Item = (GatewayId, OrderRef, Detail)>, out: &mut Outbox) {
+        let mut by_gateway = BTreeMap::<_, Vec<_>>::new();
+        for (gateway, message, detail) in details {
+            if self.gateways.get(usize::from(gateway.0)).is_some_and(|listener| listener.attached) {
+                by_gateway.entry(gateway).or_default().push((message, detail));
+            }
+        }
+        for (gateway, details) in by_gateway {
+            out.send(NodeId::Gateway(gateway), ToGateway::Details(details));
         }
     }
 

@@ -1,7 +1,9 @@
 //! The side that faces the cluster: hands each node's message to the part that it concerns, and polls
 //! the parts in order.
 
+use tidewater_types::block::OrderRef;
 use tidewater_types::client::Reply;
+use tidewater_types::detail::Detail;
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Decline, Message, Notice, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, QueryError};
@@ -37,6 +39,15 @@ impl Gateway {
     fn notices(&mut self, now: Now, from: Word, notices: Vec<Notice>) {
         let (copies, mut cx) = self.copies(now);
         copies.noticed(from, &notices, &mut cx);
+    }
+
+    fn explain(&mut self, OrderRef { sender, key }: OrderRef, detail: Detail) {
+        for ticket in self.copies.pending.of_key(sender, key).collect::<Vec<_>>() {
+            let copy = self.copies.pending.get(ticket).expect("just found");
+            if self.sessions.get(copy.connection).is_some_and(|session| session.wants_details) {
+                self.sessions.reply(copy.connection, Reply::Detail { id: copy.id, detail });
+            }
+        }
     }
 
     fn publish(&mut self, now: Now, height: Height) {
@@ -148,6 +159,9 @@ impl Machine for Gateway {
                     }
                 }
                 self.notices(now, Word { node: from, of_own_copy: true }, notices);
+            }
+            ToGateway::Details(details) => {
+                details.into_iter().for_each(|(message, detail)| self.explain(message, detail));
             }
             ToGateway::Probed { notice, time } => {
                 self.progressed(now, from, None, time);

@@ -3,7 +3,8 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::admin::Logout;
-use crate::block::{Block, BlockHeader};
+use crate::block::{Block, BlockHeader, OrderRef};
+use crate::detail::Detail;
 use crate::query::usage::Usage;
 use crate::query::{Answer, QueryError};
 use crate::venue::Identity;
@@ -63,6 +64,8 @@ pub enum ToGateway {
     LogOut(Vec<Logout>),
     /// Keys of a look-up whose fates this node has yet to get back. Another may have them.
     FatesLacking(Vec<(SenderId, Key)>),
+    /// The numbers behind outcomes that the next `Executed` brings.
+    Details(Vec<(OrderRef, Detail)>),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
