@@ -8,7 +8,7 @@ use tidewater_types::venue::Layout;
 
 use crate::chain::Chain;
 
-/// The usual time is the shortest of this window and the one before, so that one stall does not count.
+/// The usual time is the shortest of the last two windows with a commit, so that one stall or outage does not count.
 const WINDOW_US: Micros = 200_000;
 /// Syncs and turns of the loop may add this much to two round trips before the venue counts as slow.
 const SLACK_US: Micros = 30_000;
@@ -44,8 +44,7 @@ impl Commits {
         while self.pending.pop_front_if(|(last, _)| *last <= committed).is_some() {}
         if let Some((_, came_us)) = settled {
             if now_us >= self.window_us + WINDOW_US {
-                let before_us = self.shortest_us[0].filter(|_| now_us < self.window_us + 2 * WINDOW_US);
-                (self.shortest_us, self.window_us) = ([None, before_us], now_us);
+                (self.shortest_us, self.window_us) = ([None, self.shortest_us[0]], now_us);
             }
             let took_us = now_us - came_us;
             self.shortest_us[0] = Some(self.shortest_us[0].map_or(took_us, |least| least.min(took_us)));

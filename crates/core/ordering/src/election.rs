@@ -75,6 +75,10 @@ impl Election {
         self.adopting.as_mut().map(|(_, adoption)| adoption)
     }
 
+    pub fn note_handover(&mut self, successor: ReplicaId) {
+        self.suspicion.successor = Some(successor);
+    }
+
     pub fn note_commit(&mut self) {
         self.suspicion.note_commit();
         (self.suspecting_since_us, self.settle_for_six) = (None, false);
@@ -239,12 +243,7 @@ impl Election {
         if !is_own_term(view) || own.term != term || own.vote != view.chain.tip().id || self.won {
             return None;
         }
-        // Votes can pass this one's while it stands. The others need not wait to find out that it has lost.
-        let behind = view
-            .peers
-            .heard(now_us)
-            .filter(|it| it.vote <= own.vote && hears(it, view.me, view.incarnation, view));
-        self.suspicion.resigned |= behind.count() + 1 < QUORUM && self.adopting.is_none();
+        self.suspicion.resigned |= self.adopting.is_none() && self.has_lost(now_us, view);
         let promises = view.peers.ballots(own).map(|ballot| ballot.filter(|ballot| ballot.term == term));
         let standings = promises.map(|ballot| ballot.map(|ballot| (ballot.incarnation, ballot.standing)));
         if standings != self.promised.0 {
@@ -257,6 +256,24 @@ impl Election {
         let candidate = Candidate { settle_for_six, ..self.candidate(own.vote, view) };
         elects(&promises, &view.chain.accepted().members, candidate)
             .filter(|_| view.history.may_lead(&view.chain))
+            // One that has restarted takes the venue's time from four wall clocks.
+            .filter(|_| own.standing == Standing::Active || view.peers.live(now_us).count() + 1 >= QUORUM)
+    }
+
+    /// Whether this candidate would not win even if all in reach promised. Votes can pass its own while it stands,
+    /// and the others need not wait to find that out.
+    fn has_lost(&self, now_us: Micros, view: &View) -> bool {
+        let (own, mut ballots) = (view.ballot(), [None; REPLICAS]);
+        ballots[view.me.index()] = Some(own);
+        // While a quorum is prompt, nobody else is waited for.
+        let is_prompt = |it: &Heard| view.peers.recent(now_us).any(|recent| recent.author == it.author);
+        let waits = view.peers.recent(now_us).count() + 1 < QUORUM;
+        for other in view.peers.heard(now_us).filter(|it| waits || is_prompt(it)) {
+            ballots[other.author.index()] =
+                hears(other, view.me, view.incarnation, view).then(|| other.ballot());
+        }
+        let candidate = Candidate { settle_for_six: true, ..self.candidate(own.vote, view) };
+        elects(&ballots, &view.chain.accepted().members, candidate).is_none()
     }
 
     /// For a leader: the replica that should take over, if one has been better placed for a while.

@@ -335,6 +335,7 @@ impl Primary {
             && leader.can_leave(now_us, &self.view)
         {
             tracing::info!(%successor, "handing over to a replica that is better placed");
+            self.election.note_handover(successor);
             self.role = Role::HandingOver(successor);
         }
     }

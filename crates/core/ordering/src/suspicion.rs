@@ -1,6 +1,6 @@
 //! Whether this replica suspects the leader of its term. A suspicion binds nobody, and ends with its cause.
 
-use tidewater_types::{Micros, QUORUM};
+use tidewater_types::{Micros, QUORUM, ReplicaId};
 
 use crate::view::View;
 
@@ -17,11 +17,14 @@ pub struct Suspicion {
     deaf_us: Micros,
     /// This replica has given its own term up.
     pub resigned: bool,
+    /// It is handing its own term over to this replica.
+    pub successor: Option<ReplicaId>,
 }
 
 impl Suspicion {
     pub fn note_term(&mut self, now_us: Micros) {
         (self.term_us, self.terms, self.resigned) = (now_us, self.terms.saturating_add(1), false);
+        self.successor = None;
     }
 
     pub fn note_win(&mut self, now_us: Micros) {
@@ -41,20 +44,20 @@ impl Suspicion {
     pub fn suspects(&self, now_us: Micros, view: &View) -> bool {
         let (term, timers) = (view.chain.term(), &view.timers);
         let since_us = self.since_us(view);
+        // A leader that is handing over writes no anchors, so its successor's silence counts as its own.
+        let is_silent = |successor| {
+            let heard_us = view.peers.received_us(successor);
+            successor != view.me && now_us > heard_us + timers.idle_heartbeat_us + timers.most_suspicion_us
+        };
         let gone = if term.leader == view.me {
-            term.incarnation != view.incarnation || self.resigned || self.is_deaf(now_us, view)
+            term.incarnation != view.incarnation
+                || self.resigned
+                || self.is_deaf(now_us, view)
+                || self.successor.is_some_and(is_silent)
         } else {
             // What the leader said while all links stood still takes a round trip to be taken back, and the
             // first measure of that is only the way here.
             let is_current = now_us > self.deaf_us + 2 * timers.round_trip_us;
-            // A leader that is handing over writes no anchors, so its successor's silence counts as its own.
-            let is_silent = |successor| {
-                successor != view.me
-                    && now_us
-                        > view.peers.received_us(successor)
-                            + timers.idle_heartbeat_us
-                            + timers.most_suspicion_us
-            };
             !view.peers.is_linked(term.leader)
                 || now_us >= self.silent_us(view)
                 || view.peers.newest(term.leader).is_some_and(|it| {
