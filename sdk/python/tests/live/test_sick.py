@@ -1,4 +1,4 @@
-"""A real gateway that is half broken. Each client reaches its first through a proxy that holds its bytes back."""
+"""A real gateway that is half broken, played by a proxy that holds its bytes back."""
 
 import asyncio
 import contextlib
