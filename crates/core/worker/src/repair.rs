@@ -23,8 +23,9 @@ const LATE_TURNS: Micros = 4;
 struct Need {
     through: u64,
     ask_us: Micros,
-    /// Sources that have failed, and so which to try next.
-    failures: usize,
+    /// The sources that have been asked, each with whether it had given a receipt by then. One that has given it
+    /// since is worth asking again before any that has given none.
+    tried: Vec<(ReplicaId, bool)>,
 }
 
 pub struct Repair {
@@ -67,8 +68,11 @@ impl Repair {
 
     pub fn note_answer(&mut self, now_us: Micros, lane: LaneId, empty: bool) {
         self.asked.remove(&lane);
-        if let Some(need) = self.needs.get_mut(&lane).filter(|_| empty) {
-            (need.failures, need.ask_us) = (need.failures + 1, now_us + GRACE_US / 2);
+        match self.needs.get_mut(&lane) {
+            Some(need) if empty => need.ask_us = now_us + GRACE_US / 2,
+            // That source is asked for the rest too.
+            Some(need) => _ = need.tried.pop(),
+            None => {}
         }
     }
 
@@ -79,9 +83,7 @@ impl Repair {
         batch_store: &BatchStore,
         out: &mut Outbox,
     ) {
-        for (lane, _) in self.asked.extract_if(.., |_, until_us| *until_us <= now_us) {
-            self.needs.entry(lane).and_modify(|need| need.failures += 1);
-        }
+        self.asked.retain(|_, until_us| *until_us > now_us);
         self.needs.retain(|&lane, need| {
             batch_store.tip(lane) < need.through && lanes.iter().any(|listed| listed.lane == lane)
         });
@@ -99,8 +101,8 @@ impl Repair {
             let coming = gap_end.is_none() && self.linked[lane.replica.index()];
             let grace_us = if is_proposed { GRACE_US } else { UNPROPOSED_GRACE_US };
             let ask_us = now_us + if coming { grace_us + self.slack_us } else { 0 };
-            let need = self.needs.entry(lane).or_insert(Need { through: to, ask_us, failures: 0 });
-            if need.failures == 0 {
+            let need = self.needs.entry(lane).or_insert(Need { through: to, ask_us, tried: Vec::new() });
+            if need.tried.is_empty() {
                 need.ask_us = need.ask_us.min(ask_us);
             }
             if now_us < need.ask_us || self.asked.contains_key(&lane) {
@@ -110,10 +112,41 @@ impl Repair {
                 self.nearest.iter().filter(|(other, _)| self.linked[other.index()]).collect();
             // The author has failed to deliver once already.
             sources.sort_by_key(|(other, _)| (listed.held[other.index()] < from, *other == lane.replica));
-            if let Some(&&(source, round_trip_us)) = sources.get(need.failures % sources.len().max(1)) {
+            let attempt = |source: ReplicaId| (source, listed.held[source.index()] >= from);
+            if sources.iter().all(|(source, _)| need.tried.contains(&attempt(*source))) {
+                need.tried.clear();
+            }
+            if let Some(&&(source, round_trip_us)) = sources.iter().find(|(it, _)| !need.tried.contains(&attempt(*it))) {
+                need.tried.push(attempt(source));
                 out.send(NodeId::Worker(source, lane.shard), ToWorker::Fetch { lane, from, to });
                 self.asked.insert(lane, now_us + round_trip_us + TIMEOUT_US + self.slack_us);
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_store::FakeDisk;
+    use tidewater_types::batch::LaneKind;
+    use tidewater_types::machine::Command;
+    use tidewater_types::{Incarnation, Shard};
+
+    use super::*;
+
+    #[test]
+    fn a_source_that_has_given_a_receipt_is_asked_next_however_many_have_failed() {
+        let layout = Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
+        let (mut repair, store) = (Repair::new(ReplicaId(0), &layout), BatchStore::open(FakeDisk::default().handle()).unwrap());
+        ReplicaId::all().for_each(|replica| repair.set_link(replica, true));
+        let lane = LaneId { shard: Shard(0), replica: ReplicaId(6), kind: LaneKind::Cancels, incarnation: Incarnation(1) };
+        let mut listed = LaneProgress { lane, floor: Default::default(), committed: Some(0), proposed: 1, held: [0; REPLICAS] };
+        let mut out = Outbox::default();
+        for turn in 0..4 {
+            listed.held[4] = u64::from(turn == 3);
+            repair.ask(turn * 2 * TIMEOUT_US, &[listed], &store, &mut out);
+        }
+        let asked = out.0.iter().map(|it| if let Command::Send(to, _) = it { to.replica() } else { None });
+        assert_eq!(Vec::from_iter(asked), [1, 2, 4].map(|it| Some(ReplicaId(it))));
     }
 }

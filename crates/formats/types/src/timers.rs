@@ -81,7 +81,7 @@ impl Timers {
             heartbeat_us,
             idle_heartbeat_us: heartbeat_us + 16_000,
             least_suspicion_us: heartbeat_us + 17_000,
-            most_suspicion_us: heartbeat_us + 32_000,
+            most_suspicion_us: heartbeat_us + 29_000,
             absence_us: heartbeat_us + 72_000,
             silence_us: 100_000 + 2 * round_trip_us + 10 * pace_us,
             report_us: heartbeat_us + 20_000,

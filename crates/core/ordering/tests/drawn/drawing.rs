@@ -15,7 +15,9 @@
 //! | `committed-2` | It says that it has committed that index |
 //! | `restarted`, `recovering`, `worker-restarted` | A new incarnation, or standing, which no anchor has named |
 //! | `handicapped`, `deaf`, `to-b` | Its cost is high; it hears nobody; it hands over to `b` |
+//! | `spoke`, `lost` | It hears only the real primary; this vertex never arrives |
 //! | `then` | It arrives only after all that has fewer of these, in any row |
+//! | `later` | The same, and only once a silent leader has been given up |
 //! | `x` | It is never heard from again. Any other replica keeps repeating its last vertex |
 //!
 //! The row with a star is the real primary's. Its cells are what its worker tells it: receipts, or `starved`.
@@ -38,6 +40,9 @@ pub struct Cell {
     pub vertex: Vertex,
     pub gossip: Gossip,
     pub is_deaf: bool,
+    pub is_spoke: bool,
+    pub is_lost: bool,
+    pub is_late: bool,
     pub is_last: bool,
     pub is_starved: bool,
     /// How often its row has said `then`.
@@ -96,7 +101,7 @@ impl Drawing {
             ..Vertex::empty(author, RUN, 1)
         };
         let gossip = Gossip { committed: 1, ..Gossip::default() };
-        Cell { vertex, gossip, is_deaf: false, is_last: false, is_starved: false, phase: 0 }
+        Cell { vertex, gossip, is_deaf: false, is_late: false, is_spoke: false, is_lost: false, is_last: false, is_starved: false, phase: 0 }
     }
 
     fn hear(&mut self, cell: &mut Cell, word: &str) {
@@ -105,7 +110,10 @@ impl Drawing {
             ("?" | "!", _) => gossip.suspects = word == "?",
             ("x", _) => cell.is_last = true,
             ("then", _) => cell.phase += 1,
+            ("later", _) => (cell.phase, cell.is_late) = (cell.phase + 1, true),
             ("deaf", _) => cell.is_deaf = true,
+            ("spoke", _) => cell.is_spoke = true,
+            ("lost", _) => cell.is_lost = true,
             ("starved", _) => cell.is_starved = true,
             ("handicapped", _) => gossip.cost = 10_000_000,
             ("restarted", _) => vertex.incarnation = NEXT_RUN,

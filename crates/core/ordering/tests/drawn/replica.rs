@@ -20,6 +20,8 @@ use crate::drawing::{Cell, Drawing, RUN, anchor_name, term_name};
 const ORDERS: u64 = 100;
 /// Longer than any patience with a silent leader, and shorter than that with anchors that do not commit.
 const WAIT_MS: u64 = 70;
+/// By then a term has been promised, and not yet given up.
+const LATER_MS: u64 = 50;
 
 /// Asserts what the real primary has done once all has arrived, whatever the order.
 #[track_caller]
@@ -50,6 +52,9 @@ fn in_each_order<T: Ord>(drawing: &str, wait_ms: u64, read: impl Fn(&Replica) ->
         let cells = drawing.rows.iter().flat_map(|row| &row[1..]);
         for phase in 0..=cells.clone().map(|cell| cell.phase).max().unwrap_or(0) {
             let cells = cells.clone().filter(|cell| cell.phase == phase);
+            if cells.clone().any(|cell| cell.is_late) {
+                (0..LATER_MS).for_each(|_| replica.tick());
+            }
             let mut turns: Vec<_> = cells.map(|cell| cell.vertex.author.index()).collect();
             turns.shuffle(&mut random);
             for row in turns {
@@ -131,7 +136,10 @@ impl<'a> Replica<'a> {
     }
 
     fn deliver(&mut self, row: usize) {
-        let Cell { vertex, gossip, is_deaf, is_starved, .. } = self.cell(row);
+        let Cell { vertex, gossip, is_deaf, is_spoke, is_lost, is_starved, .. } = self.cell(row);
+        if *is_lost {
+            return;
+        }
         if vertex.author == self.drawing.me {
             let lanes =
                 vertex.receipts.lanes().map(|(lane, tip)| Receipt { lane, tip, watermark: None, bytes: 0 });
@@ -146,8 +154,10 @@ impl<'a> Replica<'a> {
             };
             return self.give(NodeId::Worker(vertex.author, Shard(0)), receipts);
         }
-        let held_us = if *is_deaf { 1_000_000 } else { 0 };
-        let echoes = [Echo { incarnation: RUN, round: self.now_us - u64::from(held_us), held_us }; REPLICAS];
+        let echoes = std::array::from_fn(|replica| {
+            let held_us = if *is_deaf || *is_spoke && replica != self.drawing.me.index() { 1_000_000 } else { 0 };
+            Echo { incarnation: RUN, round: self.now_us - u64::from(held_us), held_us }
+        });
         let gossip = Gossip { echoes, clock: self.now().wall_ms, ..gossip.clone() };
         let mut difference = Vec::new();
         Differ::default().write(
@@ -159,14 +169,16 @@ impl<'a> Replica<'a> {
         self.give(NodeId::Primary(vertex.author), message);
     }
 
-    /// A leader answers with the line of its newest anchor, and any other replica with what it has committed.
+    /// A leader answers with the line of its newest anchor, and any other replica with what it has committed,
+    /// or to its candidate with all that it has voted for.
     fn answer(&mut self, replica: ReplicaId) {
         let Cell { vertex, gossip, is_last, .. } = self.cell(replica.index());
         let written = self.drawing.rows[replica.index()][..=self.places[replica.index()]].iter();
         let written =
             written.filter_map(|cell| cell.vertex.anchor.as_ref()).rfind(|it| it.id.term == vertex.term);
         let mut anchors = self.drawing.line(written.map_or(vertex.vote, |anchor| anchor.id));
-        anchors.retain(|anchor| written.is_some() || anchor.id.index <= gossip.committed);
+        let is_whole = written.is_some() || vertex.term.leader == self.drawing.me;
+        anchors.retain(|anchor| is_whole || anchor.id.index <= gossip.committed);
         if !is_last {
             let answer =
                 ToPrimary::Anchors { term: vertex.term, base: 1, committed: gossip.committed, anchors };
