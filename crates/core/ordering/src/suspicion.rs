@@ -59,7 +59,8 @@ impl Suspicion {
             // first measure of that is only the way here.
             // One that never hears a quorum, at the end of a spoke, waits only as long as the leader holds on.
             let is_current = now_us > self.deaf_us + 2 * timers.round_trip_us
-                || view.commits.waited_us(now_us, since_us, timers) > timers.seventh_us + 2 * timers.round_trip_us;
+                || view.commits.waited_us(now_us, since_us, timers)
+                    > timers.seventh_us + 2 * timers.round_trip_us;
             !view.peers.is_linked(term.leader)
                 || now_us >= self.silent_us(view)
                 || view.peers.newest(term.leader).is_some_and(|it| {

@@ -116,7 +116,9 @@ impl Repair {
             if sources.iter().all(|(source, _)| need.tried.contains(&attempt(*source))) {
                 need.tried.clear();
             }
-            if let Some(&&(source, round_trip_us)) = sources.iter().find(|(it, _)| !need.tried.contains(&attempt(*it))) {
+            if let Some(&&(source, round_trip_us)) =
+                sources.iter().find(|(it, _)| !need.tried.contains(&attempt(*it)))
+            {
                 need.tried.push(attempt(source));
                 out.send(NodeId::Worker(source, lane.shard), ToWorker::Fetch { lane, from, to });
                 self.asked.insert(lane, now_us + round_trip_us + TIMEOUT_US + self.slack_us);
@@ -136,11 +138,24 @@ mod tests {
 
     #[test]
     fn a_source_that_has_given_a_receipt_is_asked_next_however_many_have_failed() {
-        let layout = Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
-        let (mut repair, store) = (Repair::new(ReplicaId(0), &layout), BatchStore::open(FakeDisk::default().handle()).unwrap());
+        let layout =
+            Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![0]], pace_us: 2_000 };
+        let (mut repair, store) =
+            (Repair::new(ReplicaId(0), &layout), BatchStore::open(FakeDisk::default().handle()).unwrap());
         ReplicaId::all().for_each(|replica| repair.set_link(replica, true));
-        let lane = LaneId { shard: Shard(0), replica: ReplicaId(6), kind: LaneKind::Cancels, incarnation: Incarnation(1) };
-        let mut listed = LaneProgress { lane, floor: Default::default(), committed: Some(0), proposed: 1, held: [0; REPLICAS] };
+        let lane = LaneId {
+            shard: Shard(0),
+            replica: ReplicaId(6),
+            kind: LaneKind::Cancels,
+            incarnation: Incarnation(1),
+        };
+        let mut listed = LaneProgress {
+            lane,
+            floor: Default::default(),
+            committed: Some(0),
+            proposed: 1,
+            held: [0; REPLICAS],
+        };
         let mut out = Outbox::default();
         for turn in 0..4 {
             listed.held[4] = u64::from(turn == 3);

@@ -28,7 +28,7 @@ fn the_leader_is_killed() {
 /// Gateways beside the other replicas must keep their own workers meanwhile.
 #[test]
 fn the_leader_freezes() {
-    assert_cancels_within(Blow::FreezeTheLeader, [55.0, 75.0]);
+    assert_cancels_within(Blow::FreezeTheLeader, [55.0, 70.0]);
 }
 
 #[test]

@@ -101,7 +101,17 @@ impl Drawing {
             ..Vertex::empty(author, RUN, 1)
         };
         let gossip = Gossip { committed: 1, ..Gossip::default() };
-        Cell { vertex, gossip, is_deaf: false, is_late: false, is_spoke: false, is_lost: false, is_last: false, is_starved: false, phase: 0 }
+        Cell {
+            vertex,
+            gossip,
+            is_deaf: false,
+            is_late: false,
+            is_spoke: false,
+            is_lost: false,
+            is_last: false,
+            is_starved: false,
+            phase: 0,
+        }
     }
 
     fn hear(&mut self, cell: &mut Cell, word: &str) {

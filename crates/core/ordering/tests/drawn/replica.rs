@@ -155,7 +155,8 @@ impl<'a> Replica<'a> {
             return self.give(NodeId::Worker(vertex.author, Shard(0)), receipts);
         }
         let echoes = std::array::from_fn(|replica| {
-            let held_us = if *is_deaf || *is_spoke && replica != self.drawing.me.index() { 1_000_000 } else { 0 };
+            let held_us =
+                if *is_deaf || *is_spoke && replica != self.drawing.me.index() { 1_000_000 } else { 0 };
             Echo { incarnation: RUN, round: self.now_us - u64::from(held_us), held_us }
         });
         let gossip = Gossip { echoes, clock: self.now().wall_ms, ..gossip.clone() };
