@@ -98,7 +98,7 @@ fn a_bucket_lists_in_order_takes_large_files_and_tells_failures_apart() {
     assert!(streamed == large);
     let mut breaking_off = large.chain(fs::File::open(folder.path()).unwrap());
     bucket.put(Epoch(0), "snapshot-2", &mut breaking_off).unwrap_err();
-    assert_eq!(names("snapshot", None), ["snapshot"]);
+    assert_eq!(names("snap", None), ["snapshot"]);
     bucket.delete(Epoch(0), "input-1").unwrap();
     assert_eq!(bucket.get(Epoch(0), "input-1").unwrap_err().kind(), io::ErrorKind::NotFound);
     let refused = server.bucket(URL, "a-mistyped-secret").get(Epoch(0), "input-2").unwrap_err();
