@@ -13,6 +13,7 @@ use tidewater_types::peer::{Ration, Throttle};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
+use crate::comparison::FirstCome;
 use crate::load::Load;
 use crate::record::{Copy, Record};
 
@@ -58,6 +59,8 @@ pub struct Cluster {
     /// How long a throttle takes to reach its gateway, and those on their way.
     pub throttle_age_us: u64,
     throttles: VecDeque<(u64, Worker, Answer)>,
+    /// If set, it judges every copy in place of the workers.
+    pub first_come: Option<FirstCome>,
     random: Xoshiro256PlusPlus,
     pub now_ms: u64,
     /// Copies that have reached a worker.
@@ -109,6 +112,7 @@ impl Cluster {
             throttle_age_us: 0,
             throttles: VecDeque::new(),
             random: Xoshiro256PlusPlus::seed_from_u64(a + u64::from(capacity)),
+            first_come: None,
             now_ms: 0,
             judged: 0,
             record: Record::default(),
@@ -125,6 +129,7 @@ impl Cluster {
     pub fn run_until(&mut self, end_ms: u64) {
         while self.now_ms < end_ms {
             self.deliver();
+            self.first_come.iter_mut().for_each(|queue| queue.next_ms(self.record.policy.capacity));
             if self.now_ms == self.stall_ms.end {
                 self.stall_ms.clone().for_each(|sent_ms| self.offer(sent_ms));
             }
@@ -199,6 +204,9 @@ impl Cluster {
     }
 
     fn admit(&mut self, to: Worker, offer: Offer) -> bool {
+        if let Some(queue) = &mut self.first_come {
+            return queue.admit(self.random.random());
+        }
         let now_us = self.clock_us(to);
         let (shedder, worker) = (self.shedders.entry(to).or_default(), self.workers.get_mut(&to).unwrap());
         if shedder.judge(now_us, offer).is_err() {

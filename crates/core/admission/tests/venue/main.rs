@@ -3,6 +3,7 @@
 mod capacity;
 mod cheats;
 mod cluster;
+mod comparison;
 mod cost;
 mod faults;
 mod load;
