@@ -125,9 +125,9 @@ impl Account<'_> {
         let share = self.refill.share(now_us, self.holder.weight);
         share.charge(&mut self.holder.deficit, f64::from(used.admitted));
         self.charge_sender(share, used.admitted, used.relieved);
-        // Replicas' levels differ widely as an overload begins, and a little ever after. A debt run up
-        // from that alone must not be held against the holder, now or if it ever moves here.
-        if self.holder.slow_here.old == 0 || share.is_settling() {
+        // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held
+        // against the holder.
+        if share.is_settling() {
             share.forgive(&mut self.holder.deficit);
         }
     }
