@@ -51,3 +51,15 @@ fn the_largest_region_freezes() {
 fn three_replicas_are_cut_off_with_the_leader() {
     assert_cancels_within(Blow::CutOffThree, [95.0, 100.0]);
 }
+
+#[test]
+fn no_failure_of_workers_that_leaves_a_quorum_holds_commits_up_for_100_ms() {
+    std::thread::scope(|scope| {
+        for seed in 0..6 {
+            scope.spawn(move || {
+                let pause_us = time(Some(Blow::FailWorkers), true, seed).unwrap().longest_pause_us;
+                assert!(pause_us <= 100_000, "seed {seed}: {pause_us} us");
+            });
+        }
+    });
+}

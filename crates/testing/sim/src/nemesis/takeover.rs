@@ -1,8 +1,11 @@
 //! The faults of `workloads/takeover.toml`, one at a time.
 
-use tidewater_types::{Micros, ReplicaId};
+use rand::Rng;
+use tidewater_types::{Micros, REPLICAS, ReplicaId, Shard};
 
+use super::storm::replicas;
 use super::{Disk, Nemesis, Target};
+use crate::scenario::pick;
 use crate::world::World;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -14,6 +17,8 @@ pub enum Blow {
     FreezeTheLargestRegion,
     /// That of `workloads/sick-partition.toml`: gateways still reach all seven.
     CutOffThree,
+    /// Up to three workers of a shard are severed or frozen at once. Mostly they are the leader's and its neighbours'.
+    FailWorkers,
 }
 
 impl Nemesis {
@@ -30,6 +35,19 @@ impl Nemesis {
                 let few = Target::replicas(world, &[0, 3, 4].map(ReplicaId));
                 let most = Target::replicas(world, &[1, 2, 5, 6].map(ReplicaId));
                 self.cut(world, &few, &most, true, span_us);
+            }
+            Blow::FailWorkers => {
+                let (mut order, leader) = (replicas(world, REPLICAS), world.witness.leader());
+                if world.random.random_ratio(2, 3) {
+                    order.sort_by_key(|&it| world.scenario.layout.round_trip_us(leader, it));
+                }
+                order.truncate(pick(&mut world.random, &[1, 2, 3, 3]));
+                let workers = Target::workers(world, &order, Shard(1));
+                if world.random.random() {
+                    self.sever(world, &workers, &workers.elsewhere(world), span_us);
+                } else {
+                    self.pause(world, &workers, span_us);
+                }
             }
             Blow::FreezeTheLargestRegion => {
                 let region = Vec::from_iter(ReplicaId::all().take(3));

@@ -23,13 +23,17 @@ const EVERY_US: Micros = 500;
 const WARM_UP_US: Micros = 1500 * MS;
 const MEASURED_US: Micros = 1000 * MS;
 
-/// How long each message of the measured second waited for its outcome, shortest first.
 #[derive(Debug, Default)]
-pub struct Timings(pub BTreeMap<(Kind, GatewayId), Vec<Micros>>);
+pub struct Timings {
+    /// How long each message of the measured second waited for its outcome, shortest first.
+    pub waits_us: BTreeMap<(Kind, GatewayId), Vec<Micros>>,
+    /// The longest time with no outcome at any gateway, which is as long as commits stood still.
+    pub longest_pause_us: Micros,
+}
 
 impl Timings {
     pub fn percentile_ms(&self, kind: Kind, percent: usize) -> f64 {
-        let of_kind = self.0.iter().filter(|((it, _), _)| *it == kind);
+        let of_kind = self.waits_us.iter().filter(|((it, _), _)| *it == kind);
         let mut waits_us: Vec<Micros> = of_kind.flat_map(|(_, waits_us)| waits_us).copied().collect();
         waits_us.sort_unstable();
         waits_us[(waits_us.len() - 1) * percent / 100] as f64 / 1e3
@@ -62,6 +66,7 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
     }
     let lead_us = WARM_UP_US + story.world.random.random_range(0..100 * MS);
     story.send_steadily(&mut traders, lead_us)?;
+    let struck_us = story.world.now_us();
     let down = blow.map_or(Vec::new(), |blow| story.nemesis.deal(&mut story.world, blow, 2 * MEASURED_US));
     let sent = story.send_steadily(&mut traders, MEASURED_US)?;
     story.send_steadily(&mut traders, 300 * MS)?;
@@ -72,10 +77,14 @@ pub fn run(blow: Option<Blow>, is_crowded: bool, seed: u64) -> Result<Timings, F
             let answered_us = story.world.clients.intents[ticket].answered_us;
             let wait_us = answered_us.ok_or_else(|| format!("no outcome through {gateway}"))? - sent_us;
             tracing::debug!(sent_us, wait_us, ?kind, %gateway, "timed");
-            timings.0.entry((kind, gateway)).or_default().push(wait_us);
+            timings.waits_us.entry((kind, gateway)).or_default().push(wait_us);
         }
     }
-    timings.0.values_mut().for_each(|waits_us| waits_us.sort_unstable());
+    timings.waits_us.values_mut().for_each(|waits_us| waits_us.sort_unstable());
+    let answers_us = story.world.clients.intents.iter().filter_map(|intent| intent.answered_us);
+    let mut answers_us = Vec::from_iter(answers_us.filter(|&at_us| at_us > struck_us).chain([struck_us]));
+    answers_us.sort_unstable();
+    timings.longest_pause_us = answers_us.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap_or(0);
     Ok(timings)
 }
 
