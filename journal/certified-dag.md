@@ -53,12 +53,13 @@ So a cancel lost about 2 ms, as expected. Some of that is the archive, which lan
 to 75 and 79. Half as often gave 56 and 70, and 2 ms more at the median. `O_DIRECT` gave 60 and 62 against 129 and 56, with syncs no shorter. I kept none of them.
 
 The strict form (`certify_first`) is in every seventh seed of the simulator. It is off by default because a cancel then takes the path of a post-only order.
+In `calm` on real processes, in turn (7e7bf43, 1.4% and 0.3% stolen), a cancel's p50 and p99 were 31.1 and 46.5 ms with it, and 25.5 and 32.2 without. Orders were the same.
 
 ## Takeovers
 
 Of the released 226 ms after a freeze, 168 were one timer, and one more hop went on the candidate asking. Now silence is judged apart from commits, and replicas promise unasked.
 The design lets a successor adopt the highest vote among its promises. I kept the released rule that it must *hold* that vote, since the model check covers it and after 25 ms of
-silence all replicas have the same votes. Replicas may choose different successors; the highest term then wins.
+silence all replicas have the same votes. ([A hub](takeovers.md#a-quorum-that-meets-at-a-hub) is the exception.) Replicas may choose different successors; the highest term then wins.
 
 A replica does not count the time that it was itself stalled as the leader's silence. Without that, a host that pauses every process would depose the leader each time.
 
