@@ -1,4 +1,13 @@
 //! Finds the accounts that are below maintenance margin, with bounded work in each block.
+//!
+//! No price makes the engine scan accounts. Each position has a trigger, set so that its account is safe
+//! while no market has passed one. Markets take turns, at least one in eight blocks, and each turn reviews
+//! the trigger that the mark has passed furthest. That finds a bankrupt account before sound ones whose risk
+//! lies in that market alone. Accounts that are sound only through their other positions can come before it.
+//!
+//! A block has 8,192 steps, less one for every four messages, and at least 1,024. A review is one step and
+//! closing a position about three. So an idle venue closes 1,536 bankrupt accounts in a block, and a busy one
+//! 192. One account meets at most 4,096 orders and 4,096 opposite positions in a block.
 
 use std::collections::{BTreeSet, VecDeque};
 use std::ops::Range;

@@ -4,6 +4,16 @@
 //! doubt*. Were a winner to lose it in a second market, that market's winners could leave with money that nobody has.
 //! So an account that needs such profit to be solvent counts as bankrupt in all but one way: it is not liquidated
 //! for that. It can't close its other positions, and their markets hold back their own winners' profit in turn.
+//!
+//! Until the market liquidates again, or the bankrupt account is paid up, this holds of such profit:
+//!
+//! - It is left out of the share of equity that closing another position may lose, by an order or by
+//!   liquidation.
+//! - A position with such profit is blamed for a deficit only beyond the recent losses of the account's
+//!   others.
+//! - An account that is solvent only with it counts as bankrupt. So its other markets hold back their recent
+//!   marks, and their winners' profit is in doubt too. It keeps its positions while its whole equity covers
+//!   its maintenance margin.
 
 use std::collections::BTreeSet;
 

@@ -20,6 +20,14 @@ pub enum Command {
     /// Onboard each customer in a CSV file, open its account and credit it. Safe to run again
     Enrol {
         /// With the columns public_key and, if you like, deposit, weight and reference
+        ///
+        /// public_key is 64 hex digits, and a file of keys alone needs no header. By default the deposit is 0,
+        /// the weight of the holder's share is 1, and the deposit's reference is the public key.
+        ///
+        /// A deposit may have a decimal point or comma. One that could mean two amounts, such as 1,234, is refused.
+        ///
+        /// The file is UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Other
+        /// columns are ignored if there is a deposit column.
         file: PathBuf,
     },
     /// Show a sender's number, holder, key, accounts and limits

@@ -1,4 +1,5 @@
-//! Runs the worked examples in `docs/trading.md` and `docs/risk.md`, and compares what they print with the page.
+//! Runs the worked examples in `docs/trading.md`, `docs/risk.md` and `examples.md`, and compares what they print
+//! with the page.
 //!
 //! In a `trading` block, a line after `>` holds commands split by `;`, and the other lines are output.
 
@@ -268,8 +269,11 @@ fn transcript(example: &str) -> Vec<String> {
 
 #[test]
 fn the_worked_examples_print_what_the_page_says() {
-    let page =
-        concat!(include_str!("../../../../../docs/trading.md"), include_str!("../../../../../docs/risk.md"));
+    let page = concat!(
+        include_str!("../../../../../docs/trading.md"),
+        include_str!("../../../../../docs/risk.md"),
+        include_str!("examples.md")
+    );
     let examples: Vec<&str> =
         page.split("```trading").skip(1).map(|rest| rest.split("```").next().unwrap().trim()).collect();
     assert!(examples.len() >= 10, "the page has lost its examples");
