@@ -23,7 +23,7 @@ use crate::grants::Grants;
 use crate::idle::EvictionCursors;
 use crate::insurance::Cover;
 use crate::keys::{Keys, RetiredKeys};
-use crate::labels::Labels;
+use crate::labels::{LabelFences, Labels};
 use crate::ledger::Ledger;
 use crate::links::Links;
 use crate::market::Markets;
@@ -98,6 +98,7 @@ pub struct Engine {
     pub(crate) orders: Table<Resting>,
     pub(crate) notes: Table<Note>,
     pub(crate) labels: Labels,
+    pub(crate) label_fences: LabelFences,
     pub(crate) links: Links,
     pub(crate) sweeps: Sweeps,
     pub(crate) reduce_only: ReduceOnlyOrders,
@@ -148,6 +149,7 @@ impl Engine {
             orders: Table::default(),
             notes: Table::default(),
             labels: Labels::default(),
+            label_fences: LabelFences::default(),
             links: Links::default(),
             sweeps: Sweeps::default(),
             reduce_only: ReduceOnlyOrders::default(),
@@ -208,6 +210,7 @@ impl Engine {
         self.ladders.forget(self.now);
         self.early_cancels.forget(self.now);
         self.links.forget(self.now);
+        self.label_fences.forget(self.now);
         self.grants.forget(self.now);
         self.tidy();
         self.meter.steps = 0;

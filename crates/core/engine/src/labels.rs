@@ -4,10 +4,11 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashMap;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, Rejection, SenderId};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
 use crate::open_block::Claim;
@@ -31,16 +32,73 @@ impl Keyed for Tag {
 
 impl Row for Tag {}
 
+/// What a cancel by label leaves behind, to stop the orders that it overtook: those with smaller keys.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct LabelFence {
+    key: Key,
+    sender: SenderId,
+    label: Label,
+}
+
+impl Keyed for LabelFence {
+    type Id = (SenderId, Label);
+
+    fn id(&self) -> Self::Id {
+        (self.sender, self.label)
+    }
+}
+
+impl Row for LabelFence {}
+
+#[derive(Default)]
+pub struct LabelFences {
+    pub table: Table<LabelFence>,
+    /// By key, and so by deadline.
+    sorted: BTreeSet<LabelFence>,
+}
+
+impl LabelFences {
+    pub fn restore(table: Table<LabelFence>) -> Self {
+        Self { sorted: table.sorted().copied().collect(), table }
+    }
+
+    fn stops(&self, sender: SenderId, label: Label, key: Key) -> bool {
+        self.table.by_id((sender, label)).is_some_and(|fence| key < fence.key)
+    }
+
+    fn raise(&mut self, fence: LabelFence) {
+        if !self.stops(fence.sender, fence.label, fence.key) {
+            self.table.take(fence.id()).inspect(|lower| _ = self.sorted.remove(lower));
+            self.table.insert(fence);
+            self.sorted.insert(fence);
+        }
+    }
+
+    pub fn forget(&mut self, now: UnixMillis) {
+        while let Some(&fence) = self.sorted.first().filter(|fence| fence.key.deadline() < now) {
+            self.sorted.pop_first();
+            self.table.take(fence.id());
+        }
+    }
+}
+
 #[derive(Default)]
 pub struct Labels {
     pub table: Table<Tag>,
     sorted: BTreeSet<(SenderId, Label, Key)>,
+    counts: HashMap<(SenderId, Label), usize>,
 }
 
 impl Labels {
     pub fn restore(table: Table<Tag>) -> Self {
-        let sorted = table.sorted().map(|tag| (tag.order.sender, tag.label, tag.order.key)).collect();
-        Self { table, sorted }
+        let mut labels = Self::default();
+        table.sorted().for_each(|&tag| labels.index(tag));
+        Self { table, ..labels }
+    }
+
+    fn index(&mut self, Tag { order, label }: Tag) {
+        self.sorted.insert((order.sender, label, order.key));
+        *self.counts.entry((order.sender, label)).or_default() += 1;
     }
 
     #[inline(always)]
@@ -63,7 +121,14 @@ impl Labels {
         if self.any()
             && let Some(tag) = self.table.take(order)
         {
-            self.sorted.remove(&(order.sender, tag.label, order.key));
+            self.unindex(tag);
+        }
+    }
+
+    fn unindex(&mut self, Tag { order, label }: Tag) {
+        self.sorted.remove(&(order.sender, label, order.key));
+        if let Some(count @ 2..) = self.counts.remove(&(order.sender, label)) {
+            self.counts.insert((order.sender, label), count - 1);
         }
     }
 }
@@ -83,13 +148,18 @@ impl Engine {
 
     /// One message can cancel all that share a label, so they are no more than a cancel-many may name.
     pub(crate) fn attach_label(&mut self, entry: &Entry, label: Label, claim: &mut Claim) {
-        if self.repeats_label(entry, label) {
+        if self.label_fences.stops(entry.sender, label, entry.key) {
+            claim.veto = claim.veto.or(Some(Rejection::CancelledFirst));
+            // While it is queued, an order that replaces it must find it gone.
+            _ = self.cancel_early(entry.sender, entry.key);
+        } else if self.repeats_label(entry, label) {
             claim.veto = claim.veto.or(Some(Rejection::AlreadyExists));
-        } else if self.labels.keys(entry.sender, label).nth(MAX_CANCELS - 1).is_some() {
+        } else if self.labels.counts.get(&(entry.sender, label)) >= Some(&MAX_CANCELS) {
             claim.veto = claim.veto.or(Some(Rejection::TooManyOrders));
         } else {
-            self.labels.sorted.insert((entry.sender, label, entry.key));
-            self.labels.table.insert(Tag { order: name_of(entry), label });
+            let tag = Tag { order: name_of(entry), label };
+            self.labels.index(tag);
+            self.labels.table.insert(tag);
         }
     }
 
@@ -107,12 +177,15 @@ impl Engine {
         }
     }
 
-    pub(crate) fn cancel_labelled(&mut self, sender: SenderId, label: Label) -> Effect {
+    pub(crate) fn cancel_labelled(&mut self, sender: SenderId, key: Key, label: Label) -> Effect {
+        self.label_fences.raise(LabelFence { key, sender, label });
         let mut orders = 0;
         for key in self.labels.keys(sender, label).collect::<Vec<_>>() {
             if self.remove(order_id(sender, key), Removal::Cancelled) {
                 orders += 1;
-            } else {
+            } else if self.is_queued(sender, key) {
+                // It keeps its label until the seal, so another cancel meets it again.
+                self.meter.steps += 1;
                 _ = self.cancel_early(sender, key);
             }
         }

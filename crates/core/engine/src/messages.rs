@@ -190,7 +190,7 @@ impl Engine {
                 early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),
             },
             Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
-            Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, **label))),
+            Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, key, **label))),
             Action::AddAccount => {
                 let opened = self.add_account(sender);
                 (opened.ok(), opened.map(|account| Effect::Opened { account }))

@@ -5,7 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::Engine;
 use crate::early_cancels::{EarlyCancel, EarlyCancels};
 use crate::fences::{Fence, Fences};
-use crate::labels::{Labels, Tag};
+use crate::labels::{LabelFence, LabelFences, Labels, Tag};
 use crate::links::{LinkRow, Links};
 use crate::notes::Note;
 use crate::protection::{Guard, Guards};
@@ -19,11 +19,12 @@ pub struct FrozenSideTables {
     guards: FrozenTable<Guard>,
     notes: FrozenTable<Note>,
     labels: FrozenTable<Tag>,
+    label_fences: FrozenTable<LabelFence>,
     links: FrozenTable<LinkRow>,
     sweeps: Vec<Sweep>,
 }
 
-/// [`FrozenAddenda`] as they are read back.
+/// [`FrozenSideTables`] as they are read back.
 #[derive(Default, BorshDeserialize)]
 pub struct SideTables {
     ladders: Table<Fence>,
@@ -31,6 +32,7 @@ pub struct SideTables {
     guards: Table<Guard>,
     notes: Table<Note>,
     labels: Table<Tag>,
+    label_fences: Table<LabelFence>,
     links: Table<LinkRow>,
     sweeps: Vec<Sweep>,
 }
@@ -41,7 +43,7 @@ impl SideTables {
             self.ladders.sum(),
             self.early_cancels.sum(),
             self.guards.sum(),
-            (self.notes.sum(), self.labels.sum(), self.links.sum()),
+            (self.notes.sum(), self.labels.sum(), self.label_fences.sum(), self.links.sum()),
             &self.sweeps,
         ))
     }
@@ -54,7 +56,7 @@ impl Engine {
             ladders.table.sum(),
             early_cancels.table.sum(),
             guards.table.sum(),
-            (notes.sum(), labels.table.sum(), self.links.table.sum()),
+            (notes.sum(), labels.table.sum(), self.label_fences.table.sum(), self.links.table.sum()),
             sweeps.list(),
         ))
     }
@@ -66,6 +68,7 @@ impl Engine {
             guards: self.guards.table.freeze(),
             notes: self.notes.freeze(),
             labels: self.labels.table.freeze(),
+            label_fences: self.label_fences.table.freeze(),
             links: self.links.table.freeze(),
             sweeps: self.sweeps.list(),
         }
@@ -74,13 +77,14 @@ impl Engine {
     /// The orders must be back on the books.
     pub(crate) fn restore_side_tables(
         &mut self,
-        SideTables { ladders, early_cancels, guards, notes, labels, links, sweeps }: SideTables,
+        SideTables { ladders, early_cancels, guards, notes, labels, label_fences, links, sweeps }: SideTables,
     ) {
         let names = notes.sorted().map(|note| note.order).chain(labels.sorted().map(|tag| tag.order));
         names.for_each(|name| _ = self.mark_noted(name));
         (self.ladders, self.early_cancels, self.guards) =
             (Fences::restore(&ladders), EarlyCancels::restore(early_cancels), Guards::restore(guards));
         self.links = Links::restore(&links);
+        self.label_fences = LabelFences::restore(label_fences);
         (self.notes, self.labels, self.sweeps) = (notes, Labels::restore(labels), Sweeps::restore(sweeps));
     }
 }

@@ -42,7 +42,7 @@ pub enum Action {
     CancelMany {
         orders: Vec<OrderName>,
     },
-    /// Cancels the sender's orders that have this label. It does not stop one that has yet to be committed.
+    /// Cancels the sender's orders that have this label. It also stops those on their way with smaller keys.
     CancelLabel {
         label: Label,
     },

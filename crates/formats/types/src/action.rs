@@ -127,7 +127,7 @@ pub enum Action {
     Protect(Option<Box<Protection>>),
     GrantWithin(Box<LimitedGrant>),
     PlaceLabelled(Box<Labelled>),
-    /// Cancels the sender's orders that have this label. It does not stop one that has yet to be committed.
+    /// Cancels the sender's orders that have this label. It also stops those on their way with smaller keys.
     CancelLabelled(Box<Label>),
     /// Opens another account, with no money, for a holder that owns one.
     AddAccount,

@@ -7,6 +7,7 @@ mod crashes;
 mod desk;
 mod equivalence;
 mod generate;
+mod labels;
 mod links;
 mod money;
 mod reference;

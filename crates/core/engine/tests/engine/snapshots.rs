@@ -75,7 +75,7 @@ fn the_state_hash_is_pinned() {
     venue.seal();
     assert_eq!(
         venue.engine.header().state.to_string(),
-        "033e7df0c8468383edd92c154bc1b42fe833fb0f61ea2a4a2457656655ad1b37"
+        "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800"
     );
 }
 

@@ -13,7 +13,7 @@ impl Reference {
     }
 
     /// Call it before the order that this one replaces is cancelled.
-    pub fn label(&mut self, entry: &Entry) {
+    pub fn label_for(&self, entry: &Entry) -> Option<Label> {
         let inherited = entry.action.predecessor().and_then(|old| {
             let own = OrderRef { sender: entry.sender, key: old.key() };
             let owned = self.exchange.open.iter().filter(|open| {
@@ -22,11 +22,24 @@ impl Reference {
             let is_own = self.is_open(own) || self.is_queued(own) && own != name(entry);
             self.labels.get(&if is_own { own } else { owned.map(|open| open.name).min()? }).copied()
         });
-        let label = if let Action::PlaceLabelled(it) = &entry.action { Some(it.label) } else { inherited };
-        self.labels.extend(label.map(|label| (name(entry), label)));
+        if let Action::PlaceLabelled(it) = &entry.action { Some(it.label) } else { inherited }
     }
 
-    pub fn cancel_labelled(&mut self, sender: SenderId, label: Label) -> Effect {
+    pub fn attach(&mut self, name: OrderRef, label: Label) {
+        if self
+            .label_cancels
+            .iter()
+            .any(|&(by, of)| (by.sender, of) == (name.sender, label) && name.key < by.key)
+        {
+            self.vetoes.entry(name).or_insert(Rejection::CancelledFirst);
+            self.cancelled_early.insert(name);
+        } else {
+            self.labels.insert(name, label);
+        }
+    }
+
+    pub fn cancel_labelled(&mut self, by @ OrderRef { sender, .. }: OrderRef, label: Label) -> Effect {
+        self.label_cancels.push((by, label));
         let mut orders = 0;
         for (name, _) in self.labels.clone().into_iter().filter(|it| (it.0.sender, it.1) == (sender, label)) {
             if self.is_open(name) {

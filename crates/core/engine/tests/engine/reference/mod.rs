@@ -90,6 +90,7 @@ pub struct Reference {
     barred: BTreeSet<OrderRef>,
     vetoes: BTreeMap<OrderRef, Rejection>,
     labels: BTreeMap<OrderRef, label::Label>,
+    label_cancels: Vec<(OrderRef, label::Label)>,
     waited: BTreeSet<OrderRef>,
     ladders: BTreeMap<(SenderId, AccountId, MarketId), Key>,
     echoes: Vec<(GatewayId, OrderRef)>,
@@ -178,10 +179,11 @@ impl Reference {
                     if matches!(step(&entry.action), 3 | 4) {
                         self.exchange.arrivals.note(routed, self.exchange.now);
                     }
-                    self.label(entry);
+                    let label = self.label_for(entry);
                     if let Some(after) = entry.action.predecessor() {
                         self.succeed(entry, after);
                     }
+                    label.into_iter().for_each(|label| self.attach(name, label));
                     if step(&entry.action) == 3 && self.is_final_at_commit(entry) {
                         self.run(routed);
                     } else {
@@ -245,7 +247,7 @@ impl Reference {
                 Effect::Cancelled { market, size: open.map_or(Size(0), |open| open.order.size) }
             }),
             Action::CancelMany { ref orders } => self.cancel_many(name, orders),
-            Action::CancelLabelled(ref label) => Ok(self.cancel_labelled(entry.sender, **label)),
+            Action::CancelLabelled(ref label) => Ok(self.cancel_labelled(name, **label)),
             Action::Quote(ref ladder) => {
                 account =
                     Some(ladder.account).filter(|&account| self.exchange.may_read(entry.sender, account));

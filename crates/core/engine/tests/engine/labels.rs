@@ -1,0 +1,56 @@
+//! Cancels by label, and the limit on one label's orders.
+
+use tidewater_types::orders::{MAX_CANCELS, Placement};
+use tidewater_types::*;
+
+use crate::venue::{Venue, order, post_only, restored};
+
+fn labelled(order: Order) -> Action {
+    Placement { order, after: None, deadline: None }.labelled("mine".parse().ok())
+}
+
+fn by_label() -> Action {
+    Action::CancelLabelled(Box::new("mine".parse().unwrap()))
+}
+
+fn open() -> (Venue, SenderId, AccountId) {
+    let mut venue = Venue::new();
+    let (ann, account) = venue.open(1 << 50);
+    venue.seal();
+    (venue, ann, account)
+}
+
+#[test]
+fn a_cancel_by_label_stops_the_order_that_it_overtook_and_no_later_one() {
+    let (mut venue, ann, account) = open();
+    let bid = labelled(post_only(account, Side::Buy, 1, 9_900));
+    let overtaken = venue.entry(ann, bid.clone());
+    venue.send(ann, by_label());
+    venue.seal();
+    venue.engine = restored(&venue.engine.snapshot());
+    let (early, late) = (venue.commit(overtaken), venue.send(ann, bid));
+    venue.seal();
+    assert_eq!(venue.effect(ann, early), Effect::Rejected(Rejection::CancelledFirst));
+    assert!(matches!(venue.effect(ann, late), Effect::Placed { resting: Size(1), .. }));
+}
+
+#[test]
+fn one_cancel_reaches_all_that_may_share_a_label() {
+    let (mut venue, ann, account) = open();
+    let bid = labelled(post_only(account, Side::Buy, 1, 9_900));
+    let keys: Vec<_> = (0..=MAX_CANCELS).map(|_| venue.send(ann, bid.clone())).collect();
+    venue.seal();
+    assert_eq!(venue.effect(ann, keys[MAX_CANCELS]), Effect::Rejected(Rejection::TooManyOrders));
+    let (cancel, again) = (venue.send(ann, by_label()), venue.send(ann, bid));
+    assert_eq!(venue.effect(ann, cancel), Effect::Swept { orders: MAX_CANCELS as u32 });
+    assert!(matches!(venue.effect(ann, again), Effect::Placed { .. }));
+    assert_eq!(venue.engine.extra_cost_total(), 0);
+}
+
+#[test]
+fn a_cancel_by_label_pays_for_the_queued_orders_that_it_meets() {
+    let (mut venue, ann, account) = open();
+    (0..MAX_CANCELS).for_each(|_| _ = venue.send(ann, labelled(order(account, Side::Buy, 1, 9_900))));
+    venue.send(ann, by_label());
+    assert_eq!(venue.engine.extra_cost_total(), MAX_CANCELS as u64 - 32);
+}
