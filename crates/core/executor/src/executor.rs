@@ -204,6 +204,7 @@ impl Executor {
             self.replay_streams.pinned().into_iter().chain(self.snapshot_server.pinned(now_us)).min();
         let retired = self.runner.engine.take_retired().into_iter().map(Arc::new).collect();
         let sealed = Sealed { replay: Arc::new(replay), block, retired };
+        debug_assert!(sealed.tells_the_fates_of(&self.runner.engine));
         self.history.replays.push(sealed.replay.clone(), pinned);
         self.history.blocks.push(sealed.block.clone(), self.block_streams.pinned());
         self.history.push(&mut *self.disk, sealed);

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use tidewater_archive::{Catalog, Kind, NewPiece, Piece};
-use tidewater_engine::RetiredKeys;
-use tidewater_types::block::Block;
+use tidewater_engine::{Engine, RetiredKeys};
+use tidewater_types::Fate;
+use tidewater_types::block::{Block, Record};
 use tidewater_types::peer::{Notice, Replay};
 
 use super::Item;
@@ -19,6 +20,18 @@ pub struct Sealed {
     pub block: Block,
     /// The keys that the engine forgot during this block.
     pub retired: Vec<Arc<RetiredKeys>>,
+}
+
+impl Sealed {
+    /// Whether the block says of each key what `engine` does. The archive keeps only the block's word.
+    pub fn tells_the_fates_of(&self, engine: &Engine) -> bool {
+        self.block.records().all(|record| {
+            let Ok(Record::Ran { entry, effect, .. }) = record else { return true };
+            let Fate::Ran { content, outcome } = engine.fate(entry.sender, entry.key) else { return true };
+            (content, outcome.effect, outcome.height.number())
+                == (entry.action.fingerprint(), effect, self.block.header.height.number())
+        })
+    }
 }
 
 /// Never empty once it is cut. A clone shares its blocks.
