@@ -16,9 +16,10 @@ const TARGET_US: Micros = 2_000;
 /// A backlog must last this much longer, and reach this, so that neither a signal nor a stall throttles anybody.
 const PATIENCE_S: f64 = 0.2;
 const ONSET_S: f64 = 0.04;
-/// A backlog is worked off over about this time, but with no less than this part of the speed admitted.
-const DRAIN_S: f64 = 0.25;
-const LEAST_PART: f64 = 0.4;
+/// A backlog is worked off over about this time, but with no less than this part of the speed admitted. Quiet holders
+/// pass it meanwhile, and a figure that swings would split the capacity unevenly.
+const DRAIN_S: f64 = 0.45;
+const LEAST_PART: f64 = 0.5;
 /// How slowly the estimate follows what gets done.
 const LEARN_S: f64 = 0.3;
 /// After `t` seconds with no backlog, the estimate's logarithm rises by this times `t` a second.

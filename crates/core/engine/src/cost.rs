@@ -20,6 +20,8 @@ pub struct Meter {
     pub steps: usize,
     /// All cost beyond list prices since this engine started.
     pub extra_total: u64,
+    /// Dead orders that have been cleared. That is nobody's cost, but takes as long as a message.
+    pub cleared_total: u64,
     bills: BTreeMap<(SenderId, Class), Bill>,
 }
 
@@ -49,8 +51,8 @@ impl Engine {
         mem::take(&mut self.meter.bills).into_values().collect()
     }
 
-    /// The sum of all that, since this engine started.
-    pub fn extra_cost_total(&self) -> u64 {
-        self.meter.extra_total
+    /// All work beyond list prices since this engine started, whether anybody paid for it or not.
+    pub fn extra_work_total(&self) -> u64 {
+        self.meter.extra_total + self.meter.cleared_total
     }
 }

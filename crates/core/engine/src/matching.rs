@@ -37,6 +37,8 @@ pub struct Taker {
 pub struct Reach {
     pub lots: u64,
     pub orders_met: usize,
+    /// Those of them that a timer has ended.
+    pub orders_overdue: usize,
     /// It ended before the book did, so the taker's rest would cross the book.
     pub stopped: bool,
 }
@@ -82,6 +84,7 @@ impl Engine {
                 self.orders.prefetch_index(self.orders.hash(order.id()));
                 self.tombstones.prefetch(order.account, order.sender);
                 if let Some(cause) = self.overdue(order.account, order.sender) {
+                    reach.orders_overdue += 1;
                     steps.push(Step::Remove(slot, cause));
                 } else if order.account == taker.account {
                     if taker.self_trade != SelfTrade::CancelIncoming {

@@ -68,12 +68,13 @@ impl Engine {
                 self_trade,
             };
             let reach = self.plan(&taker, MAX_MATCHES);
-            self.meter.steps += STEPS_PER_ORDER_MET * reach.orders_met;
+            let steps = STEPS_PER_ORDER_MET * (reach.orders_met - reach.orders_overdue);
+            self.meter.steps += steps;
             if time_in_force == TimeInForce::FillOrKill && reach.lots < taker.lots {
                 return Err(Rejection::CannotFill);
             }
             self.check_open_interest(&taker, reach.lots)?;
-            self.meter.steps += STEPS_PER_ORDER_MET * reach.orders_met;
+            self.meter.steps += steps;
             self.carry_out(&taker);
             self.follow_trades();
             filled = reach.lots as u32;

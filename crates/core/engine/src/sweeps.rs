@@ -116,6 +116,7 @@ impl Engine {
         let Some(scope) = self.sweeps.killer(order) else { return false };
         let sweep = self.sweeps.by_scope.get_mut(&scope).expect("it was just found");
         self.block.removed(order, sweep.cause);
+        self.meter.cleared_total += 1;
         sweep.pending -= 1;
         if sweep.pending == 0 {
             self.block.record(&sweep.record());

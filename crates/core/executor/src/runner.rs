@@ -81,7 +81,7 @@ impl Runner {
     }
 
     pub fn done(&self) -> Done {
-        Done { cost: self.listed.cost + self.engine.extra_cost_total(), ..self.listed }
+        Done { cost: self.listed.cost + self.engine.extra_work_total(), ..self.listed }
     }
 
     /// Tells a gateway whether the venue has gone on without a key.

@@ -60,8 +60,8 @@ impl Feed {
         self.snapshot.unarchived > of_old_rules.last().unwrap_or(base).height.number()
     }
 
-    pub fn backlog_us(&self, now_us: Micros) -> Micros {
-        self.unexecuted.front().map_or(0, |&(_, committed_us)| now_us - committed_us)
+    pub fn backlog_us(&self, now_us: Micros) -> Option<Micros> {
+        self.unexecuted.front().map(|&(_, committed_us)| now_us - committed_us)
     }
 
     /// The next message for the executor, if there is anything new. Its snapshot must cover `floor`.

@@ -9,10 +9,11 @@ use tidewater_types::dag::{Anchor, Constants, Link, Proof, Start};
 use tidewater_types::peer::Receipt;
 use tidewater_types::planted::Bug;
 use tidewater_types::timers::Timers;
-use tidewater_types::vertex::Vertex;
+use tidewater_types::vertex::{Pressure, Vertex};
 use tidewater_types::{Micros, REPLICAS, ReplicaId, UnixMillis};
 
 use crate::deadline::Deadline;
+use crate::load::spare_factor;
 use crate::overlap::Overlap;
 use crate::view::View;
 
@@ -105,6 +106,18 @@ impl Leader {
         now_us.saturating_sub(self.sequencer.sealed_us()) < view.timers.leaving_us()
     }
 
+    fn load(&self, pressure: Pressure, view: &View) -> Load {
+        let executors_us = Micros::from(pressure.executor_us) + self.overlap.held_us();
+        let workers_us = 1_000 * Micros::from(pressure.workers_ms);
+        // Executors may be idle while the pacer holds work for them.
+        let factor = if self.overlap.is_holding() && workers_us == 0 { spare_factor(pressure) } else { 1.0 };
+        Load {
+            backlog_us: executors_us.max(workers_us),
+            done_per_s: (1e3 * f64::from(pressure.cost_per_ms) * factor) as u32,
+            is_throttling: view.load.is_throttling(),
+        }
+    }
+
     /// Makes `own` an anchor, if that would order, seal or change anything. Returns it with its proof.
     pub fn propose(&mut self, own: &mut Vertex, time: UnixMillis, view: &View) -> Option<Arc<Anchor>> {
         let (now_us, timers, parent) = (own.round, &view.timers, view.chain.tip());
@@ -125,12 +138,7 @@ impl Leader {
         let overdue = pressed.then(|| tidewater_dag::needed_watermark(parent.height));
         let pressure = view.quorum_pressure(now_us);
         let cancels = &self.overlap.advance(now_us, view, &linked, pressure, overdue);
-        let load = Load {
-            backlog_us: (Micros::from(pressure.executor_us) + self.overlap.held_us())
-                .max(1_000 * Micros::from(pressure.workers_ms)),
-            done_per_s: 1_000 * u32::from(pressure.cost_per_ms),
-            is_throttling: view.load.is_throttling(),
-        };
+        let load = self.load(pressure, view);
         let capacity = self.capacity.step(now_us, load);
         let longest_block_us =
             self.deadline.longest_block_us(now_us.saturating_sub(self.sequencer.sealed_us()), view);

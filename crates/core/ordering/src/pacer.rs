@@ -7,6 +7,8 @@
 use tidewater_types::Micros;
 use tidewater_types::vertex::Pressure;
 
+use crate::load::spare_factor;
+
 /// In bytes of batches a microsecond. A cancel is 39 bytes, so this starts at 2 million a second.
 const FIRST_RATE: f64 = 80.0;
 const LEAST_RATE: f64 = 4.0;
@@ -63,11 +65,10 @@ impl Pacer {
     /// An overload may be many times what the executors run, and lasts. So the rate is their measured speed.
     pub fn refill_in_overload(&mut self, now_us: Micros, pressure: Pressure, holding: bool) {
         let (elapsed_us, excess_us) = (self.elapse(now_us), f64::from(pressure.executor_us) - TARGET_US);
-        if excess_us > 0.0 {
-            self.speed = (f64::from(pressure.bytes_per_10_us) / 10.0).max(LEAST_RATE);
-        } else if holding {
-            self.speed = (self.speed * (1.0 + elapsed_us / OVERLOAD_US)).min(MOST_RATE);
-        }
+        let measured = (f64::from(pressure.bytes_per_10_us) / 10.0 * spare_factor(pressure)).max(LEAST_RATE);
+        let growth = if holding { 1.0 + elapsed_us / OVERLOAD_US } else { 1.0 };
+        self.speed =
+            if excess_us > 0.0 { measured } else { (self.speed * growth).max(measured).min(MOST_RATE) };
         self.add_credit(self.speed * (1.0 - excess_us / OVERLOAD_US).clamp(0.25, 1.0), elapsed_us);
     }
 
@@ -127,8 +128,12 @@ mod tests {
         let mut waits_us = std::collections::VecDeque::from([0; 15]);
         for turn in 1..=1_000 {
             let executor_us = waits_us.pop_front().unwrap();
-            let pressure =
-                Pressure { executor_us, bytes_per_10_us: (10.0 * SPEED) as u16, ..Pressure::default() };
+            let pressure = Pressure {
+                executor_us,
+                bytes_per_10_us: (10.0 * SPEED) as u16,
+                busy_percent: 100,
+                ..Pressure::default()
+            };
             pacer.refill_in_overload(turn * PACE_US, pressure, true);
             while pacer.has_credit() {
                 pacer.spend(1_000);

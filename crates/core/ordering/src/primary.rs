@@ -427,7 +427,7 @@ impl Machine for Primary {
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.
         let replayed = self.joined.as_ref().is_some_and(|joined| self.feed.executed() >= joined.id.index);
-        self.view.load.backlog_us = if replayed { self.feed.backlog_us(now_us) } else { 0 };
+        self.view.load.note_backlog(now_us, self.feed.backlog_us(now_us).filter(|_| replayed));
         self.elect(now_us, out);
         let mut wake_us = self.speak(now, out);
         if let Some(adoption) = self.election.adoption() {

@@ -49,7 +49,7 @@ impl Primary {
             &[],
             (now_us - view.commits.committed_us().min(now_us)) as f64 / 1e6,
         );
-        status.add("execution_backlog_seconds", &[], self.feed.backlog_us(now_us) as f64 / 1e6);
+        status.add("execution_backlog_seconds", &[], self.feed.backlog_us(now_us).unwrap_or(0) as f64 / 1e6);
         status
     }
 

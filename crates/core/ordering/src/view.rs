@@ -1,8 +1,5 @@
 //! All that one replica knows. The election and the leader read it; the primary changes it.
 
-use std::cmp::Reverse;
-
-use tidewater_dag::quorum_reaches;
 use tidewater_types::dag::Standing;
 use tidewater_types::planted::Bug;
 use tidewater_types::timers::Timers;
@@ -81,17 +78,9 @@ impl View {
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
     }
 
-    /// That of the fourth best replica, in each respect. Gateways leave an executor or a worker that is far behind,
-    /// so a few slow ones need not slow the venue.
     pub fn quorum_pressure(&self, now_us: Micros) -> Pressure {
-        let own = self.load.pressure(now_us);
-        let all = || self.peers.active(now_us).map(|it| it.gossip.pressure).chain([own]);
-        Pressure {
-            executor_us: quorum_reaches(all().map(|it| Reverse(it.executor_us))).map_or(0, |it| it.0),
-            workers_ms: quorum_reaches(all().map(|it| Reverse(it.workers_ms))).map_or(0, |it| it.0),
-            cost_per_ms: quorum_reaches(all().map(|it| it.cost_per_ms)).unwrap_or(0),
-            bytes_per_10_us: quorum_reaches(all().map(|it| it.bytes_per_10_us)).unwrap_or(0),
-        }
+        let others = self.peers.active(now_us).map(|it| it.gossip.pressure);
+        crate::load::of_quorum(others.chain([self.load.pressure(now_us)]))
     }
 
     /// Makes the timers for a venue as slow as this one has proved to be.

@@ -86,9 +86,10 @@ pub struct Pressure {
     /// How far its executor trails its commits, and how far behind its fullest worker is.
     pub executor_us: u32,
     pub workers_ms: u16,
-    /// What its executor has lately run.
+    /// What its executor has lately run, and for how much of the time it had a commit to run.
     pub cost_per_ms: u16,
     pub bytes_per_10_us: u16,
+    pub busy_percent: u8,
 }
 
 /// What travels beside a vertex. It is no part of the DAG, and is never stored.

@@ -115,6 +115,10 @@ impl End {
         }
     }
 
+    pub fn is_overloaded(self) -> bool {
+        matches!(self, Self::Outcome { outcome, .. } if outcome.effect == Effect::Rejected(Rejection::Overloaded))
+    }
+
     pub fn is_refusal(self) -> bool {
         matches!(self, Self::Throttled | Self::Unavailable | Self::Invalid)
     }

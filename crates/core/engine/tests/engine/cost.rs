@@ -56,6 +56,24 @@ fn neither_a_sweep_nor_its_dead_orders_cost_anything() {
     }
     take(&mut venue, taker, 1);
     assert_eq!(costs(&venue.seal()), []);
+    assert_eq!(venue.engine.extra_work_total(), 10_000);
+}
+
+#[test]
+fn orders_that_a_timer_has_ended_cost_a_taker_nothing_while_they_wait_for_their_removal() {
+    let (mut venue, [_, taker, _]) = book(0);
+    let makers: Vec<_> = (0..40).map(|_| venue.open(RICH)).collect();
+    venue.seal();
+    for (maker, account) in makers {
+        (0..200)
+            .for_each(|_| _ = venue.send(maker, Action::Place(post_only(account, Side::Sell, 1, 10_000))));
+        venue.send(maker, Action::DeadMan { at: Some(venue.now + 10) });
+    }
+    venue.seal();
+    venue.wait(20);
+    take(&mut venue, taker, 1);
+    assert_eq!(costs(&venue.seal()), []);
+    assert!(venue.engine.resting_orders() > 0);
 }
 
 #[test]

@@ -44,7 +44,7 @@ fn one_cancel_reaches_all_that_may_share_a_label() {
     let (cancel, again) = (venue.send(ann, by_label()), venue.send(ann, bid));
     assert_eq!(venue.effect(ann, cancel), Effect::Swept { orders: MAX_CANCELS as u32 });
     assert!(matches!(venue.effect(ann, again), Effect::Placed { .. }));
-    assert_eq!(venue.engine.extra_cost_total(), 0);
+    assert_eq!(venue.engine.extra_work_total(), 0);
 }
 
 #[test]
@@ -52,5 +52,5 @@ fn a_cancel_by_label_pays_for_the_queued_orders_that_it_meets() {
     let (mut venue, ann, account) = open();
     (0..MAX_CANCELS).for_each(|_| _ = venue.send(ann, labelled(order(account, Side::Buy, 1, 9_900))));
     venue.send(ann, by_label());
-    assert_eq!(venue.engine.extra_cost_total(), MAX_CANCELS as u64 - 32);
+    assert_eq!(venue.engine.extra_work_total(), MAX_CANCELS as u64 - 32);
 }

@@ -1,15 +1,17 @@
 //! The promises to a key that is within its share: it is not refused, and it is not late.
 
-use tidewater_types::Height;
+use tidewater_types::{Height, Micros};
 
 use super::Case;
 use crate::findings::{Findings, Promise};
-use crate::records::{End, Transmission};
+use crate::records::{End, Kind, Transmission};
 use crate::tally::{Count, Scope, Tally};
 
 const MOST_BLOCKS: u64 = 3;
 /// A copy sent with less than this left of its key's life may expire through no fault of the venue.
 const TIME_TO_RUN_MS: u64 = 1000;
+/// Only an order that has waited this long over its share may be rejected for that.
+const LEAST_WAIT_US: Micros = 1_000_000;
 
 impl Case<'_> {
     pub(super) fn check_service(&self, tally: &mut Tally, findings: &mut Findings) {
@@ -25,6 +27,16 @@ impl Case<'_> {
         for copy in within.clone() {
             if copy.end.is_throttled() || (copy.end == End::Unavailable && !excused(copy)) {
                 broken(Promise::WronglyThrottled, Count::WronglyThrottled, "refused within its share");
+            }
+        }
+        let is_order = matches!(first.kind, Kind::Quote | Kind::Take);
+        for copy in self.copies.iter().filter(|copy| copy.end.is_overloaded()) {
+            if !is_order || copy.ended_us < first.sent_us + LEAST_WAIT_US {
+                broken(
+                    Promise::WronglyThrottled,
+                    Count::WronglyThrottled,
+                    "rejected for a wait that it can't have had",
+                );
             }
         }
         let mut judged = within.filter(|copy| !excused(copy));

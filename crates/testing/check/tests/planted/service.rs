@@ -254,3 +254,21 @@ fn blocks_that_stop_for_good_have_stalled() {
     script.stall_us = 9 * T..20 * T;
     script.breaks(Stalled);
 }
+
+#[test]
+fn only_an_order_that_has_waited_a_second_may_be_rejected_for_that() {
+    let rejected_after = |wait_us: Micros, action: Action| {
+        let mut script = Script::new();
+        (0..3).for_each(|_| busy_at(&mut script, 5 * T));
+        burst(&mut script, 5 * T, MAKER, 100);
+        let (entry, effect) = (script.entry(5 * T, MAKER, action), Effect::Rejected(Rejection::Overloaded));
+        let (copy, at_us) = (script.send(5 * T, &entry), 5 * T + wait_us);
+        let verdict = outcome(height(at_us), effect);
+        script.events.push(Event::Replied { copy, at_us, arrived: height(5 * T), verdict });
+        script.execute(height(at_us), &entry, effect);
+        script
+    };
+    rejected_after(T, quote()).holds();
+    rejected_after(T - 1, quote()).breaks(WronglyThrottled);
+    rejected_after(T, Action::Cancel { order: Key::new(0, 1) }).breaks(WronglyThrottled);
+}
