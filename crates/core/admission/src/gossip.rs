@@ -27,6 +27,10 @@ impl Flow {
         self.admitted[class as usize] += u64::from(admitted);
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.offered == [0; 4]
+    }
+
     pub fn add(&mut self, other: &Self) {
         for class in 0..4 {
             self.offered[class] += other.offered[class];

@@ -42,6 +42,9 @@ use throttled::Throttled;
 
 /// The least time between two control steps. It grows with the shards, which all hear from each other.
 const STEP_US: Micros = 5_000;
+/// With no copy for this long every window is empty and every limit lifted, so steps are this far apart.
+const IDLE_US: Micros = 2_000_000;
+const IDLE_STEP_US: Micros = 50_000;
 /// The least time between two reports of usage.
 const USAGE_US: Micros = 2_000;
 /// A worker that has not run for this long was paused, and must not judge by what it knew before.
@@ -59,6 +62,8 @@ pub struct Admission {
     shard: Shard,
     step_us: Micros,
     stepped_us: Option<Micros>,
+    /// The last step that saw any copy in the venue.
+    offered_us: Micros,
     reported_us: Micros,
     /// Whether the same shard on other replicas has yet to hear of the newest limits.
     limits_are_news: bool,
@@ -86,6 +91,7 @@ impl Admission {
             shard,
             step_us,
             stepped_us: None,
+            offered_us: 0,
             reported_us: 0,
             limits_are_news: false,
             ledger: Ledger::new(layout.shards, delay_us, u64::from(replica.0)),
@@ -224,9 +230,18 @@ impl Admission {
         }
     }
 
+    /// When the next control step is due. Any copy, here or in another worker's report, ends an idle spell at once.
+    pub fn due_us(&self) -> Micros {
+        let Some(stepped_us) = self.stepped_us else { return 0 };
+        let is_idle = stepped_us > self.offered_us + IDLE_US
+            && self.shard_flow.is_empty()
+            && self.sibling_flow.is_empty();
+        stepped_us + if is_idle { self.step_us.max(IDLE_STEP_US) } else { self.step_us }
+    }
+
     /// Runs the control step if it is due, and returns what to tell the replica's other shards.
     pub fn tick(&mut self, now_us: Micros) -> Option<Bytes> {
-        if self.stepped_us.is_some_and(|stepped_us| now_us < stepped_us + self.step_us) {
+        if now_us < self.due_us() {
             return None;
         }
         let demand = self.step(now_us);
@@ -265,6 +280,7 @@ impl Admission {
 
         let mut venue = own.clone();
         venue.flow.add(&std::mem::take(&mut self.sibling_flow));
+        self.offered_us = if venue.flow.is_empty() { self.offered_us } else { now_us };
         let mut shards_heard = 1;
         for sibling in self.siblings.iter().filter_map(|sibling| sibling.recent(now_us)) {
             venue.add_standing(sibling);

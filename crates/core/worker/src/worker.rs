@@ -22,8 +22,6 @@ use crate::missing_batches::MissingBatches;
 use crate::repair::Repair;
 
 const HEARTBEAT_US: Micros = 10_000;
-/// Admission's control step needs a poll this often.
-const POLL_US: Micros = 5_000;
 /// Fetches are served this far apart, so that a replica catching up cannot crowd out trading.
 const FETCH_GAP_US: Micros = 400;
 /// The longest that a peer pauses between two dials.
@@ -493,7 +491,7 @@ impl Machine for Worker {
         let fetch_due_us = self.serve_fetch(now_us, out)?;
         let stream_due_us = if self.arrived.is_empty() { Micros::MAX } else { self.stream_due_us };
         let dues_us = [batch_due_us, sync_due_us, stream_due_us, fetch_due_us, self.heartbeat_due_us];
-        self.poll_due_us = dues_us.into_iter().fold(now_us + POLL_US, Micros::min).max(now_us);
+        self.poll_due_us = dues_us.into_iter().fold(self.intake.admission.due_us(), Micros::min).max(now_us);
         Ok(self.poll_due_us)
     }
 

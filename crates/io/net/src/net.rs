@@ -51,6 +51,8 @@ pub struct Net {
     pace_us: Micros,
     /// The least time from one wake-up to the next, unless a deadline comes first.
     rest_us: Micros,
+    /// The last two wake-ups were within a pace. Otherwise a rest would only add one.
+    is_busy: bool,
 }
 
 impl Net {
@@ -71,6 +73,7 @@ impl Net {
             sent_bytes: 0,
             woke_us: mono_us(),
             pace_us: cluster.pace_us,
+            is_busy: false,
             rest_us: match me {
                 // Most of what these get must wait for the next batch anyway.
                 NodeId::Gateway(_) | NodeId::Worker(..) | NodeId::Follower(_) => {
@@ -173,12 +176,13 @@ impl Net {
         let deadline_us = deadline_us.min(self.emulation.limp());
         let own_us = self.deadline_us();
         // Resting outside the poller also spares each sender the cost of waking this thread.
-        if own_us > 0 {
+        if own_us > 0 && self.is_busy {
             let rest_us = deadline_us.min(self.woke_us + self.rest_us).saturating_sub(mono_us());
             thread::sleep(Duration::from_micros(rest_us));
         }
         self.poller.wait(deadline_us.min(own_us), &mut self.ready)?;
         let now_us = mono_us();
+        self.is_busy = now_us < self.woke_us + self.pace_us;
         self.woke_us = now_us;
         self.distant.poll(now_us, &mut self.ready)?;
         self.ready.retain(|&readiness| {
