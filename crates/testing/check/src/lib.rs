@@ -8,6 +8,40 @@
 //! 2. `share` finds the copies that were within their share, a second at a time, and `fairness`
 //!    judges each stretch of overload.
 //! 3. `keys` puts all that is known of each key side by side, and judges it.
+//!
+//! # What it counts
+//!
+//! `docs/promises.md` states the promises. Each of these breaks a safety promise:
+//!
+//! - `lost`: an acked key that is in no block, or whose listening client is never told; an outcome that
+//!   differs from the block's.
+//! - `unanswered`: each copy that got none.
+//! - `refused_but_executed`: a key that ran with every copy refused, or that was said to have expired or
+//!   never run; an order that ran after its own deadline.
+//! - `executed_twice`: a key that ran twice; an outcome given to other content; that error given to a true
+//!   retry.
+//! - `diverged`: two headers for one height; a body or a parent that does not match its hash.
+//! - `block_order`: each that follows a fill, or an accepted order that is not post-only.
+//! - `cancel_missed`: such an order resting or filling; a cancel that succeeds, or calls its order gone,
+//!   while an order that it names and may cancel rests.
+//! - `revocation`: an order left resting; a trade without authority; a grant not honoured.
+//! - `money`: any difference in the final audit: in total, or between one account and a replay of its fills
+//!   or the sum of its ledger; negative equity there.
+//! - `uncertified`: a certificate with fewer; a gap in a lane's certified batches; a message, drawn from each
+//!   block, that has none.
+//! - `forgotten`: each that is missing or changed when `bench` reads them all again after the run.
+//!
+//! # Limits
+//!
+//! - It samples. Windows move in steps of 1 ms for the idle test, and of 100 ms for `unfair`. A holder is
+//!   over its share throughout if it is in each 100 ms.
+//! - In the exceptions to `unfair`, "over 200 ms" is any three slices, or one stretch as measured in steps of
+//!   10 ms. A holder's rate is its part, spread evenly.
+//! - It follows the capacity that the blocks commit, down to the workload's `capacity_floor`.
+//! - It takes weights as fixed for the length of a run. A message that did not run counts at its list price.
+//! - It compares state hashes, and does not recompute them. It does not judge matching or margin.
+//! - On several machines it trusts their clocks to order sends. That bears on shares, on stale fills, and on
+//!   which orders were answered before another machine's cancel-all was sent.
 
 mod capacity;
 mod certificates;
