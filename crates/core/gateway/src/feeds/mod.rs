@@ -261,8 +261,13 @@ impl Feeds {
             }
             let ids = self.waiting.remove(&(height, need)).expect("just listed");
             if need == Need::Header && height == cx.venue.published() {
-                // Clients count the three blocks from the newest header that they have seen.
-                ids.into_iter().for_each(|id| self.ready.push_front((id, Height(0))));
+                // Clients count the three blocks from the newest header that they have seen. Visitors send nothing.
+                for id in ids {
+                    match self.subscriptions.get(&id).map(|it| it.interest.asker) {
+                        Some(SenderId::PUBLIC) => self.ready.push_back((id, Height(0))),
+                        _ => self.ready.push_front((id, Height(0))),
+                    }
+                }
             } else {
                 self.wake(ids, Height(0));
             }

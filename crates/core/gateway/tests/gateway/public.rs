@@ -67,3 +67,17 @@ fn a_visitors_unanswered_queries_leave_room_for_anothers() {
     rig.gateway.replies().for_each(drop);
     assert!(!is_busy(&mut rig, OTHER));
 }
+
+#[test]
+fn a_trader_is_told_of_a_block_before_visitors_are() {
+    let mut rig = Rig::new();
+    let headers = |asker| Request::Subscribe { id: 0, asker, topic: Topic::Headers, from: None };
+    rig.open(VISITOR);
+    rig.send(VISITOR, headers(SenderId::PUBLIC));
+    rig.send(CLIENT, headers(ALICE));
+    rig.replies.clear();
+    rig.run_ms(100);
+    let feeds = rig.replies.iter().filter(|(_, reply)| matches!(reply, Reply::Feed { .. }));
+    let told: Vec<_> = feeds.map(|&(connection, _)| connection).collect();
+    assert!(told.len() > 4 && told.chunks(2).all(|pair| pair == [CLIENT, VISITOR]), "{told:?}");
+}

@@ -30,17 +30,20 @@ const THROTTLED: usize = 2;
 const THROTTLED_US: Micros = 200_000;
 /// The queue of connections that either side has ended. Closing one costs as much as several replies.
 const ENDING: usize = 3;
+/// The queue of connections that read with no login. Anybody can open thousands.
+const VISITORS: usize = 4;
 /// The queue of connections that were in the first with more than [`BULKY_BYTES`] to write.
-const BULKY: usize = 4;
+const BULKY: usize = 5;
 const BULKY_BYTES: usize = 2048;
 /// The budgets of one turn, by queue.
-const READ_BUDGET_BYTES: [usize; 4] = [96 * 1024, 32 * 1024, 64 * 1024, 16 * 1024];
-const WRITE_BUDGET_BYTES: [(usize, usize); 5] = [
+const READ_BUDGET_BYTES: [usize; 5] = [96 * 1024, 32 * 1024, 64 * 1024, 16 * 1024, 16 * 1024];
+const WRITE_BUDGET_BYTES: [(usize, usize); 6] = [
     (FIRST, 128 * 1024),
     (BULKY, 128 * 1024),
     (SECOND, 16 * 1024),
     (THROTTLED, 64 * 1024),
     (ENDING, 32 * 1024),
+    (VISITORS, 16 * 1024),
 ];
 const ARRIVALS_PER_TURN: usize = 16;
 
@@ -64,15 +67,17 @@ const BUFFERED_BYTES: usize = 8 << 20;
 const LONGEST_TURN_US: Micros = 1_000_000;
 
 /// Queues of connections, each with the time when it joined. They are served in order, and none is ever starved.
-type Turns = [VecDeque<(ConnectionId, Micros)>; 5];
+type Turns = [VecDeque<(ConnectionId, Micros)>; 6];
 
 struct Client {
     stream: TlsStream,
     awaits_read: bool,
     /// What may be left of the input that a review found waiting, and how long it has waited since.
     unread: Option<(usize, Micros)>,
-    awaits_write: [bool; 5],
+    awaits_write: [bool; 6],
     throttled_until_us: Micros,
+    /// Unknown until it logs in, or is answered without having done so.
+    is_visitor: Option<bool>,
     ending: bool,
     congested: bool,
     /// The longest reply since the backlog was last empty.
@@ -84,12 +89,14 @@ struct Client {
 }
 
 impl Client {
-    /// `usual`, unless the connection is ending or being throttled.
+    /// `usual`, unless the connection is ending, being throttled, or a visitor's that is not filling up.
     fn queue(&self, now_us: Micros, usual: usize) -> usize {
         if self.ending {
             ENDING
         } else if now_us < self.throttled_until_us {
             THROTTLED
+        } else if self.is_visitor == Some(true) && self.stream.backlog_bytes() < CONGESTED_BYTES {
+            VISITORS
         } else {
             usual
         }
@@ -155,7 +162,8 @@ impl Sockets {
                 stream,
                 awaits_read: true,
                 unread: None,
-                awaits_write: [false; 5],
+                awaits_write: [false; 6],
+                is_visitor: None,
                 throttled_until_us: 0,
                 ending: false,
                 congested: false,
@@ -252,8 +260,15 @@ impl Sockets {
             (client.close_at_us, client.ending) = (Some(now.mono_us + LINGER_US), true);
             self.watched.insert(id);
         }
-        if let Reply::Copy { verdict: Verdict::Refused(Refusal::Throttled { .. }), .. } = reply {
-            client.throttled_until_us = now.mono_us + THROTTLED_US;
+        match reply {
+            Reply::Copy { verdict: Verdict::Refused(Refusal::Throttled { .. }), .. } => {
+                client.throttled_until_us = now.mono_us + THROTTLED_US;
+            }
+            Reply::LoggedIn { .. } => client.is_visitor = Some(false),
+            Reply::Answer { .. } | Reply::Feed { .. } | Reply::FeedEnded { .. } => {
+                client.is_visitor.get_or_insert(true);
+            }
+            _ => {}
         }
         let can_wait =
             matches!(reply, Reply::Feed { update, .. } if !matches!(update, Update::Header { .. }));
@@ -337,7 +352,7 @@ impl Sockets {
     /// Dismisses those that send faster than they are read. Their copies would wait in the kernel, where
     /// no deadline reaches them, while replies to earlier ones made the connection look well.
     fn review_input(&mut self, passed_us: Micros, gateway: &mut Gateway) {
-        for &(id, _) in self.readers[SECOND].iter().chain(&self.readers[THROTTLED]) {
+        for &(id, _) in [SECOND, THROTTLED, VISITORS].into_iter().flat_map(|queue| &self.readers[queue]) {
             let Some(client) = self.clients.get_mut(&id) else { continue };
             let (_, waited_us) = client.unread.get_or_insert((BUFFERED_BYTES, 0));
             *waited_us += passed_us;

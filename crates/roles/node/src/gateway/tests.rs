@@ -12,8 +12,9 @@ use tidewater_gateway::ConnectionId;
 use tidewater_net::{Poller, Readiness, TlsStream};
 use tidewater_types::client::{Reply, Request, Verdict, append_frame, split_frame};
 use tidewater_types::machine::Now;
-use tidewater_types::venue::Layout;
-use tidewater_types::{Class, Height, Refusal, ReplicaId};
+use tidewater_types::query::Answer;
+use tidewater_types::venue::{Identity, Layout};
+use tidewater_types::{Class, Height, HolderId, PublicKey, Refusal, ReplicaId, SenderId};
 
 use super::*;
 
@@ -273,6 +274,22 @@ fn a_short_reply_is_written_in_the_same_turn_as_a_long_one_before_it() {
     server.sockets.write(server.now, &mut server.gateway);
     assert!(!server.sockets.has_quiet_output());
     while quiet.read().unwrap().is_empty() {}
+}
+
+#[test]
+fn a_trader_is_answered_ahead_of_many_visitors_and_no_block_waits_for_them() {
+    let mut server = Server::new();
+    let mut clients: Vec<Client> = (0..400).map(|_| server.connect()).collect();
+    let (public_key, identity) = (PublicKey([2; 32]), Identity { sender: SenderId(2), holder: HolderId(2) });
+    server.sockets.send(server.now, ConnectionId(400), &Reply::LoggedIn { public_key, identity });
+    let answer = Reply::Answer { id: 0, answer: Answer::Markets(Vec::new()) };
+    (1..=400).for_each(|id| server.sockets.send(server.now, ConnectionId(id), &answer));
+    server.sockets.write(server.now, &mut server.gateway);
+    assert!(!server.sockets.has_quiet_output());
+    while !clients[399].read().unwrap().contains(&answer) {}
+    while clients[398].read().unwrap().is_empty() {
+        server.turn();
+    }
 }
 
 #[test]
