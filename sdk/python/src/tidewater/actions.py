@@ -91,7 +91,7 @@ class CancelMany(Tagged):
 
 
 class CancelLabel(Tagged):
-    """Cancels the sender's orders that have this label. It also stops those on their way with smaller keys."""
+    """Cancels the sender's orders that have this label, and stops those on their way with smaller keys."""
 
     label: str
 
