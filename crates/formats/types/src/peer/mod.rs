@@ -55,6 +55,6 @@ impl Message {
     /// Whether it may wait a pace to share a packet. A primary relays every worker's demand to every
     /// other, so packets of their own would grow with the square of the shards.
     pub fn can_wait(&self) -> bool {
-        matches!(self, Self::Worker(ToWorker::Demand(..)) | Self::Primary(ToPrimary::Demand(_)))
+        matches!(self, Self::Worker(ToWorker::Demand(..)))
     }
 }
