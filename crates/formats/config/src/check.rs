@@ -52,7 +52,7 @@ pub(crate) fn cluster(file: &ClusterFile) -> Result<(), Mistake> {
 pub(crate) fn hosts(list: &HostList) -> Result<(), Mistake> {
     let host =
         |host: &str, key: String| Address::new(host, 1).map(drop).map_err(|problem| Mistake { key, problem });
-    settings(list.shards, list.pace_us, list.history)?;
+    settings(list.shards, list.pace_us(), list.history)?;
     list.store.iter().try_for_each(crate::Store::check)?;
     round_trips(&list.round_trips_ms)?;
     counts(list.replicas.len(), list.gateways.len(), list.followers.len())?;

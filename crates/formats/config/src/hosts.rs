@@ -16,14 +16,17 @@ use crate::{
 
 /// How many followers one node feeds while all is well.
 const FAN_OUT: usize = 4;
+const PACE_PER_WORKER_US: Micros = 1_000;
+/// The longest that is chosen unasked.
+const LONGEST_PACE_US: Micros = 8_000;
 
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct HostList {
     pub version: u32,
     pub shards: u8,
-    #[serde(default = "ClusterFile::default_pace_us")]
-    pub pace_us: Micros,
+    /// See [`HostList::pace_us`].
+    pub pace_us: Option<Micros>,
     pub round_trips_ms: Vec<Vec<f64>>,
     /// Each host's ports count up from here.
     #[serde(default = "HostList::default_first_port")]
@@ -82,6 +85,18 @@ pub struct FollowerHost {
 }
 
 impl HostList {
+    /// Each worker sends a packet to six peers every pace, and a machine is bound by packets. So by default the
+    /// pace grows with the workers of one replica that share a machine (`journal/the-burst-on-small-machines.md`).
+    pub fn pace_us(&self) -> Micros {
+        let sharing = |replica: &ReplicaHosts| {
+            let on = |host: &String| replica.workers.iter().filter(|other| *other == host).count();
+            replica.workers.iter().map(on).max().unwrap_or(self.shards.into()) as Micros
+        };
+        let most = self.replicas.iter().map(sharing).max().unwrap_or(0);
+        self.pace_us
+            .unwrap_or((most * PACE_PER_WORKER_US).clamp(ClusterFile::default_pace_us(), LONGEST_PACE_US))
+    }
+
     pub const fn default_first_port() -> u16 {
         7000
     }
@@ -140,7 +155,7 @@ impl HostList {
             version: VERSION,
             shards: self.shards,
             first_shards,
-            pace_us: self.pace_us,
+            pace_us: self.pace_us(),
             round_trips_ms: self.round_trips_ms.clone(),
             emulate: false,
             certify_first: before.is_some_and(|before| before.certify_first),

@@ -197,3 +197,22 @@ fn addresses_keep_their_spelling() {
         assert!(text.parse::<Address>().is_err(), "{text}");
     }
 }
+
+#[test]
+fn the_pace_suits_the_workers_that_share_a_machine_unless_it_is_given() {
+    let pace_us = |settings: &str, workers: &str| {
+        let replicas: String = (0..7)
+            .map(|number| format!("[[replica]]\nregion = 0\nhost = \"r{number}\"\n{workers}\n"))
+            .collect();
+        let text = format!(
+            "version = 1\n{settings}\nround_trips_ms = [[2]]\n{replicas}[[gateway]]\nhome = 0\nhost = \"g\"\n"
+        );
+        provision(&TempDir::new().unwrap(), &text).pace_us
+    };
+    assert_eq!(pace_us("shards = 1", ""), 2_000);
+    assert_eq!(pace_us("shards = 4", ""), 4_000);
+    assert_eq!(pace_us("shards = 16", ""), 8_000);
+    assert_eq!(pace_us("shards = 4", r#"workers = ["a", "b", "c", "d"]"#), 2_000);
+    assert_eq!(pace_us("shards = 4", r#"workers = ["a", "a", "a", "d"]"#), 3_000);
+    assert_eq!(pace_us("shards = 4\npace_us = 1500", ""), 1_500);
+}

@@ -85,7 +85,7 @@ pub(crate) fn prepare(folder: &Folder, options: &Options, ports: &mut Ports) -> 
         store,
         version: VERSION,
         shards: options.shards,
-        pace_us: options.pace_us.unwrap_or_else(pace_for_this_machine_us),
+        pace_us: Some(options.pace_us.unwrap_or_else(pace_for_this_machine_us)),
         round_trips_ms: options.topology.round_trips_ms(),
         first_port: HostList::default_first_port(),
         open_admin: false,
