@@ -9,7 +9,7 @@ use tidewater_types::orders::Limits;
 use tidewater_types::query::GrantView;
 use tidewater_types::{AccountId, HolderId, Key, MarketId, Rejection, SenderId, UnixMillis};
 
-use crate::limits::MAX_GRANTS_PER_ACCOUNT;
+use crate::limits::MAX_GRANTS_PER_OWNER;
 use crate::set_back::SetBack;
 use crate::store::{Bits, Keyed, Row, Table};
 use crate::timers::Timers;
@@ -60,7 +60,8 @@ pub struct Grants {
     /// Rows without terms, by the deadline of their latest key.
     ended: BTreeSet<(UnixMillis, AccountId, SenderId)>,
     in_force: BTreeSet<(AccountId, SenderId)>,
-    counts: BTreeMap<AccountId, u32>,
+    /// How many are in force, by owner.
+    counts: BTreeMap<SenderId, u32>,
     /// How many rows there are for each owner and agent.
     agents: BTreeMap<(SenderId, SenderId), u32>,
     /// Those in `agents`, and perhaps others. Most senders own nothing, and so never search that tree.
@@ -149,7 +150,7 @@ impl Grants {
         if self.table.by_id((account, agent)).is_some_and(|grant| key < grant.latest) {
             return Err(Rejection::Superseded);
         }
-        let is_full = self.counts.get(&account).is_some_and(|&count| count >= MAX_GRANTS_PER_ACCOUNT);
+        let is_full = self.counts.get(&owner).is_some_and(|&count| count >= MAX_GRANTS_PER_OWNER);
         if is_full && self.listed(account, agent).is_none() {
             return Err(Rejection::OutOfRange);
         }
@@ -190,7 +191,7 @@ impl Grants {
         if let Some(terms) = &grant.terms {
             terms.expires.iter().for_each(|&at| self.expiries.insert(terms.grantor, at, (account, agent)));
             self.in_force.insert((account, agent));
-            *self.counts.entry(account).or_default() += 1;
+            *self.counts.entry(grant.owner).or_default() += 1;
         } else {
             self.ended.insert((grant.latest.deadline(), account, agent));
         }
@@ -206,7 +207,7 @@ impl Grants {
                 self.expiries.remove(terms.grantor, at, (account, agent));
             }
             self.in_force.remove(&(account, agent));
-            self.counts.entry(account).and_modify(|count| *count -= 1);
+            self.counts.entry(grant.owner).and_modify(|count| *count -= 1);
             self.version += 1;
         } else {
             self.ended.remove(&(grant.latest.deadline(), account, agent));

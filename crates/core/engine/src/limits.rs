@@ -24,7 +24,8 @@ pub const MAX_MINTED_PER_HOLDER: u32 = 100_000;
 /// The operator's new key can't be replaced by a message from less than this long after. Until gateways have
 /// closed the old key's connections, whoever holds that key could otherwise take the role back.
 pub const OPERATOR_HANDOVER_MS: u64 = 5_000;
-pub const MAX_GRANTS_PER_ACCOUNT: u32 = 100_000;
+/// On all of its accounts. A grant needs no margin, and an owner can open accounts by itself.
+pub const MAX_GRANTS_PER_OWNER: u32 = 100_000;
 /// Of one account, and of one sender.
 pub const MAX_OPEN_ORDERS: u32 = 100_000;
 pub const MAX_ORDERS: usize = 64_000_000;

@@ -12,6 +12,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::*;
 
+use crate::admin::run;
 use crate::venue::{DOLLAR, Venue, assert_conserved, audit, open_orders, order, restored};
 
 const RICH: i128 = 1_000_000_000 * DOLLAR;
@@ -249,4 +250,27 @@ fn cancels_free_their_margin_at_once_and_leave_the_queue_in_order() {
         assert_eq!(filled.collect::<Vec<_>>(), keys);
         assert_eq!(venue.effect(maker, too_much), Effect::Rejected(Rejection::Margin));
     }
+}
+
+#[test]
+fn more_accounts_buy_an_owner_no_more_grants() {
+    let mut venue = Venue::new();
+    let [(owner, _), (other, others)] = [(); 2].map(|()| venue.open(0));
+    let agents: Vec<SenderId> = (0..=MAX_GRANTS_PER_OWNER / 50).map(|_| venue.onboard()).collect();
+    venue.seal();
+    (0..50).for_each(|_| _ = venue.send(owner, Action::AddAccount));
+    venue.seal();
+    let grant = |account, agent| Action::Grant { account, agent, markets: Vec::new(), expires: None };
+    let (&last, agents) = agents.split_last().unwrap();
+    for account in (2..52).map(AccountId) {
+        agents.iter().for_each(|&agent| _ = venue.send(owner, grant(account, agent)));
+    }
+    venue.seal();
+    venue.engine = restored(&venue.engine.snapshot());
+    let account = AccountId(2);
+    assert_eq!(run(&mut venue, owner, grant(account, last)), Effect::Rejected(Rejection::OutOfRange));
+    assert_eq!(run(&mut venue, owner, grant(account, agents[0])), Effect::Done);
+    assert_eq!(run(&mut venue, other, grant(others, last)), Effect::Done);
+    run(&mut venue, owner, Action::Revoke { account: AccountId(3), agent: agents[0] });
+    assert_eq!(run(&mut venue, owner, grant(account, last)), Effect::Done);
 }
