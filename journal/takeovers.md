@@ -30,7 +30,7 @@ A successor had to hold the highest vote among its promises. If four replicas re
 The hub now stands as a last resort, and fetches that chain. Letting every successor do so would cost a round trip where another needs none, and would adopt stranded
 cancels that the others drop. The model check has the step, and finds a fork if the vote need not be higher.
 
-An ambush for it then failed 5 of 100 seeds, for three other reasons:
+An ambush for it still failed a few seeds in a hundred. I found three other causes, the second by reading:
 
 - The hub handed over to a spoke, since its own handicap outweighed any number of replicas out of reach.
 - A worker tried its sources by number, so once the hub had a batch it was asked sixth.
