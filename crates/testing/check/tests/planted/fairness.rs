@@ -218,3 +218,44 @@ fn shares_and_slices_follow_a_change_of_capacity() {
     throttled_after(24).breaks(WronglyThrottled);
     throttled_after(25).holds();
 }
+
+#[test]
+fn a_lull_may_be_scattered_and_its_dues_follow_the_committed_capacity() {
+    let silent_at = |tenths: &[u64], committed, admitted| {
+        let is_silent = |at_us| tenths.contains(&(at_us / (100 * MS)));
+        let mut script = traffic(|at_us| [if is_silent(at_us) { (0, 0) } else { (200, admitted) }; 2]);
+        script.facts.capacity_floor = Some(500);
+        script.commit_capacity(0, committed);
+        script
+    };
+    silent_at(&[49, 54, 59], 1_000, 50).holds();
+    silent_at(&[54, 59], 1_000, 49).breaks(Unfair);
+    // The only window that is judged ends with the lull.
+    let last_window = |committed, admitted| {
+        let mut script = traffic(|at_us| match at_us {
+            ..2_000_000 | 5_700_000.. => [(0, 0); 2],
+            _ => [(200, admitted); 2],
+        });
+        script.facts.capacity_floor = Some(500);
+        script.commit_capacity(0, committed);
+        script
+    };
+    last_window(600, 28).holds();
+    last_window(600, 26).breaks(Unfair);
+    last_window(100, 23).holds();
+    last_window(100, 22).breaks(Unfair);
+}
+
+#[test]
+fn only_messages_within_their_share_raise_the_most_to_admit() {
+    let is_unfair_beside_exits = |sender, admitted| {
+        let mut script = overload([admitted; 2]);
+        for at_us in (T..6 * T).step_by(100 * MS as usize) {
+            (0..150).for_each(|_| _ = script.run(at_us, sender, Action::DeadMan { at: None }, Effect::Done));
+        }
+        script.report().violations[&Unfair] > 0
+    };
+    // They need 3,000 in the window, so it may admit 3,300.
+    assert_eq!([7, 8].map(|admitted| is_unfair_beside_exits(QUIET, admitted)), [false, true]);
+    assert!(is_unfair_beside_exits(AGENT, 7));
+}
