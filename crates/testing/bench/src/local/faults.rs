@@ -107,6 +107,10 @@ impl FaultInjector<'_> {
             None if fault.harm == Harm::Deafen => {}
             None => self.restart(target, &mut holds())?,
         }
+        // What was sent or written last is still being held back, and so is all that follows it.
+        if let Harm::Lag { delay_us } | Harm::SlowDisk { delay_us } = fault.harm {
+            thread::sleep(clock::until(clock::now_us() + delay_us));
+        }
         self.announce(&format!("end of: {}", record.label));
         Ok(history::Fault { end_us: Some(clock::now_us()), ..record })
     }
