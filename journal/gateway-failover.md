@@ -72,6 +72,16 @@ The limp showed only with syncs of 3 ms, where a stop of 60 ms is within the pat
 samples by the executor in use, which limped too, and all other cancels by the shadow. It then took all workers to be slow,
 for good. With the quickest report for both, and a second trial before that verdict, it is 37 to 40.
 
+## A replica that knows it is cut off
+
+**Problem.** All evidence against a worker came from commits, so behind a partition that held the leader, a gateway moved only after the
+takeover's first commit, up to 92 ms after the new leader took office. `sick-partition` gave 218 and 188 ms, against a limit of 150.
+
+A primary knows within 40 ms that it is out of touch with every quorum, and a peer's word may count against it. Its workers now pass that on.
+Acting on it after 4 ms made the simulator's p99 250 ms: the gateway moved to a cut-off replica whose word was still on its way, and that worker
+turned the copies away as duplicates. It now waits for the longest one-way trip, and sends such copies again at the next move. The simulator
+gives 100 to 112, from 108 to 141, and real processes 126, 137 and 119.
+
 ## Feeds
 
 A subscription is only a cursor into the chain of blocks, and nothing is queued for it. Resuming, catching
