@@ -95,8 +95,9 @@ async def test_a_gateway_that_runs_for_a_ninth_of_the_time_is_left(folder: Path,
 async def test_an_order_that_arrives_after_its_own_deadline_does_not_run(folder: Path, proxy: Proxy) -> None:
     async with bob(folder, proxy, alone=True) as (client, sender):
         proxy.reads.clear()
-        order = tw.Order(ACCOUNT, MARKET, "buy", D("0.001"), D(50_000), "immediate_or_cancel")
-        pending = await sender.submit(tw.Place(replace(order, deadline_ms=client.now_ms() + 100)))
+        size, soon_ms = D("0.001"), client.now_ms() + 100
+        order = tw.Order(ACCOUNT, MARKET, "buy", size, D(50_000), "immediate_or_cancel", deadline_ms=soon_ms)
+        pending = await sender.submit(tw.Place(order))
         await asyncio.sleep(1.5)
         proxy.reads.set()
         effect = (await pending).effect
