@@ -1,6 +1,13 @@
 //! What the vertices that an anchor links to say of members and lanes.
 //!
 //! Receipts are cumulative, so a replica's newest vertex stands for its whole chain.
+//!
+//! A lane is named by its replica, its shard, its kind and its worker's incarnation. Receipts count only from
+//! the incarnations that the anchor names, since an earlier one's disk may be gone.
+//!
+//! A restarted worker gets new lanes when an anchor names its new incarnation. Its old lanes end at the
+//! previous cut, once that is certified. Whatever lay beyond was never acknowledged, and gateways send those
+//! copies again.
 
 use tidewater_types::batch::{LaneId, LaneKind, Tip};
 use tidewater_types::dag::{Anchor, Cut, Standing};

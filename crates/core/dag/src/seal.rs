@@ -1,4 +1,18 @@
 //! When a block may end, going by the watermarks in the anchors' histories.
+//!
+//! A gateway that publishes block *g* then tells its workers so. That is its **watermark**. A worker's
+//! watermark says: my gateways have forwarded all that reached them before they published block *g*, and all
+//! that reached them before time *t*, and it is in my lanes up to these batches. A gateway that has sent
+//! nothing for 10 ms counts as having had nothing to send until 10 ms ago.
+//!
+//! | rule | what it says |
+//! |---|---|
+//! | complete | A seal states the time up to which every present worker's input is in the cut. A take with a later stamp waits for the next, so it runs after every cancel that arrived before it |
+//! | seal | Block *h* is sealed once the cut covers every present worker's watermark *h* − 2, and is complete past those watermarks. A message that arrived when *g* was the newest block is therefore in block *g* + 3 at the latest |
+//! | length | A block lasts at least the longest round trip, and 10 ms. An empty one lasts 100 ms. Whatever the watermarks say, none lasts over 200 ms, or three round trips if that is more |
+//! | absent | No seal waits for a replica or a worker that has been silent for 80 ms. Nor for one whose watermark trails the others' by `90 ms + 4 × pace + round trip`, until it has kept up for twice that. A worker gives its gateways 20 ms less |
+//!
+//! Waiting delays only the seal, never a commit.
 
 use std::collections::{BTreeMap, VecDeque};
 

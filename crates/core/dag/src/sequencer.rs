@@ -1,4 +1,8 @@
 //! Works out each anchor of a term from the one before, and from the vertices in its history.
+//!
+//! An anchor carries its cut, height, members and absent workers, and the constants that went into them, so
+//! no replica's own settings enter the order. All of that is a pure function of the DAG, but for the time and
+//! how far the leader held the cancel lanes.
 
 use std::sync::Arc;
 

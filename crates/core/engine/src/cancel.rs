@@ -1,4 +1,9 @@
 //! Cancels: of one order, of many, and by the dead-man switch.
+//!
+//! A plain cancel looks for its key among the sender's own orders, and then among those of its first 256
+//! agents. If that leaves agents unsearched it is `Ambiguous`, and still stops an order of that key that is
+//! on its way. The operator's plain cancel stops nobody else's. A cancel has no effect on a message that is
+//! not an order or a mass quote.
 
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;

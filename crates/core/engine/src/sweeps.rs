@@ -3,6 +3,11 @@
 //! A small sweep removes its orders at once. A large one only notes its scope and a [`Cut`] through the priorities,
 //! which makes all that rested there *dead*. Each seal then clears a slice of the dead, and whatever meets one sooner
 //! clears it first, so that none fills, turns an order away or holds margin. An order is dead by one sweep at most.
+//!
+//! Each seal clears 4,096 of the dead, or more if it must to finish every sweep within 1.5 s. A sweep that is
+//! narrowed, to a market or to one sender on one account, reads a count for each combination of account,
+//! sender and market in it. One that shares orders with another that is still being cleared removes its own
+//! at once.
 
 use std::collections::BTreeMap;
 

@@ -5,6 +5,8 @@
 //!
 //! A post-only order is on the book before its seal is known. A tick's lots therefore come from the draw of the
 //! last seal before its first order was committed, and are kept for as long as the tick is *open* to more orders.
+//!
+//! Takes use the draw of the seal that runs them.
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};

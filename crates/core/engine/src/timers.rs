@@ -1,4 +1,15 @@
 //! Timers that holders take turns to have fired, so that none can put off the others' by setting many.
+//!
+//! Holders with dead-man switches that are due take turns, by number, and each turn fires that holder's
+//! earliest. Once the switches of one block and their orders, counting at most 256 each, number 4,096, the
+//! turns go on in the next block. So a holder's first switch waits for at most one of each other holder's.
+//! Expired grants take turns by the holder of the account's owner, with a budget of the same size. 40,000
+//! switches that are due together, with three orders each, take 40 blocks.
+//!
+//! Nothing trades past its timer meanwhile. An expired grant gives no authority, a due switch stops the
+//! orders created before its time, and a resting order of either is removed when a match reaches it. Until
+//! then it shows on the book, and can turn a post-only order away. A switch that is set again before its turn
+//! does not fire.
 
 use std::collections::{BTreeMap, BTreeSet};
 

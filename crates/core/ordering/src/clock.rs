@@ -3,6 +3,10 @@
 //! A cold start takes the time from the replicas' wall clocks. From then on it runs by the monotonic clock
 //! and is steered gently toward theirs, so it follows no leap. If they are far from it, nobody can tell
 //! which is right: it runs on, says so, and moves only on the operator's command.
+//!
+//! Workers stamp messages by the leader's clock, which replicas follow by the measured round trips of their
+//! own vertices. A link that is slower one way than the other shifts its replica's stamps by half the
+//! difference.
 
 use tidewater_types::machine::WRONG_CLOCKS;
 use tidewater_types::peer::ClockOrder;

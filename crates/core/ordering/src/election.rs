@@ -2,6 +2,11 @@
 //!
 //! A takeover has two steps, and nobody asks for either. Replicas state their suspicions. One that sees enough
 //! of them to elect a successor promises that successor's term, at once and for good.
+//!
+//! Anchors list the successors by their round trips, with the second in another region than the first. A
+//! successor must hear its supporters and be heard by them. One that has lately failed as leader, has a stuck
+//! worker, or has votes that nobody joined goes last. A leader hands over when another replica has been
+//! clearly better placed for 400 ms, or at once when one of its own workers is stuck or hears no peers.
 
 use tidewater_types::dag::{AnchorId, Standing, Start, Term};
 use tidewater_types::{Incarnation, Micros, QUORUM, REPLICAS, ReplicaId};

@@ -7,7 +7,35 @@
 //!
 //! Terms and recovery follow Viewstamped Replication (Liskov and Cowling, 2012). No primary trusts its own disk:
 //! after every start it counts for nothing until the others have committed an anchor that names its new
-//! incarnation. `docs/ordering.md` has the whole argument.
+//! incarnation. `docs/ordering.md` is the introduction.
+//!
+//! # Why recovery is safe
+//!
+//! **While four others are caught up**, the leader names the new incarnation in an anchor, and those four
+//! commit it. The replica has caught up once it has that anchor on disk, its running workers hold every batch
+//! up to it, and it stores a snapshot that covers all that it or its workers have dropped. Its executor
+//! answers nothing until it has run all that, but votes do not wait for it. This is safe because:
+//!
+//! - The anchor was written after the old incarnation died, so its chain holds all that the old one helped to
+//!   commit.
+//! - A promise that the old incarnation left in flight cannot elect anyone. Any three other promises include
+//!   one from the four that committed the anchor, so the winner's chain names the new incarnation, and a
+//!   promise counts only from the incarnation that the winner's chain names.
+//! - A worker's receipts count only for the incarnation that the anchor in question names.
+//!
+//! **With fewer than four caught up**, the venue makes a cold start. Every committed anchor was on four
+//! disks, so the newest chain among six or seven replicas holds them all.
+//!
+//! Anchors of a cold start name no batches, and need six votes until four replicas have caught up. A wiped
+//! replica votes for the anchors before them once four others have, so the start does not wait for it to
+//! fetch batches. An old disk cannot be told from a good one, so a cold start by six is safe with at most two
+//! bad disks of any kind. A node that waits says what for, in its status.
+//!
+//! Three that are caught up and three that have restarted wait for the seventh. It may be running and only
+//! cut off. Four would then be running, the three that restarted may all have old disks, and the seventh may
+//! hold the only copy of a commit. An operator who knows that it is down says so, by restarting one of the
+//! three that are caught up. Before six start, each repeats its standing, so that none can have caught up
+//! unnoticed.
 
 mod adoption;
 mod catch_up;

@@ -3,6 +3,10 @@
 //! A cancel's proof may overlap the vote: a replica votes for such a tip only once it holds it, or has seen four
 //! receipts, so four votes imply a certificate. Cancels are proposed as they arrive here. The heavy lanes are
 //! proposed oldest first, as fast as the executors run them.
+//!
+//! The leader overlaps a lane only while four replicas are taking it in, its own lanes only once another
+//! replica has a receipt, and after a takeover only once what it inherited is certified. While disks are what
+//! is slow, nothing overlaps.
 
 use std::collections::{BTreeMap, VecDeque};
 

@@ -3,6 +3,12 @@
 //! Executors run commits in order, so whatever queues there delays every cancel behind it. Proposing
 //! heavy lanes no faster than the executors run them keeps that queue in the lanes, where a quiet
 //! holder's cancel passes it. Nothing is refused, and unless the venue is overloaded the seal waits for all of it.
+//!
+//! Primaries say how long commits wait at their executors, and the leader takes the heavy lanes at a rate
+//! that keeps the fourth shortest wait under 20 ms. The rate never falls below one and a half times what it
+//! took in the last second or so, since steady load cannot be smoothed. The seal waits for them, and what a
+//! block cannot be sealed without goes unpaced once it is half way to its limit. In an overload neither
+//! holds: the rate is the executors' measured speed, and seals pass what is held.
 
 use tidewater_types::Micros;
 use tidewater_types::vertex::Pressure;

@@ -1,4 +1,12 @@
 //! When anchors and batches may go.
+//!
+//! Primaries tell each other their newest stored snapshot. A replica drops anchors and batches only when its
+//! own snapshot covers them, and four replicas have both such a snapshot and those blocks' input in their
+//! archives. An archive with a hole does not count. One that has jumped by a peer's snapshot votes at once,
+//! and counts toward the four once it has fetched that input. While a replica that is caught up and in reach
+//! has no such snapshot, it keeps them for another 200 ms and eight of the longest round trips at least, and
+//! twice that at most, since that replica may be fetching them. A replica that lacks what others have dropped
+//! skips to a peer's oldest anchor, and fetches or takes a snapshot that covers it.
 
 use tidewater_dag::quorum_reaches;
 use tidewater_types::Micros;

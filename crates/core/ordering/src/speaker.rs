@@ -1,4 +1,8 @@
 //! This primary's own chain of vertices: when to write the next, and what it says.
+//!
+//! Each vertex links by digest to its author's last, and to the newest of each replica that it hears. It
+//! travels as a difference from the one before, and its size is bounded by the number of workers. The leader
+//! sends what is new of an anchor's history with the anchor, and each voter stores the two together.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

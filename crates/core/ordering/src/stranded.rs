@@ -4,6 +4,12 @@
 //! A primary whose worker has lost a batch that it vouched for knows that its replica's disks are bad.
 //! It may then forget its votes as well: that adds no bad replica, and the protocol already outlives
 //! one that has forgotten everything. If the anchor was committed after all, a good replica has it.
+//!
+//! A primary's log records which lanes each vote took on trust from four others; for the rest, the vote
+//! vouches that its own replica holds the batches. A leader that gets nothing committed checks its
+//! uncommitted votes. If its replica lacks a batch that it vouched for, and no replica in reach holds it, it
+//! takes back that vote and all later ones. It then takes a new incarnation, and counts as a replica with a
+//! damaged disk.
 
 use tidewater_types::Micros;
 use tidewater_types::batch::Tip;

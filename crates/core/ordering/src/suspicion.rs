@@ -1,4 +1,14 @@
 //! Whether this replica suspects the leader of its term. A suspicion binds nobody, and ends with its cause.
+//!
+//! | a primary suspects the leader when | after |
+//! |---|---|
+//! | Their link closes, or the leader gives up | At once |
+//! | It is silent | 25 to 37 ms, going by the stalls that it has reported |
+//! | It proposed a batch that fewer than four hold, and that cannot be fetched | 30 ms and a round trip |
+//! | Its anchors do not commit | `100 ms + 10 × pace + 2 × round trip` (168 ms on `continental`) |
+//!
+//! The second and last waits double with each term that commits nothing. Where a quorum's links and syncs, or
+//! commits, take much longer than the configured round trip, every timer follows the measured time instead.
 
 use tidewater_types::{Micros, QUORUM, ReplicaId};
 

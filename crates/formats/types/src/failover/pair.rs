@@ -6,6 +6,11 @@
 //! first is heard again. A gateway that is still being beaten after a second is left.
 //!
 //! The Python SDK's `_pair.py` follows this file.
+//!
+//! A cancel is late after 1.5 times the usual time. After twice that time it also goes to the second gateway
+//! although the first answers pings, for at most 1 in 32 messages. The two swap places if the second answers
+//! eight pings in a row much sooner than the first can. A client also opens a second gateway when its first
+//! answers pings late.
 
 use super::{CopyBudget, LIMP_US, UsualWait, outdoes};
 use crate::{Height, Micros};

@@ -2,6 +2,29 @@
 //!
 //! Each [`driver`] thread owns some senders and their connections outright, and writes its own stream of
 //! the history. While the clock runs it takes no shared lock and does no checking.
+//!
+//! A sender whose connection closes, or is silent for 5 s, connects again: to its own gateway if that answers
+//! and has not just said `busy:`, otherwise to another. Its messages wait meanwhile. It then looks up each
+//! key that is in doubt until the answer is final.
+//!
+//! With `failover`, the SDKs' own logic judges the two gateways. A late cancel gets one extra copy at the
+//! second, which is in another region. New messages go there while the first is beaten, and after a second of
+//! that the first is left, with its unanswered keys sent again. On one machine the distance to the second
+//! gateway is added to its pings, and not to its messages, so latencies through it lack that round trip.
+//!
+//! Connections that peak above 1,000 messages a second, and groups above 100,000, run on other threads than
+//! the quiet ones, and handshakes on others again, so that a burst or a storm of reconnections does not delay
+//! a quiet sender. Checking starts after the drain. When the connections would not fit in one process's limit
+//! on open files, the run uses more generator processes and more gateways. Blocks are read through one extra
+//! gateway that no sender uses.
+//!
+//! The drain ends when every key has its fate, or after 20 s. The final audit then waits up to 75 s for
+//! liquidations to end, and every block is read again, with its certificates. A message that has not reached
+//! a socket 10 s after the measured time is never sent, and counts as missed.
+//!
+//! On many machines, slices take equal runs of the connections, in order of region and gateway, so each uses
+//! few gateways. A load machine's distance from a gateway counts as latency. So does the wait of a busy
+//! connection, which is written at most four times in a batch interval, as often as a gateway reads.
 
 mod connections;
 mod crew;

@@ -1,4 +1,49 @@
 //! The result of a check. It serialises as the JSON report, and displays as a short verdict.
+//!
+//! A *spread* is `{"p50", "p99", "p999", "max"}` in milliseconds, or `null` without samples. Latencies run
+//! from a key's due time, at the client, cover the measured time, and are exact to three digits (two in
+//! `per_second`). A key belongs to the time and the gateway of its first copy.
+//!
+//! *Cancels* is `{"cancel_ms", "sent", "missed", "removed_percent"}`: a spread, the keys sent, those that
+//! never ran, and the part that took an order off the book. A missed key is in no latency, so read the two
+//! together.
+//!
+//! | key | value |
+//! |---|---|
+//! | `ok`, `cause` | Whether the command exits 0, and if not, why |
+//! | `burst_cancels` | The headline: cancels of all groups that were within their share, and were due in a burst with cancels in its mix or in the next 100 ms |
+//! | `cancels` | Cancels within their share, over the whole run |
+//! | `bursts[]` | All cancels in each such burst, with its `start_s`. Bursts that overlap are one |
+//! | `stolen_percent` | The part of the cores' time that a hypervisor took, on the worst of `hosts` |
+//! | `hosts[]` | For each generator, and for a separate conductor: `stolen_percent`, `stalls` (a sleeping thread woke over 5 ms late) and `longest_stall_ms` |
+//! | `violations`, `examples` | For each promise a count, and up to five cases with each key's story |
+//! | `unmet` | Each `expect` that failed, each check that lacked evidence, and each node that stopped by itself |
+//! | `copies_sent`, `executed`, `executed_per_s` | `executed` counts distinct keys that the engine ran, rejections included |
+//! | `entries_in_blocks`, `duplicates_in_blocks` | All entries, and those that repeat a key |
+//! | `blocks`, `block_gap_ms` | Their number, and the time between their first arrivals at any gateway |
+//! | `takeovers` | Terms that began in the measured time |
+//! | `header_sources` | The nodes whose hashes were compared |
+//! | `late_at_gateway`, `late_at_client` | Keys that took over 3 blocks, counted from their arrival, and from the newest block that the client had seen |
+//! | `late_from_client_percent` | The second as a part of all keys held to 3 blocks. Over 0.1 breaks `late` |
+//! | `stale_fills` | Counts by least head start: 0, 2, 5, 10 and 25 ms |
+//! | `stale_fills_by_arrival` | The same by the venue's stamps, which have ticks of 2 ms. It covers cancels whose key is at most 100 ms after the take's (5 on one machine), and is `null` beyond 20,000 of those |
+//! | `consensus_message_bytes` | `p50` and `max` |
+//! | `replica_peak_rss_mb`, `replica_cpu_cores` | Of the busiest replica with its workers |
+//! | `generator_lag_ms` | From due time to the socket |
+//! | `groups.NAME.sent`, `.executed`, `.throttled`, `.missed` | Distinct keys |
+//! | `groups.NAME.copies_unavailable`, `.copies_invalid`, `.copies_in_doubt` | Copies with those replies |
+//! | `groups.NAME.max_blocks` | The longest wait in blocks |
+//! | `groups.NAME.cancel_alls`, `revocations` | `sent`, `throttled` and `max_blocks` of a group's cancel-alls, and of all revocations |
+//! | `groups.NAME.ack_ms`, `.refusal_ms`, `.cancel_ms`, `.order_ms` | Spreads. The last two end at the first outcome |
+//! | `groups.NAME.quote_ms`, `.take_ms` | `order_ms` in two: post-only orders with their replaces, and all others |
+//! | `groups.NAME.burst_cancel_ms` | The group's cancels in bursts |
+//! | `groups.NAME.regions.N` | The latencies by the gateway's region |
+//! | `faults[]` | For the second after each began: the longest `block_gap_ms`, and all senders' latencies, together and by group |
+//! | `faults[].gateway_lived`, `.gateway_failed` | That second's cancels, by whether the sender's own gateway was struck |
+//! | `faults[].affected` | Those of senders whose gateway was struck, or is beside a replica that was |
+//! | `faults[].settled`, `.settled_affected` | Cancels from 2 s after it began until it ended: all, and those senders' |
+//! | `faults[].last_takeover_s` | How far into the fault the last takeover was seen, to half a second |
+//! | `per_second[]` | The committed `capacity`; copies `offered`, `admitted`, `refused` and answered as `duplicates`; keys `executed`; service violations; each group's latencies |
 
 mod build;
 mod chart;
