@@ -66,3 +66,10 @@ loss can be neither realised nor withdrawn until the halted market is settled. 2
 the halts, 3 of 40,000 still did: a fall from a profit that had never been real took the blame for a deficit. Such a position
 is now blamed last, and 80,000 of those seeds find nothing. The rule has a price:
 while a hedged account leans on such profit, its other markets hold back their recent move as initial margin.
+
+## One owner on both sides
+
+Once an owner could open accounts by itself, it could be long in one and short in another, both at full leverage. At a leverage of 10, a jump
+of 20% either way turned 2,040 into 3,015 or more, and the traders with the best entry prices paid. Now the owner's opposite positions are
+deleveraged first, before the book and the cover. Drawing on the other accounts' balances would also stop a hedge in a related market, but
+accounts would then no longer have margin of their own. Two owners can still do it together, since the venue cannot tell that they are one.

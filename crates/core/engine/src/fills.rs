@@ -56,12 +56,19 @@ impl Engine {
         let position = self.ledger.positions[slot];
         let (market, taker_side) = (position.market, position.closing_side());
         let other = self.ledger.risk_index.most_profitable(market, taker_side).expect("longs equal shorts");
+        self.close_against(slot, other, price, kind);
+        other
+    }
+
+    /// The same, against a given account that holds the opposite.
+    pub(crate) fn close_against(&mut self, slot: Slot, other: AccountId, price: Price, kind: FillKind) {
+        let position = self.ledger.positions[slot];
+        let (market, taker_side) = (position.market, position.closing_side());
         let other_slot = self.ledger.position(other, market);
         let lots = position.lots.unsigned_abs().min(self.ledger.positions[other_slot].lots.unsigned_abs());
         let size = Size(lots.try_into().unwrap_or(u32::MAX));
         let [maker, taker] =
             [other, position.account].map(|account| Party { account, order: None, fee: Money(0) });
         self.settle(Fill { market, price, size, taker_side, maker, taker }, other_slot, slot, kind);
-        other
     }
 }

@@ -2,15 +2,18 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_types::AccountId;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::Removal;
+use tidewater_types::{AccountId, Price};
 
 use crate::Engine;
 use crate::account::Standing;
 use crate::fences::Scope;
-use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
+use crate::ledger::Ledger;
+use crate::limits::{
+    LIQUIDATION_OVERRUN, MAX_MATCHES, MAX_OWN_ACCOUNTS, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP,
+};
 use crate::market::{MILLION, div_up};
 use crate::matching::Taker;
 use crate::store::Slot;
@@ -169,19 +172,24 @@ impl Engine {
         Blame { recent_loss, value: lots * market.worth() }
     }
 
-    /// Closes a position so that it gains `deficit` over the mark: from the book, the market's cover, and
-    /// last the opposite holders.
+    /// Closes a position so that it gains `deficit` over the mark: from its owner's other accounts, the book, the
+    /// market's cover, and last the opposite holders.
     fn make_up(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) {
+        let deficit = self.net_with_owner(turn, slot, deficit);
         let (position, account) = (self.ledger.positions[slot], turn.account);
+        if position.lots == 0 {
+            return;
+        }
         let (market, equity) = (position.market, self.standing(account).equity);
         let uncovered = (deficit - self.cover(market)).max(0);
         self.close_on_book(turn, slot, -div_up(uncovered, position.lots.abs().into()));
         let mut deficit = (deficit + equity - self.standing(account).equity).max(0);
         deficit -= self.draw_cover(account, market, deficit);
 
-        let (market, lots) = (&self.markets[market], i128::from(self.ledger.positions[slot].lots.abs()));
-        let ticks = div_up(deficit, lots.max(1) * i128::from(market.tick_value));
-        let price = market.worse_by(position.closing_side(), -ticks);
+        if self.ledger.positions[slot].lots == 0 {
+            return;
+        }
+        let price = self.price_to_gain(slot, deficit);
         while turn.closings_left > 0 && self.ledger.positions[slot].lots != 0 {
             turn.closings_left -= 1;
             let other = self.close_by_force(slot, price, FillKind::Liquidation);
@@ -189,6 +197,38 @@ impl Engine {
                 turn.bankrupted.insert(other);
             }
         }
+    }
+
+    /// An owner can hold both sides in two accounts, and a jump either way would then pay it at others' cost. So its
+    /// own opposite positions take their part of the deficit first. Returns what is left of that.
+    fn net_with_owner(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) -> i128 {
+        let (position, price) = (self.ledger.positions[slot], self.price_to_gain(slot, deficit));
+        let owner = self.ledger.owner(turn.account).expect("it has a position");
+        let holds = |ledger: &Ledger, account, sign| {
+            ledger.positions.by_id((account, position.market)).is_some_and(|it| it.lots.signum() == sign)
+        };
+        let (sign, equity) = (position.lots.signum(), self.standing(turn.account).equity);
+        let accounts = self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS);
+        for other in accounts.filter(|&other| holds(&self.ledger, other, -sign)).collect::<Vec<_>>() {
+            while turn.closings_left > 0
+                && holds(&self.ledger, turn.account, sign)
+                && holds(&self.ledger, other, -sign)
+            {
+                turn.closings_left -= 1;
+                self.close_against(slot, other, price, FillKind::Liquidation);
+                if self.standing(other).equity < 0 {
+                    turn.bankrupted.insert(other);
+                }
+            }
+        }
+        (deficit + equity - self.standing(turn.account).equity).max(0)
+    }
+
+    /// The price at which closing the whole position gains `amount` over the mark.
+    fn price_to_gain(&self, slot: Slot, amount: i128) -> Price {
+        let position = &self.ledger.positions[slot];
+        let (market, lots) = (&self.markets[position.market], i128::from(position.lots.abs()));
+        market.worse_by(position.closing_side(), -div_up(amount, lots * i128::from(market.tick_value)))
     }
 
     /// Offers a whole position to the book, for at most `loss` a lot against the mark. Returns the lots closed.

@@ -165,3 +165,33 @@ fn funding_for_60000_accounts_is_spread_over_blocks_and_nobody_can_trade_out_of_
     assert_eq!((paid[0], &paid[1..]), (918_000, &[-16; 60_000][..]));
     assert_conserved(&venue.engine, venue.deposits);
 }
+
+#[test]
+fn an_owner_that_holds_both_sides_in_two_accounts_gains_nothing_from_a_jump() {
+    for (mark, hedged_lots) in [(8_000, 100), (12_000, 100), (8_000, 50)] {
+        let mut venue = Venue::new();
+        let (long @ (owner, _), others) = (venue.open(1_020 * DOLLAR), [(); 4].map(|()| venue.open(RICH)));
+        venue.operate(Operation::OpenAccount { owner, deposit: Money(1_020 * DOLLAR) });
+        venue.seal();
+        let (short, [ann, bob, cat, dan]) = ((owner, AccountId(5)), others);
+        // The others' entry prices put one of them first in line for deleveraging, on either side.
+        let trades = [(ann, bob, 100, 10_100), (cat, dan, 100, 9_900), (long, short, hedged_lots, 10_000)];
+        for (buyer, seller, lots, cents) in trades.into_iter().chain([(long, bob, 100 - hedged_lots, 10_000)])
+        {
+            venue.send(seller.0, Action::Place(order(seller.1, Side::Sell, lots, cents)));
+            venue.send(buyer.0, Action::Place(order(buyer.1, Side::Buy, lots, cents)));
+            venue.seal();
+        }
+        for _ in 0..3 {
+            venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(mark))]));
+            venue.wait(1_100);
+            venue.seal();
+        }
+        let accounts = audit(&venue.engine).accounts;
+        assert!(accounts[0].1.is_empty() && accounts[5].1.is_empty(), "{accounts:?}");
+        let left = accounts[0].0.0 + accounts[5].0.0;
+        // With half of it hedged, the other half has lost what it had: half of the long's deposit.
+        let due = if hedged_lots == 100 { 2_040 } else { 1_530 } * DOLLAR;
+        assert!((due - 10 * DOLLAR..due).contains(&left), "{left} is left at a mark of {mark}");
+    }
+}

@@ -284,6 +284,21 @@ impl Exchange {
 
     fn deleverage(&mut self, account: AccountId, market: MarketId, left_to_wait: i128) -> Vec<AccountId> {
         let (deficit, size) = (self.blame(account, market, left_to_wait), self.size(account, market));
+        let (terms, before, mut bankrupted) = (self.market(market), self.equity(account), vec![]);
+        let price =
+            (terms.mark + size.signum() * ceil(deficit, size.abs() * terms.tick())).clamp(1, u32::MAX.into());
+        for other in self.account_ids() {
+            while self.owner(other) == self.owner(account)
+                && self.size(other, market) * self.size(account, market) < 0
+            {
+                self.close_against(account, other, market, price, [Deleveraging, Liquidation]);
+                bankrupted.extend((self.equity(other) < 0).then_some(other));
+            }
+        }
+        let (deficit, size) = ((deficit + before - self.equity(account)).max(0), self.size(account, market));
+        if size == 0 {
+            return bankrupted;
+        }
         let (_, gain) = self.offer(account, market, -ceil((deficit - self.cover(market)).max(0), size.abs()));
         let (deficit, cover) = ((deficit - gain).max(0), self.cover(market));
         let paid = deficit.min(cover);
@@ -294,7 +309,6 @@ impl Exchange {
         let (left, terms) = (self.size(account, market).abs().max(1), self.market(market));
         let price = (terms.mark + size.signum() * ceil(deficit - paid, left * terms.tick()))
             .clamp(1, u32::MAX.into());
-        let mut bankrupted = vec![];
         while self.size(account, market) != 0 {
             let other = self.close_by_force(account, market, price, [Deleveraging, Liquidation]);
             bankrupted.extend((self.equity(other) < 0).then_some(other));
@@ -317,8 +331,20 @@ impl Exchange {
         price: i128,
         kinds: [FillKind; 2],
     ) -> AccountId {
+        let other = self.most_profitable(market, -self.size(account, market).signum()).unwrap();
+        self.close_against(account, other, market, price, kinds);
+        other
+    }
+
+    fn close_against(
+        &mut self,
+        account: AccountId,
+        other: AccountId,
+        market: MarketId,
+        price: i128,
+        kinds: [FillKind; 2],
+    ) {
         let size = self.size(account, market);
-        let other = self.most_profitable(market, -size.signum()).unwrap();
         let fill = Fill {
             market,
             price: Price(price as u32),
@@ -328,6 +354,5 @@ impl Exchange {
             taker: Party { account, order: None, fee: Money(0) },
         };
         self.fill(fill, kinds);
-        other
     }
 }
