@@ -234,7 +234,7 @@ No workload, and nothing in `crates/check`, changed.
   cannot carry reaches them within seconds, and quiet cancels then queue there until admission has cut it.
 - **The venue's clock never goes back.** Three wrong clocks can no longer put it ahead, but four can, and it then
   stands still until true time catches up. A leap that mends most clocks is also ignored while one in reach
-  keeps the old time. [ordering.md](../docs/ordering.md#the-venues-clock) has the rules.
+  keeps the old time. [ordering.md](../docs/recovery.md#the-clock) has the rules.
 - **Eight holders that retry early can make others' cancels wait between continents.** A worker then holds every key that is
   over 10 ms old, for the next 10 s. A sender that is far away, or has a slow clock, so waits once for up to the
   longest one-way delay, and may be filled meanwhile.

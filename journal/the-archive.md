@@ -94,3 +94,20 @@ one seek for each era that a page crosses. That tree never compares its manifest
 It first said "too old", which is final and was wrong, since the venue had the fate. Saying "unavailable" was safe, but the audit
 then saw retries refused with no fault to excuse it. The gateway now asks the other replicas in turn (c0ab268). It keeps links to
 four, and the fault model allows three bad disks.
+
+## Sizes, and a run under faults
+
+For the mix of `calm`, with 74 random bits in each key. `tidewater verify` prints the input's figures for any archive.
+
+| piece | holds | written | bytes a message |
+|---|---|---|---|
+| `input` | What the engine was given, and the DAG that ordered it | Before any snapshot that covers it | 21.3, and 6.2 of DAG |
+| `records` | The blocks | Afterwards, at low priority | 6.7 |
+| `fates` | The block in which each key past its deadline ran | Likewise | 2.5 |
+| `index/` | Each account's fills, orders and ledger. It is made again if it is deleted or damaged | Likewise | 19 |
+
+`workloads/record.toml` says how to make the run.
+On 12 machines of 8 cores, all seven archives and the store's then replayed 194 million messages to the live header, and
+60,001 balances equalled their ledgers. Those machines carried about 900,000 a second in the heavy minute, missing `late`,
+`stalled` and `wrongly_throttled`, and its records were whole three minutes later. The replica that lost its disk fetched its archive at about 15 MB/s.
+

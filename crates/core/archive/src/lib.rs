@@ -8,6 +8,15 @@
 //!
 //! Nodes cut their pieces at different heights, so pieces may overlap. Any union of nodes' pieces is an archive.
 //! Nothing here knows a thread or a clock: the executor decides when to write, and on which queue.
+//!
+//! Numbers in names have 16 decimal digits. `table` has the layout of a file, and the other modules that of
+//! each part.
+//!
+//! | file | range, without `END` | parts |
+//! |---|---|---|
+//! | `input-START-END` | blocks' numbers | Three for each block: its entries by column, its anchor and header, and its DAG |
+//! | `records-START-END` | blocks' numbers | Two for each block: its header, and its records by column. These point into the entries, so keep the input too |
+//! | `fates-START-END` | keys' creation times, in Unix ms | Hash buckets of keys: 16 bits of each key's hash and its block's height, or its whole fate if that block was not kept |
 
 mod archive;
 mod catalog;

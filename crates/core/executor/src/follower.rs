@@ -1,4 +1,9 @@
 //! A follower's feed: the inputs of whole blocks, from one upstream executor or follower at a time.
+//!
+//! If it is over 4,096 blocks behind, or no upstream has the next block's inputs, it downloads a snapshot,
+//! and then the pieces that it lacks. A node with followers holds the last 24 MiB of inputs in memory, and up
+//! to 512 MiB for a follower that is connected and behind. It compares followers only with followers, and
+//! gives one that stops 5 s.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

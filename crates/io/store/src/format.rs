@@ -4,6 +4,15 @@
 //! content. A group of records is padded with zeros to a whole sector, so no write touches a sector
 //! that is already synced. The CRC also covers the segment's number and the record's offset, so what a
 //! reused file held before never passes for a record.
+//!
+//! A segment is a file `log-NUMBER` of 8 MiB, written ahead, and then overwritten in place and reused. A
+//! sector is 4,096 bytes.
+//!
+//! | where | content |
+//! |---|---|
+//! | First 4,096 bytes | One record: the version, the segment's number, the number of the one before and where that ends |
+//! | A primary's records | Its promised term, the newest committed index, and sometimes an anchor that it votes for, with the lanes that the vote took on trust; or, after an upgrade, batches that go back to the workers |
+//! | A worker's records | A batch, or each lane's tip below which batches have been dropped |
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;

@@ -14,6 +14,61 @@
 //! | `proofs` | works each committed anchor out again from its history |
 //! | `disks` | which batches have really been on each replica's disks |
 //! | `probes` | whether each gateway serves |
+//!
+//! # A run
+//!
+//! 1. Start seven replicas, three gateways and sometimes a follower, and set up markets and accounts.
+//! 2. Trade while the faults strike. Clients retry, reuse keys, cancel orders that are still on their way,
+//!    revoke agents and get liquidated.
+//! 3. Heal. Every node must catch up, and a new message must run through every gateway and shard. Some
+//!    ambushes are then followed by a second, on the cold start, and by this step again.
+//! 4. Move the clocks past every key's deadline, then look keys up and send them again.
+//! 5. End the reopening, take an audit, and give the clients' history to the checker.
+//!
+//! Most seeds take snapshots several times a second, so pruning and state transfer run all the time.
+//! Throughout, a witness:
+//!
+//! - compares every anchor that any primary commits, and every block that any executor seals;
+//! - works each committed anchor out again from its history, and finds a certificate for each batch;
+//! - reads what workers write, and sees that each batch was on four replicas' disks by the time that it
+//!   committed;
+//! - sees that a replica which claims to have caught up holds the batches;
+//! - holds the venue's clock to true time, unless four clocks have been ahead.
+//!
+//! | of every 50 seeds | kind | faults | promises held to |
+//! |---|---|---|---|
+//! | 1 | overload | None; three times the capacity | All |
+//! | 1 | calm | None | All |
+//! | 3 | mild | One kill, pause, cut or lag of a worker, a replica or a region; then, twice, of two or three workers of a shard; then, in half of them, a slight lag of a gateway's replica | All |
+//! | 2 | sick | A primary, worker, executor or gateway limps; a gateway freezes; up to three replicas are cut from the others and not from the gateways; or every link or disk is slow, and half the time the leader is then killed | All, and service |
+//! | 5 | siege | Up to nine lasting faults that spare four replicas, the gateways and the links between them | Safety, and service |
+//! | 16 | ambush | A chain aimed at a weak point, such as wiping the one replica that two quorums share | Safety, and progress after healing |
+//! | 22 | storm | A random mix of all below | Safety, and progress after healing |
+//!
+//! *Service* means that a new cancel runs through every gateway that is not itself struck, on every shard,
+//! while the faults still stand. With every link or disk up to 300 ms slower the leader must keep its term,
+//! and if it is killed the cancels must run within 5 s.
+//!
+//! | part | faults |
+//! |---|---|
+//! | Processes | Kills, pauses, power cuts of any part or of everything, replicas lost for good |
+//! | Links | Jitter, lag, cuts one way or both, resets that lose what is in flight, late messages from dead processes |
+//! | Disks | Slow, full, wiped, rolled back or damaged; writes torn or lost at a crash |
+//! | Clocks | Wrong by up to an hour |
+//!
+//! The ambushes include an anchor whose batches are lost with two workers' disks, a cut-off replica with the
+//! only good disk, and three wrong clocks while two right ones are away. Those on the cold start bring back
+//! five replicas, two of them with old disks, or lose the only two copies of a cancel that has votes. Where a
+//! replica is destroyed and the other six ask for the operator's word, the simulator gives it.
+//!
+//! Faults stay within the fault model. A failing seed prints its settings, each fault with its time, every
+//! node's status and the checker's examples.
+//!
+//! `crates/testing/sim/tests/timings.rs` plays `calm`, each fault of `takeover` and failing workers at a pace
+//! of 2 ms, and holds each to its p99 in virtual time. `sdk/python/benches/ties.py` measures ties and head
+//! starts on a running venue.
+//!
+//! The tests run seeds 0 to 299, and more of the mild and slow kinds.
 
 mod agenda;
 mod clients;

@@ -1,4 +1,24 @@
 //! Each planted bug has an ambush that is aimed at it, and a way in which that run must fail.
+//!
+//! ```text
+//! cargo test -p tidewater-sim --test planted -- --ignored --nocapture    # in how many of 48 seeds
+//! ```
+//!
+//! Each must fail in the way below, on a seed that passes without the bug. That command demands it of one
+//! seed in six, so that a change which reshuffles the seeds cannot hide a bug.
+//!
+//! | bug | shows as |
+//! |---|---|
+//! | `VoteBeforeSync`, `VoteBeforeCatchUp`, `ElectAStaleChain` | A fork |
+//! | `ColdStartWithFour`, `ColdStartWithFive`, `PresumeTheSeventhDead` | A fork |
+//! | `ElectWithThree`, `IgnoreAnEdge` | An anchor that does not follow from its history |
+//! | `CertifyWithThree`, `CommitWithThree`, `ReceiptBeforeSync`, `SecondWithOne`, `VoteWithoutBatches` | `uncertified` |
+//! | `KeepStrandedVotes`, `PruneWithoutSnapshots` | No progress after healing |
+//! | `RejoinWithoutBatches` | A false claim to have caught up |
+//! | `IgnoreChecksums` | A node that cannot start |
+//! | `TrustTheClocksInReach` | The venue's clock runs ahead |
+//! | `SealWithoutWatermarks` | `late` |
+//! | `RefuseWhatIsInDoubt` | `refused_but_executed` |
 
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::thread;

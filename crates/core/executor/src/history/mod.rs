@@ -6,6 +6,18 @@
 //! | `writer`, `run` | from memory into the archive |
 //! | `local` | which pieces are on the disk, and which are damaged |
 //! | `view` | reading, on another thread |
+//!
+//! | when | what happens |
+//! |---|---|
+//! | A burst | Compressing and writing stand still, for a second at most |
+//! | Over 300,000 messages a second | Only input is written or fetched. Records and fates wait in memory, and the index stands still, until a second has passed below that rate |
+//! | 512 MiB wait in memory | The oldest records and fates are left out. They are fetched or replayed once 10 s have passed without that |
+//! | 1 GiB of input waits | This executor waits for its disk, and gateways move to another |
+//! | A node jumped by a snapshot, or lost its disk | It trades at once, and fetches what it lacks: from its peers, then from the store, then by replay |
+//! | A piece is damaged | Likewise. Each read is checked, and so are all pieces in turn, at up to 8 MB/s |
+//! | An old snapshot is damaged | One is checked every 30 s. The genesis is made again, and any other gives way to a peer's nearest before it |
+//!
+//! A look-up says "never ran" only when the node holds every key that was created at that time.
 
 mod local;
 mod recent;

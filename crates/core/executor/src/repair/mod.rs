@@ -2,6 +2,9 @@
 //!
 //! All of it waits while the node has more pressing work. Under heavy load only input is fetched, since the logs
 //! cannot be pruned without it.
+//!
+//! Replica N uploads what the store still lacks after 10 × N seconds. Each checks one stored piece a minute
+//! and one snapshot every half hour, and replaces what is damaged.
 
 mod kept;
 mod mirror;

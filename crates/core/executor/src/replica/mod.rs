@@ -1,4 +1,7 @@
 //! A replica's feed: committed anchors from its primary, joined with the batches that they name.
+//!
+//! An executor answers nothing while it catches up. It serves from when it is within 50 anchors of the newest
+//! until it is 1,500 behind.
 
 mod lanes;
 mod source;

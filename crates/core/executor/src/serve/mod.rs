@@ -1,4 +1,14 @@
 //! All that the executor tells gateways and followers.
+//!
+//! | reader | limit | past it |
+//! |---|---|---|
+//! | Queries | about a fifth of the executor's thread; holders take turns | They wait |
+//! | Pages, old blocks and old keys | one thread of low priority; holders and nodes take turns | They wait |
+//! | Queries waiting | 16,384 for each holder, and 524,288 in all | `Busy` |
+//! | Logins or look-ups waiting, for each gateway | 131,072 | Dropped; the gateway asks again |
+//! | `fills` by height | 1,000 fills, and the rest of the last block | Ask again from `next` |
+//! | A stream of blocks | 8 MiB unacknowledged, also across a gateway's restarts of it | It waits |
+//! | Blocks that a gateway holds for a `Blocks` feed that lags | 512 MiB, or 4,096 blocks | They are fetched again as queries |
 
 mod allowance;
 mod answer;

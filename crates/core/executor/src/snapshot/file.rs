@@ -6,6 +6,9 @@
 //! | | the venue's [`Genesis`], and the [`Anchor`] that sealed the newest block |
 //! | | the engine's state, in the engine's own versioned format |
 //! | 4 | the CRC-32 of all before |
+//!
+//! Its name is `snapshot-HEIGHT-ANCHOR`, with 16 decimal digits for each number. Numbers are little-endian,
+//! and values are Borsh. It is written under a temporary name, synced and renamed.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;

@@ -1,4 +1,15 @@
 //! The snapshots on this node's disk: when to take one, and which to keep.
+//!
+//! A snapshot is the whole state at a seal. The executor captures it between two blocks, and another thread
+//! encodes it and syncs it in small pieces. One is taken every `snapshot_every_ms`, at a different moment on
+//! each replica, or after 48 million messages if that comes first. During a burst, when blocks have four
+//! times their usual size, snapshots wait. So do scheduled snapshots during a replay. The primary hears of a
+//! snapshot only when it is on disk, because anchors and batches are deleted on the strength of it.
+//!
+//! An executor that is asked for a snapshot takes a new one, so that little remains to be run, or sends its
+//! stored one if no blocks are being made. It sends at most 375 MB/s. The other checks the whole file before
+//! using it, and goes to the next peer if the file is damaged or the sender falls silent. So that `verify`
+//! has somewhere to start, a node keeps its first snapshot and one for every 100,000 blocks.
 
 mod download;
 mod file;

@@ -1,4 +1,20 @@
 //! Model checks of certificates, the commit rule, the takeover and recovery, for safety and for progress.
+//!
+//! It runs the real counting rules at three and five replicas, around an abstract protocol with one batch.
+//! Ballots and receipts stay in flight for ever, replicas promise a successor's term unasked, and disks come
+//! back empty or old. Every state must have one chain, keep a committed batch safe from the faults that are
+//! still allowed, and be able to heal. It has no timers or seals.
+//!
+//! | with this rule removed | it finds |
+//! |---|---|
+//! | A suspicion is no promise; a promise serves one successor, and one incarnation of it | A fork |
+//! | A leader has the highest vote; a candidate adopts only a higher one; a vote counts only in its own term | A fork |
+//! | A restarted replica trusts no disk; a replaced incarnation counts for nothing | A fork |
+//! | A cold start needs more than a majority, current standings, and an absent replica that could not make a quorum | A fork |
+//! | A vote for a cancel needs the batch or its certificate | A batch that can be lost |
+//! | A certificate needs a majority, from the workers that the anchor names | A batch that can be lost |
+//! | A wiped worker fetches what was ordered before it joined | A batch that can be lost |
+//! | A vote for a batch that is gone for good is taken back | A venue that cannot heal |
 
 mod batches;
 mod protocol;
