@@ -100,3 +100,9 @@ all of its savings and all of its keys' relief.
 | **That, with a quarter more savings** | 9% | 13% |
 
 I first blamed the relief alone, since it overdraws the deficit. Stalls of 100 ms every 700 ms went from 14% to 8%.
+
+## Two more figures
+
+In virtual time, with `signal-overload`'s traffic, first-come admission throttled 3,857 of about 5,600 quiet cancels in the burst, and fair admission none.
+
+A deficit saves only two messages of a tiny share. In `cheat-wake`, where a share is under two a second, 15 of the quiet group's 19,786 messages came too close together and were throttled.

@@ -34,3 +34,5 @@ Three smaller things each showed in the stalls:
 Pinning executors to cores of their own changed nothing that I could see through the noise.
 
 [the-tail-in-the-burst.md](the-tail-in-the-burst.md) and [one-sync.md](one-sync.md) have the later tries.
+
+An idle venue of 0.1.0 still took four cores and wrote 86 MB/s, since it sealed and synced blocks whether or not anyone traded.
