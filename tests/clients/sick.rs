@@ -76,7 +76,10 @@ async fn a_client_is_served_past_a_partition_and_a_gateway_that_is_deaf_or_limps
     for _ in 0..1024 {
         within.push(alone.subscribe(Topic::Headers, start).await.unwrap());
     }
-    within[1023].next().await.unwrap();
+    // One that met the limit on queries takes its place only when it is read.
+    for subscription in &mut within {
+        subscription.next().await.unwrap();
+    }
     let error = alone.subscribe(Topic::Headers, start).await.unwrap().next().await.unwrap_err();
     assert!(error.to_string().contains("subscriptions"), "{error}");
     drop(within);

@@ -109,6 +109,8 @@ async def test_a_subscription_past_the_holders_limit_fails(folder: Path, proxy: 
     async with bob(folder, proxy, alone=True) as (client, sender):
         start = await client.height()
         within = [await sender.watch_headers(start) for _ in range(1024)]
-        await anext(within[-1])
+        # One that met the limit on queries takes its place only when it is read.
+        for subscription in within:
+            await anext(subscription)
         with pytest.raises(tw.QueryFailed, match="subscriptions"):
             await anext(await sender.watch_headers(start))
