@@ -46,7 +46,7 @@ pub fn describe(seed: u64) -> String {
 pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
     let profile = match ambush {
         Ambush::LagAHome => Profile::Mild,
-        Ambush::SlowTheDisks | Ambush::SlowTheLinks => Profile::Sick,
+        Ambush::SlowTheDisks | Ambush::SlowTheDisksAndKill | Ambush::SlowTheLinks => Profile::Sick,
         _ => Profile::Ambush,
     };
     tell(seed, profile, Some(ambush))

@@ -28,6 +28,7 @@ pub enum Ambush {
     LoseAMinorityThatRanAhead,
     MisleadTheClock,
     SlowTheDisks,
+    SlowTheDisksAndKill,
     SlowTheLinks,
     SplitOffTheLeader,
     StartTheGoodDisksLast,
@@ -93,11 +94,12 @@ impl Nemesis {
             Ambush::LoseAMinorityThatRanAhead => self.lose_a_minority_that_ran_ahead(world, &order)?,
             Ambush::LoseWhatNoSnapshotCovers => self.lose_what_no_snapshot_covers(world, &order)?,
             Ambush::MisleadTheClock => self.mislead_the_clock(world, &order)?,
-            Ambush::SlowTheDisks => {
-                let slow = self.slow_everything(world, true)?;
-                return self.wait_until_clear(world).map(|()| vec![slow]);
+            Ambush::SlowTheDisks => return self.slow_and_serve(world, true, false),
+            Ambush::SlowTheDisksAndKill => return self.slow_and_serve(world, true, true),
+            Ambush::SlowTheLinks => {
+                let kills = world.random.random();
+                return self.slow_and_serve(world, false, kills);
             }
-            Ambush::SlowTheLinks => return self.slow_and_kill(world, false),
             Ambush::SplitOffTheLeader => self.split_off_the_leader(world, order),
             Ambush::StartTheGoodDisksLast => self.start_the_good_disks_last(world, &order)?,
             Ambush::StrandACancel => self.strand_a_cancel(world)?,

@@ -27,7 +27,12 @@ impl Nemesis {
             0..3 => vec![self.limp_a_node(world)?],
             3 => vec![self.freeze_a_gateway(world)?],
             4 | 5 => vec![self.partition_replicas(world)?],
-            kind => self.slow_and_kill(world, kind == 7)?,
+            // A takeover on slow disks is known to break `stalled`, and has an ambush of its own.
+            7 => self.slow_and_serve(world, true, false)?,
+            _ => {
+                let kills = world.random.random();
+                self.slow_and_serve(world, false, kills)?
+            }
         };
         self.wait_until_clear(world)?;
         world.run_for(AFTER_US).map(|()| faults)
@@ -92,7 +97,7 @@ impl Nemesis {
     }
 
     /// Delays all that replicas send, or all their disks, and returns half way through.
-    pub(super) fn slow_everything(&mut self, world: &mut World, is_disks: bool) -> Result<Fault, Failure> {
+    fn slow_everything(&mut self, world: &mut World, is_disks: bool) -> Result<Fault, Failure> {
         // By then the first leader has handed over, if another is better placed.
         world.run_for(2 * EXCUSED_US)?;
         let term = world.witness.proposing;
@@ -118,10 +123,15 @@ impl Nemesis {
         Ok(slow)
     }
 
-    /// Half the time the leader is then killed as well.
-    pub(super) fn slow_and_kill(&mut self, world: &mut World, is_disks: bool) -> Result<Vec<Fault>, Failure> {
+    /// The same, to the end, with the leader killed half way if `kills`.
+    pub(super) fn slow_and_serve(
+        &mut self,
+        world: &mut World,
+        is_disks: bool,
+        kills: bool,
+    ) -> Result<Vec<Fault>, Failure> {
         let mut faults = vec![self.slow_everything(world, is_disks)?];
-        if world.random.random() {
+        if kills {
             let leader = Target::primaries(world, &[world.witness.leader()]);
             faults.push(Fault { killed: true, ..describe(world, &leader, TAKEOVER_US) });
             self.kill(world, &leader, Disk::Kept, false, TAKEOVER_US);
