@@ -2,13 +2,14 @@
 //!
 //! The first touch of a huge page can take several milliseconds on a virtual machine, and a burst makes
 //! every heap grow at the worst moment. So a node never gives memory back, and a spare thread touches
-//! what the allocator will hand out next.
+//! what the allocator will hand out next. It finds that by asking for it. See `journal/page-faults.md`.
 
 #![allow(unsafe_code)]
 
 use std::collections::BTreeSet;
 use std::hint::black_box;
-use std::time::{Duration, Instant};
+use std::ops::Range;
+use std::time::Duration;
 use std::{io, thread};
 
 #[global_allocator]
@@ -16,12 +17,13 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 /// `mi_option_purge_delay`, which the bindings leave unnamed.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
-/// mimalloc fills its arena in aligned chunks of this size, taking the lowest that is free.
-const CHUNK_BYTES: usize = 32 << 20;
-const MAX_GAP_CHUNKS: usize = 16;
-const INTERVAL: Duration = Duration::from_millis(20);
-/// Touching slows the whole machine, so a reserve that a burst draws on is refilled after the burst.
-const REFILL_AFTER: Duration = Duration::from_millis(500);
+const HUGE_PAGE_BYTES: usize = 2 << 20;
+/// The next block begins within this many of the last.
+const PAGES_AHEAD: usize = 2;
+/// mimalloc keeps three ranges of sizes apart. For each, a large block of it, and its eighths of the reserve.
+const SIZES: [(usize, usize); 3] = [(8 << 10, 1), (32 << 10, 3), (256 << 10, 4)];
+/// Touching slows the whole machine, so a burst should be over before the reserve is refilled.
+const INTERVAL: Duration = Duration::from_millis(250);
 
 /// Call it before any other thread starts.
 pub fn keep_freed_memory() {
@@ -29,68 +31,40 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
 }
 
-/// For a heap that stays small: touches this much once. Anything more comes in small pages, whose cost
-/// is spread thin.
-pub fn reserve(megabytes: usize, delay: Duration) -> io::Result<()> {
-    let start = next_address(megabytes << 20);
-    spawn(delay, move || {
-        touch(start, megabytes << 20);
-        // SAFETY: it sets a flag of this process, and reads no memory. A kernel that lacks it costs only time.
-        unsafe { libc::prctl(libc::PR_SET_THP_DISABLE, 1, 0, 0, 0) };
-    })
-}
-
-/// For a heap that grows: keeps this much free memory touched.
+/// Keeps this much free memory touched. That takes a while at first, which a restart must not wait for.
 pub fn stay_ahead_of_the_heap(megabytes: usize, delay: Duration) -> io::Result<()> {
-    // By the end of the delay the heap has left its first chunks, with parts of them still untouched.
-    let start = next_address(64) / CHUNK_BYTES;
-    let (mut touched, mut short_since) = (BTreeSet::from([start]), None);
-    spawn(delay, move || {
-        touch(start * CHUNK_BYTES, CHUNK_BYTES);
+    let work = move || {
+        thread::sleep(delay);
+        let mut touched = BTreeSet::new();
         loop {
-            let far = next_address(megabytes << 20) + (megabytes << 20) - 1;
-            let short = !touched.contains(&(far / CHUNK_BYTES));
-            short_since = short.then(|| short_since.unwrap_or_else(Instant::now));
-            let refill = short_since.is_some_and(|since| since.elapsed() > REFILL_AFTER);
-            // Only wholly free chunks can hold the last probe. The others find the chunks first in use.
-            for bytes in [64, 64 << 10, if refill { megabytes << 20 } else { CHUNK_BYTES / 2 }] {
-                let start = next_address(bytes);
-                let (first, last) = (start / CHUNK_BYTES, (start + bytes - 1) / CHUNK_BYTES);
-                // The heap may have grown past whole chunks since the last look.
-                let below = touched.range(first.saturating_sub(MAX_GAP_CHUNKS)..first).next();
-                let chunks = below.copied().unwrap_or(first)..=last;
-                for chunk in chunks.filter(|&chunk| touched.insert(chunk)) {
-                    touch(chunk * CHUNK_BYTES, CHUNK_BYTES);
+            for (bytes, eighths) in SIZES {
+                while let Some(pages) = next_untouched(bytes, (megabytes << 20) / 8 * eighths, &touched) {
+                    pages.filter(|&page| touched.insert(page)).for_each(touch);
                 }
             }
             thread::sleep(INTERVAL);
         }
-    })
-}
-
-/// Touching takes half a second, which a restart must not wait for.
-fn spawn(delay: Duration, work: impl FnOnce() + Send + 'static) -> io::Result<()> {
-    let work = move || {
-        thread::sleep(delay);
-        work();
     };
     thread::Builder::new().name("memory".to_owned()).spawn(work).map(drop)
 }
 
-/// Where the allocator would put a block of this size now.
-fn next_address(bytes: usize) -> usize {
-    let probe = black_box(Vec::<u8>::with_capacity(bytes));
-    probe.as_ptr().addr()
+/// Takes `total` bytes in blocks of this size, and gives them back. It stops short of any huge page that is not
+/// `touched`, and returns the numbers of the next few: to wait for one with the whole reserve in hand would send
+/// other threads beyond it.
+fn next_untouched(bytes: usize, total: usize, touched: &BTreeSet<usize>) -> Option<Range<usize>> {
+    let mut blocks: Vec<Vec<u8>> = Vec::with_capacity(total / bytes);
+    (0..total / bytes).find_map(|_| {
+        let block = black_box(Vec::with_capacity(bytes));
+        let first = block.as_ptr() as usize / HUGE_PAGE_BYTES;
+        blocks.push(block);
+        Some(first..first + PAGES_AHEAD).filter(|pages| touched.range(pages.clone()).count() < PAGES_AHEAD)
+    })
 }
 
-/// In small steps, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
+/// One page at a time, since the kernel holds the process's memory map meanwhile. A kernel that lacks the
 /// call costs only time.
-fn touch(from: usize, bytes: usize) {
-    const STEP_BYTES: usize = 2 << 20;
-    for start in (from - from % STEP_BYTES..from + bytes).step_by(STEP_BYTES) {
-        // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
-        unsafe {
-            libc::madvise(std::ptr::without_provenance_mut(start), STEP_BYTES, libc::MADV_POPULATE_WRITE)
-        };
-    }
+fn touch(page: usize) {
+    let start = std::ptr::without_provenance_mut(page * HUGE_PAGE_BYTES);
+    // SAFETY: this advice changes no content, whoever owns the range, and fails if it is unmapped.
+    unsafe { libc::madvise(start, HUGE_PAGE_BYTES, libc::MADV_POPULATE_WRITE) };
 }

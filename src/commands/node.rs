@@ -44,10 +44,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };
     if cluster.pace_us <= longest_pace_us {
         match args.name.0 {
-            NodeId::Worker(..) => memory::reserve(104, RESTART)?,
+            NodeId::Worker(..) => memory::stay_ahead_of_the_heap(24, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
             // An executor is about to load a snapshot.
-            _ => memory::stay_ahead_of_the_heap(90, Duration::ZERO)?,
+            _ => memory::stay_ahead_of_the_heap(64, Duration::ZERO)?,
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };

@@ -96,6 +96,23 @@ fn measure(workload: Workload) {
         100.0 * replica.rejections as f64 / replica.outcomes as f64,
         &replica.executor.header().state.to_string()[..8],
     );
+    restart(replica, folder.path(), setup.iter().chain(&commits));
+}
+
+/// Opens the folder again, and runs the commits after its newest snapshot.
+fn restart<'a>(replica: Replica, folder: &Path, commits: impl Iterator<Item = &'a Commit>) {
+    let last = replica.executor.header();
+    drop(replica);
+    let began = Instant::now();
+    let mut replica = Replica::open(folder);
+    let (loaded, stored) = (began.elapsed(), replica.executor.header().height);
+    let mut entries = 0;
+    for commit in commits.skip_while(|commit| commit.anchor.height < stored) {
+        entries += commit.entries;
+        replica.run(commit);
+    }
+    assert_eq!(replica.executor.header(), last);
+    println!("  a restart: {loaded:.2?} to load, and {:.2?} to run {entries} entries", began.elapsed() - loaded);
 }
 
 /// Returns the commits of bursts, and the rest.
