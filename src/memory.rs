@@ -24,6 +24,9 @@ const PAGES_AHEAD: usize = 2;
 const SIZES: [(usize, usize); 3] = [(8 << 10, 1), (32 << 10, 3), (256 << 10, 4)];
 /// Touching slows the whole machine, so a burst should be over before the reserve is refilled.
 const INTERVAL: Duration = Duration::from_millis(250);
+/// What is left of mimalloc's first arena.
+const MOST_PREPARED_BYTES: usize = 896 << 20;
+const PREPARING_THREADS: usize = 3;
 
 /// Call it before any other thread starts.
 pub fn keep_freed_memory() {
@@ -31,9 +34,20 @@ pub fn keep_freed_memory() {
     unsafe { libmimalloc_sys::mi_option_set(PURGE_DELAY, -1) };
 }
 
+/// Touches this much at once, on several threads, for a heap that is about to grow faster than one could.
+pub fn prepare_for(bytes: usize) -> io::Result<()> {
+    // A block this large begins where all that follows is free.
+    let block = black_box(Vec::<u8>::with_capacity(64 << 20));
+    let first = block.as_ptr() as usize / HUGE_PAGE_BYTES;
+    drop(block);
+    let end = first + bytes.min(MOST_PREPARED_BYTES) / HUGE_PAGE_BYTES;
+    (first..end.min(first + PREPARING_THREADS))
+        .try_for_each(|start| spawn(move || (start..end).step_by(PREPARING_THREADS).for_each(touch)))
+}
+
 /// Keeps this much free memory touched. That takes a while at first, which a restart must not wait for.
 pub fn stay_ahead_of_the_heap(megabytes: usize, delay: Duration) -> io::Result<()> {
-    let work = move || {
+    spawn(move || {
         thread::sleep(delay);
         let mut touched = BTreeSet::new();
         loop {
@@ -44,7 +58,10 @@ pub fn stay_ahead_of_the_heap(megabytes: usize, delay: Duration) -> io::Result<(
             }
             thread::sleep(INTERVAL);
         }
-    };
+    })
+}
+
+fn spawn(work: impl FnOnce() + Send + 'static) -> io::Result<()> {
     thread::Builder::new().name("memory".to_owned()).spawn(work).map(drop)
 }
 

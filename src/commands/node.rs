@@ -6,6 +6,7 @@ use std::time::Duration;
 use tidewater_config::{ClusterFile, Folder, NodeName, durable};
 use tidewater_node::Options;
 use tidewater_types::NodeId;
+use tidewater_types::disk::Files;
 use tracing_subscriber::filter::{LevelFilter, Targets};
 use tracing_subscriber::prelude::*;
 
@@ -13,6 +14,8 @@ use crate::memory;
 
 /// Touching memory can take most of a machine for a second, so a node first gets the venue going again.
 const RESTART: Duration = Duration::from_secs(3);
+/// A loaded snapshot takes at least this much.
+const MEMORY_PER_SNAPSHOT_BYTE: usize = 3;
 /// `EX_CONFIG`, for a node that would only stop again, or do harm.
 const DO_NOT_RESTART: u8 = 78;
 
@@ -46,8 +49,10 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
         match args.name.0 {
             NodeId::Worker(..) => memory::stay_ahead_of_the_heap(24, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
-            // An executor is about to load a snapshot.
-            _ => memory::stay_ahead_of_the_heap(64, Duration::ZERO)?,
+            node => {
+                memory::prepare_for(MEMORY_PER_SNAPSHOT_BYTE * snapshot_bytes(&cluster, node))?;
+                memory::stay_ahead_of_the_heap(64, Duration::ZERO)?;
+            }
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
@@ -68,6 +73,14 @@ fn log_level(setting: &str) -> Option<LevelFilter> {
         "warning" => Some(LevelFilter::WARN),
         word => word.parse().ok(),
     }
+}
+
+/// The size of the largest snapshot that this node's process may be about to load.
+fn snapshot_bytes(cluster: &ClusterFile, node: NodeId) -> usize {
+    let folder = cluster.folder.data(node.replica().map_or(node, NodeId::Executor));
+    let files = tidewater_store::Folder(folder).list().unwrap_or_default();
+    let snapshots = files.iter().filter(|(name, _)| tidewater_executor::newest_snapshot([name]).is_some());
+    snapshots.map(|&(_, bytes)| bytes as usize).max().unwrap_or(0)
 }
 
 /// One JSON object a line, or plain text for a person at a terminal. `TIDEWATER_LOG` holds a level, and any

@@ -252,7 +252,9 @@ fn snapshot() {
             messages("  the next 1,500 messages", &mut load, 1, 1500, Load::mixed);
         }
         messages("  the next 10 full blocks", &mut load, 10, FULL_BLOCK, Load::mixed);
-        let mut bytes = Vec::new();
+        // A buffer that grew meanwhile would be timed for its page faults.
+        let mut bytes = black_box(vec![1; 640 << 20]);
+        bytes.clear();
         once("  writing it, on another thread", || snapshot.write_to(&mut bytes))
             .expect("memory takes any write");
         once("  restoring it", || Engine::restore(&mut bytes.as_slice())).expect("the snapshot is sound");
