@@ -6,6 +6,8 @@
 
 #![allow(unsafe_code)]
 
+mod allocator;
+
 use std::collections::BTreeSet;
 use std::hint::black_box;
 use std::ops::Range;
@@ -13,7 +15,7 @@ use std::time::Duration;
 use std::{io, thread};
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Allocator = allocator::Allocator;
 
 /// `mi_option_purge_delay`, which the bindings leave unnamed.
 const PURGE_DELAY: libmimalloc_sys::mi_option_t = 15;
