@@ -37,6 +37,15 @@ the thread's samples, before and after. The state hashes were the same.
 Not measured alone: a bucket's key index grows 16 times and not 4, a look-up in an empty table reads nothing, idle rows are
 evicted sixteen orders at a time, and a snapshot's rows are indexed 32 at a time.
 
+## Where it stands
+
+On an idle machine, with four cores: 2.10, 2.13 and 2.21 million a second over 14 s of `sustained`. In one run of `signal-burst` an
+entry took 259 ns in the bursts and 930 between them, and the p99 from commit to notice in a burst was 3.4 ms.
+
+In one run of the whole venue on `many-accounts`, the makers' p99 was 110 ms, twice `signal-burst`'s, so stale margins were not the only
+cause. A killed replica was ready 5.0 s after it started, of which 3.4 came after its primary had caught up, and a wiped one after 6.0.
+Blocks once paused for 269 ms, for no known reason.
+
 ## What was left
 
 These are estimates from the profile. None was built.

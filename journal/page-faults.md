@@ -54,3 +54,23 @@ The last stays. Other work shared the machine in all of these runs. The reserves
 The reserve still missed chunks that the heap had jumped over, and each such page stopped a gateway for 10 ms
 ([the-tail-in-the-burst.md](the-tail-in-the-burst.md)). Commit ff04468 fills the gaps. The touching itself took two
 cores in a burst, so since 42bf3e3 all but the next chunk waits half a second.
+
+## Most of a replica was the allocator's
+
+A replica took 1,160 MB in `calm`. A sampling heap profile found 375 MB alive in the primary's process, of 900 resident, and 35 of a
+worker's 170. Of the 375, the engine had about 210 and the index of the past 110. Three things made the rest.
+
+| change | primary's process; a worker, in MB, after 30 to 50 s of `calm` on a busy machine |
+|---|---|
+| Before | 879; 145 to 166 |
+| The reserve touches what the allocator hands to a probe, and not whole chunks | 745; 149 to 154. It crept on to 835 |
+| No reserve, to see the rest (a debug build from here on) | 670; 115 to 119 |
+| No reserve, and no 4 MiB pages for blocks of 84 to 512 KiB, which each thread kept for each size | 593; 91 |
+| That, with reserves of 64 and 24 MB | 680; 109 to 125 |
+| No alignment asked for that mimalloc gives anyway. Each 64 KiB page of the engine had taken 80, and by then 128 | Not measured alone |
+
+On an idle machine, all together: 771 MB for a replica in one run of `calm`, and 927 and 928 in `signal-burst`, where the build before
+took 1,377 and 1,383 in turn. With 0.1% stolen the makers' p99 was 53 ms against 50, and quiet senders' 45 against 46. In the other
+pair they were 116 and 101 with 12.9% stolen, against 89 and 68 with 6.2%.
+
+A restart also touches three times its snapshot's size, on three threads, while it reads. That was not measured alone.

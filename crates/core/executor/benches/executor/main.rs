@@ -112,7 +112,10 @@ fn restart<'a>(replica: Replica, folder: &Path, commits: impl Iterator<Item = &'
         replica.run(commit);
     }
     assert_eq!(replica.executor.header(), last);
-    println!("  a restart: {loaded:.2?} to load, and {:.2?} to run {entries} entries", began.elapsed() - loaded);
+    println!(
+        "  a restart: {loaded:.2?} to load, and {:.2?} to run {entries} entries",
+        began.elapsed() - loaded
+    );
 }
 
 /// Returns the commits of bursts, and the rest.
