@@ -11,6 +11,7 @@ from pathlib import Path
 
 from audit import plants
 from audit.checks import SAFETY, SERVICE, Check
+from audit.checks.service import cold_starts
 from audit.history import History
 from audit.run import LONG, SHORT, run
 
@@ -38,6 +39,8 @@ def _judge(record: Path, checks: list[Check]) -> bool:
     verdicts = (vars(copy.verdict).get("value", copy.verdict) for copy in history.copies)
     print("copies:", dict(Counter(verdict.kind for verdict in verdicts)))
     print("look-ups:", dict(Counter(fate.kind for _, _, fate in history.fates())))
+    if timed := cold_starts(history):
+        print("cold starts, in seconds:", *(f"{s:.2f}" for s in timed))
     found = {check: list(check(history)) for check in checks}
     for check, violations in found.items():
         print(f"{check.__name__:22}{len(violations)}", *violations[:EXAMPLES], sep="\n    ")

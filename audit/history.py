@@ -151,6 +151,12 @@ class History:
         return {name_of(record.entry): (height, record) for height, record in reversed(runs)}
 
     @cached_property
+    def costs(self) -> dict[Name, int]:
+        """Of the messages that cost more than their list price."""
+        details = (r for _, r in self.records("Detail") if r.detail.kind == "Cost")
+        return {name_of(record.message): record.detail.value for record in details}
+
+    @cached_property
     def copies_of(self) -> dict[Name, list[Exchange]]:
         copies = defaultdict(list)
         for copy in self.copies:

@@ -19,7 +19,8 @@ from audit.client.wire import variant
 from audit.load import cast, past, readers
 from audit.load.flood import flood
 from audit.load.hoard import hoard, revoke_hoarder
-from audit.load.makers import Makers
+from audit.load.link import Link
+from audit.load.owners import Owners
 from audit.load.probes import probe_guards
 from audit.rig.faults import Faults
 from audit.rig.layout import REPLICAS
@@ -39,8 +40,8 @@ class Plan:
     judges_service: bool
 
 
-SHORT = Plan(20_000, 2, 60, 2, 1, 5, 1.5, 1, judges_service=False)
-LONG = Plan(10_000, 7, 120, 8, 10, 22, 12, 2.5, judges_service=True)
+SHORT = Plan(20_000, 2, 70, 2, 1, 6, 1.5, 1, judges_service=False)
+LONG = Plan(10_000, 7, 135, 8, 10, 25, 12, 2.5, judges_service=True)
 
 
 def run(binary: Path, folder: Path, plan: Plan, seed: int, record: Path) -> None:
@@ -94,6 +95,7 @@ class _Run:
             load = [
                 self._spawn(self._traffic.run(self._plan.plays_per_s)),
                 self._spawn(readers.pry(self._stranger, self._cast, self._random("pry"))),
+                self._spawn(self._link.run()),
             ]
             self._recorder.write("trading")
             await asyncio.sleep(self._plan.calm_s)
@@ -125,9 +127,12 @@ class _Run:
         self._cast = await cast.onboard(self._officers, self._random("cast"))
         self._stranger_signer = self._cast.signers[-1]
         self._stranger = self._pool([self._stranger_signer])
-        await cast.mint(self._pool(list(self._cast.signers)), self._cast, self._random("mint"))
+        holders = self._pool(list(self._cast.signers))
+        await cast.mint(holders, self._cast, self._random("mint"))
+        await cast.add_accounts(holders, self._cast)
+        self._link = await Link.make(self._venue, self._recorder, self._cast, self._random("link"))
         self._traders = self._pool(officers + self._cast.signers)
-        self._traffic = Makers(self._traders, self._stranger, self._cast, self._random("traffic"))
+        self._traffic = Owners(self._traders, self._stranger, self._cast, self._random("traffic"))
         for reader in self._witnesses + readers.roaming(self._traders, self._cast):
             self._spawn(reader.run())
         for gateway in self._traders.gateways:

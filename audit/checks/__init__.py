@@ -4,6 +4,9 @@ from collections.abc import Callable, Iterator
 
 from audit.checks import (
     chain,
+    cost,
+    links,
+    margin,
     money,
     past,
     quoting,
@@ -21,10 +24,12 @@ Check = Callable[[History], Iterator[str]]
 SAFETY: list[Check] = [
     replies.lost,
     replies.unanswered,
+    replies.drained,
     replies.refused_but_executed,
     replies.executed_twice,
     replies.deadline,
     replies.guards,
+    links.links,
     chain.diverged,
     chain.clock,
     chain.block_order,
@@ -44,6 +49,8 @@ SAFETY: list[Check] = [
     money.money,
     money.ledger,
     money.fees,
+    margin.margin,
+    cost.cost,
     readers.feeds,
     readers.mirror,
     readers.own_outcomes,
@@ -54,6 +61,7 @@ SERVICE: list[Check] = [
     service.late,
     service.unfair,
     service.stalled,
+    service.cold_start,
     service.silent,
     timers.fair_timers,
 ]

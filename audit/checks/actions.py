@@ -3,9 +3,16 @@
 from audit.client.wire import Value
 
 
+def placement_of(action: Value) -> Value | None:
+    if action.kind not in ("PlaceWith", "PlaceLabelled"):
+        return None
+    placement: Value = vars(action.value).get("placement", action.value)
+    return placement
+
+
 def order_of(action: Value) -> Value | None:
-    if action.kind == "PlaceWith":
-        order: Value = action.value.order
+    if placement := placement_of(action):
+        order: Value = placement.order
         return order
     field = {"Place": "value", "Replace": "order"}.get(action.kind)
     return getattr(action, field) if field else None
@@ -18,12 +25,12 @@ def may_take(action: Value) -> bool:
 
 def predecessor_of(action: Value) -> bytes | None:
     """The key that it replaces or amends."""
-    after = action.value.after if action.kind == "PlaceWith" else None
+    after = getattr(placement_of(action), "after", None)
     return after.value if after else vars(action).get("old")
 
 
 def is_amendment(action: Value) -> bool:
-    after = action.value.after if action.kind == "PlaceWith" else None
+    after = getattr(placement_of(action), "after", None)
     return after is not None and after.kind == "Amend"
 
 
@@ -41,7 +48,8 @@ def quotes_of(ladder: Value) -> list[tuple[str, int, int, int]]:
 def list_price(action: Value) -> int:
     if action.kind == "Quote":
         return max(1, len(quotes_of(action.value)))
-    return max(1, len(action.orders)) if action.kind == "CancelMany" else 1
+    parts = {"CancelMany": "orders", "Grant": "markets"}.get(action.kind)
+    return max(1, len(getattr(action, parts))) if parts else 1
 
 
 def rejection_of(effect: Value) -> str | None:

@@ -9,7 +9,7 @@ from audit.checks.actions import may_take
 from audit.client.wire import Value, encode
 from audit.history import History, name_of, show
 
-RUN_FIRST = ("Cancel", "CancelMany", "CancelAll", "Revoke", "Quote")
+RUN_FIRST = ("Cancel", "CancelMany", "CancelLabelled", "CancelAll", "Revoke", "Quote")
 
 
 def failed_verifications(history: History) -> Iterator[Value]:

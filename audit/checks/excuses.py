@@ -1,5 +1,6 @@
 """Which copies a fault excuses from the service promises."""
 
+from bisect import bisect_left
 from dataclasses import dataclass
 
 from audit.history import Exchange, History
@@ -11,18 +12,25 @@ class Fault:
     nodes: list[str]
     start_s: float
     undone_s: float
-    recovered_s: float
+    resumed_s: float
+    """The time of the first block after it was undone."""
 
     @property
     def leaves_a_quorum(self) -> bool:
         parts = (name.split("-") for name in self.nodes)
         return len({part[1] for part in parts if part[0] in ("primary", "worker")}) <= 3
 
+    @property
+    def end_s(self) -> float:
+        """A block shows that a quorum is back."""
+        return self.undone_s if self.leaves_a_quorum else self.resumed_s
+
     def is_near(self, copy: Exchange) -> bool:
-        return bool(self.start_s - 1 <= copy.request.at_s <= self.recovered_s + 1)
+        return bool(self.start_s - 1 <= copy.request.at_s <= self.end_s + 1)
 
     def hits_gateway(self, copy: Exchange) -> bool:
-        return self.is_near(copy) and f"gateway-{copy.session.gateway}" in self.nodes
+        is_near = self.start_s - 1 <= copy.request.at_s <= self.undone_s + 1
+        return is_near and f"gateway-{copy.session.gateway}" in self.nodes
 
     def excuses(self, copy: Exchange) -> bool:
         is_steady = self.start_s + 1 < copy.request.at_s < self.undone_s - 1
@@ -31,12 +39,12 @@ class Fault:
 
 
 def faults_of(history: History) -> list[Fault]:
-    """A fault has ended once its nodes have caught up."""
+    sealed = [block.header.time / 1000 for block in history.blocks.values()] + [float("inf")]
     starts = [note for note in history.notes if note.kind == "fault"]
-    undone, recovered = ([*history.times(kind), float("inf")] for kind in ("undone", "recovered"))
+    undone = [*history.times("undone"), float("inf")]
     return [
-        Fault(note.what, note.nodes, note.at_s, undone_s, recovered_s)
-        for note, undone_s, recovered_s in zip(starts, undone, recovered, strict=False)
+        Fault(note.what, note.nodes, note.at_s, undone_s, sealed[bisect_left(sealed, undone_s)])
+        for note, undone_s in zip(starts, undone, strict=False)
     ]
 
 

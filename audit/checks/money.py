@@ -7,7 +7,7 @@ from audit.client.wire import Value
 from audit.history import History
 
 
-class _Books:
+class Books:
     def __init__(self) -> None:
         self.paid_in = self.fees = 0
         self.cash: Counter[int] = Counter()
@@ -52,6 +52,9 @@ class _Books:
             self.paid_in += action.amount
         elif action.kind == "OpenAccount":
             self._pay(effect.account, action.deposit)
+        elif action.kind == "Transfer":
+            self.cash[vars(action.value)["from"]] -= action.value.amount
+            self.cash[action.value.to] += action.value.amount
         elif action.kind in ("Deposit", "Withdraw"):
             self._pay(action.account, action.amount * (1 if action.kind == "Deposit" else -1))
 
@@ -86,7 +89,7 @@ def money(history: History) -> Iterator[str]:
         audits[audit.height].append(audit)
         if query.request.at_s > drained_s:
             yield from _negative_equity(audit)
-    books = _Books()
+    books = Books()
     for height, block in history.blocks.items():
         for record in block.records:
             books.follow(record)

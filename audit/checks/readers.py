@@ -6,13 +6,15 @@ from typing import Any
 
 from audit.checks.actions import may_take, order_of
 from audit.checks.replay import Replay
-from audit.client.keys import OPERATOR
+from audit.client.keys import OPERATOR, PUBLIC
 from audit.client.wire import Value, variant
 from audit.history import Block, Exchange, History, name_of, show
 from audit.load.cast import MARKETS
 
 HIDDEN = Value(account=0xFFFFFFFF, order=None, fee=0)
 QUIET_BLOCKS = 128
+FOR_ANYBODY = ("Markets", "Book", "Status", "Risk", "Header", "Market", "Trades", "Tickers")
+OF_AN_ACCOUNT = ("Account", "OpenOrders", "LabelledOrders", "Fills", "Ledger")
 OPERATOR_ONLY = ("Block", "Blocks", "Audit", "Admin", "Withdrawals", "Certificates")
 
 
@@ -133,27 +135,39 @@ def own_outcomes(history: History) -> Iterator[str]:
                 yield f"{show(name)} was listed at gateway {query.session.gateway} after its cancel"
 
 
+def _newest_told(history: History, query: Exchange) -> int:
+    """The newest block of which its connection had been given an outcome."""
+    copies = (
+        c for c in history.copies if c.session is query.session and c.verdict.kind == "Outcome"
+    )
+    told = (c.verdict.outcome.height for c in copies if c.replies[-1].at_s < query.request.at_s)
+    return max(told, default=0)
+
+
 def privacy(history: History) -> Iterator[str]:
     replay = Replay(history)
     yield from replay.broken("privacy")
 
     def may_read(exchange: Exchange, subject: Value, reply: Value) -> bool:
         asker = exchange.request.asker
+        if asker == PUBLIC:
+            return subject.kind in FOR_ANYBODY
         if asker not in exchange.session.senders:
             return False
         subject = subject.value if subject.kind == "Past" else subject
-        if subject.kind not in ("Account", "OpenOrders", "Fills", "Ledger"):
+        if subject.kind not in OF_AN_ACCOUNT:
             return asker == OPERATOR or subject.kind not in OPERATOR_ONLY
         account = subject.value if "value" in vars(subject) else subject.account
         if asker in (OPERATOR, replay.owners.get(account)):
             return True
         # A current agent may also read the past, so a later grant will do if it came in time.
-        for height in range(vars(reply).get("height", 1), len(history.blocks) + 1):
+        first = vars(reply).get("height") or max(1, _newest_told(history, exchange) - 1)
+        for height in range(first, len(history.blocks) + 1):
             if history.blocks[height].header.time > reply.at_s * 1000:
                 break
             if (account, asker) in replay.readable[height]:
                 return True
-        return bool(vars(reply).get("height", 1) > len(history.blocks))
+        return bool(first > len(history.blocks))
 
     for query in history.queries:
         for reply in query.replies:
@@ -175,3 +189,11 @@ def privacy(history: History) -> Iterator[str]:
             entitled = OPERATOR if action.kind == "Operate" else replay.owners.get(action.account)
             if name[0] != entitled and record.effect.kind != "Rejected":
                 yield f"{show(name)} was allowed to {action.kind}"
+        elif action.kind == "Transfer" and record.effect.kind != "Rejected":
+            if {replay.owners[vars(action.value)[end]] for end in ("from", "to")} != {name[0]}:
+                yield f"{show(name)} was allowed to transfer from or to another's account"
+        elif record.effect.kind == "Opened" and list(replay.owners.values()).count(name[0]) < 2:
+            yield f"{show(name)} was allowed to open its own first account"
+    for query, answer in history.answers("Accounts"):
+        if any(replay.owners[listed.id] != query.request.asker for listed in answer.accounts):
+            yield f"{query.request} listed another's account"

@@ -51,6 +51,9 @@ class Replay:
         self._dead_men: dict[int, int | None] = {}
         self._halted: set[int] = set()
         self._swept = 0
+        self._labels: dict[Name, str] = {}
+        self._labels_cancelled: dict[tuple[int, str], bytes] = {}
+        """By sender and label, the greatest key of a cancel."""
         self._revoked_by: dict[tuple[int, int], bytes] = {}
         self._taken: dict[Name, int] = defaultdict(int)
         for self._height, block in history.blocks.items():
@@ -82,6 +85,8 @@ class Replay:
             self._levels[record.market, record.side.kind, record.price] = record.size
         elif record.kind == "Quoted":
             self._quote(record.value)
+        elif record.kind == "Labelled":
+            self._labels[name_of(record.order)] = record.label
         elif record.kind == "Ran":
             self._ran(name_of(record.entry), record.entry.action, record.effect)
 
@@ -90,7 +95,7 @@ class Replay:
             self._order(name, action, order, effect)
         elif action.kind == "Cancel":
             self._cancel(name[0], action.order, effect)
-        elif self._quoted:
+        elif self._quoted and action.kind == "Quote":
             self._ladder(name, action.value)
         elif effect.kind != "Rejected":
             self._other(name, action, effect)
@@ -99,6 +104,8 @@ class Replay:
         for pulled, resting in self._pulled:
             if name[0] not in self._cancels.entitled(pulled, resting.account):
                 self._object("privacy", pulled, f"was cancelled by {name[0]}")
+            if action.kind == "CancelLabelled" and self._labels.get(pulled) != action.value:
+                self._object("matching", pulled, f"was cancelled by the label {action.value}")
         self._swept, self._pulled, self._quoted = 0, [], []
 
     def _removed(self, name: Name, size: int, cause: Value) -> None:
@@ -171,6 +178,16 @@ class Replay:
         self._filled[name] = inherited + filled
         if self._is_stopped(name, order.account, order.market, now):
             self._object("cancel_missed", name, "was placed after it was cancelled")
+        label = self._labels.get(name)
+        due = (
+            action.value.label
+            if action.kind == "PlaceLabelled"
+            else self._labels.get((name[0], old or b""))
+        )
+        if label != due:
+            self._object("matching", name, f"has the label {label}, not {due}")
+        if label and name[1] < self._labels_cancelled.get((name[0], label), b""):
+            self._object("cancel_missed", name, "was placed after its label was cancelled")
         kind = order.time_in_force.kind
         if (
             filled + effect.resting > max(size, 0)
@@ -244,7 +261,9 @@ class Replay:
     def _other(self, name: Name, action: Value, effect: Value) -> None:
         sender, key = name
         if effect.kind == "Opened":
-            self.owners[effect.account] = action.value.owner
+            self.owners[effect.account] = (
+                sender if action.kind == "AddAccount" else action.value.owner
+            )
         elif action.kind == "CancelAll":
             owners = () if action.account is None else (self.owners[action.account], OPERATOR)
             whose = action.agent if sender in owners else sender
@@ -255,6 +274,12 @@ class Replay:
         elif action.kind == "CancelMany":
             for named in action.orders:
                 self._kill(sender, named.sender, named.key)
+        elif action.kind == "CancelLabelled":
+            tag = sender, action.value
+            self._labels_cancelled[tag] = max(key, self._labels_cancelled.get(tag, b""))
+            for other in self._book:
+                if (other[0], self._labels.get(other)) == tag:
+                    self._object("cancel_missed", other, "outlived a cancel of its label")
         elif action.kind == "Revoke":
             pair = action.account, action.agent
             self._grants.pop(pair, None)

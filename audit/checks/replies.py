@@ -4,7 +4,8 @@ from collections.abc import Iterator
 
 import xxhash
 
-from audit.client.keys import DEADLINE_MS, created_ms
+from audit.checks.excuses import faults_of
+from audit.client.keys import DEADLINE_MS, MOST_AHEAD_MS, created_ms
 from audit.client.wire import Value, encode
 from audit.history import History, Name, name_of, show
 
@@ -45,8 +46,30 @@ def unanswered(history: History) -> Iterator[str]:
             yield f"{query.request} got {len(query.replies)} answers"
 
 
+def drained(history: History) -> Iterator[str]:
+    """A gateway that is asked to stop first answers every copy that it has passed on."""
+    for fault in (fault for fault in faults_of(history) if fault.what == "drain"):
+        for copy in filter(fault.hits_gateway, history.copies):
+            if not fault.start_s < (copy.session.broken_s or 0) < fault.undone_s:
+                continue
+            was_taken = copy.name in history.ran and len(history.copies_of[copy.name]) == 1
+            if copy.verdict.kind == "Ack" or (copy.verdict.kind == "Silence" and was_taken):
+                yield f"gateway {copy.session.gateway} stopped with {show(copy.name)} in flight"
+
+
 def refused_but_executed(history: History) -> Iterator[str]:
+    link = next((note for note in history.notes if note.kind == "linked"), None)
     for name, (height, record) in history.ran.items():
+        # The command line made the link with its owner's key, and `links` judges what it sent.
+        if link and (
+            name[0] == link.sender
+            or (
+                name[0] == link.owner
+                and created_ms(name[1]) < link.at_s * 1000
+                and name not in history.copies_of
+            )
+        ):
+            continue
         copies = history.copies_of.get(name, [])
         kinds = [c.verdict.kind for c in copies if c.request.entry.action == record.entry.action]
         if all(kind in CANNOT_RUN for kind in kinds):
@@ -84,8 +107,8 @@ def deadline(history: History) -> Iterator[str]:
         before = history.blocks.get(height - 1)
         if before and before.header.time > created_ms(key) + DEADLINE_MS:
             yield f"{show((sender, key))} ran in block {height}, after its deadline"
-        if created_ms(key) > history.blocks[height].header.time + DEADLINE_MS:
-            yield f"{show((sender, key))} ran in block {height}, long before it was created"
+        if created_ms(key) > history.blocks[height].header.time + MOST_AHEAD_MS:
+            yield f"{show((sender, key))} ran in block {height}, over 1 s before it was created"
     for copy in history.copies:
         if copy.verdict.kind == "Expired" and _is_early(copy.name, copy.replies[-1]):
             yield f"{show(copy.name)} was called expired before its deadline"

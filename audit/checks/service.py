@@ -5,21 +5,28 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from itertools import pairwise
 
-from audit.checks.actions import list_price, may_take, order_of, quotes_of
+from audit.checks.actions import (
+    list_price,
+    may_take,
+    order_of,
+    placement_of,
+    quotes_of,
+    rejection_of,
+)
 from audit.checks.excuses import faults_of, is_excused
 from audit.client.keys import created_ms
 from audit.history import Exchange, History, show
 from audit.load.flood import FULL_CAPACITY
 
 BUDGETS = {"Exit": 0.05, "Cancel": 0.45, "Make": 0.25, "Take": 0.25}
-FIRST_VERDICT_S, AFTER_ACK_S, LONGEST_GAP_S = 2, 6, 0.25
+FIRST_VERDICT_S, AFTER_ACK_S, LONGEST_GAP_S, COLD_START_S = 2, 6, 0.25, 1
 
 
 def class_of(copy: Exchange) -> str:
     action = copy.request.entry.action
     if action.kind in ("Revoke", "CancelAll", "DeadMan"):
         return "Exit"
-    if action.kind in ("Cancel", "CancelMany"):
+    if action.kind in ("Cancel", "CancelMany", "CancelLabelled"):
         return "Cancel"
     if action.kind == "Quote":
         return "Make" if quotes_of(action.value) else "Cancel"
@@ -30,8 +37,26 @@ def _is_refused(copy: Exchange, cause: str) -> bool:
     return bool(copy.verdict.kind == "Refused" and copy.verdict.value.kind == cause)
 
 
+def _rejection(copy: Exchange) -> str | None:
+    return rejection_of(copy.verdict.outcome.effect) if copy.verdict.kind == "Outcome" else None
+
+
+def _is_throttled(copy: Exchange) -> bool:
+    return _is_refused(copy, "Throttled") or _rejection(copy) in ("CancelsOnly", "Overloaded")
+
+
+def _was_left_to_expire(history: History, copy: Exchange) -> bool:
+    has_own_deadline = getattr(placement_of(copy.request.entry.action), "deadline", None)
+    return (
+        copy.verdict.kind == "Expired"
+        or (copy.verdict.kind == "InDoubt" and copy.name not in history.ran)
+        or (_rejection(copy) == "Late" and not has_own_deadline)
+    )
+
+
 class _Shares:
     def __init__(self, history: History) -> None:
+        self._costs = history.costs
         self.weights: dict[int, int] = {}
         self.holders: dict[int, int] = {}
         self.changes: list[tuple[float, int]] = []
@@ -53,8 +78,12 @@ class _Shares:
         ]
         self._sent: dict[tuple[int, str], list[float]] = defaultdict(list)
         for copy in self.copies:
-            times = [copy.request.at_s] * list_price(copy.request.entry.action)
+            times = [copy.request.at_s] * self.cost(copy)
             self._sent[self.holders[copy.name[0]], class_of(copy)] += times
+
+    def cost(self, copy: Exchange) -> int:
+        shown = self._costs.get(copy.name) if copy.verdict.kind == "Outcome" else None
+        return shown or list_price(copy.request.entry.action)
 
     def capacity(self, at_s: float) -> int:
         """The least in force within a second either side."""
@@ -83,9 +112,10 @@ def wrongly_throttled(history: History) -> Iterator[str]:
     shares, faults = _Shares(history), faults_of(history)
     for copy in shares.copies:
         is_fresh = 0 <= copy.request.at_s - created_ms(copy.name[1]) / 1000 < 1
-        unserved = _is_refused(copy, "Unavailable") or (is_fresh and copy.verdict.kind == "Expired")
+        expired = is_fresh and _was_left_to_expire(history, copy)
+        unserved = _is_refused(copy, "Unavailable") or expired
         wrong = (
-            _is_refused(copy, "Throttled")
+            _is_throttled(copy)
             or (is_fresh and _is_refused(copy, "KeyInFuture"))
             or (unserved and not is_excused(faults, copy))
         )
@@ -108,14 +138,18 @@ def late(history: History) -> Iterator[str]:
 def unfair(history: History) -> Iterator[str]:
     """Judges windows of 2 s that lie inside the flood, after its first 2 s."""
     shares = _Shares(history)
-    throttled = [copy.request.at_s for copy in shares.copies if _is_refused(copy, "Throttled")]
+    throttled = [copy.request.at_s for copy in shares.copies if _is_throttled(copy)]
     for (start_s, capacity), (end_s, _) in pairwise(shares.changes):
         steady_s = min((at_s for at_s in throttled if at_s > start_s), default=end_s) + 2
         for tenth in range(int((end_s - steady_s - 2) * 10)):
             from_s = steady_s + tenth / 10
             window = [copy for copy in shares.copies if 0 <= copy.request.at_s - from_s < 2]
-            admitted = [copy for copy in window if copy.verdict.kind == "Outcome"]
-            cost = sum(list_price(copy.request.entry.action) for copy in admitted)
+            admitted = [
+                copy
+                for copy in window
+                if copy.verdict.kind == "Outcome" and not _is_throttled(copy)
+            ]
+            cost = sum(map(shares.cost, admitted))
             if not 0.9 <= cost / (2 * capacity) <= 1.1:
                 when = f"in the 2 s from {from_s - start_s:.1f} s into the flood"
                 yield f"{cost} were admitted {when}, at a capacity of {capacity}"
@@ -140,9 +174,7 @@ def stalled(history: History) -> Iterator[str]:
     faults, trading_s = faults_of(history), min(history.times("trading"), default=0)
     for before, block in pairwise(history.blocks.values()):
         from_s, to_s = before.header.time / 1000, block.header.time / 1000
-        near = [
-            fault for fault in faults if fault.start_s < to_s and from_s < fault.recovered_s + 1
-        ]
+        near = [fault for fault in faults if fault.start_s < to_s and from_s < fault.end_s]
         if (
             to_s - from_s > LONGEST_GAP_S
             and from_s > trading_s
@@ -150,6 +182,16 @@ def stalled(history: History) -> Iterator[str]:
         ):
             during = [f"{from_s - f.start_s:.2f} s into {f.what} {f.nodes}" for f in near]
             yield f"block {block.header.height} came after {to_s - from_s:.3f} s, from {during}"
+
+
+def cold_starts(history: History) -> list[float]:
+    """From the start of the first process, on the disk that it had, until the first block."""
+    ends = (fault.resumed_s for fault in faults_of(history) if fault.what == "cold start")
+    return [end_s - start_s for start_s, end_s in zip(history.times("powered"), ends, strict=False)]
+
+
+def cold_start(history: History) -> Iterator[str]:
+    return (f"a cold start took {s:.2f} s" for s in cold_starts(history) if s > COLD_START_S)
 
 
 def silent(history: History) -> Iterator[str]:

@@ -2,8 +2,9 @@
 
 from collections.abc import Iterator
 from itertools import pairwise
+from math import ceil
 
-from audit.checks.actions import may_take, order_of, predecessor_of, rejection_of
+from audit.checks.actions import may_take, order_of, placement_of, predecessor_of, rejection_of
 from audit.client.keys import DEADLINE_MS, created_ms
 from audit.history import History, Name, name_of, show
 
@@ -15,7 +16,7 @@ AFTER_HALT_MS = 2000
 def order_deadline(history: History) -> Iterator[str]:
     for name, (height, record) in history.ran.items():
         action, now = record.entry.action, history.blocks[height].header.time
-        own = action.value.deadline if action.kind == "PlaceWith" else None
+        own = getattr(placement_of(action), "deadline", None)
         if record.effect.kind == "Placed" and own is not None:
             # A post-only order may have run at any time since the seal before.
             ran = now if may_take(action) else history.blocks[height - 1].header.time
@@ -27,16 +28,22 @@ def order_deadline(history: History) -> Iterator[str]:
 
 
 def stamps(history: History) -> dict[Name, tuple[int, int]]:
-    """The least and the most that an order's stamp counts as, where it has only one."""
+    """The least and the most that each certified order's stamp counts as."""
     known = {}
     # A gateway may have sent one copy through two workers, and each gave it a stamp.
     repeated = {name_of(record) for _, record in history.records("Duplicate")}
     for name, certified in history.certificates():
         action = history.ran[name][1].entry.action if name in history.ran else None
-        is_plain = action and order_of(action) and not predecessor_of(action)
         before = history.blocks.get(certified.certificate.height - 1)
-        if is_plain and before and len(history.copies_of[name]) == 1 and name not in repeated:
-            known[name] = certified.stamp, max(certified.stamp, before.header.time)
+        if not (action and order_of(action) and before):
+            continue
+        least, copies = certified.stamp, history.copies_of[name]
+        if len(copies) > 1 or name in repeated:
+            # The copy that is certified came before the first ack, and no other before the send.
+            replies = (reply for copy in copies for reply in copy.replies)
+            acks = [reply.at_s for reply in replies if reply.verdict.kind in ("Ack", "Outcome")]
+            least -= ceil((min(acks) - copies[0].request.at_s) * 1000) if acks else DEADLINE_MS
+        known[name] = least, max(certified.stamp, before.header.time)
     return known
 
 
@@ -51,7 +58,8 @@ def served_in_turn(history: History) -> Iterator[tuple[int, Name, Name]]:
             if fill.taker.order and fill.maker.order and name_of(fill.maker.order) in known
         ]
         for (place, first), (next_place, second) in pairwise(queued):
-            if place == next_place:
+            # A replace may have kept the place of an older order.
+            if place == next_place and not predecessor_of(history.ran[first][1].entry.action):
                 yield height, first, second
         takes = [
             name_of(r.entry)

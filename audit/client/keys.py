@@ -6,14 +6,15 @@ import time
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-DEADLINE_MS = 10_000
-OPERATOR, ORACLE = 0, 1
+DEADLINE_MS, MOST_AHEAD_MS = 10_000, 1000
+OPERATOR, ORACLE, PUBLIC = 0, 1, 0xFFFF_FFFE
 
 _serial = itertools.count()
 
 
 class Signer:
     def __init__(self, seed: bytes) -> None:
+        self.seed = seed
         self._secret = Ed25519PrivateKey.from_private_bytes(seed)
         self.public_key = self._secret.public_key().public_bytes_raw()
 

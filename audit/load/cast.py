@@ -19,6 +19,8 @@ class Cast:
     signers: list[Signer] = field(default_factory=list)
     owners: dict[int, int] = field(default_factory=dict)
     """By account."""
+    pairs: list[tuple[int, int]] = field(default_factory=list)
+    """A rich account, and a thin one of the same owner."""
     agents: list[int] = field(default_factory=list)
     heavy: list[list[int]] = field(default_factory=list)
     """The senders of each holder that floods."""
@@ -59,6 +61,14 @@ async def onboard(pool: Pool, random: Random) -> Cast:
     cast.heavy = [[await holder(weight)] for weight in HEAVY_WEIGHTS]
     cast.stranger = await holder()
     return cast
+
+
+async def add_accounts(pool: Pool, cast: Cast) -> None:
+    """Two rich owners open an account more, which only transfers will fund."""
+    for account in (0, 1):
+        added = await pool.perform(cast.owners[account], variant("AddAccount"))
+        cast.owners[added.effect.account] = cast.owners[account]
+        cast.pairs.append((account, added.effect.account))
 
 
 async def mint(pool: Pool, cast: Cast, random: Random) -> None:

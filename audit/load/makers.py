@@ -11,7 +11,7 @@ from audit.load.cast import MARKETS, Cast
 from audit.load.traffic import Message, Play, Traffic
 
 
-def _placement(order: Value, after: Value | None = None, deadline: int | None = None) -> Value:
+def placement(order: Value, after: Value | None = None, deadline: int | None = None) -> Value:
     return variant("PlaceWith", Value(order=order, after=after, deadline=deadline))
 
 
@@ -61,7 +61,7 @@ class Makers(Traffic):
             price = order.price + self._random.choice([0, 0, 1])
             order = Value(**vars(order) | {"price": price, "size": self._random.randint(1, 12)})
             after = variant(self._random.choice(["Amend", "Amend", "Replace"]), chain[-1][1])
-            chain.append((sender, new_key(), _placement(order, after)))
+            chain.append((sender, new_key(), placement(order, after)))
         if self._random.random() < 0.3:
             await self._race(chain)
             return
@@ -101,7 +101,7 @@ class Makers(Traffic):
         sender, account = self._trader()
         key = new_key()
         deadline = created_ms(key) + self._random.randint(-20, 150)
-        await self._race([(sender, key, _placement(self._order(account), deadline=deadline))])
+        await self._race([(sender, key, placement(self._order(account), deadline=deadline))])
 
     async def _queue(self) -> None:
         """Orders at one price, a few milliseconds apart, and then takes that race for them."""
@@ -113,7 +113,10 @@ class Makers(Traffic):
             kind = variant(self._random.choice(kinds))
             order = Value(**terms | {"account": account, "time_in_force": kind} | changes)
             self.queued.append(name := (self._cast.owners[account], new_key()))
-            await self._pool.submit(*name, variant("Place", order))
+            copies = range(self._random.choice([1, 1, 2]))
+            await asyncio.gather(
+                *(self._pool.submit(*name, variant("Place", order)) for _ in copies)
+            )
 
         await asyncio.gather(*(send(n % 3, ["PostOnly", "GoodTillCancelled"]) for n in range(4)))
         other = variant("Sell" if first.side.kind == "Buy" else "Buy")

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 from random import Random
 
-from audit.client.keys import OPERATOR, new_key
+from audit.client.keys import OPERATOR, PUBLIC, new_key
 from audit.client.pool import RETRY_S, Pool
 from audit.client.wire import Value, variant
 from audit.load.cast import Cast
@@ -46,7 +46,7 @@ class Reader:
 def roaming(pool: Pool, cast: Cast) -> list[Reader]:
     return [
         Reader(pool, cast.stranger, variant("Book", 0)),
-        Reader(pool, cast.stranger, variant("Trades", 1)),
+        Reader(pool, PUBLIC, variant("Trades", 1)),
         *(Reader(pool, cast.owners[account], variant("Account", account)) for account in (0, 7)),
         *(Reader(pool, agent, variant("Account", 1)) for agent in cast.agents),
     ]
@@ -63,11 +63,13 @@ async def pry(pool: Pool, cast: Cast, random: Random) -> None:
     """Asks for others' data, and acts in their names, where only the stranger has logged in."""
     while True:
         account, owner = random.choice(list(cast.owners.items()))
-        asker = random.choice([cast.stranger, owner, OPERATOR])
+        asker = random.choice([cast.stranger, owner, OPERATOR, PUBLIC])
         for query in (
             variant("Account", account=account),
             variant("OpenOrders", account=account, after=None),
             variant("Fills", account=account, **{"from": 1}),
+            variant("LabelledOrders", account=account, after=None),
+            variant("Accounts", after=None),
             variant("Block", height=1),
             variant("Audit"),
             variant("Admin", variant("Fate", sender=owner, key=new_key())),
@@ -81,6 +83,7 @@ async def pry(pool: Pool, cast: Cast, random: Random) -> None:
             await connection.call("Subscribe", asker=asker, topic=topic, **{"from": None})
         for action in (
             variant("Withdraw", account=account, amount=1),
+            variant("AddAccount"),
             variant("Grant", account=account, agent=cast.stranger, markets=[], expires=None),
             variant("Operate", variant("Deposit", account=account, amount=1)),
         ):

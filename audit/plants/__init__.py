@@ -8,10 +8,10 @@ from collections.abc import Iterator
 
 from audit.checks import Check
 from audit.history import History
-from audit.plants import records, replies, service, trading
+from audit.plants import owners, records, replies, service, trading
 from audit.plants.tools import PLANTS, Plant
 
-__all__ = ["missed", "records", "replies", "service", "trading"]
+__all__ = ["missed", "owners", "records", "replies", "service", "trading"]
 
 AT_ONCE = 4
 

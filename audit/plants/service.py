@@ -6,6 +6,7 @@ from audit.checks import (
     service,
     timers,
 )
+from audit.checks.excuses import faults_of
 from audit.client.wire import variant
 from audit.history import History
 from audit.plants.tools import breaks, served
@@ -18,6 +19,26 @@ def a_quiet_sender_is_throttled(history: History) -> None:
     copy.replies[-1].verdict = variant("Refused", throttle)
 
 
+@breaks(service.wrongly_throttled)
+def a_quiet_senders_order_is_rejected_for_load(history: History) -> None:
+    served(history).verdict.outcome.effect = variant("Rejected", variant("Overloaded"))
+
+
+@breaks(service.wrongly_throttled)
+def a_copy_is_left_in_doubt_until_it_expires(history: History) -> None:
+    history.notes.clear()
+    copy = served(history)
+    copy.replies[-1].verdict = variant("InDoubt")
+    del history.ran[copy.name]
+
+
+@breaks(service.cold_start)
+def a_cold_start_takes_over_a_second(history: History) -> None:
+    fault = next(fault for fault in faults_of(history) if fault.what == "cold start")
+    for block in history.blocks.values():
+        block.header.time += 1001 * (block.header.time >= fault.undone_s * 1000)
+
+
 @breaks(service.late)
 def a_message_takes_four_blocks(history: History) -> None:
     history.notes.clear()
@@ -27,11 +48,11 @@ def a_message_takes_four_blocks(history: History) -> None:
 
 @breaks(service.unfair)
 def a_flood_is_admitted_at_random(history: History) -> None:
-    random = Random(0)
+    random, admitted = Random(0), served(history).verdict
     for copy in history.copies:
         if copy.request.entry.action.kind == "Cancel" and copy.replies:
             throttle = variant("Refused", variant("Throttled"))
-            copy.replies[-1].verdict = random.choice([throttle, variant("Outcome")])
+            copy.replies[-1].verdict = random.choice([throttle, admitted])
 
 
 @breaks(service.stalled)

@@ -8,7 +8,7 @@ from audit.checks import (
 from audit.checks.actions import order_of
 from audit.client.keys import OPERATOR, created_ms, new_key
 from audit.client.wire import Value, variant
-from audit.history import History, name_of
+from audit.history import History, Name, name_of
 from audit.plants.tools import breaks, first_fill, first_ran, insert
 
 REOPENING = variant("Rejected", variant("Reopening"))
@@ -195,11 +195,23 @@ def an_order_is_called_late_too_soon(history: History) -> None:
     del history.ran
 
 
+def _stamp_after(history: History, first: Name, second: Name) -> None:
+    known = timing.stamps(history)
+    ahead_ms = known[second][1] - known[first][0] + timing.TICK_MS + 1
+    dict(history.certificates())[first].stamp += ahead_ms
+
+
 @breaks(timing.priority)
 def a_later_arrival_is_served_first(history: History) -> None:
     _, first, second = next(timing.served_in_turn(history))
-    stamp = timing.stamps(history)[second][1] + timing.TICK_MS + 1
-    dict(history.certificates())[first].stamp = stamp
+    _stamp_after(history, first, second)
+
+
+@breaks(timing.priority)
+def a_later_arrival_that_was_sent_twice_is_served_first(history: History) -> None:
+    turns = timing.served_in_turn(history)
+    _, first, second = next(turn for turn in turns if len(history.copies_of[turn[1]]) > 1)
+    _stamp_after(history, first, second)
 
 
 @breaks(timing.reopening)

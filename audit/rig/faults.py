@@ -22,11 +22,13 @@ class Faults:
 
     def every_kind(self) -> list[Callable[[], Awaitable[None]]]:
         return [
+            self.drain,
             self.cut_then_kill_all,
             self.cut_replicas,
             self.spoil_replicas,
             self.pause,
             self.kill_processes,
+            self.cold_start,
             self.mute,
             self.cut_processes,
             self.lose_quorum,
@@ -64,6 +66,19 @@ class Faults:
         nodes = self._random.sample(self._venue.of(replicas), 4) + self._random.sample(edge, 2)
         async with self._fault("kill", nodes):
             await self._restart(nodes, bad=replicas[: self._random.randint(0, 3)])
+
+    async def drain(self) -> None:
+        """One step of a rolling restart."""
+        async with self._fault("drain", nodes := self._with_gateways(await self._replicas(2))):
+            await self._venue.drain(nodes)
+            self._venue.start(nodes)
+
+    async def cold_start(self) -> None:
+        async with self._fault("cold start", self._venue.nodes):
+            await self._venue.kill(self._venue.nodes)
+            await asyncio.sleep(self._duration_s())
+            self._recorder.write("powered")
+            self._venue.start(self._venue.nodes)
 
     async def flap(self) -> None:
         replicas = await self._replicas(3)

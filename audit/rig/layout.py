@@ -29,6 +29,7 @@ class Node:
     replica: int | None
     admin_port: int
     clients_port: int | None
+    http_port: int | None
 
 
 def _port(address: str) -> int:
@@ -92,6 +93,6 @@ def lay_out(
                     addresses[field] = f"{HOST}:{port}"
         home = Path(shutil.copytree(folder / "hosts" / HOST, folder / "nodes" / name))
         (home / "cluster.toml").write_text(tomli_w.dumps(seen))
-        clients_port = _port(entry["clients"]) if "clients" in entry else None
-        nodes.append(Node(name, home, replica, _port(entry["admin"]), clients_port))
+        ports = (_port(entry[it]) if it in entry else None for it in ("clients", "http"))
+        nodes.append(Node(name, home, replica, _port(entry["admin"]), *ports))
     return nodes

@@ -1,7 +1,6 @@
 """The venue's processes, one `tidewater node` each."""
 
 import asyncio
-import ctypes
 import os
 import re
 import signal
@@ -17,8 +16,7 @@ from audit.rig.relay import Relay
 PATIENCE_S = 180
 """Tells a venue that is stuck from one that is slow. No promise is timed by it."""
 
-_PR_SET_PDEATHSIG = 1
-_libc = ctypes.CDLL(None)
+_DIES_WITH_US = ["setpriv", "--pdeathsig", "KILL"]
 
 
 class StuckError(Exception):
@@ -31,6 +29,7 @@ class Venue:
         self.relay = Relay()
         self.nodes = lay_out(binary, folder, pace_us, self.relay, relayed)
         self.ports = [node.clients_port for node in self.nodes if node.clients_port]
+        self.http_ports = [node.http_port for node in self.nodes if node.http_port]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._clock = folder / "clock.so"
         source = Path(__file__).with_name("clock.c")
@@ -48,11 +47,10 @@ class Venue:
         for node in nodes:
             with (node.folder / "log").open("a") as log:
                 self._processes[node.name] = subprocess.Popen(
-                    [self.binary, "node", node.name, "--dir", node.folder],
+                    [*_DIES_WITH_US, self.binary, "node", node.name, "--dir", node.folder],
                     env=os.environ | shift if clock_shift_s else None,
                     stdout=log,
                     stderr=log,
-                    preexec_fn=lambda: _libc.prctl(_PR_SET_PDEATHSIG, signal.SIGKILL),
                 )
 
     def signal(self, nodes: Iterable[Node], number: signal.Signals) -> None:
@@ -64,6 +62,14 @@ class Venue:
         self.signal(nodes, signal.SIGKILL)
         for node in nodes:
             await asyncio.to_thread(self._processes[node.name].wait)
+            del self._processes[node.name]
+
+    async def drain(self, nodes: list[Node]) -> None:
+        self._expect_running()
+        self.signal(nodes, signal.SIGTERM)
+        for node in nodes:
+            if code := await asyncio.to_thread(self._processes[node.name].wait, PATIENCE_S):
+                raise StuckError(f"{node.name} exited with {code} on SIGTERM")
             del self._processes[node.name]
 
     def stop(self) -> None:

@@ -1,0 +1,69 @@
+"""A transfer or a withdrawal leaves the account its initial margin, open orders included."""
+
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import Iterator
+
+from audit.checks.money import Books
+from audit.checks.replay import Replay
+from audit.client.wire import Value
+from audit.history import History, Name
+
+PRICES_PENDING = 3
+
+
+class _Margins(Replay):
+    def __init__(self, history: History) -> None:
+        self._money = Books()
+        self._audits = sorted((it for _, it in history.answers("Audit")), key=lambda it: it.height)
+        self._prices = [
+            (height, dict(record.entry.action.value))
+            for height, record in history.records("Ran")
+            if record.entry.action.kind == "Prices"
+        ]
+        super().__init__(history)
+
+    def _follow(self, record: Value) -> None:
+        self._money.follow(record)
+        super()._follow(record)
+
+    def _ran(self, name: Name, action: Value, effect: Value) -> None:
+        super()._ran(name, action, effect)
+        if action.kind in ("Transfer", "Withdraw") and effect.kind != "Rejected":
+            terms = vars(action.value if action.kind == "Transfer" else action)
+            account = terms["from" if action.kind == "Transfer" else "account"]
+            if terms["amount"] <= 0 or self._money.ledgers[account] < 0:
+                self._object("margin", name, f"took {terms['amount']}, which was not there")
+            elif (free := self._most_free(account)) < 0:
+                self._object("margin", name, f"left account {account} short by {-free}")
+
+    def _marks(self, market: int) -> set[int]:
+        """It is that of an audit on either side of this block, or a price between the two."""
+        place = bisect_left(self._audits, self._height, key=lambda audit: audit.height)
+        around = self._audits[max(place - 1, 0) : place + 1]
+        first, last = (
+            bisect_left(self._prices, height, key=lambda price: price[0])
+            for height in (around[0].height if place else 0, self._height + 1)
+        )
+        prices = self._prices[max(first - PRICES_PENDING, 0) : last]
+        return {it.markets[market].mark for it in around} | {it[market] for _, it in prices}
+
+    def _most_free(self, account: int) -> int:
+        open_lots: Counter[tuple[int, str]] = Counter()
+        for resting in self._book.values():
+            open_lots[resting.market, resting.side] += resting.size * (resting.account == account)
+        free = self._money.cash[account]
+        for market in self._audits[-1].markets:
+            lots, spec = self._money.lots[account, market.id], market.spec
+            worst = max(
+                abs(lots + open_lots[market.id, "Buy"]), abs(lots - open_lots[market.id, "Sell"])
+            )
+            values = (
+                m * spec.tick_micros * spec.lot_micros // 10**6 for m in self._marks(market.id)
+            )
+            free += max(lots * value - worst * -(-value // spec.max_leverage) for value in values)
+        return free
+
+
+def margin(history: History) -> Iterator[str]:
+    return _Margins(history).broken("margin") if any(history.answers("Audit")) else iter(())
