@@ -125,6 +125,10 @@ impl Watermarks {
             let delivered =
                 track.pending.iter().rev().find(|it| reaches(&certified.0[usize::from(place)], it, anchor));
             let height = delivered.and_then(|it| it.height).unwrap_or_default().max(track.height);
+            // One that a gateway has just come to is late only with what it has had since.
+            let joined =
+                track.pending.iter().find_map(|it| it.height).filter(|_| track.covered.height.is_none());
+            let height = joined.map_or(height, |joined| height.max(Height(joined.0.saturating_sub(1))));
             let has_gateways = track.newest().height.is_some() || track.covered.height.is_some();
             self.tracker.set(place, (running && has_gateways).then_some(height));
         }
