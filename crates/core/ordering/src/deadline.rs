@@ -18,18 +18,46 @@ impl Deadline {
         Self { round_trip_us: view.timers.round_trip_us, needed_at_age_us: None }
     }
 
+    /// For the block that a new leader finds open. Its age at the takeover is no time that its watermarks lacked.
+    pub fn inherited(view: &View) -> Self {
+        Self { needed_at_age_us: has_needed_block(view).then_some(0), ..Self::new(view) }
+    }
+
     pub fn longest_block_us(&mut self, age_us: Micros, view: &View) -> Micros {
         let (timers, round_trip_us) = (&view.timers, view.timers.round_trip_us);
         // The gap is the block's length, and what commits have slowed by since the last seal.
         let slowed_us = round_trip_us.saturating_sub(self.round_trip_us) * 5 / 2;
         let longest_us = timers.longest_block_us.min((4 * round_trip_us).max(250_000) - slowed_us);
         // While earlier seals wait to commit, one more would close no gap, and no watermark for it can exist.
-        if view.chain.committed().height >= tidewater_dag::needed_watermark(view.chain.tip().height) {
+        if has_needed_block(view) {
             self.needed_at_age_us.get_or_insert(age_us);
         }
         match self.needed_at_age_us.unwrap_or(age_us) {
             waited_us if waited_us > round_trip_us => longest_us.max(waited_us + 2 * round_trip_us),
             _ => longest_us,
         }
+    }
+}
+
+fn has_needed_block(view: &View) -> bool {
+    view.chain.committed().height >= tidewater_dag::needed_watermark(view.chain.tip().height)
+}
+
+#[cfg(test)]
+mod tests {
+    use tidewater_store::FakeDisk;
+    use tidewater_types::dag::Standing;
+    use tidewater_types::venue::Layout;
+    use tidewater_types::{Incarnation, REPLICAS, ReplicaId};
+
+    use super::*;
+    use crate::chain::Chain;
+
+    #[test]
+    fn a_takeover_does_not_put_the_seal_off() {
+        let layout = Layout { shards: 1, regions: [0; REPLICAS], round_trips_us: vec![vec![220_000]], pace_us: 2_000 };
+        let (chain, _) = Chain::open(FakeDisk::default().handle(), 1, drop).unwrap();
+        let view = View::new(ReplicaId(0), Incarnation(1), Standing::Active, layout, chain);
+        assert_eq!(Deadline::inherited(&view).longest_block_us(500_000, &view), 660_000);
     }
 }

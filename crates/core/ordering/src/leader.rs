@@ -55,7 +55,7 @@ impl Leader {
                 let replica = ReplicaId(replica as u8);
                 view.trail.of(replica, view.peers.newest(replica).map(|it| &it.vertex))
             }),
-            deadline: Deadline::new(view),
+            deadline: Deadline::inherited(view),
             written: Default::default(),
             is_first: true,
             successors: successors(now_us, view),

@@ -136,9 +136,18 @@ impl Peers {
         self.quorum_us(now_us, own_sync_us, |it| it.gossip.sync_us.into())
     }
 
+    /// What the votes of four replicas each take at least. It is less where the few in reach include one that is slow.
+    pub fn shared_vote_us(&self, now_us: Micros, own_sync_us: Micros) -> Option<Micros> {
+        quorum_reaches(self.waits_us(now_us, |it| it.gossip.sync_us.into()).chain([own_sync_us]))
+    }
+
     fn quorum_us(&self, now_us: Micros, own_us: Micros, added_us: fn(&Heard) -> Micros) -> Option<Micros> {
-        let wait_us = |it: &Heard| Some(self.peers[it.author.index()].last_round_trip_us? + added_us(it));
-        quorum_reaches(self.recent(now_us).filter_map(wait_us).chain([own_us]).map(Reverse)).map(|it| it.0)
+        quorum_reaches(self.waits_us(now_us, added_us).chain([own_us]).map(Reverse)).map(|it| it.0)
+    }
+
+    fn waits_us(&self, now_us: Micros, added_us: fn(&Heard) -> Micros) -> impl Iterator<Item = Micros> {
+        let wait_us = move |it: &Heard| Some(self.peers[it.author.index()].last_round_trip_us? + added_us(it));
+        self.recent(now_us).filter_map(wait_us)
     }
 
     /// Whether the newest vertex of `replica` was written after `since_us`.

@@ -27,7 +27,7 @@ pub struct View {
     /// A quorum's syncs take longer than its links.
     waits_for_disks: bool,
     pub timers: Timers,
-    /// A longer gap between blocks is an outage. Only slow links and disks excuse one, and not slow commits.
+    /// A longer gap between blocks is an outage. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
     pub commits: Commits,
     pub stalls: Stalls,
@@ -89,7 +89,8 @@ impl View {
         let links_us = self.peers.quorum_round_trip_us(now_us);
         let syncs_us = votes_us.zip(links_us).map_or(0, |(votes_us, links_us)| votes_us - links_us);
         self.timers = self.commits.timers(&self.layout, votes_us);
-        self.outage_us = Timers::new(self.layout.pace_us, round_trip_us(&self.layout, votes_us)).outage_us();
+        let shared_us = round_trip_us(&self.layout, self.peers.shared_vote_us(now_us, self.sync_us));
+        self.outage_us = Timers::new(self.layout.pace_us, shared_us).outage_us();
         self.waits_for_disks = syncs_us
             > self.layout.longest_round_trip_us().max(links_us.unwrap_or(0)) + self.timers.heartbeat_us;
         if self.waits_for_disks {
