@@ -232,6 +232,8 @@ impl Story<'_> {
         let leap_ms = KEY_LIFETIME_MS + world.random.random_range(0..5000);
         world.witness.clock_may_lead = true;
         world.nodes.iter_mut().for_each(|node| node.clock_error_ms += leap_ms as i64);
+        // An operator acts on the complaint, which comes once the replicas have told each other their clocks.
+        world.run_for(world.scenario.beat_us() / 2)?;
         world.set_clock();
         world.run_for(world.scenario.beat_us() / 2)?;
         // An expiry counts against the venue unless the client had seen a block from after the leap.
@@ -342,6 +344,7 @@ impl Story<'_> {
                 .iter()
                 .cloned()
                 .chain((!scenario.profile.judges_service()).then_some(storm))
+                .chain(self.nemesis.delays.iter().filter(|_| !scenario.profile.judges_service()).cloned())
                 .collect(),
             ..Facts::default()
         }

@@ -13,6 +13,7 @@ mod takeover;
 use std::collections::BTreeSet;
 
 use rand::Rng;
+use tidewater_check::history::Fault;
 use tidewater_store::FakeDisk;
 use tidewater_types::machine::Status;
 use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
@@ -107,6 +108,8 @@ pub struct Nemesis {
     founded: bool,
     /// When the last fault so far ends.
     clear_us: Micros,
+    /// Every lag and slow disk. On four replicas at once they lengthen the gap that counts as an outage.
+    pub delays: Vec<Fault>,
 }
 
 impl Nemesis {
@@ -119,6 +122,7 @@ impl Nemesis {
             founded: false,
             destroyed: BTreeSet::new(),
             clear_us: 0,
+            delays: Vec::new(),
         }
     }
 
@@ -255,9 +259,22 @@ impl Nemesis {
         }
     }
 
+    fn note_delay(&mut self, world: &World, target: &Target, added_round_trip_us: Micros, end_us: Micros) {
+        let slowed: BTreeSet<_> = target.nodes.iter().filter_map(|&it| world.nodes[it].id.replica()).collect();
+        self.delays.push(Fault {
+            label: target.name.clone(),
+            start_us: world.now_us(),
+            end_us: Some(end_us),
+            slowed: slowed.into_iter().collect(),
+            added_round_trip_us,
+            ..Fault::default()
+        });
+    }
+
     fn lag(&mut self, world: &mut World, from: &Target, to: &Target, delay_us: Micros, span_us: Micros) {
         let what = format!("lag {} -> {} by {} ms", from.name, to.name, delay_us / MS);
         let end_us = self.begin(world, "lags", &what, span_us);
+        self.note_delay(world, from, delay_us, end_us);
         pairs(from, to).for_each(|(from, to)| world.network.path(from, to).lag = (delay_us, end_us));
     }
 
@@ -271,6 +288,7 @@ impl Nemesis {
     fn slow_disks(&mut self, world: &mut World, target: &Target, delay_us: Micros, span_us: Micros) {
         let what = format!("slow the disks of {} by {} ms", target.name, delay_us / MS);
         let end_us = self.begin(world, "slow disks", &what, span_us);
+        self.note_delay(world, target, delay_us, end_us);
         target.nodes.iter().for_each(|&index| world.nodes[index].slow_disk = (delay_us, end_us));
     }
 }
