@@ -149,7 +149,10 @@ impl Election {
     /// Votes that the others have not joined may be for batches that they cannot get. A leader with
     /// those in its chain would get nothing committed either.
     fn is_alone(&self, now_us: Micros, view: &View) -> bool {
+        // Between continents, the others' votes may only be on their way.
+        let votes_us = view.peers.quorum_vote_us(now_us, view.sync_us).unwrap_or(0);
         view.chain.accepted().id.index > view.chain.committed().id.index
+            && view.commits.waited_us(now_us, 0, &view.timers) >= votes_us
             && self.suspicion.is_reported(now_us, view)
             && self.suspects(now_us, view)
     }
