@@ -1,4 +1,5 @@
 use tidewater_store::FakeDisk;
+use tidewater_types::dag::Anchor;
 use tidewater_types::venue::Layout;
 use tidewater_types::vertex::{Echo, Gossip, Vertex};
 
@@ -11,6 +12,9 @@ fn candidate() -> View {
     let layout = Layout { shards: 1, regions: [0; 7], round_trips_us: vec![vec![0]], pace_us: 1_000 };
     let (mut chain, _) = Chain::open(disk.handle(), 1, drop).unwrap();
     chain.promise(Term { number: 1, leader: me, incarnation });
+    let members = [1, 2, 2, 2, 2, 2, 2].map(Incarnation);
+    let id = AnchorId { index: 1, ..AnchorId::default() };
+    chain.restart_from(Anchor { id, members, ..Anchor::genesis(1) }.into());
     chain.sync();
     disk.settle();
     chain.collect_syncs().unwrap();
