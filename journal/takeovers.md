@@ -46,3 +46,17 @@ None of the 25 failures forked or lost anything. Thirteen were sick seeds. The r
 | 5 | Cold blocks were over a second apart before the venue had ever traded (traced in two). A cold start now seals nothing |
 | 2 | A candidate counted on a replica that was silent, or not caught up, and did not give up. In one, a single slow commit had also stretched every timer |
 | 1 | A leader that was handing over to a frozen replica did not suspect itself, and the other three were no quorum |
+
+## And 100,000
+
+On 66d0dbe about 57 failed, none by a fork or a loss. Most were sick seeds, or gateways that went back to a sick worker.
+
+| seeds | cause |
+|---|---|
+| 11 | A new leader took the open block's age for time in which its watermarks could not exist, and waited two round trips more (traced in one) |
+| 1 | On `global`, votes still on their way made the best successors call themselves stranded, so each region promised its own |
+| 1 | One slow disk among the four replicas in reach excused an outage. That now takes four |
+| 2 | The simulator did not tell the checker of a storm's slow disks |
+| 1 | The simulator set the clock before the replicas had told each other theirs |
+
+Of the 338 mild seeds on `global` below 100,000, 11 had stalled, and none does now.

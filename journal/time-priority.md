@@ -31,3 +31,8 @@ A priority is one word, since an order's row is one full cache line: 39 bits of 
 
 An entry does not say in which order one gateway received two holders' messages that went by different shards. Within a
 tick they follow their commits, whose workers are shuffled.
+
+## On real processes
+
+`sdk/python/benches/ties.py` races 400 pairs for each of five pairs of gateways, shards or regions, in the queue and as takes. On a machine with more
+runnable threads than cores, and a build with debug assertions, ties split from 48 to 53%. A head start of 3 ms won 91.5 to 100%, and under 95% in three of the ten.

@@ -146,7 +146,8 @@ impl Peers {
     }
 
     fn waits_us(&self, now_us: Micros, added_us: fn(&Heard) -> Micros) -> impl Iterator<Item = Micros> {
-        let wait_us = move |it: &Heard| Some(self.peers[it.author.index()].last_round_trip_us? + added_us(it));
+        let wait_us =
+            move |it: &Heard| Some(self.peers[it.author.index()].last_round_trip_us? + added_us(it));
         self.recent(now_us).filter_map(wait_us)
     }
 

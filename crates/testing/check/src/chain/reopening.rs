@@ -123,7 +123,8 @@ pub(crate) fn check_reopenings(run: &Run, chain: &Chain, headers: &Headers, find
         let gap_ms = time.saturating_sub(before.header.time);
         let seen_us = |height| headers.first_seen_from(height).unwrap_or(run.facts.end_us);
         // The gap is between the two seals, and the first may have been seen long after it was written.
-        let began_us = seen_us(before.header.height).min(seen_us(height).saturating_sub(gap_ms.saturating_mul(1000)));
+        let began_us =
+            seen_us(before.header.height).min(seen_us(height).saturating_sub(gap_ms.saturating_mul(1000)));
         if gap_ms > OUTAGE_MS && gap_ms * 1000 > run.longest_gap_us(&(began_us..seen_us(height) + 1)) {
             must_until = must_until.max(after_gap(time, gap_ms));
         }

@@ -260,7 +260,8 @@ impl Nemesis {
     }
 
     fn note_delay(&mut self, world: &World, target: &Target, added_round_trip_us: Micros, end_us: Micros) {
-        let slowed: BTreeSet<_> = target.nodes.iter().filter_map(|&it| world.nodes[it].id.replica()).collect();
+        let slowed: BTreeSet<_> =
+            target.nodes.iter().filter_map(|&it| world.nodes[it].id.replica()).collect();
         self.delays.push(Fault {
             label: target.name.clone(),
             start_us: world.now_us(),
