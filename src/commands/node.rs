@@ -87,7 +87,9 @@ fn snapshot_bytes(cluster: &ClusterFile, node: NodeId) -> usize {
 /// number of `module=level`. Whatever it says, the reason for an exit is written.
 fn start_logging() {
     let setting = std::env::var_os("TIDEWATER_LOG").unwrap_or_default().to_string_lossy().into_owned();
-    let (mut filter, mut ignored) = (Targets::new().with_default(LevelFilter::INFO), Vec::new());
+    // The index's library announces each write.
+    let mut filter = Targets::new().with_default(LevelFilter::INFO).with_target("lsm_tree", LevelFilter::WARN);
+    let mut ignored = Vec::new();
     for part in setting.split(',').filter(|part| !part.trim().is_empty()) {
         let (module, level) =
             part.split_once('=').map_or((None, part), |(module, level)| (Some(module.trim()), level));
