@@ -88,7 +88,8 @@ fn snapshot_bytes(cluster: &ClusterFile, node: NodeId) -> usize {
 fn start_logging() {
     let setting = std::env::var_os("TIDEWATER_LOG").unwrap_or_default().to_string_lossy().into_owned();
     // The index's library announces each write.
-    let mut filter = Targets::new().with_default(LevelFilter::INFO).with_target("lsm_tree", LevelFilter::WARN);
+    let mut filter =
+        Targets::new().with_default(LevelFilter::INFO).with_target("lsm_tree", LevelFilter::WARN);
     let mut ignored = Vec::new();
     for part in setting.split(',').filter(|part| !part.trim().is_empty()) {
         let (module, level) =
