@@ -22,6 +22,9 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | decision | entry |
 |---|---|
 | How workers find each holder's share | [admission-control](admission-control.md) |
+| Finding what the machines carry | [working-capacity](working-capacity.md) |
+| What a message costs, and turns for costly takes | [cost-of-work](cost-of-work.md) |
+| Which answers to overload are needed | [fewer-mechanisms](fewer-mechanisms.md) |
 | Keeping a burst out of the executors' queue | [second-stage](second-stage.md) |
 | How fast heavy lanes are proposed | [pacing-heavy-cancels](pacing-heavy-cancels.md) |
 | Refusing a flood at the gateway | [refusing-early](refusing-early.md) |

@@ -28,9 +28,16 @@ row and 400,000 after. `overrun` offers its crowd 1.4 million a second with a fl
 | | `overrun` at 4 million | 1 | 170,000 to 260,000 | 1,164 | 3.6% |
 | The least backlog in 25 to 50 ms, held to 6 ms; the pacer follows what was run (fb14012) | `sustained` | 1: 24 `unfair` | 630,000 to 780,000 | 140 | 2.0% |
 | | `overrun` | 0 | 390,000 to 530,000 | 117 | 0.3% |
-RUNS
+| Speed by busy time, and a gentler drain (43ff43d) | `sustained` | 1: 19 `unfair` | 740,000 to 860,000 | 203 | 2.7% |
+| | `overrun` | 1: 2 `late`, 5 `unfair`, a gap of 256 ms | 390,000 to 470,000 | 187 | 5.1% |
 
-Each row changes several things, so none is measured by itself. At 4 million the generator fell 2 s behind and took the
+Each row changes several things and had another host, so none is measured by itself, and the last is not shown to be a gain. No run meets the goal of
+1.5 times `calm`'s p99, and I have no run at a fixed capacity to compare with. What breaks `unfair` is a holder whose demand is near a level that moves
+with the figure. Both `overrun`s at 1.4 million had one takeover, whose cause I did not find.
+
+On the last design `signal-burst` throttled nobody, with an in-share cancel p99 of 50 ms in the bursts and 4.3% stolen. `signal-overload` and ten `cheat-*` workloads exited 0.
+
+At 4 million the generator fell 2 s behind and took the
 cores from the venue: that run says little, but that the workload needs separate machines.
 
 In virtual time, executors of 300,000 a second that are offered twice that have a figure within 300 ms. The venue then uses over 95% of

@@ -227,10 +227,11 @@ impl Figures<'_> {
         let step = |start_us: Micros| {
             let steps = (start_us / step_us) as u32..((start_us + length_us) / step_us) as u32;
             let total = |count| steps.clone().map(|step| self.tally.total(Scope::Step(step), count)).sum();
+            let from_us = self.run.offset_us(self.run.facts.start_us + start_us).unwrap_or(0);
             Step {
                 start_s: start_us as f64 / 1e6,
                 seconds: length_us.min(measured_us - start_us) as f64 / 1e6,
-                capacity: (self.committed.total(start_us..start_us + length_us) * 1e6 / length_us as f64)
+                capacity: (self.committed.total(from_us..from_us + length_us) * 1e6 / length_us as f64)
                     as u32,
                 offered: total(Count::Offered),
                 admitted: total(Count::Admitted),

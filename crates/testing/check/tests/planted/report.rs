@@ -196,3 +196,12 @@ fn a_failed_run_gives_its_cause_first_on_the_page_and_last_in_the_text() {
     assert!(opening.contains("late 1") && opening.contains("in-share cancels in all: p99 20.0 ms"));
     assert!(page.contains(">1-3</text>") && page.contains(">4</text>"));
 }
+
+#[test]
+fn each_second_shows_the_capacity_that_was_committed_in_it() {
+    let mut script = Script::new();
+    let at_us = script.facts.start_us + 2_000 * MS;
+    script.record(height(at_us), tidewater_types::block::Record::Capacity { per_s: Some(600) });
+    let seconds = script.report().per_second;
+    assert_eq!([seconds[0].capacity, seconds[3].capacity], [1_000, 600]);
+}
