@@ -4,7 +4,14 @@ from collections.abc import Iterator
 from itertools import pairwise
 from math import ceil
 
-from audit.checks.actions import may_take, order_of, placement_of, predecessor_of, rejection_of
+from audit.checks.actions import (
+    is_amendment,
+    may_take,
+    order_of,
+    placement_of,
+    predecessor_of,
+    rejection_of,
+)
 from audit.client.keys import DEADLINE_MS, created_ms
 from audit.history import History, Name, name_of, show
 
@@ -47,6 +54,17 @@ def stamps(history: History) -> dict[Name, tuple[int, int]]:
     return known
 
 
+def _may_keep_a_place(history: History, name: Name) -> bool:
+    """A replace at the old order's price does, if it is smaller. Fills shrink an amendment."""
+    action = history.ran[name][1].entry.action
+    _, before = history.ran.get((name[0], predecessor_of(action) or b""), (0, None))
+    new, old = order_of(action), before and order_of(before.entry.action)
+    if not (new and old):
+        return False
+    is_same = all(vars(new)[term] == vars(old)[term] for term in ("market", "side", "price"))
+    return is_same and (new.size < old.size or is_amendment(action))
+
+
 def served_in_turn(history: History) -> Iterator[tuple[int, Name, Name]]:
     """Orders with known stamps that came one after the other: in a queue, or as takes."""
     known = stamps(history)
@@ -58,8 +76,7 @@ def served_in_turn(history: History) -> Iterator[tuple[int, Name, Name]]:
             if fill.taker.order and fill.maker.order and name_of(fill.maker.order) in known
         ]
         for (place, first), (next_place, second) in pairwise(queued):
-            # A replace may have kept the place of an older order.
-            if place == next_place and not predecessor_of(history.ran[first][1].entry.action):
+            if place == next_place and not _may_keep_a_place(history, first):
                 yield height, first, second
         takes = [
             name_of(r.entry)
@@ -67,7 +84,8 @@ def served_in_turn(history: History) -> Iterator[tuple[int, Name, Name]]:
             if r.kind == "Ran" and r.effect.kind == "Placed" and may_take(r.entry.action)
         ]
         for first, second in pairwise(name for name in takes if name in known):
-            yield height, first, second
+            if not _may_keep_a_place(history, first):
+                yield height, first, second
 
 
 def priority(history: History) -> Iterator[str]:

@@ -118,7 +118,7 @@ class Faults:
         await self._isolate([self._random.choice(self._venue.of([r])[1:]) for r in replicas])
 
     async def strike_workers(self) -> None:
-        """Two or three workers of one shard fail together: in each way, one after another."""
+        """Two or three workers of a shard fail together, in each way in turn. Then one lacks a quorum."""
         for way in ("pause", "kill", "cut"):
             shard = self._random.randrange(SHARDS)
             replicas = await self._replicas(self._random.randint(2, 3), self._venue.relayed)
@@ -129,6 +129,10 @@ class Faults:
                 async with self._fault(way, nodes):
                     await (self._freeze(nodes) if way == "pause" else self._restart(nodes, bad=[]))
             await asyncio.sleep(2)
+        *three, fourth = await self._replicas(4)
+        nodes = self._venue.of(three) + self._venue.of([fourth])[-1:]
+        async with self._fault("pause", nodes):
+            await self._freeze(nodes, self._longest_s)
 
     async def cut_then_kill_all(self) -> None:
         """Four commit alone. Then all die, and two of those four come back on bad disks."""
@@ -232,9 +236,9 @@ class Faults:
         await asyncio.sleep(self._duration_s() if down_s is None else down_s)
         self._venue.start(self._random.sample(nodes, len(nodes)))
 
-    async def _freeze(self, nodes: list[Node]) -> None:
+    async def _freeze(self, nodes: list[Node], span_s: float | None = None) -> None:
         self._venue.signal(nodes, signal.SIGSTOP)
-        await asyncio.sleep(self._duration_s())
+        await asyncio.sleep(span_s or self._duration_s())
         self._venue.signal(nodes, signal.SIGCONT)
 
     async def _isolate(self, nodes: list[Node]) -> None:

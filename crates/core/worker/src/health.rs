@@ -26,11 +26,13 @@ pub struct Health {
     commit_us: Option<Micros>,
     /// When commits last stood still. A batch's wait before then was not this lane's fault.
     stalled_us: Micros,
+    /// When the cancel lane's oldest waiting batch was cut, and since when it has been the oldest.
+    oldest: (Option<Micros>, Micros),
 }
 
 impl Health {
     pub fn new(timers: &Timers) -> Self {
-        Self { lag_limit_us: timers.lagging_us, commit_us: None, stalled_us: 0 }
+        Self { lag_limit_us: timers.lagging_us, commit_us: None, stalled_us: 0, oldest: (None, 0) }
     }
 
     pub fn record(&mut self, now_us: Micros, progress: &Progress, timers: &Timers) {
@@ -45,13 +47,21 @@ impl Health {
     /// How long the cancel lane has waited while others were committing. The leader may hold the other
     /// lanes back on purpose.
     pub fn lag_us(&self, now_us: Micros, authors: &[Author]) -> Micros {
-        let oldest_us = authors[LaneKind::Cancels as usize].waiting_since_us();
+        self.waited_us(now_us, authors[LaneKind::Cancels as usize].waiting_since_us())
+    }
+
+    fn waited_us(&self, now_us: Micros, oldest_us: Option<Micros>) -> Micros {
         oldest_us.map_or(0, |oldest_us| now_us - oldest_us.max(self.stalled_us(now_us)))
     }
 
-    /// How much longer that is than slow links and disks explain: the queue for replication.
-    pub fn backlog_us(&self, now_us: Micros, authors: &[Author]) -> Micros {
-        self.lag_us(now_us, authors).saturating_sub(self.lag_limit_us)
+    /// How much longer that is than slow links and disks explain: the queue for replication. A lane that stands
+    /// still lacks a quorum, which admitting less would not cure.
+    pub fn backlog_us(&mut self, now_us: Micros, oldest_us: Option<Micros>) -> Micros {
+        if self.oldest.0 != oldest_us {
+            self.oldest = (oldest_us, now_us);
+        }
+        let is_moving = now_us < self.oldest.1 + self.lag_limit_us;
+        if is_moving { self.waited_us(now_us, oldest_us).saturating_sub(self.lag_limit_us) } else { 0 }
     }
 
     pub fn condition(&self, now_us: Micros, open: bool, authors: &[Author]) -> Condition {
@@ -81,5 +91,26 @@ impl Health {
     fn stalled_us(&self, now_us: Micros) -> Micros {
         let flowing = self.commit_us.is_some_and(|commit_us| now_us - commit_us < self.lag_limit_us / 2);
         if flowing { self.stalled_us } else { now_us }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The longest backlog in a second of commits, given when the lane's oldest batch was cut.
+    fn longest_backlog_us(oldest_us: impl Fn(Micros) -> Micros) -> Micros {
+        let mut health = Health::new(&Timers::new(2_000, 10_000));
+        let backlog_us = |now_us| {
+            health.commit_us = Some(now_us);
+            health.backlog_us(now_us, Some(oldest_us(now_us)))
+        };
+        (0..=1_000_000).step_by(2_000).map(backlog_us).max().unwrap()
+    }
+
+    #[test]
+    fn a_lane_that_falls_behind_has_a_backlog_and_one_that_stands_still_has_none() {
+        assert_eq!(longest_backlog_us(|now_us| now_us / 2), 400_000);
+        assert_eq!(longest_backlog_us(|now_us| now_us.min(100_000)), 0);
     }
 }

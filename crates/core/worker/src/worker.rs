@@ -374,7 +374,8 @@ impl Worker {
     }
 
     fn tell_load(&mut self, now_us: Micros, out: &mut Outbox) {
-        let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, &self.intake.authors));
+        let oldest_us = self.intake.authors[LaneKind::Cancels as usize].waiting_since_us();
+        let backlog_us = self.lateness.backlog_us().max(self.health.backlog_us(now_us, oldest_us));
         let load @ (backlog_ms, is_throttling) =
             ((backlog_us / 1_000).try_into().unwrap_or(u16::MAX), self.intake.admission.is_limiting());
         if std::mem::replace(&mut self.load_told, load) != load {
