@@ -118,7 +118,7 @@ class Faults:
         await self._isolate([self._random.choice(self._venue.of([r])[1:]) for r in replicas])
 
     async def strike_workers(self) -> None:
-        """Two or three workers of a shard fail together, in each way in turn. Then one lacks a quorum."""
+        """Two or three workers of a shard fail together, in each way. Then one lacks a quorum."""
         for way in ("pause", "kill", "cut"):
             shard = self._random.randrange(SHARDS)
             replicas = await self._replicas(self._random.randint(2, 3), self._venue.relayed)
@@ -132,6 +132,9 @@ class Faults:
         *three, fourth = await self._replicas(4)
         nodes = self._venue.of(three) + self._venue.of([fourth])[-1:]
         async with self._fault("pause", nodes):
+            # The worker goes first, so that the leader stops counting on it and blocks go on.
+            self._venue.signal(nodes[-1:], signal.SIGSTOP)
+            await asyncio.sleep(0.5)
             await self._freeze(nodes, self._longest_s)
 
     async def cut_then_kill_all(self) -> None:
