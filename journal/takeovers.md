@@ -60,3 +60,12 @@ On 66d0dbe about 57 failed, none by a fork or a loss. Most were sick seeds, or g
 | 1 | The simulator set the clock before the replicas had told each other theirs |
 
 Of the 338 mild seeds on `global` below 100,000, 11 had stalled, and none does now.
+
+## Slow links that deliver in lumps
+
+With 300 ms really added to every replica on separate machines, the venue had no leader for 9 s, three times in three. The simulator's lags had always passed, since they keep a
+stream smooth. My guess is that TCP delivers about once a round trip there, and with that in the simulator 30 of 32 seeds stopped too. A takeover needs four replicas heard within 80 ms of each other,
+and the measure of slowness came only from those.
+
+Those silences now grow by what the links have slowed, and the measure keeps a peer for two of its own round trips. Promises that split count as one attempt. Then 2 of 64 seeds fail, by making
+fewer than two blocks in the first 5 s. In the one that I read, the leader was deposed before anyone had measured the delay, and the first successor lost.

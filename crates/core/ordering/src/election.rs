@@ -67,7 +67,7 @@ impl Election {
 
     pub fn note_term(&mut self, now_us: Micros, term: Term) {
         self.adopting.take_if(|(own, _)| *own != term);
-        self.suspicion.note_term(now_us);
+        self.suspicion.note_term(now_us, term.number);
         (self.outclassed_since_us, self.viable_since_us, self.won, self.promised) = Default::default();
     }
 

@@ -148,7 +148,12 @@ impl Peers {
     fn waits_us(&self, now_us: Micros, added_us: fn(&Heard) -> Micros) -> impl Iterator<Item = Micros> {
         let wait_us =
             move |it: &Heard| Some(self.peers[it.author.index()].last_round_trip_us? + added_us(it));
-        self.recent(now_us).filter_map(wait_us)
+        // The timers follow from these, so they cannot say whose are too old.
+        let least_us = Timers::new(self.timers.pace_us, 0).absence_us;
+        let is_current = move |peer: &Peer| {
+            peer.linked && peer.received_us + least_us + 2 * peer.last_round_trip_us.unwrap_or(0) > now_us
+        };
+        self.those(is_current).filter_map(wait_us)
     }
 
     /// Whether the newest vertex of `replica` was written after `since_us`.

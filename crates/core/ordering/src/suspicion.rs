@@ -23,6 +23,7 @@ pub struct Suspicion {
     term_us: Micros,
     /// The terms that have been promised since the last commit.
     terms: u32,
+    number: u64,
     /// When this replica last heard no quorum.
     deaf_us: Micros,
     /// This replica has given its own term up.
@@ -32,8 +33,10 @@ pub struct Suspicion {
 }
 
 impl Suspicion {
-    pub fn note_term(&mut self, now_us: Micros) {
-        (self.term_us, self.terms, self.resigned) = (now_us, self.terms.saturating_add(1), false);
+    /// Promises that split and then join are one attempt, so terms of one `number` count once.
+    pub fn note_term(&mut self, now_us: Micros, number: u64) {
+        let is_new = std::mem::replace(&mut self.number, number) != number;
+        (self.term_us, self.terms, self.resigned) = (now_us, self.terms.saturating_add(is_new.into()), false);
         self.successor = None;
     }
 
@@ -111,6 +114,9 @@ impl Suspicion {
         // A successor that has not heard of its term leads nobody, however much it talks.
         let is_aware = view.peers.newest(leader).is_some_and(|it| it.term >= view.chain.term());
         let heard_us = if is_aware { view.peers.received_us(leader) } else { 0 };
+        // When every link has just slowed down, the leader's may only be the last to deliver again.
+        let is_slow = timers.round_trip_us > view.layout.longest_round_trip_us();
+        let heard_us = heard_us.max(if is_slow { self.deaf_us } else { 0 });
         heard_us.max(self.since_us(view)) + (patience_us << self.doublings())
     }
 

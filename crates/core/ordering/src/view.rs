@@ -88,7 +88,8 @@ impl View {
         let votes_us = self.peers.quorum_vote_us(now_us, self.sync_us);
         let links_us = self.peers.quorum_round_trip_us(now_us);
         let syncs_us = votes_us.zip(links_us).map_or(0, |(votes_us, links_us)| votes_us - links_us);
-        self.timers = self.commits.timers(&self.layout, votes_us);
+        let slow_us = round_trip_us(&self.layout, links_us) - self.layout.longest_round_trip_us();
+        self.timers = self.commits.timers(&self.layout, votes_us).with_slow_links(slow_us);
         let shared_us = round_trip_us(&self.layout, self.peers.shared_vote_us(now_us, self.sync_us));
         self.outage_us = Timers::new(self.layout.pace_us, shared_us).outage_us();
         self.waits_for_disks = syncs_us

@@ -105,6 +105,17 @@ impl Timers {
         }
     }
 
+    /// Where links take `slow_us` longer than they should. TCP then delivers in lumps, as seldom as once a round
+    /// trip, so a silence of that length says nothing of a peer.
+    pub fn with_slow_links(self, slow_us: Micros) -> Self {
+        Self {
+            least_suspicion_us: self.least_suspicion_us + slow_us,
+            most_suspicion_us: self.most_suspicion_us + slow_us,
+            absence_us: self.absence_us + slow_us,
+            ..self
+        }
+    }
+
     /// Where `sync_us` of the round trip is a disk's. Each sync also waits for the one under way, so watermarks and
     /// votes take up to twice as long to come round.
     pub fn with_syncs(self, sync_us: Micros) -> Self {

@@ -38,6 +38,8 @@ pub struct Path {
     pub severed_us: Range<Micros>,
     /// An extra delay, and when it ends and lets go of all that it holds.
     pub lag: (Micros, Micros),
+    /// While it lags, it delivers only this often, and at this point of each period, as TCP does with a full window.
+    pub lumps_us: Option<(Micros, Micros)>,
     delay_us: Micros,
     /// When the last packet of each channel arrives.
     last_us: [Micros; 2],
@@ -89,6 +91,10 @@ impl Network {
         let delay_us = LEAST_DELAY_US + path.delay_us + lag_us + random.random_range(0..=jitter_us);
         let channel = usize::from(matches!(packet, Packet::Message(message) if message.is_bulk()));
         let arrival_us = path.last_us[channel].max(sent_us.max(path.cut_until_us) + delay_us);
+        let arrival_us = match path.lumps_us.filter(|_| lag_us > 0) {
+            Some((every_us, phase_us)) => (arrival_us + phase_us).next_multiple_of(every_us) - phase_us,
+            None => arrival_us,
+        };
         path.last_us[channel] = arrival_us;
         if matches!(packet, Packet::Up { .. }) {
             path.last_us = [arrival_us; 2];

@@ -78,6 +78,11 @@ fn a_takeover_on_slow_disks_keeps_every_promise() {
 }
 
 #[test]
+fn slow_links_that_deliver_in_lumps_do_not_stop_the_venue() {
+    assert_all_pass(0..12, |seed| run_ambush(Ambush::SlowTheLinksIntoLumps, seed));
+}
+
+#[test]
 fn a_seed_replays_exactly() {
     for seed in [0, 2, 5, 11, 12, 13] {
         let (first, second) = (run(seed), run(seed));

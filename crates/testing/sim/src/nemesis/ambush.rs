@@ -30,6 +30,7 @@ pub enum Ambush {
     SlowTheDisks,
     SlowTheDisksAndKill,
     SlowTheLinks,
+    SlowTheLinksIntoLumps,
     SplitOffTheLeader,
     StartTheGoodDisksLast,
     StrandACancel,
@@ -100,6 +101,7 @@ impl Nemesis {
                 let kills = world.random.random();
                 return self.slow_and_serve(world, false, kills);
             }
+            Ambush::SlowTheLinksIntoLumps => self.slow_primaries_into_lumps(world)?,
             Ambush::SplitOffTheLeader => self.split_off_the_leader(world, order),
             Ambush::StartTheGoodDisksLast => self.start_the_good_disks_last(world, &order)?,
             Ambush::StrandACancel => self.strand_a_cancel(world)?,

@@ -75,6 +75,38 @@ impl Nemesis {
         probes.verdict(world).map(|()| fault)
     }
 
+    /// Real connections that are slowed this much deliver in lumps. The venue must serve, whoever leads, and half
+    /// the time after that leader is killed.
+    pub(super) fn slow_primaries_into_lumps(&mut self, world: &mut World) -> Result<(), Failure> {
+        world.run_for(EXCUSED_US)?;
+        let (delay_us, span_us) = (pick(&mut world.random, &[100, 300]) * MS, 4 * TAKEOVER_US);
+        for replica in ReplicaId::all() {
+            let sender = Target::replicas(world, &[replica]);
+            self.lag(world, &sender, &sender.elsewhere(world), delay_us, span_us);
+            for other in ReplicaId::all() {
+                let [from, to] = [replica, other].map(|it| world.index(NodeId::Primary(it)));
+                let phase_us = world.random.random_range(0..2 * delay_us);
+                world.network.path(from, to).lumps_us = Some((2 * delay_us, phase_us));
+            }
+        }
+        // The checker has been told of the lag one way. A round trip also has the other, and may wait for two lumps.
+        let all = Target::replicas(world, &Vec::from_iter(ReplicaId::all()));
+        self.note_delay(world, &all, 5 * delay_us, world.now_us() + span_us);
+        for turn in 0..3 {
+            if turn == 2 && world.random.random() {
+                let leader = Target::primaries(world, &[world.witness.leader()]);
+                self.kill(world, &leader, Disk::Kept, false, 2 * TAKEOVER_US);
+                world.run_for(TAKEOVER_US / 2)?;
+            }
+            let before = world.witness.newest.height;
+            world.run_for(TAKEOVER_US)?;
+            if world.witness.newest.height.0 <= before.0 + u64::from(turn == 0) {
+                return Err("no block for 5 s, with every link slow".into());
+            }
+        }
+        Ok(())
+    }
+
     fn freeze_a_gateway(&mut self, world: &mut World) -> Result<Fault, Failure> {
         let target = any_gateway(world);
         let fault = describe(world, &target, SPAN_US);
