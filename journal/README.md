@@ -76,6 +76,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 |---|---|
 | What later builds are measured against | [baseline](baseline.md) |
 | Where a cancel's tail latency goes | [the-tail-in-the-burst](the-tail-in-the-burst.md) |
+| Why the burst was slow on virtual machines | [the-burst-on-small-machines](the-burst-on-small-machines.md) |
 | How links are driven, and delay is injected | [links](links.md) |
 | Fewer wake-ups and syncs | [wake-ups](wake-ups.md) |
 | Keeping page faults off hot threads | [page-faults](page-faults.md) |
@@ -86,6 +87,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Tuning the executor | [real-traffic](real-traffic.md) |
 | Keeping the seal short | [short-seals](short-seals.md) |
 | What had to change on many machines | [separate-machines](separate-machines.md) |
+| What the first release did at that size | [a-thousand-machines](a-thousand-machines.md) |
 
 ## Testing
 
