@@ -27,7 +27,7 @@ const LONGEST_REST: Duration = Duration::from_millis(2);
 /// They are freed piece by piece too: discarding one at once holds up every sync on the device.
 const FREE_BYTES: u64 = 4 << 20;
 /// The page cache keeps a write as one unit, and every later sync of a part of it visits all of it.
-const WRITE_BYTES: usize = 16 << 10;
+const WRITE_BYTES: usize = 32 << 10;
 const BACKGROUND_NICENESS: i32 = 10;
 
 static ADDED_DELAY_US: AtomicU64 = AtomicU64::new(0);
