@@ -74,3 +74,17 @@ took 1,377 and 1,383 in turn. With 0.1% stolen the makers' p99 was 53 ms against
 pair they were 116 and 101 with 12.9% stolen, against 89 and 68 with 6.2%.
 
 A restart also touches three times its snapshot's size, on three threads, while it reads. That was not measured alone.
+
+## The exact reserve missed the burst
+
+With the reserve that followed probes of three sizes, executors took up to nine faults of a huge page in a burst, and seals lasted up to 20 ms. One traced run
+each of `signal-burst`, with one worker a replica, on a machine that others also used:
+
+| the executor's reserve | most faults of an executor in a burst | longest seal, ms | a replica, MB |
+|---|---|---|---|
+| Probes, 64 MB | 9 | 20 | 826 |
+| Probes, 128 MB | 6 | 13 | 870 |
+| Probes, with 64 MB more for blocks of 2 MiB | 10 | 13 | 859 |
+| **Whole chunks, 90 MB** | 0 | 7 | 1,023 |
+
+The runs' latencies followed the other load on the machine, so I chose by the faults. Whole chunks are back, for workers too. They cost about 200 MB.

@@ -47,11 +47,11 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let longest_pace_us = if cluster.emulate { 3_000 } else { 8_000 };
     if cluster.pace_us <= longest_pace_us {
         match args.name.0 {
-            NodeId::Worker(..) => memory::stay_ahead_of_the_heap(24, RESTART)?,
+            NodeId::Worker(..) => memory::stay_ahead_of_the_heap(32, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
             node => {
                 memory::prepare_for(MEMORY_PER_SNAPSHOT_BYTE * snapshot_bytes(&cluster, node))?;
-                memory::stay_ahead_of_the_heap(64, Duration::ZERO)?;
+                memory::stay_ahead_of_the_heap(90, Duration::ZERO)?;
             }
         }
     }
