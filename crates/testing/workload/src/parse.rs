@@ -31,11 +31,12 @@ impl Workload {
         let document = source.parse()?;
         let root = Table::root(source, document.get_ref());
         root.allow_only(&["name", "seed", "seconds", "venue", "group", "event"])?;
+        let venue_table = root.present("venue", root.table("venue")?)?;
         let mut workload = Self {
             name: root.need("name")?,
             seed: root.need_in("seed", 0..=u64::MAX)?,
             duration_us: from_seconds(root.need_in("seconds", 0.001..=MOST_SECONDS)?),
-            venue: venue(root.present("venue", root.table("venue")?)?)?,
+            venue: venue(venue_table)?,
             groups: Vec::new(),
             events: Vec::new(),
             text: text.into(),
@@ -54,6 +55,11 @@ impl Workload {
         }
         root.ensure((1..=1_000).contains(&workload.groups.len()), "group", "there must be 1 to 1000 groups")?;
         workload.events = events::read(&root.tables("event")?, &workload)?;
+        // On one machine a second worker only adds packets and syncs, unless one of the two is to fail.
+        let strikes_a_worker = workload.faults().any(|(_, fault)| matches!(fault.target, Target::Worker(..)));
+        if venue_table.get::<u8>("workers")?.is_none() && !strikes_a_worker {
+            workload.venue.workers = 1;
+        }
         Ok(workload)
     }
 }

@@ -118,3 +118,11 @@ fn faults_beyond_the_model_are_refused() {
         Workload::parse("w.toml", &format!("{BASE}{events}")).unwrap();
     }
 }
+
+#[test]
+fn a_replica_has_one_worker_unless_the_file_says_otherwise_or_strikes_one() {
+    let workers = |text: &str| Workload::parse("w.toml", text).unwrap().venue.workers;
+    assert_eq!(workers(&(BASE.to_owned() + &kill(1.0, "replica:0", ""))), 1);
+    assert_eq!(workers(&(BASE.to_owned() + &kill(1.0, "worker:0.0", ""))), 2);
+    assert_eq!(workers(&BASE.replace("[venue]", "[venue]\nworkers = 2")), 2);
+}
