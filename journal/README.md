@@ -66,6 +66,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Writing history on the disk that the logs need | [history-on-a-shared-disk](history-on-a-shared-disk.md) |
 | Taking snapshots without pausing blocks | [engine-snapshots](engine-snapshots.md) |
 | Backups, epochs, and shutting out retired machines | [backup](backup.md) |
+| Changing the number of workers | [changing-shards](changing-shards.md) |
 | Stopping a node, and replacing the authority, while trading | [planned-changes](planned-changes.md) |
 | Who may speak for the operator | [operator-authority](operator-authority.md) |
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
@@ -84,7 +85,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | One engine thread or several | [engine-threads](engine-threads.md) |
 | Making a cancel cheaper | [cheaper-cancels](cheaper-cancels.md), [leaner-cancels](leaner-cancels.md) |
 | Measuring the engine by instructions | [counting-instructions](counting-instructions.md) |
-| Tuning the executor | [real-traffic](real-traffic.md) |
+| Tuning the executor | [real-traffic](real-traffic.md), [executor-costs](executor-costs.md) |
 | Keeping the seal short | [short-seals](short-seals.md) |
 | What had to change on many machines | [separate-machines](separate-machines.md) |
 | What the first release did at that size | [a-thousand-machines](a-thousand-machines.md) |
