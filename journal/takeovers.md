@@ -16,6 +16,18 @@ the real figures for a frozen leader and a frozen region.
 
 The last is only a trade against false takeovers, and I have not counted those over half an hour.
 
+On real processes (1697e85), three runs of `takeover` exit 0, with 2.4, 0.8 and 0.1% stolen:
+
+| cancel p99 in the second after, ms | |
+|---|---|
+| The leader is killed | 43, 38, 38 |
+| It freezes | 64, 61, 61 |
+| It cannot send | 77, 77, 78 |
+| Replica 5 freezes | 81, 34, 33 |
+| The largest region freezes | 83, 81, 80 |
+
+The first run had nine changes of leader where the others had six, and replica 5 led for part of it. One run of `calm` gave a p99 of 44.3 for quotes and 73.0 for takes.
+
 ## Quotes and takes
 
 An order from the leader's region crosses to the next region and back twice, for its certificate and for the vote: 32 ms. A take also waits up to a block, and blocks
