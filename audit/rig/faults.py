@@ -132,7 +132,7 @@ class Faults:
         *three, fourth = await self._replicas(4)
         nodes = self._venue.of(three) + self._venue.of([fourth])[-1:]
         async with self._fault("pause", nodes):
-            # The worker goes first, so that the leader stops counting on it and blocks go on.
+            # The worker goes first. At times blocks then go on without its shard.
             self._venue.signal(nodes[-1:], signal.SIGSTOP)
             await asyncio.sleep(0.5)
             await self._freeze(nodes, self._longest_s)
