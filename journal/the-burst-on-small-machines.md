@@ -70,3 +70,14 @@ Two gave 36 / 62. Workers are for spreading over machines, and the manual says s
 A worker ran admission's control step every 5 ms and told its siblings, with no traffic at all, and each wake-up was followed by a rest, which is a second one.
 Since 2e05fd8 the step is 50 ms after two idle seconds, and a loop rests only when its last two wake-ups were within a pace. A worker went from
 970 wake-ups a second on `local` to 540 on `continental`, whose emulation adds about 170.
+
+## One worker on one machine
+
+`bench` now runs one worker a replica (4ec0a77). In turn on one machine that others also used, the burst's median was 26 and 28 ms with one, and 31 and 30 with two.
+A replica took 1.0 and 1.3 cores against 1.8 and 1.7. The p99s, 55 and 78 against 83 and 49, were set by [page faults](page-faults.md) and say nothing of workers.
+
+## Slow links
+
+With 300 ms really added to every replica, three runs of three had no block for 6 to 10 s, where emulated delay had passed. I blamed TCP: neither CUBIC nor a
+4 MB receive window cured it. The logs showed split promises and no leader. 1697e85 mends that, and the longest gap is 2.5 s. A cancel still takes 3 to 5 s there, since
+windows that fitted a round trip of 20 ms must grow thirtyfold.
