@@ -111,3 +111,8 @@ On 12 machines of 8 cores, all seven archives and the store's then replayed 194 
 60,001 balances equalled their ledgers. Those machines carried about 900,000 a second in the heavy minute, missing `late`,
 `stalled` and `wrongly_throttled`, and its records were whole three minutes later. The replica that lost its disk fetched its archive at about 15 MB/s.
 
+
+## Its share of the burst's tail
+
+In turn on an idle machine, the burst's cancel p99 was 41.8, 48.7 and 43.3 ms on 4add15c, and 110.5, 56.3 and 40.6 with archiving and the index taken out. The medians
+of the p50 were 31.1 and 31.5. So no cost shows, but three runs cannot resolve 5% of a p99. A replica took 1.23 cores against 1.06.
