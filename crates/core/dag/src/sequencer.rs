@@ -198,6 +198,8 @@ fn advance_lanes(parent: &Anchor, linked: &Linked, cancels: &Cut, anchor: &mut A
         let chosen = cancels.tip(lane).unwrap_or_default();
         let chosen = if anchor.constants.overlap || chosen.seq < certified.seq { chosen } else { certified };
         let tip = match lane.kind {
+            // Four votes kept the vertex that named it, and each of them holds it.
+            _ if tidewater_types::is_leaderless() && chosen.seq > certified.seq => chosen,
             LaneKind::Cancels if chosen.seq > certified.seq => chosen,
             LaneKind::HeavyCancels => chosen,
             LaneKind::Cancels | LaneKind::Orders => certified,

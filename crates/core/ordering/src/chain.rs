@@ -26,6 +26,8 @@ pub enum Record {
     V1 { term: Term, committed: u64, anchor: Option<Arc<Anchor>>, on_trust: Vec<LaneId> },
     /// Only an upgrade writes this: batches that the release kept here, which go back to the workers.
     BatchesV1(Vec<Batch>),
+    /// Votes on leaderless slots, with their vertices. Nothing reads them back.
+    Slots(Vec<u8>),
 }
 
 struct Accepted {
@@ -48,6 +50,7 @@ pub struct Chain {
     unsynced: VecDeque<(Position, Term, (AnchorId, Link), u64)>,
     synced: (Term, (AnchorId, Link)),
     synced_committed: u64,
+    durable: Position,
 }
 
 impl Chain {
@@ -67,6 +70,7 @@ impl Chain {
                 }
             }
             Record::BatchesV1(batches) => batches.into_iter().for_each(&mut recall),
+            Record::Slots(_) => {}
         })?;
         if accepted[0].anchor.cut.0.len() != Anchor::genesis(shards).cut.0.len() {
             return Err(io::Error::other(format!(
@@ -90,6 +94,7 @@ impl Chain {
             unsynced,
             synced,
             synced_committed: committed,
+            durable: Position::default(),
         };
         Ok((chain, rooted && condition == Condition::Whole))
     }
@@ -260,12 +265,21 @@ impl Chain {
 
     pub fn collect_syncs(&mut self) -> io::Result<()> {
         let durable = self.log.poll()?;
+        self.durable = durable;
         while let Some((_, term, vote, committed)) =
             self.unsynced.pop_front_if(|(position, ..)| *position <= durable)
         {
             (self.synced, self.synced_committed) = ((term, vote), committed);
         }
         Ok(())
+    }
+
+    pub fn write_slots(&mut self, votes: Vec<u8>) -> Position {
+        self.log.append(&Record::Slots(votes))
+    }
+
+    pub fn durable(&self) -> Position {
+        self.durable
     }
 
     pub fn disk_bytes(&self) -> u64 {

@@ -20,6 +20,7 @@ mod feed;
 mod history;
 mod holdings;
 mod leader;
+mod leaderless;
 mod overlap;
 mod pacer;
 mod peers;

@@ -25,6 +25,7 @@ use crate::divergence::Divergence;
 use crate::election::Election;
 use crate::feed::Feed;
 use crate::leader::Leader;
+use crate::leaderless::{self, Leaderless};
 use crate::peers::Heard;
 use crate::pruning::PruningGrace;
 use crate::speaker::Speaker;
@@ -52,6 +53,7 @@ pub struct Primary {
     pub(crate) stamp_clock: FollowedClock,
     pub(crate) divergence: Divergence,
     pub(crate) pruning_grace: PruningGrace,
+    pub(crate) leaderless: Option<Leaderless>,
     catch_up: CatchUp,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
@@ -91,6 +93,7 @@ impl Primary {
             stamp_clock: FollowedClock::default(),
             divergence: Divergence::new(me),
             pruning_grace: PruningGrace::default(),
+            leaderless: None,
             catch_up: CatchUp::default(),
             joined: None,
             sealed_us: BTreeMap::new(),
@@ -154,12 +157,16 @@ impl Primary {
                 holdings.note_starved(shard, starved);
                 holdings.note_sync(shard, sync_us);
                 self.speaker.has_receipts |= holdings.note_watermark(shard, watermark) || !lanes.is_empty();
-                if let Role::Leading(leader) = &mut self.role {
+                if let Some(leaderless) = &mut self.leaderless {
+                    leaderless.note_arrivals(replica, &lanes);
+                } else if let Role::Leading(leader) = &mut self.role {
                     leader.note_arrivals(now_us, &lanes, &self.view);
                 }
             }
             (NodeId::Worker(replica, _), ToPrimary::Arrived(lanes)) if replica == self.view.me => {
-                if let Role::Leading(leader) = &mut self.role {
+                if let Some(leaderless) = &mut self.leaderless {
+                    leaderless.note_arrivals(replica, &lanes);
+                } else if let Role::Leading(leader) = &mut self.role {
                     leader.note_arrivals(now_us, &lanes, &self.view);
                 }
             }
@@ -194,6 +201,9 @@ impl Primary {
             self.promise(now_us, promising);
         }
         let term = self.view.chain.term();
+        if let Some(leaderless) = self.leaderless.as_mut().filter(|_| heard.anchor.is_none()) {
+            leaderless.receive(heard.vertex.clone(), heard.link(), &history);
+        }
         if let Some(anchor) = heard.anchor.as_deref().filter(|anchor| anchor.id.term == term) {
             let proof = Proof { vertex: heard.link(), history };
             self.catch_up.offer(&mut self.view.chain, Arc::new(Anchor { proof, ..anchor.clone() }))?;
@@ -203,7 +213,7 @@ impl Primary {
             leader.note_vertex(heard.vertex.clone());
         }
         self.view.trail.note(&heard.vertex, &self.view.timers);
-        let is_leading = heard.vote.term == term && replica == term.leader;
+        let is_leading = self.leaderless.is_none() && heard.vote.term == term && replica == term.leader;
         self.view.peers.record(now_us, heard);
         if let Some(one_way_us) = self.view.peers.one_way_us(replica).filter(|_| is_leading) {
             self.stamp_clock.sample(now_us, stamp_clock_us + one_way_us);
@@ -333,7 +343,10 @@ impl Primary {
         let time_us =
             1_000 * self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
         let lag_us = time_us.checked_sub(self.stamp_clock.read(now_us));
-        if matches!(self.role, Role::Leading(_)) && lag_us.is_none_or(|lag_us| lag_us > STAMP_LAG_US) {
+        if self.leaderless.is_none()
+            && matches!(self.role, Role::Leading(_))
+            && lag_us.is_none_or(|lag_us| lag_us > STAMP_LAG_US)
+        {
             self.stamp_clock.set(now_us, time_us.saturating_sub(STAMP_LAG_US / 2));
         }
     }
@@ -349,7 +362,7 @@ impl Primary {
                 stamp_clock_us: self.stamp_clock.read(now_us),
                 idle_us: self.waited_us(now_us),
                 round_trip_us: view.timers.round_trip_us,
-                leading: matches!(self.role, Role::Leading(_)),
+                leading: self.leaderless.is_some() || matches!(self.role, Role::Leading(_)),
                 backlog_us: view.quorum_backlog_us(now_us),
                 active: view.standing == Standing::Active,
                 lanes: lanes.values().filter(|lane| lane.lane.shard == shard).copied().collect(),
@@ -403,7 +416,16 @@ impl Machine for Primary {
             (0..self.view.me.0).for_each(|replica| out.dial(NodeId::Primary(ReplicaId(replica))));
         }
         self.view.chain.collect_syncs()?;
+        if let Some(leaderless) = &mut self.leaderless {
+            leaderless.vote(now_us, self.stamp_clock.read(now_us), &mut self.view);
+            leaderless.run(&mut self.view);
+        }
         self.vote_and_commit(now_us);
+        if self.leaderless.is_none() && leaderless::is_last(self.view.chain.committed()) {
+            tracing::info!("going on without a leader");
+            let timers = tidewater_types::timers::Timers::of(&self.view.layout);
+            self.leaderless = Some(Leaderless::new(self.view.chain.committed(), timers));
+        }
         self.rejoin()?;
         let floor = self.view.holdings.replay_floor(&self.view.chain);
         let trading = self.is_trading();
@@ -413,12 +435,15 @@ impl Machine for Primary {
         // A replay after a restart is no sign of load, and no gateway waits for it.
         let replayed = self.joined.as_ref().is_some_and(|joined| self.feed.executed() >= joined.id.index);
         self.view.backlog_us = if replayed { self.feed.backlog_us(now_us) } else { 0 };
-        self.elect(now_us, out);
+        if !leaderless::is_last(self.view.chain.tip()) {
+            self.elect(now_us, out);
+        }
         let mut wake_us = self.speak(now, out);
         if let Some(adoption) = self.election.adoption() {
             adoption.ask(now_us, &self.view, out);
         }
         match &self.role {
+            _ if self.leaderless.is_some() => {}
             Role::Following => self.catch_up.ask(now_us, &self.view, out),
             Role::Leading(leader) => wake_us = wake_us.min(leader.wake_us(now_us, &self.view)),
             Role::HandingOver(_) => {}
@@ -434,7 +459,9 @@ impl Machine for Primary {
             self.keep_time(now);
             self.inform_workers(now_us, out);
         }
-        self.view.chain.sync();
+        if self.leaderless.as_ref().is_none_or(Leaderless::has_unsynced_votes) {
+            self.view.chain.sync();
+        }
         let sync_us = self.view.chain.time_syncs(now_us, self.view.stalls.woke_us());
         self.view.sync_us = sync_us.max(self.view.holdings.sync_us());
         let wake_us = wake_us.min(self.progress_due_us).min(self.election.wake_us(now_us, &self.view));

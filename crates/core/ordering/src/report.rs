@@ -56,7 +56,7 @@ impl Primary {
     fn waiting_for(&self, now_us: Micros) -> Option<String> {
         let (view, chain) = (&self.view, &self.view.chain);
         let others = view.peers.heard(now_us);
-        if self.election.suspects(now_us, view) {
+        if self.leaderless.is_none() && self.election.suspects(now_us, view) {
             let standings = others.map(|it| it.standing).chain([view.standing]);
             let count = |standing| standings.clone().filter(|&other| other == standing).count();
             if standings.clone().count() == REPLICAS - 1 && count(Standing::Active) == QUORUM - 1 {

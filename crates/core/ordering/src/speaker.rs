@@ -60,7 +60,14 @@ impl Primary {
             _ => 0,
         };
         let due_us = self.speaker.last.round + wait_us;
-        let may_anchor = matches!(&self.role, Role::Leading(leader) if leader.is_due(now_us, &self.view));
+        let clock_us = self.stamp_clock.read(now_us);
+        // A vertex goes in every round, and one more between them if there are votes to tell.
+        let due_us = self.leaderless.as_ref().map_or(due_us, |it| {
+            let wait_us = if it.has_votes() { timers.pace_us / 2 } else { timers.heartbeat_us };
+            (self.speaker.last.round + wait_us).min(now_us + it.until_beat_us(clock_us))
+        });
+        let may_anchor = !crate::leaderless::is_last(self.view.chain.tip())
+            && matches!(&self.role, Role::Leading(leader) if leader.is_due(now_us, &self.view));
         if now_us < due_us && !may_anchor {
             return due_us;
         }
@@ -80,7 +87,12 @@ impl Primary {
         }
         let (link, history) = match &anchor {
             Some(anchor) => (anchor.proof.vertex, anchor.proof.history.clone()),
-            None => (vertex.link(), Bytes::new()),
+            None => {
+                let link = vertex.link();
+                let note =
+                    self.leaderless.as_mut().map(|it| it.write(clock_us, Arc::new(vertex.clone()), link));
+                (link, note.unwrap_or_else(Bytes::new))
+            }
         };
         let (gossip, mut difference) = (self.gossip(now, link, news), Vec::new());
         self.speaker.differ.write(0, &(gossip, &vertex), &mut difference);
@@ -103,7 +115,8 @@ impl Primary {
                 leader.note_vertex(vertex);
             }
         }
-        now_us + heartbeat_us
+        // The vote on its own vertex needs a poll at once.
+        now_us + if self.leaderless.is_some() { 0 } else { heartbeat_us }
     }
 
     fn news(&self, now_us: Micros) -> News {

@@ -243,7 +243,11 @@ impl Worker {
     fn pass_on(&mut self, batch: Batch) {
         let Batch { lane, tip, mark, .. } = batch;
         if let Some(to_show) = &mut self.to_show
-            && lane.kind != LaneKind::Orders
+            && if tidewater_types::is_leaderless() {
+                lane.replica == self.replica
+            } else {
+                lane.kind != LaneKind::Orders
+            }
             && self.shelf.tip(lane) >= tip.seq
         {
             to_show.push(Receipt { lane, tip, mark, bytes: batch.body.len() as u32 });

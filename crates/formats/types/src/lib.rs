@@ -47,3 +47,10 @@ pub use epoch::Epoch;
 pub use ids::*;
 pub use key::Key;
 pub use outcome::{Effect, Fate, Outcome, Refusal, Rejection};
+
+/// Whether this process takes part in the measurement of a leaderless DAG.
+pub fn is_leaderless() -> bool {
+    static IS_SET: std::sync::LazyLock<bool> =
+        std::sync::LazyLock::new(|| std::env::var_os("TIDEWATER_LEADERLESS").is_some());
+    *IS_SET
+}

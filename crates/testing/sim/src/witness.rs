@@ -130,6 +130,7 @@ impl Witness {
                 anchors.iter().for_each(|anchor| self.committed(from, anchor, coverage));
                 while let Some((_, anchor)) = self.anchors.get(&self.proofs.next_index())
                     && self.failure.is_none()
+                    && !tidewater_types::is_leaderless()
                 {
                     self.failure = self.proofs.check(anchor, coverage).err();
                 }

@@ -97,6 +97,7 @@ fn logs_keep_every_record() {
             Record::V1 { anchor, .. } => {
                 assert!(anchor.is_none_or(|it| it.rules == tidewater_released::RULES))
             }
+            Record::Slots(_) => {}
             Record::BatchesV1(batches) => {
                 assert!(before == after && batches.iter().all(|batch| batch.is_intact()));
                 logged_batches += batches.len();
