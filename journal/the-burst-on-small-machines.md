@@ -15,7 +15,7 @@ its notices. The logging was never committed. Stages are p50 / p99 in ms, for th
 | One hop, beyond the wire | 1 / 5 to 7 | | 2 to 3 / 11 to 19 |
 
 So there were two losses. Executors were slower than the burst, each in its own way: the same entries took 340 ns on one machine and 690 on another.
-And every hop paid for the packets: a replica with four workers made 20,000 writes a second to other machines, where the floor makes about 8,000.
+And every hop paid for the packets: a replica with four workers made 20,000 writes a second to other machines, where the floor, by count, makes about 8,000.
 
 ## What was kept
 
@@ -78,6 +78,6 @@ A replica took 1.0 and 1.3 cores against 1.8 and 1.7. The p99s, 55 and 78 agains
 
 ## Slow links
 
-With 300 ms really added to every replica, three runs of three had no block for 6 to 10 s, where emulated delay had passed. I blamed TCP: neither CUBIC nor a
-4 MB receive window cured it. The logs showed split promises and no leader. 1697e85 mends that, and the longest gap is 2.5 s. A cancel still takes 3 to 5 s there, since
-windows that fitted a round trip of 20 ms must grow thirtyfold.
+With 300 ms really added to every replica, four runs of four had no block for 6 to 10 s, where emulated delay had passed. I blamed TCP: neither CUBIC nor a
+4 MB receive window cured it. The logs showed split promises and no leader. 1697e85 mends that, and the longest gap is 2.5 s. A cancel still takes 3 to 5 s there, probably since
+windows that fitted a round trip of 20 ms must grow thirtyfold. I did not trace that.
