@@ -78,7 +78,7 @@ impl Archive {
         let run = held.get(&last).ok_or(ReadError::Missing(Kind::Records, last))?;
         let before = held.overlapping(0..run.start).next_back().map(|before| before.end - 1);
         match before.map(|before| self.replay(Height(before))).transpose() {
-            Ok(Some(replay)) if replay.anchor.rules == Rules::CURRENT => {
+            Ok(Some(replay)) if replay.anchor.rules != Rules::V1 => {
                 Err(ReadError::Missing(Kind::Records, replay.header.height.number() + 1))
             }
             Ok(_) | Err(ReadError::Missing(..)) => Ok(run.start),

@@ -61,7 +61,7 @@ pub fn moved<'a>(parent: &'a Anchor, anchor: &'a Anchor) -> impl Iterator<Item =
 }
 
 /// The same in the order that they run: cancel lanes before order lanes, and the workers shuffled, so that no
-/// shard wins more ties than another. The release's rules had them take turns at being first.
+/// shard wins more ties than another. Release 0.1.0 had them take turns at being first.
 pub fn batches(parent: &Anchor, anchor: &Anchor) -> Vec<(LaneId, Tip)> {
     let mut lanes: Vec<(LaneId, Tip)> = moved(parent, anchor).collect();
     let (workers, index) = (anchor.cut.0.len() as u64, anchor.id.index);
@@ -70,11 +70,7 @@ pub fn batches(parent: &Anchor, anchor: &Anchor) -> Vec<(LaneId, Tip)> {
         let turn = (worker + workers - index % workers) % workers;
         (
             lane.kind,
-            if anchor.rules == Rules::CURRENT {
-                xxh3_64_with_seed(&worker.to_le_bytes(), index)
-            } else {
-                turn
-            },
+            if anchor.rules != Rules::V1 { xxh3_64_with_seed(&worker.to_le_bytes(), index) } else { turn },
         )
     });
     lanes

@@ -27,6 +27,36 @@ pub struct Choices<'a> {
     pub cancels: &'a Cut,
 }
 
+/// The rules that a term's leader has, and whether it has sealed the last block of older ones. It is stored with
+/// the DAG, so that the terms of every release can be worked out again. New variants go at the end.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+enum Upgrade {
+    ToV2,
+    SealedForV2,
+    ToV3,
+    SealedForV3,
+}
+
+impl Upgrade {
+    fn rules(self) -> Rules {
+        match self {
+            Self::ToV2 | Self::SealedForV2 => Rules::V2,
+            Self::ToV3 | Self::SealedForV3 => Rules::V3,
+        }
+    }
+
+    /// Whether the anchor after `parent` must end the block of older rules. It says so once.
+    fn ends_block_of(&mut self, parent: &Anchor) -> bool {
+        *self = match self {
+            Self::ToV2 if parent.rules < Rules::V2 => Self::SealedForV2,
+            // A genesis has opened no block, and names the rules of whichever release made it.
+            Self::ToV3 if parent.rules < Rules::V3 && parent.id.index > 0 => Self::SealedForV3,
+            _ => return false,
+        };
+        true
+    }
+}
+
 /// What one term's anchors hand on to each other.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Sequencer {
@@ -43,8 +73,7 @@ pub struct Sequencer {
     ordered: UnixMillis,
     /// The last anchor that changed each replica's primary or workers.
     changed: [u64; REPLICAS],
-    /// This term has sealed the last block of older rules.
-    ended_old_rules: bool,
+    upgrade: Upgrade,
     watermarks: Watermarks,
 }
 
@@ -59,14 +88,16 @@ impl Sequencer {
             is_busy: true,
             ordered: parent.time,
             changed: [0; REPLICAS],
-            ended_old_rules: false,
+            upgrade: Upgrade::ToV3,
             watermarks: Watermarks::default(),
         }
     }
 
     /// Whether it has worked nothing out yet, and was made to follow `parent`.
     pub(crate) fn is_new(&self, parent: &Anchor) -> bool {
-        *self == Self::new(self.start, self.epoch, self.sealed_us, parent)
+        let new = Self::new(self.start, self.epoch, self.sealed_us, parent);
+        [Upgrade::ToV2, Upgrade::ToV3].contains(&self.upgrade)
+            && *self == Self { upgrade: self.upgrade, ..new }
     }
 
     pub fn start(&self) -> Start {
@@ -102,13 +133,15 @@ impl Sequencer {
             ..parent.clone()
         };
         self.admit_members(own, linked, &mut anchor);
-        if parent.rules != Rules::CURRENT && !std::mem::replace(&mut self.ended_old_rules, true) {
-            // What waited in that block runs as of before the stop, and the new rules then see the outage.
+        if self.upgrade.ends_block_of(parent) {
+            // That block ends as of before the stop, and the new rules then see the outage. Its takes wait for them,
+            // since the cancels that were on their way are lost. Under the first rules no take could wait.
             anchor.time = parent.time;
-            self.seal(own, linked, parent.time, &mut anchor);
+            let complete = if parent.rules == Rules::V1 { parent.time } else { parent.seal.complete };
+            self.seal(own, linked, complete, &mut anchor);
             return anchor;
         }
-        anchor.rules = Rules::CURRENT;
+        anchor.rules = self.upgrade.rules();
         // The clock goes back only at a seal that begins an epoch.
         if anchor.time < parent.time {
             self.epoch = self.epoch.max(parent.height.epoch().next());

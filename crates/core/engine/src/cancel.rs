@@ -81,13 +81,14 @@ impl Engine {
     }
 
     /// The operator may do all that an owner may to end orders.
-    fn rules(&self, sender: SenderId, account: AccountId) -> Result<bool, Rejection> {
+    fn is_owner_of(&self, sender: SenderId, account: AccountId) -> Result<bool, Rejection> {
         Ok(self.ledger.owner(account)? == sender || sender == SenderId::OPERATOR)
     }
 
     fn remove_for_owner(&mut self, owner: SenderId, name: OrderRef, cause: Removal) -> Option<Resting> {
         let id = order_id(name.sender, name.key);
-        let order = *self.orders.by_id(id).filter(|order| self.rules(owner, order.account) == Ok(true))?;
+        let order =
+            *self.orders.by_id(id).filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
         self.remove(id, cause).then_some(order)
     }
 
@@ -130,7 +131,7 @@ impl Engine {
         market: Option<MarketId>,
         agent: Option<SenderId>,
     ) -> Result<Effect, Rejection> {
-        let is_owner = account.map(|account| self.rules(sender, account)).transpose()? == Some(true);
+        let is_owner = account.map(|account| self.is_owner_of(sender, account)).transpose()? == Some(true);
         if !is_owner && agent.is_some_and(|agent| agent != sender) {
             return Err(Rejection::NotAuthorised);
         }

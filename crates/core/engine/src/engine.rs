@@ -5,7 +5,7 @@ use std::mem;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::peer::Notice;
-use tidewater_types::seal::Seal;
+use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::venue::{Genesis, Policy};
 use tidewater_types::{
     AccountId, Digest, Effect, Entry, Epoch, Fate, GatewayId, Height, HolderId, Key, Rejection, SenderId,
@@ -73,6 +73,7 @@ pub(crate) type Verdict = (Option<AccountId>, Result<Effect, Rejection>);
 /// For each committed anchor call [`advance`](Self::advance), then [`apply`](Self::apply) for each of its
 /// batches, and then [`seal`](Self::seal) if it ends a block.
 pub struct Engine {
+    pub(crate) rules: Rules,
     pub(crate) now: UnixMillis,
     pub(crate) header: BlockHeader,
     /// The heights that the open block passes over, if it begins an epoch.
@@ -117,7 +118,12 @@ impl Engine {
     /// # Panics
     /// If the operator and the oracle have the same key.
     pub fn new(genesis: &Genesis) -> Self {
-        let mut engine = Self::empty();
+        Self::under(Rules::CURRENT, genesis)
+    }
+
+    /// The same under other rules, from [`Rules::V2`] on.
+    pub fn under(rules: Rules, genesis: &Genesis) -> Self {
+        let mut engine = Self { rules, ..Self::empty() };
         for public_key in [genesis.operator, genesis.oracle] {
             engine.senders.onboard(public_key).expect("the operator's and the oracle's keys must differ");
         }
@@ -128,6 +134,7 @@ impl Engine {
 
     pub(crate) fn empty() -> Self {
         Self {
+            rules: Rules::V2,
             now: 0,
             header: BlockHeader::default(),
             skipped_heights: 0,

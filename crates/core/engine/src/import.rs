@@ -35,8 +35,8 @@ fn table<Old: released::Row, New: Row>(
 }
 
 impl Engine {
-    /// Its header is the release's last, whose state hash is by the old rules. So it can be snapshotted only
-    /// after its next seal.
+    /// It is under rules 2, until it [adopts](Self::adopt) newer ones. Its header is the release's last, whose state hash
+    /// is by the old rules. So it can be snapshotted only after its next seal.
     pub fn import(old: &released::State) -> Self {
         let saved = Saved {
             header: old.header,
@@ -58,6 +58,7 @@ impl Engine {
             side_tables: Default::default(),
             waiting: Vec::new(),
             keys: Keys::default(),
+            added: None,
         };
         let mut engine = saved.into_engine().expect("no order waits");
         engine.keys = keys(old);

@@ -7,8 +7,10 @@
 //! a table lists its rows only by id, and only a row's derived part can change without the hash following.
 //!
 //! To follow a message, start at `messages`. The trading rules are in `docs/trading.md` and `docs/risk.md`.
+//! Before you change what a block does, read `rules`.
 
 mod account;
+mod added_state;
 mod admin;
 mod audit;
 mod authority;
@@ -62,6 +64,7 @@ mod quotes;
 mod reduce_only;
 mod registry;
 mod risk_index;
+mod rules;
 mod scope_index;
 mod senders;
 mod set_back;

@@ -2,8 +2,10 @@
 //!
 //! A snapshot is, in Borsh: the magic `TWSN`, a `u32` version, the newest header, the totals, the policy,
 //! the tables of senders, the registry, grants, fences, markets, accounts, positions and orders (each a `u32` count and
-//! its rows), the takes that wait, the [`SideTables`], the key buckets, and last the digest of the header. The order of rows may differ between
-//! replicas, so compare snapshots by their headers and not by their bytes.
+//! its rows), the takes that wait, the [`SideTables`], the key buckets, the [`AddedState`], and last the digest of the
+//! header. The order of rows may differ between replicas, so compare snapshots by their headers and not by their bytes.
+//!
+//! That is version 5. A state under rules 2 has version 4, which lacks the added state.
 
 use std::io::{self, BufReader, BufWriter, Read, Write};
 
@@ -15,6 +17,7 @@ use tidewater_types::{Digest, codec};
 
 use crate::Engine;
 use crate::account::{Account, Position};
+use crate::added_state::{AddedState, FrozenAddedState};
 use crate::engine::Totals;
 use crate::fences::{Fence, Fences};
 use crate::grants::{Grant, Grants};
@@ -30,7 +33,8 @@ use crate::store::{FrozenTable, Row, Sum, Table};
 use crate::takes::Waiting;
 
 const MAGIC: [u8; 4] = *b"TWSN";
-const VERSION: u32 = 4;
+const VERSION: u32 = 5;
+const VERSION_OF_RULES_2: u32 = 4;
 const BUFFER_BYTES: usize = 1 << 16;
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
 const RESTORED_AT_ONCE: usize = 1024;
@@ -53,6 +57,7 @@ pub struct Snapshot {
     waiting: Vec<Waiting>,
     side_tables: FrozenSideTables,
     keys: Vec<FrozenBucket>,
+    added: Option<FrozenAddedState>,
 }
 
 /// A [`Snapshot`] as it is read back.
@@ -73,6 +78,9 @@ pub(crate) struct Saved {
     pub waiting: Vec<Waiting>,
     pub side_tables: SideTables,
     pub keys: Keys,
+    /// Whether it follows depends on the version.
+    #[borsh(skip)]
+    pub added: Option<AddedState>,
 }
 
 impl Snapshot {
@@ -84,18 +92,25 @@ impl Snapshot {
     /// the tables they seldom change, so sharing them costs the engine little.
     pub fn write_to(self, writer: &mut dyn Write) -> io::Result<()> {
         let writer = &mut BufWriter::with_capacity(BUFFER_BYTES, writer);
-        (MAGIC, VERSION, self.header, self.totals, self.policy, self.senders, self.registry, self.grants)
+        let version = if self.added.is_some() { VERSION } else { VERSION_OF_RULES_2 };
+        (MAGIC, version, self.header, self.totals, self.policy, self.senders, self.registry, self.grants)
             .serialize(writer)?;
         (self.fences, self.markets, self.accounts, self.positions).serialize(writer)?;
         (self.orders, self.waiting, self.side_tables).serialize(writer)?;
-        (self.keys, self.header.digest()).serialize(writer)?;
+        self.keys.serialize(writer)?;
+        self.added.map(|added| added.serialize(writer)).transpose()?;
+        self.header.digest().serialize(writer)?;
         writer.flush()
     }
 }
 
 /// `sums` are those of the policy, the tables and the keys, in the order of a snapshot.
-fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 12]) -> Digest {
-    Digest::of(&codec::encode(&(header.height, header.time, totals, sums)))
+fn state_hash(header: &BlockHeader, totals: &Totals, sums: [Sum; 12], added: Option<Sum>) -> Digest {
+    let state = (header.height, header.time, totals, sums);
+    Digest::of(&match added {
+        Some(added) => codec::encode(&(state, added)),
+        None => codec::encode(&state),
+    })
 }
 
 fn invalid(reason: String) -> io::Error {
@@ -122,7 +137,7 @@ impl Engine {
             self.side_tables_sum(),
             self.keys.sum(),
         ];
-        state_hash(&self.header, &self.totals, sums)
+        state_hash(&self.header, &self.totals, sums, self.added_state_sum())
     }
 
     /// Costs a pointer for each page of state, and copies nothing.
@@ -146,6 +161,7 @@ impl Engine {
             waiting: self.waiting(),
             side_tables: self.freeze_side_tables(),
             keys: self.keys.freeze(),
+            added: self.freeze_added_state(),
         }
     }
 
@@ -153,16 +169,18 @@ impl Engine {
     /// read past the snapshot's end.
     pub fn restore(reader: &mut dyn Read) -> io::Result<Self> {
         let reader = &mut BufReader::with_capacity(BUFFER_BYTES, reader);
-        match BorshDeserialize::deserialize_reader(reader)? {
-            (MAGIC, VERSION) => {}
+        let version = match BorshDeserialize::deserialize_reader(reader)? {
+            (MAGIC, version @ (VERSION_OF_RULES_2 | VERSION)) => version,
             (MAGIC, version) => {
                 return Err(invalid(format!(
-                    "the snapshot has version {version}; this build reads {VERSION}"
+                    "the snapshot has version {version}; this build reads {VERSION_OF_RULES_2} and {VERSION}"
                 )));
             }
             _ => return Err(invalid("the data is not a snapshot".into())),
-        }
-        let (saved, digest) = <(Saved, Digest)>::deserialize_reader(reader)?;
+        };
+        let mut saved = Saved::deserialize_reader(reader)?;
+        saved.added = (version == VERSION).then(|| AddedState::deserialize_reader(reader)).transpose()?;
+        let digest = Digest::deserialize_reader(reader)?;
         // Checked before anything is derived, since rows of a damaged snapshot may name rows that are missing.
         if digest != saved.header.digest() || saved.state_hash() != saved.header.state {
             return Err(invalid("the snapshot is damaged: its content does not match its hash".into()));
@@ -191,7 +209,7 @@ impl Saved {
             self.side_tables.sum(),
             self.keys.sum(),
         ];
-        state_hash(&self.header, &self.totals, sums)
+        state_hash(&self.header, &self.totals, sums, self.added.as_ref().map(AddedState::sum))
     }
 
     pub(crate) fn into_engine(self) -> Option<Engine> {
@@ -210,6 +228,7 @@ impl Saved {
             markets,
             ..Engine::empty()
         };
+        self.added.into_iter().for_each(|added| engine.restore_added_state(added));
         // This sets the horizon. What lies before it was retired before the snapshot.
         engine.keys.shift = shift(engine.totals.times.set_backs);
         engine.keys.retire(engine.now);

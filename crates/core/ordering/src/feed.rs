@@ -53,10 +53,10 @@ impl Feed {
     }
 
     /// Whether that snapshot covers a block that is still in `chain` and is not in this replica's archive. Older
-    /// blocks were in four archives when they were pruned, and the old rules kept no input.
+    /// blocks were in four archives when they were pruned, and release 0.1.0 kept no input.
     pub fn has_archive_gap(&self, chain: &Chain) -> bool {
         let base = chain.base();
-        let of_old_rules = chain.from(base.id.index + 1).take_while(|anchor| anchor.rules != Rules::CURRENT);
+        let of_old_rules = chain.from(base.id.index + 1).take_while(|anchor| anchor.rules == Rules::V1);
         self.snapshot.unarchived > of_old_rules.last().unwrap_or(base).height.number()
     }
 

@@ -444,7 +444,7 @@ impl Machine for Primary {
             self.progress_due_us = now_us + self.view.timers.heartbeat_us;
             self.prune(now_us);
             // A chain that has never been pruned starts at the genesis, whatever rules follow it.
-            if self.view.chain.base().rules == Rules::CURRENT && self.view.chain.base().id.index > 0 {
+            if self.view.chain.base().rules != Rules::V1 && self.view.chain.base().id.index > 0 {
                 self.recalled = Vec::new();
             }
             self.election.note_holdings(now_us, &self.view);

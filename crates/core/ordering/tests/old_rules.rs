@@ -44,5 +44,5 @@ fn catches_up_on(rules: Rules) -> bool {
 /// venue's clock on from there.
 #[test]
 fn a_primary_catches_up_only_under_todays_rules() {
-    assert_eq!([Rules(1), Rules::CURRENT].map(catches_up_on), [false, true]);
+    assert_eq!([Rules::V1, Rules::V2, Rules::CURRENT].map(catches_up_on), [false, false, true]);
 }

@@ -10,7 +10,13 @@ use crate::UnixMillis;
 pub struct Rules(pub u16);
 
 impl Rules {
-    pub const CURRENT: Self = Self(2);
+    /// Release 0.1.0's. They have an engine of their own, and their blocks kept no DAG.
+    pub const V1: Self = Self(1);
+    /// Those of commit 4d97630.
+    pub const V2: Self = Self(2);
+    pub const V3: Self = Self(3);
+    /// New blocks run under these.
+    pub const CURRENT: Self = Self::V3;
 }
 
 /// The terms on which a block ends. No local setting reaches the engine but through these.

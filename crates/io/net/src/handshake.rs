@@ -18,7 +18,7 @@ use crate::poller::{BOTH_WAYS, Owner};
 use crate::{Readiness, TlsStream, mono_us, socket};
 
 /// Raised with each change to what nodes send each other.
-const PROTOCOL_VERSION: u16 = 7;
+const PROTOCOL_VERSION: u16 = 8;
 const MAX_GREETING_BYTES: usize = 256;
 const MAX_GREETINGS: usize = 4096;
 const PATIENCE_US: Micros = 3_000_000;

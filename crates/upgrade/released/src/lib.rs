@@ -27,4 +27,4 @@ pub use rows::{Account, Fence, Grant, Position, Resting, Scope, Sender, Terms, T
 pub use snapshot::{SNAPSHOT_MAGIC, State};
 pub use table::{Row, Table};
 
-pub const RULES: Rules = Rules(1);
+pub const RULES: Rules = Rules::V1;

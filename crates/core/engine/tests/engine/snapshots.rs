@@ -1,7 +1,7 @@
 //! Snapshots, and keys that leave memory.
 
 use tidewater_engine::Engine;
-use tidewater_types::seal::Seal;
+use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::*;
 
 use crate::generate::Traffic;
@@ -56,14 +56,11 @@ fn another_version_is_named() {
     let mut stored = bytes(&Engine::new(&genesis()).snapshot());
     stored[4] = 9;
     let error = Engine::restore(&mut stored.as_slice()).err().unwrap();
-    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 4");
+    assert_eq!(error.to_string(), "the snapshot has version 9; this build reads 4 and 5");
 }
 
-/// A change to this hash is a change to the protocol, and needs a new snapshot version. If the encoding of an
-/// action or an effect changed, so do the versions of logs, tables, bench histories and links.
-#[test]
-fn the_state_hash_is_pinned() {
-    let mut venue = Venue::new();
+fn traded_under(rules: Rules) -> Venue {
+    let mut venue = Venue::under(rules);
     let ((maker, sells), (taker, buys)) = (venue.open(1_000_000_000), venue.open(1_000_000_000));
     venue.send(maker, Action::Place(order(sells, Side::Sell, 5, 10_000)));
     venue.send(taker, Action::Place(order(buys, Side::Buy, 2, 10_000)));
@@ -73,10 +70,33 @@ fn the_state_hash_is_pinned() {
     );
     venue.send(taker, Action::CancelAll { account: Some(sells), market: None, agent: None });
     venue.seal();
-    assert_eq!(
-        venue.engine.header().state.to_string(),
-        "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800"
-    );
+    venue
+}
+
+/// Once its rules are released, a hash here never changes. A new one needs new rules and a new snapshot version. If
+/// the encoding of an action or an effect changed, so do the versions of logs, tables, bench histories and links.
+#[test]
+fn the_state_hash_is_pinned() {
+    let hash = |rules| traded_under(rules).engine.header().state.to_string();
+    assert_eq!(hash(Rules::V2), "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800");
+    assert_eq!(hash(Rules::V3), "663b0e19677541fa3824571e059c8e59bd4a58f4b407e8a5874149008fa16d78");
+}
+
+#[test]
+fn a_snapshot_keeps_its_rules_and_the_version_that_they_wrote() {
+    for (rules, version) in [(Rules::V2, 4), (Rules::V3, 5)] {
+        let snapshot = traded_under(rules).engine.snapshot();
+        assert_eq!((bytes(&snapshot)[4], restored(&snapshot).rules()), (version, rules));
+    }
+}
+
+#[test]
+fn rules_never_go_back_nor_beyond_this_build() {
+    let mut engine = traded_under(Rules::V2).engine;
+    for (offered, then) in [(Rules(4), Rules::V2), (Rules::V3, Rules::V3), (Rules::V2, Rules::V3)] {
+        engine.adopt(offered);
+        assert_eq!(engine.rules(), then);
+    }
 }
 
 #[test]

@@ -20,7 +20,6 @@ use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
 
 use tidewater_archive::{Kind, Piece};
-use tidewater_engine::Engine;
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::venue::Genesis;
@@ -61,7 +60,7 @@ pub struct Origin {
 impl Origin {
     /// The state before the first block.
     pub fn runner(&self) -> Runner {
-        Runner::new(Engine::new(&self.genesis), Arc::new(Anchor::genesis(self.shards)))
+        Runner::at_genesis(&self.genesis, Anchor::genesis(self.shards))
     }
 
     /// Loads a snapshot, if it is of this venue.
