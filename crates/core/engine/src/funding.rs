@@ -3,11 +3,16 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Record;
+use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, MarketId, Money, Price, Side, UnixMillis};
 
 use crate::Engine;
+use crate::account::Position;
+use crate::book::Level;
+use crate::ledger::Ledger;
 use crate::limits::*;
-use crate::market::{Market, div_up};
+use crate::market::{Market, Markets, div_up};
+use crate::order::Resting;
 use crate::store::Slot;
 
 const BILLION: i128 = 1_000_000_000;
@@ -48,9 +53,11 @@ impl Market {
         (per_8_hours / 8).clamp(-cap, cap)
     }
 
-    /// Each sample stands for the time until the next, so a market pays only for the time that it was open.
-    fn set_rate(&mut self, at: UnixMillis) {
-        let rate_ppb = self.hourly_rate_ppb() * i64::from(self.funding.samples) / SAMPLES_PER_HOUR;
+    /// Each sample stands for the time until the next, so a market pays only for the time that it was open. An hour
+    /// that the clock has been set back in has more samples, and still counts as one.
+    fn set_rate(&mut self, at: UnixMillis, rules: Rules) {
+        let most = if rules < Rules::V3 { i64::MAX } else { SAMPLES_PER_HOUR };
+        let rate_ppb = self.hourly_rate_ppb() * i64::from(self.funding.samples).min(most) / SAMPLES_PER_HOUR;
         let round = !self.funding.round;
         self.funding = Funding { premium_sum_ppb: 0, samples: 0, rate_ppb, price: self.mark, at, round };
     }
@@ -61,7 +68,36 @@ impl Market {
     }
 }
 
+impl Position {
+    /// What it has yet to pay, or to receive if negative. Rounding is against the account, by less than one unit in all.
+    #[inline]
+    fn unpaid_funding(&self, market: &Market) -> Option<i128> {
+        let is_unpaid = self.lots != 0 && self.funding_round != market.funding.round;
+        is_unpaid.then(|| div_up(market.owed(self.lots), BILLION))
+    }
+}
+
+/// The accounts that may owe funding which is not yet booked: those from this one on.
+#[derive(Clone, Copy)]
+pub struct Debtors(Option<AccountId>);
+
+impl Debtors {
+    /// What the account's equity leaves out. Every check of margin must take it off.
+    #[inline]
+    pub fn owed_by(self, account: AccountId, ledger: &Ledger, markets: &Markets) -> i128 {
+        if self.0.is_none_or(|first| account < first) {
+            return 0;
+        }
+        ledger.open_positions(account).filter_map(|(_, it)| it.unpaid_funding(&markets[it.market])).sum()
+    }
+}
+
 impl Engine {
+    #[inline]
+    pub(crate) fn debtors(&self) -> Debtors {
+        Debtors(self.totals.collection.next.filter(|_| self.rules >= Rules::V3))
+    }
+
     pub(crate) fn fund(&mut self) {
         if self.has_entered(FUNDING_SAMPLE_MS) && self.is_matching() {
             self.markets.ids().for_each(|market| self.sample(market));
@@ -93,21 +129,40 @@ impl Engine {
         let by_value = div_up(IMPACT_MARGIN * i128::from(market.spec.max_leverage), market.worth()) as u64;
         let by_interest = self.ledger.risk_index.open_interest(market.id) / IMPACT_PER_OPEN_INTEREST;
         let (impact_lots, mut lots) = (by_value.max(by_interest).max(MIN_IMPACT_LOTS), 0);
-        for (price, level) in self.books.levels(market.id, side).take(IMPACT_LEVELS) {
-            let beyond = side.sign() * (i64::from(price.0) - i64::from(market.mark.0));
-            lots += level.lots;
-            if beyond <= 0 || lots >= impact_lots {
-                return beyond.max(0);
+        let beyond = |price: Price| side.sign() * (i64::from(price.0) - i64::from(market.mark.0));
+        let levels = self.books.levels(market.id, side).take_while(|&(price, _)| beyond(price) > 0);
+        let depths = levels.map(|(price, level)| (price, self.live_lots(level, impact_lots)));
+        for (price, depth) in depths.filter(|&(_, depth)| depth > 0).take(IMPACT_LEVELS) {
+            lots += depth;
+            if lots >= impact_lots {
+                return beyond(price);
             }
         }
         0
+    }
+
+    /// The level's lots, or at least `enough` of them, without orders that are ended and only wait to be removed.
+    fn live_lots(&self, level: &Level, enough: u64) -> u64 {
+        if self.rules < Rules::V3 {
+            return level.lots;
+        }
+        let is_live =
+            |it: &&Resting| !self.sweeps.is_dead(it) && self.overdue(it.account, it.sender).is_none();
+        let mut lots = 0;
+        for order in self.books.queues.orders(level.orders).map(|slot| &self.orders[slot]).filter(is_live) {
+            lots += u64::from(order.remaining.0);
+            if lots >= enough {
+                break;
+            }
+        }
+        lots
     }
 
     fn set_rates(&mut self) {
         self.totals.collection.is_due = false;
         for id in self.markets.ids() {
             if self.markets[id].funding.samples > 0 && !self.markets[id].delisted {
-                self.markets.change(id, |market| market.set_rate(self.now));
+                self.markets.change(id, |market| market.set_rate(self.now, self.rules));
                 let market = &self.markets[id];
                 let Funding { rate_ppb, price, .. } = market.funding;
                 self.block.record(&Record::Funding { market: id, per_lot: Money(market.owed(1) / BILLION) });
@@ -140,13 +195,13 @@ impl Engine {
         open.len()
     }
 
-    /// Call before a position changes. Rounding is against the account, by less than one unit in all.
+    /// Call before a position changes.
     #[inline]
     pub(crate) fn pay_funding(&mut self, slot: Slot) {
         let position = self.ledger.positions[slot];
         let market = &self.markets[position.market];
-        if position.lots != 0 && position.funding_round != market.funding.round {
-            let (owed, rate_ppb) = (div_up(market.owed(position.lots), BILLION), market.funding.rate_ppb);
+        if let Some(owed) = position.unpaid_funding(market) {
+            let rate_ppb = market.funding.rate_ppb;
             self.ledger.positions.update(slot, |position| position.funding_round ^= true);
             self.totals.collection.in_passing += owed;
             let cause = Cause::Funding { market: position.market, size: position.lots, rate_ppb };

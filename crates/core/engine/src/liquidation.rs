@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::Removal;
+use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Price};
 
 use crate::Engine;
@@ -250,6 +251,9 @@ impl Engine {
         };
         let reach = self.plan(&taker, turn.orders_left);
         self.carry_out(&taker);
+        if self.rules >= Rules::V3 {
+            self.follow_trades();
+        }
         turn.orders_left -= reach.orders_met;
         reach.lots.into()
     }

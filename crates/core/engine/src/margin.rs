@@ -19,7 +19,7 @@ pub struct Maker {
     /// Its position, and what that was before the plan.
     pub lots: i64,
     first_lots: i64,
-    /// What those steps lose, and no more than its free margin before them.
+    /// What those steps lose, with the funding that it owes, and no more than its free margin before either.
     lost: i128,
     least_free: i128,
     /// Before the plan, once a step has needed it.
@@ -27,8 +27,8 @@ pub struct Maker {
 }
 
 impl Maker {
-    pub fn new(lots: i64, least_free: i128) -> Self {
-        Self { lots, first_lots: lots, lost: 0, least_free, standing: None }
+    pub fn new(lots: i64, least_free: i128, owed: i128) -> Self {
+        Self { lots, first_lots: lots, lost: owed, least_free, standing: None }
     }
 
     /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
@@ -107,10 +107,13 @@ impl Engine {
         let mut after = before;
         after.open_lots[side as usize] += lots;
         let added = i128::from(after.worst_lots() - before.worst_lots()) * i128::from(market.initial);
-        if self.ledger.least_free(&self.markets, order.account, added + loss) >= added + loss {
+        let owed = self.debtors().owed_by(order.account, &self.ledger, &self.markets);
+        let needed = added + loss + owed;
+        if self.ledger.least_free(&self.markets, order.account, needed) >= needed {
             return Ok(());
         }
-        let standing = self.ledger.standing(&self.markets, order.account);
+        let mut standing = self.ledger.standing(&self.markets, order.account);
+        standing.equity -= owed;
         let only_closes =
             order.reduce_only || after.open_lots[side as usize] as u64 <= closable(before.lots, side);
         let margin_left = || {

@@ -65,6 +65,7 @@ impl Engine {
         self.ledger.prefetch_account(taker.account);
         let (mut reach, mut dead) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
+        let debtors = self.debtors();
         'levels: while let Some((next, queue)) =
             self.books.next_level(&mut self.orders, book, price, taker.limit)
         {
@@ -94,7 +95,8 @@ impl Engine {
                 } else {
                     let maker = makers.entry(order.account).or_insert_with(|| {
                         let lots = self.ledger.positions[self.order_index.slab[order.list()].position].lots;
-                        Maker::new(lots, self.ledger.least_free(&self.markets, order.account, 1))
+                        let owed = debtors.owed_by(order.account, &self.ledger, &self.markets);
+                        Maker::new(lots, self.ledger.least_free(&self.markets, order.account, 1), owed)
                     });
                     match maker.fill((&self.ledger, &self.markets), taker, order, taker.lots - reach.lots) {
                         Err(cause) => steps.push(Step::Remove(slot, cause)),

@@ -110,7 +110,7 @@ impl Guards {
 }
 
 impl Engine {
-    /// Call when an incoming order, or a block's liquidations, have done all their trades.
+    /// Call when an incoming order, or the liquidation of a position, has done all its trades.
     pub(crate) fn follow_trades(&mut self) {
         for sender in mem::take(&mut self.guards.unswept) {
             self.sweep_all(Scope { sender: Some(sender), account: None, market: None }, Removal::Protection);

@@ -1,10 +1,14 @@
 //! The ways in which a trader once could take others' money, and the rules for prices, funding and the fund.
 
+mod funding;
+
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;
 use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::{Record, Removal};
+use tidewater_types::orders::Protection;
 use tidewater_types::risk::{Control, Terms};
+use tidewater_types::seal::Rules;
 use tidewater_types::*;
 
 use crate::desk::{A, B, Trader, changes};
@@ -266,6 +270,22 @@ fn a_liquidation_pays_no_rebate() {
     let records = venue.move_marks(&[(A, 9_300)]);
     assert_eq!(fills(&records).iter().map(|fill| fill.maker.fee.0).collect::<Vec<_>>(), [0]);
     assert_eq!(audit(&venue.engine).fees.0, 0);
+}
+
+#[test]
+fn protection_pulls_a_maker_s_orders_between_one_liquidation_and_the_next() {
+    for (rules, filled) in [(Rules::V2, 2), (Rules::V3, 1)] {
+        let mut venue = Venue::under(rules);
+        venue.list("B");
+        let [ann, cat, bob] = [1_000 * DOLLAR, 1_000 * DOLLAR, RICH].map(|deposit| venue.open(deposit));
+        for (market, long) in [(A, ann), (B, cat)] {
+            venue.trade(market, long, bob, 90);
+            venue.send(bob.0, Action::Place(Order { market, ..post_only(bob.1, Buy, 90, 9_300) }));
+        }
+        let protection = Protection { limit: Money(500 * DOLLAR), window_ms: 10_000 };
+        venue.send(bob.0, Action::Protect(Some(protection.into())));
+        assert_eq!(fills(&venue.move_marks(&[(A, 9_300), (B, 9_300)])).len(), filled);
+    }
 }
 
 /// Keeps the market priced for `seconds`, then goes on to the hour, and returns what the long pays.

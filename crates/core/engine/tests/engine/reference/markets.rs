@@ -340,7 +340,7 @@ impl Exchange {
         charged.retain(|&id| !self.market(id).premiums.is_empty() && !self.market(id).delisted);
         for &id in &charged {
             let market = self.market_mut(id);
-            let rate = market.hourly_rate() * market.premiums.len() as i128 / 720;
+            let rate = market.hourly_rate() * market.premiums.len().min(720) as i128 / 720;
             (market.last_funding, market.premiums) = ((rate, now), vec![]);
             let (per_lot, price) = (Money(market.lot() * rate / 1_000_000_000), Price(market.mark as u32));
             self.records.push(Record::Funding { market: id, per_lot });

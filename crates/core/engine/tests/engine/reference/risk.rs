@@ -244,6 +244,7 @@ impl Exchange {
             (terms.mark + direction(side) * floor(loss_per_lot, terms.tick())).clamp(1, u32::MAX.into());
         let self_trade = SelfTrade::CancelResting;
         let (filled, _) = self.take(&Take { name: None, account, market, side, limit, size, self_trade });
+        self.follow_trades();
         (filled, self.equity(account) - before)
     }
 
