@@ -19,6 +19,7 @@ use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 use crate::Retention;
 use crate::feed::{Context, Feed, Links};
 use crate::follower::FollowerFeed;
+use crate::given_hashes::GivenHashes;
 use crate::history::{Backlog, History, Sealed};
 use crate::load::Load;
 use crate::repair::{Headroom, KeptSnapshots, Mirror, Repairs};
@@ -55,6 +56,7 @@ pub struct Executor {
     feed: Box<dyn Feed>,
     runner: Runner,
     history: History,
+    given: GivenHashes,
     repairs: Repairs,
     kept: KeptSnapshots,
     space: SpaceWatch,
@@ -114,6 +116,7 @@ impl Executor {
                 &listing,
                 retention.discard_beyond_mb.filter(|_| !retention.everything),
             ),
+            given: GivenHashes::open(&*disk),
             repairs: Repairs::new(feed.source_peers()),
             space: SpaceWatch::new(retention.reserve_mb),
             archive_reader: ArchiveReader::new(
@@ -194,6 +197,7 @@ impl Executor {
         let (block, replay) =
             self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
         let header = block.header;
+        self.given.check(header, &self.history)?;
         self.executed += u64::from(header.executed);
         self.duplicates += u64::from(header.duplicates);
         if header.height.0.is_multiple_of(SHOWN_EVERY_BLOCKS) {
@@ -251,6 +255,7 @@ impl Executor {
         let is_surging = self.surge.is_surging() && !self.history.writer.is_backed_up();
         self.history.writer.defers_derived = self.load.is_heavy(now_us);
         self.history.poll(&mut *self.disk, completed, is_surging)?;
+        self.given.poll(now_us)?;
         self.snapshots.settle(&mut *self.disk, completed, &self.history, now_us);
         let (snapshot, snapshot_bytes) =
             self.snapshots.newest().map_or_else(Default::default, |(name, bytes)| {

@@ -6,9 +6,10 @@
 //! | module | job |
 //! |---|---|
 //! | `runner` | gives the engine one step at a time |
-//! | `released` | runs the last input of an upgraded venue under the rules that answered it |
+//! | `released` | runs each block under the rules that answered it |
 //! | `serve` | notices and heartbeats, look-ups and queries, streams of blocks |
 //! | `history` | the newest blocks in memory, and all of them in the archive |
+//! | `given_hashes` | stops a replay that makes another block than this node gave out |
 //! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
 //! | `snapshot` | takes, stores, lends and downloads snapshots |
 //! | `space` | says when the disk is nearly full |
@@ -17,6 +18,7 @@
 mod executor;
 mod feed;
 mod follower;
+mod given_hashes;
 mod history;
 mod ledgers;
 mod load;

@@ -5,6 +5,7 @@ mod followers;
 mod history;
 mod past;
 mod repairs;
+mod replays;
 mod serving;
 mod snapshots;
 mod store;
