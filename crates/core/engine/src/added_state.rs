@@ -4,36 +4,41 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::seal::Rules;
 
 use crate::Engine;
-use crate::store::Sum;
+use crate::store::{FrozenTable, Sum, Table};
+use crate::stranded::Stranded;
 
 #[derive(Clone, BorshSerialize)]
 pub struct FrozenAddedState {
     rules: Rules,
+    stranded: FrozenTable<Stranded>,
 }
 
 /// [`FrozenAddedState`] as it is read back.
 #[derive(BorshDeserialize)]
 pub struct AddedState {
     rules: Rules,
+    stranded: Table<Stranded>,
 }
 
 impl AddedState {
     pub fn sum(&self) -> Sum {
-        Sum::of(&(self.rules,))
+        Sum::of(&(self.rules, self.stranded.sum()))
     }
 }
 
 impl Engine {
     pub(crate) fn added_state_sum(&self) -> Option<Sum> {
-        (self.rules >= Rules::V3).then(|| Sum::of(&(self.rules,)))
+        (self.rules >= Rules::V3).then(|| Sum::of(&(self.rules, self.stranded.sum())))
     }
 
     pub(crate) fn freeze_added_state(&mut self) -> Option<FrozenAddedState> {
-        (self.rules >= Rules::V3).then_some(FrozenAddedState { rules: self.rules })
+        (self.rules >= Rules::V3)
+            .then(|| FrozenAddedState { rules: self.rules, stranded: self.stranded.freeze() })
     }
 
     /// Comes before the orders go back on the books.
-    pub(crate) fn restore_added_state(&mut self, AddedState { rules }: AddedState) {
+    pub(crate) fn restore_added_state(&mut self, AddedState { rules, stranded }: AddedState) {
         self.rules = rules;
+        self.stranded = stranded;
     }
 }

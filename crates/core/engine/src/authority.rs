@@ -1,18 +1,30 @@
 //! Who may act on an account: minting, grants, revocations and expiry.
 
+use std::collections::BTreeMap;
+
 use tidewater_types::block::Removal;
 use tidewater_types::orders::Limits;
+use tidewater_types::seal::Rules;
 use tidewater_types::{
     AccountId, Effect, HolderId, Key, MarketId, Money, Order, Price, PublicKey, Rejection, SenderId, Size,
     UnixMillis,
 };
 
 use crate::Engine;
+use crate::doubtful_costs::DoubtfulCost;
 use crate::fences::Scope;
 use crate::grants::Terms;
 use crate::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
 use crate::matching::reaches;
 use crate::store::{Keyed, Slot};
+
+/// What an agent has on an account in one market. Only whether it has orders is the same on every replica.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Rows {
+    None,
+    Tombstones,
+    Orders,
+}
 
 fn agent_scope(account: AccountId, agent: SenderId) -> Scope {
     Scope { sender: Some(agent), account: Some(account), market: None }
@@ -143,19 +155,48 @@ impl Engine {
         terms.markets.sort_unstable();
         terms.markets.dedup();
         terms.markets.shrink_to_fit();
-        // A grant replaces the one before, so orders in markets that it leaves out must go.
-        let lists = self.order_index.in_scope(agent_scope(account, agent)).into_iter();
-        let mut lost: Vec<MarketId> = lists.map(|list| self.order_index.slab[list].market).collect();
-        lost.retain(|&market| !terms.covers(market));
+        let left_out = self.left_out(account, agent, &terms);
         let has_expired = self.grants.is_overdue(account, agent);
         self.grants.grant(sender, account, agent, key, terms)?;
         if has_expired {
             self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
         }
-        for market in lost {
-            self.sweep_all(Scope { market: Some(market), ..agent_scope(account, agent) }, Removal::Revoked);
+        // A grant replaces the one before, so orders in markets that it leaves out must go.
+        let mut doubt = DoubtfulCost::default();
+        for (market, rows) in left_out {
+            let scope = Scope { market: Some(market), ..agent_scope(account, agent) };
+            if rows == Rows::Orders {
+                self.sweep_all(scope, Removal::Revoked);
+            } else if self.rules < Rules::V3
+                && let steps @ 1.. = self.search_steps(scope)
+            {
+                doubt.searches.push(steps);
+                doubt.likely += if rows == Rows::Tombstones { steps } else { 0 };
+            }
+        }
+        if !doubt.searches.is_empty() {
+            let (at, steps) = (self.block.body.len(), self.meter.steps);
+            self.doubtful_costs.open.push(DoubtfulCost { at, steps, ..doubt });
         }
         Ok(())
+    }
+
+    /// The markets that `terms` leave out and in which the agent has rows. Under rules 2, also those with none.
+    fn left_out(&mut self, account: AccountId, agent: SenderId, terms: &Terms) -> BTreeMap<MarketId, Rows> {
+        let mut markets = BTreeMap::new();
+        if terms.markets.is_empty() {
+            return markets;
+        }
+        if self.rules < Rules::V3 {
+            markets.extend(self.markets.ids().map(|market| (market, Rows::None)));
+        }
+        for list in self.order_index.in_scope(agent_scope(account, agent)) {
+            let has_orders = self.rows_of(list).any(|slot| !self.orders[slot].is_tombstone());
+            let rows = if has_orders { Rows::Orders } else { Rows::Tombstones };
+            markets.insert(self.order_index.slab[list].market, rows);
+        }
+        markets.retain(|&market, _| !terms.covers(market));
+        markets
     }
 
     pub(crate) fn revoke(

@@ -25,13 +25,18 @@ pub struct Meter {
     bills: BTreeMap<(SenderId, Class), Bill>,
 }
 
+/// What so many steps cost beyond the list price, if anything.
+#[inline(always)]
+pub fn extra_cost(steps: usize) -> Option<u32> {
+    (steps > FREE_STEPS).then(|| (steps - FREE_STEPS) as u32)
+}
+
 impl Engine {
     /// Call it as a message ends, before its record.
     #[inline(always)]
     pub(crate) fn charge(&mut self, entry: &Entry, gateway: GatewayId) {
-        let steps = mem::take(&mut self.meter.steps);
-        if steps > FREE_STEPS {
-            self.bill(entry, gateway, (steps - FREE_STEPS) as u32);
+        if let Some(extra) = extra_cost(mem::take(&mut self.meter.steps)) {
+            self.bill(entry, gateway, extra);
         }
     }
 

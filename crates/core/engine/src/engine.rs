@@ -16,6 +16,7 @@ use crate::book::Books;
 use crate::controls::Controls;
 use crate::cost::Meter;
 use crate::distress::Turns;
+use crate::doubtful_costs::DoubtfulCosts;
 use crate::early_cancels::EarlyCancels;
 use crate::fences::Fences;
 use crate::funding::Collection;
@@ -38,6 +39,7 @@ use crate::registry::Registry;
 use crate::senders::Senders;
 use crate::set_back::Times;
 use crate::store::{Sum, Table};
+use crate::stranded::Stranded;
 use crate::sweeps::Sweeps;
 use crate::ticks::Ticks;
 use crate::tombstones::Tombstones;
@@ -86,6 +88,7 @@ pub struct Engine {
     pub(crate) policy: Policy,
     pub(crate) policy_version: u64,
     pub(crate) keys: Keys,
+    pub(crate) stranded: Table<Stranded>,
     pub(crate) senders: Senders,
     pub(crate) registry: Registry,
     pub(crate) grants: Grants,
@@ -110,6 +113,7 @@ pub struct Engine {
     pub(crate) block: OpenBlock,
     pub(crate) plan: Plan,
     pub(crate) meter: Meter,
+    pub(crate) doubtful_costs: DoubtfulCosts,
     /// The hash of the policy, and the version that it was taken at.
     pub(crate) policy_sum: Option<(u64, Sum)>,
 }
@@ -144,6 +148,7 @@ impl Engine {
             policy: Policy::default(),
             policy_version: 0,
             keys: Keys::default(),
+            stranded: Table::default(),
             senders: Senders::default(),
             registry: Registry::default(),
             grants: Grants::default(),
@@ -167,6 +172,7 @@ impl Engine {
             block: OpenBlock::default(),
             plan: Plan::default(),
             meter: Meter::default(),
+            doubtful_costs: DoubtfulCosts::default(),
             policy_sum: None,
         }
     }
@@ -221,6 +227,7 @@ impl Engine {
         self.grants.forget(self.now);
         self.tidy();
         self.meter.steps = 0;
+        self.doubtful_costs.seal();
         set_back.into_iter().for_each(|back| self.set_back(back));
 
         let (body, body_hash) = self.block.body.finish();
@@ -283,7 +290,10 @@ impl Engine {
 
     /// [`Fate::TooOld`] for a key whose creation time has been retired.
     pub fn fate(&self, sender: SenderId, key: Key) -> Fate {
-        if self.totals.times.is_spent(key) { Fate::TooOld } else { self.keys.fate(sender, key, self.now) }
+        match self.keys.fate(sender, key, self.now) {
+            fate if fate != Fate::TooOld && !self.totals.times.is_spent(key) => fate,
+            _ => self.stranded.by_id(OrderRef { sender, key }).map_or(Fate::TooOld, Stranded::fate),
+        }
     }
 
     /// Where [`RetiredKeys::created`] will begin for the next keys to be retired. It never falls.

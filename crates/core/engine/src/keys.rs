@@ -81,7 +81,7 @@ impl Bucket {
 }
 
 /// A key that is committed and has no outcome yet. Good until the first seal after its deadline.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Ticket {
     bucket: u64,
     slot: u32,

@@ -90,7 +90,7 @@ impl Sweeps {
 impl Engine {
     /// Ends every order that rests in `scope`, and returns how many were alive.
     pub(crate) fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
-        self.meter.steps += self.searched(scope) / ORDERS_PER_SEARCH_STEP;
+        self.meter.steps += self.search_steps(scope);
         let orders = if self.most_in(scope) > SMALL_SWEEP { self.count(scope) } else { 0 };
         if orders > SMALL_SWEEP && self.overlapping(scope).iter().all(|&other| other == scope) {
             let earlier = self.sweeps.by_scope.get(&scope);
@@ -259,8 +259,8 @@ impl Engine {
         sent.min(account.map_or(u32::MAX, |account| self.tombstones.open_orders(account)))
     }
 
-    /// The orders among which those in `scope` must be picked out, less any that may be dead.
-    fn searched(&self, scope: Scope) -> usize {
+    /// For the orders among which those in `scope` must be picked out, less any that may be dead.
+    pub(crate) fn search_steps(&self, scope: Scope) -> usize {
         if scope.market.is_none() && scope.sender.is_some() != scope.account.is_some() {
             return 0;
         }
@@ -269,6 +269,7 @@ impl Engine {
             sender.is_some() && sender == scope.sender || account.is_some() && account == scope.account
         });
         self.most_in(scope).saturating_sub(wider.map(|sweep| sweep.pending).sum()) as usize
+            / ORDERS_PER_SEARCH_STEP
     }
 
     /// The orders in `scope`, dead or alive. It reads none of them.

@@ -2,17 +2,19 @@
 //!
 //! A take runs only once all that arrived before it has been committed, so that it can't pass a cancel. One that a
 //! seal does not cover *waits* for a later seal. So does one whose holder has had its [turn](crate::take_turns). What
-//! waits is state.
+//! waits is state. Its key must outlast the seal, so a take that would wait past its key's deadline, or across a
+//! set-back of the clock, is rejected as late.
 
 use std::collections::BTreeMap;
 use std::{cmp, mem};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::peer::Notice;
-use tidewater_types::seal::Seal;
+use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::{Entry, GatewayId, Rejection};
 
 use crate::Engine;
+use crate::keys::Ticket;
 use crate::limits::LONGEST_TURN_WAIT_MS;
 use crate::open_block::{Claim, Phase};
 use crate::placement::name_of;
@@ -31,6 +33,7 @@ pub struct Waiting {
 impl Engine {
     pub(crate) fn run_takes(&mut self, seal: &Seal, notify: &mut impl FnMut(GatewayId, Notice)) {
         let mut takes = mem::take(&mut self.block.queues[Phase::Takes as usize]);
+        let mut waiting = self.end_stranded(&mut takes, notify);
         // A retry may be committed before the copy that arrived first.
         let mut earliest = BTreeMap::new();
         for (name, priority) in self.block.retries.drain(..) {
@@ -38,7 +41,7 @@ impl Engine {
             *least = cmp::min_by_key(*least, priority, |priority| priority.tick());
         }
         let first_incomplete = self.totals.ticks.first_incomplete(seal);
-        let waiting: Vec<_> = takes
+        let early = takes
             .extract_if(.., |(entry, claim)| {
                 if let Some(&other) = earliest.get(&name_of(entry)) {
                     claim.priority = cmp::min_by_key(claim.priority, other, |priority| priority.tick());
@@ -50,17 +53,19 @@ impl Engine {
                 }
                 is_early && !self.is_stopped(entry, *claim)
             })
-            .map(|(entry, claim)| (entry, Claim { has_waited: true, ..claim }))
-            .collect();
+            .map(|(entry, claim)| (entry, Claim { has_waited: true, ..claim }));
+        waiting.extend(early);
         takes.sort_by_cached_key(|(_, claim)| claim.priority.turn_to_take(claim.gateway, seal));
-        let (mut turns, mut waiting) = (TakeTurns::new(self, seal), waiting);
+        let (mut turns, is_set_back) = (TakeTurns::new(self, seal), self.set_back_due().is_some());
         self.pipeline(&takes, |engine, _, &(ref entry, mut claim), _| {
             if turns.is_over(engine, entry.sender, &takes) && !engine.is_stopped(entry, claim) {
                 claim.waited_ms += if claim.has_waited { turns.span_ms } else { 0 };
-                if claim.waited_ms < LONGEST_TURN_WAIT_MS {
-                    return waiting.push((entry.clone(), Claim { has_waited: true, ..claim }));
-                }
-                claim.veto = Some(Rejection::Overloaded);
+                let loses_key = is_set_back || entry.key.deadline() < engine.now;
+                claim.veto = Some(match claim.waited_ms {
+                    LONGEST_TURN_WAIT_MS.. => Rejection::Overloaded,
+                    _ if loses_key && engine.rules >= Rules::V3 => Rejection::Late,
+                    _ => return waiting.push((entry.clone(), Claim { has_waited: true, ..claim })),
+                });
             }
             let before = engine.meter.extra_total;
             engine.run_at_seal(entry, claim, notify);
@@ -91,11 +96,13 @@ impl Engine {
             .collect()
     }
 
-    /// False if one of them has no queued key.
+    /// False if one of them has no queued key, and is not [stranded](crate::stranded).
     pub(crate) fn restore_waiting(&mut self, waiting: Vec<Waiting>) -> bool {
         for Waiting { gateway, priority, waited_ms, entry } in waiting {
             let content = entry.action.fingerprint();
-            let Some(ticket) = self.keys.queued(entry.sender, entry.key, content) else { return false };
+            let is_stranded = self.rules < Rules::V3 && !self.is_queued(entry.sender, entry.key);
+            let ticket = self.keys.queued(entry.sender, entry.key, content);
+            let Some(ticket) = ticket.or(is_stranded.then(Ticket::default)) else { return false };
             let claim = Claim {
                 priority,
                 waited_ms,

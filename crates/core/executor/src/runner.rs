@@ -153,7 +153,9 @@ impl Runner {
             released.seal(anchor.height.epoch())
         } else {
             self.engine.enter_epoch_of(anchor.height);
-            self.engine.seal(anchor.seal, notify)
+            let mut block = self.engine.seal(anchor.seal, notify);
+            expected.inspect(|known| self.engine.conform(&mut block, known, None));
+            block
         };
         let header = block.header;
         if header.height != anchor.height {

@@ -1,5 +1,7 @@
 //! Snapshots, and keys that leave memory.
 
+mod rules_2;
+
 use tidewater_engine::Engine;
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::*;
@@ -79,7 +81,7 @@ fn traded_under(rules: Rules) -> Venue {
 fn the_state_hash_is_pinned() {
     let hash = |rules| traded_under(rules).engine.header().state.to_string();
     assert_eq!(hash(Rules::V2), "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800");
-    assert_eq!(hash(Rules::V3), "663b0e19677541fa3824571e059c8e59bd4a58f4b407e8a5874149008fa16d78");
+    assert_eq!(hash(Rules::V3), "5c5ffb234478d301a8e79214f4e5e31a21979c17fc2880abe5685f43a43ee02c");
 }
 
 #[test]
