@@ -18,6 +18,7 @@ use tidewater_types::disk::Files;
 use crate::Piece;
 
 const MAGIC: [u8; 8] = *b"TWPIECE\x01";
+const VERSION_AT: usize = 7;
 const HEADER_BYTES: usize = 12;
 const PARTS_PER_FLUSH: usize = 8;
 const SLOT_BYTES: usize = 16;
@@ -69,8 +70,11 @@ impl<'a> Table<'a> {
     pub fn open(files: &'a dyn Files, piece: Piece) -> io::Result<Self> {
         let name = piece.name();
         let (magic, count): ([u8; 8], u32) = borsh::from_slice(&files.read(&name, 0, HEADER_BYTES)?)?;
-        if magic != MAGIC || count == 0 {
-            return Err(invalid("it is not a piece of version 1"));
+        if magic[..VERSION_AT] == MAGIC[..VERSION_AT] && magic[VERSION_AT] > MAGIC[VERSION_AT] {
+            let cause = format!("it has version {}, and this build reads 1", magic[VERSION_AT]);
+            return Err(io::Error::new(ErrorKind::Unsupported, cause));
+        } else if magic != MAGIC || count == 0 {
+            return Err(invalid("its header is damaged"));
         }
         Ok(Self { files, name, count })
     }

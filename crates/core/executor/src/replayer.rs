@@ -3,7 +3,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Piece, ReadError};
+use tidewater_archive::ReadError;
 use tidewater_engine::Engine;
 use tidewater_types::Height;
 use tidewater_types::disk::Files;
@@ -24,12 +24,6 @@ pub enum ReplayError {
     /// The block was run, and came out differently.
     #[error("{0}")]
     Mismatch(String),
-}
-
-impl ReplayError {
-    pub(crate) fn damaged_piece(&self) -> Option<Piece> {
-        if let Self::Read(ReadError::Damaged(piece, _)) = self { Some(*piece) } else { None }
-    }
 }
 
 pub struct Replayer {

@@ -1,8 +1,10 @@
 //! A history table of version 2: `TWTABLE`, the version, a `u32` count of parts, a slot for each, and the parts.
 
+use std::io;
+
 use borsh::BorshDeserialize;
 
-const MAGIC: [u8; 8] = *b"TWTABLE\x02";
+pub const MAGIC: [u8; 8] = *b"TWTABLE\x02";
 
 #[derive(BorshDeserialize)]
 struct Slot {
@@ -10,6 +12,16 @@ struct Slot {
     length: u32,
     /// Of the file's name, the count, the part's number and the part.
     checksum: u32,
+}
+
+/// Fails if a table that starts with these bytes is of another version.
+pub fn check_version(name: &str, start: &[u8]) -> io::Result<()> {
+    match start.strip_prefix(&MAGIC[..7]) {
+        Some(&[version, ..]) if version != MAGIC[7] => {
+            Err(io::Error::other(format!("{name} has version {version}, and release 0.1.0 wrote 2")))
+        }
+        _ => Ok(()),
+    }
 }
 
 /// Each part, or `None` for one that is damaged. There are none if the start of the file is.

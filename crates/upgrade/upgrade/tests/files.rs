@@ -157,3 +157,14 @@ fn damage_to_the_history_costs_only_the_block_or_the_keys_that_it_hit() {
     assert_eq!([first_ms - 1, first_ms, end_ms - 1, end_ms].map(is_known), [true, false, false, true]);
     assert_eq!(files(&disk).iter().filter(|(name, _)| name.starts_with("damaged-")).count(), 2);
 }
+
+#[test]
+fn a_table_that_no_release_wrote_stops_the_upgrade_with_nothing_changed() {
+    let mut history = released(FOLLOWER);
+    history.iter_mut().rfind(|(name, _)| name.starts_with("keys")).unwrap().1[7] = 3;
+    let disk = disk_with(history);
+    let before = files(&disk);
+    let error = upgrade(FOLLOWER, &mut *disk.handle(), &mut || disk.step()).unwrap_err();
+    assert!(error.to_string().contains("has version 3"), "{error}");
+    assert!(files(&disk) == before);
+}

@@ -61,6 +61,15 @@ impl LocalPieces {
         spare
     }
 
+    /// Takes out a damaged piece if others hold all of it, since nothing will be fetched that could replace it.
+    pub fn take_if_spare(&mut self, damaged: Piece) -> bool {
+        let is_spare = self.sound.covers(damaged);
+        if is_spare {
+            self.damaged.remove(damaged);
+        }
+        is_spare
+    }
+
     /// Says whether this is news. A reader may have come upon a piece that has just been removed.
     pub fn note_damage(&mut self, piece: Piece) -> bool {
         let is_news = self.sound.contains(piece);

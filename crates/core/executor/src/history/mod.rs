@@ -15,6 +15,8 @@
 //! | 1 GiB of input waits | This executor waits for its disk, and gateways move to another |
 //! | A node jumped by a snapshot, or lost its disk | It trades at once, and fetches what it lacks: from its peers, then from the store, then by replay |
 //! | A piece is damaged | Likewise. Each read is checked, and so are all pieces in turn, at up to 8 MB/s |
+//! | A read fails for a cause that may pass | The reader is told `unavailable`, and the piece stays |
+//! | A piece is of an unknown version | The node stops, and the piece stays |
 //! | An old snapshot is damaged | One is checked every 30 s. The genesis is made again, and any other gives way to a peer's nearest before it |
 //!
 //! A look-up says "never ran" only when the node holds every key that was created at that time.
@@ -30,10 +32,10 @@ use std::io::{self, Write};
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
-use tidewater_archive::{Archive, Catalog, Kind, Piece, Ranges};
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, Ticket};
-use tidewater_types::machine::Status;
+use tidewater_types::machine::{Halt, Status};
 use tidewater_types::peer::Replay;
 use tidewater_types::query::QueryError;
 
@@ -47,6 +49,8 @@ use self::writer::Writer;
 /// Further reports are dropped, and made again by the next reader.
 const MOST_DAMAGE_REPORTS: usize = 64;
 
+pub type FailedRead = (Piece, io::Error);
+
 pub struct History {
     pub blocks: Recent<Block>,
     pub replays: Recent<Arc<Replay>>,
@@ -55,7 +59,9 @@ pub struct History {
     /// For all that may wait: records, fates, repairs and checks.
     pub background: Box<dyn Disk>,
     limit_bytes: Option<u64>,
-    damage: (SyncSender<Piece>, Receiver<Piece>),
+    damage: (SyncSender<FailedRead>, Receiver<FailedRead>),
+    /// Why the node must stop, once it has met a piece of another release.
+    refusal: Option<String>,
     damaged_total: u64,
     searched: Arc<Mutex<VecDeque<Block>>>,
     /// Whether what is lacking may yet be fetched or made again.
@@ -78,6 +84,7 @@ impl History {
             background: disk.background_queue(),
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
             damage: sync_channel(MOST_DAMAGE_REPORTS),
+            refusal: None,
             damaged_total: 0,
             searched: Arc::default(),
             is_repairing: true,
@@ -140,15 +147,29 @@ impl History {
         (self.is_repairing, self.has_new_loss) = (true, true);
     }
 
-    pub fn note_damage(&mut self, piece: Piece) {
-        if self.local.note_damage(piece) {
-            self.damaged_total += 1;
-            self.note_loss();
+    pub fn note_failed_read(&mut self, (piece, error): FailedRead) {
+        match Fault::of(&error) {
+            Fault::Passing => {
+                tracing::warn!(%piece, %error, "a piece of the archive cannot be read just now")
+            }
+            Fault::OtherVersion => {
+                let advice = "Start the release that wrote it. If none did, it is damaged: remove it";
+                self.refusal = Some(format!("{piece} cannot be read: {error}. {advice}"));
+            }
+            Fault::Damaged | Fault::Lost if self.local.note_damage(piece) => {
+                tracing::warn!(%piece, %error, "a piece of the archive is damaged");
+                self.damaged_total += 1;
+                self.note_loss();
+                if self.local.take_if_spare(piece) {
+                    self.remove(piece);
+                }
+            }
+            Fault::Damaged | Fault::Lost => {}
         }
     }
 
     /// Notes finished writes, and starts those that are due. While `is_surging`, none starts and all stand still.
-    pub fn poll(&mut self, disk: &mut dyn Disk, completed: Ticket, is_surging: bool) -> io::Result<()> {
+    pub fn poll(&mut self, disk: &mut dyn Disk, completed: Ticket, is_surging: bool) -> Result<(), Halt> {
         disk.hold(is_surging);
         self.background.hold(is_surging);
         let done = self.background.completed()?;
@@ -166,10 +187,10 @@ impl History {
                 self.flush(disk);
             }
         }
-        while let Ok(piece) = self.damage.1.try_recv() {
-            self.note_damage(piece);
+        while let Ok(failed) = self.damage.1.try_recv() {
+            self.note_failed_read(failed);
         }
-        Ok(())
+        self.refusal.take().map_or(Ok(()), |cause| Err(Halt::Unsafe(cause)))
     }
 
     fn remove(&mut self, piece: Piece) {

@@ -12,8 +12,8 @@ use tidewater_types::peer::Replay;
 use tidewater_types::query::QueryError;
 use tidewater_types::{Fate, Height, Key, SenderId};
 
-use super::Item;
 use super::run::Run;
+use super::{FailedRead, Item};
 
 /// A client that comes back asks about many keys of a few blocks.
 const SEARCHED_BLOCKS: usize = 4;
@@ -28,7 +28,7 @@ pub struct View {
     pub(super) lacking: QueryError,
     /// Only fates below this can be known to be gone.
     pub(super) fates_sought_below: u64,
-    pub(super) damage: SyncSender<Piece>,
+    pub(super) damage: SyncSender<FailedRead>,
     /// The last blocks in which keys were sought, newest first. All views share them.
     pub(super) searched: Arc<Mutex<VecDeque<Block>>>,
 }
@@ -94,9 +94,8 @@ impl View {
     /// Reports a piece that fails, and tries the parts that are left of those known to be damaged.
     fn read<T>(&self, read: impl Fn(&Archive) -> Result<T, ReadError>) -> Result<T, QueryError> {
         read(&self.sound).or_else(|error| match error {
-            ReadError::Damaged(piece, _) => {
-                tracing::warn!(%error, "a piece of the archive is damaged");
-                let _ = self.damage.try_send(piece);
+            ReadError::Damaged(piece, error) => {
+                let _ = self.damage.try_send((piece, error));
                 Err(QueryError::Unavailable)
             }
             ReadError::Missing(kind, point) => {

@@ -5,6 +5,7 @@
 
 use std::io::{self, Write};
 
+use tidewater_archive::Fault;
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::machine::Status;
 use tidewater_types::peer::ToExecutor;
@@ -68,6 +69,7 @@ impl KeptSnapshots {
     ) -> io::Result<Micros> {
         let now_us = context.now_us;
         if let Some((name, Err(error))) = finished(&mut self.scrubbing)
+            && Fault::of(&error).needs_another_copy()
             && snapshots.set_aside(name)
         {
             tracing::warn!(file = name.file(), %error, "an old snapshot is damaged");

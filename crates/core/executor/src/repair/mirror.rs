@@ -63,8 +63,9 @@ impl Mirror {
 
     /// Fetches a piece that reaches into `gaps`. Says whether the store has one, or may have.
     pub(super) fn want(&mut self, gaps: &[Piece]) -> bool {
+        let offered = gaps.iter().flat_map(|&gap| self.remote.catalog.reaching_into(gap).rev());
         self.wanted =
-            gaps.iter().find_map(|&gap| Some(self.remote.catalog.reaching_into(gap).next_back()?.0));
+            offered.map(|(piece, _)| piece).find(|piece| !self.remote.of_other_version.contains(piece));
         if self.wanted.is_some() && self.is_reachable == Some(true) {
             self.turn_us = 0;
         }
@@ -83,7 +84,9 @@ impl Mirror {
                 self.warned_us = now_us;
                 tracing::warn!(%error, "the archive's store cannot be used; its pieces wait here");
             }
-            remote.unreadable.drain(..).for_each(|piece| history.note_damage(piece));
+            for (piece, error) in remote.unreadable.drain(..).filter_map(Arc::into_inner) {
+                history.note_failed_read((piece, error));
+            }
             self.fetched = remote.fetched.take();
             self.wanted.take_if(|wanted| self.fetched.as_ref().is_some_and(|(piece, _)| piece == wanted));
             self.turn_us = if result.is_ok() && remote.has_more { now_us } else { now_us + TURN_EVERY_US };

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 use std::io;
 use std::ops::RangeInclusive;
 
-use tidewater_archive::{Archive, Kind, Piece, check};
+use tidewater_archive::{Archive, Kind, Piece, ReadError, check};
 use tidewater_types::machine::Status;
 use tidewater_types::peer::Repair;
 use tidewater_types::{Height, Micros, NodeId};
@@ -246,8 +246,7 @@ impl Repairs {
             self.round_us = 0;
         }
         if let Some((piece, Err(error))) = finished(&mut self.scrubbing) {
-            tracing::warn!(%piece, %error, "a piece of the archive is damaged");
-            history.note_damage(piece);
+            history.note_failed_read((piece, error));
         }
         match finished(&mut self.replaying) {
             Some(Ok((run, rest))) => {
@@ -259,8 +258,8 @@ impl Repairs {
                 tracing::warn!(%error, "records cannot be made again by replay");
                 self.replay_us = now_us + CALM_US;
                 self.tried.clear();
-                if let Some(piece) = error.damaged_piece() {
-                    history.note_damage(piece);
+                if let ReplayError::Read(ReadError::Damaged(piece, error)) = error {
+                    history.note_failed_read((piece, error));
                 }
             }
             None => {}

@@ -4,11 +4,12 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Catalog, Kind, Piece, Store, check};
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Store, check};
 use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
 use super::streams::{Whole, check_snapshot};
+use crate::history::FailedRead;
 use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
 /// A turn uploads this many pieces at most, so that the executor hears of progress.
@@ -28,6 +29,8 @@ pub struct Remote {
     pub snapshots: BTreeSet<Name>,
     /// Found damaged there, and not uploaded again since.
     damaged: BTreeSet<Piece>,
+    /// They are neither fetched nor replaced.
+    pub of_other_version: BTreeSet<Piece>,
     listed_us: Option<Micros>,
     scrubbed: Option<Piece>,
     scrub_us: Micros,
@@ -37,7 +40,7 @@ pub struct Remote {
     pub since_us: BTreeMap<Piece, Micros>,
     pub fetched: Option<(Piece, Vec<u8>)>,
     /// Of this node's pieces.
-    pub unreadable: Vec<Piece>,
+    pub unreadable: Vec<Arc<FailedRead>>,
     pub has_more: bool,
 }
 
@@ -148,6 +151,11 @@ impl Remote {
         let cause = match turn.store.get(self.epoch, &piece.name()) {
             Ok(file) => match check(piece, &file) {
                 Ok(()) => return Ok(Some(file)),
+                Err(cause) if Fault::of(&cause) == Fault::OtherVersion => {
+                    tracing::warn!(%piece, %cause, "the store's copy of a piece is left as it is");
+                    self.of_other_version.insert(piece);
+                    return Ok(None);
+                }
                 Err(error) => error,
             },
             Err(error) if error.kind() == io::ErrorKind::NotFound => error,
@@ -161,9 +169,12 @@ impl Remote {
 
     fn upload(&mut self, turn: &Turn, piece: Piece) -> io::Result<()> {
         let file = turn.local.files.read(&piece.name(), 0, usize::MAX);
-        let Ok(file) = file.and_then(|file| check(piece, &file).map(|()| file)) else {
-            self.unreadable.push(piece);
-            return Ok(());
+        let file = match file.and_then(|file| check(piece, &file).map(|()| file)) {
+            Ok(file) => file,
+            Err(error) => {
+                self.unreadable.push(Arc::new((piece, error)));
+                return Ok(());
+            }
         };
         turn.store.put(self.epoch, &piece.name(), &mut &file[..])?;
         self.catalog.insert(piece, file.len() as u64);

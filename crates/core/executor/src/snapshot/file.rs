@@ -14,6 +14,7 @@ use std::io::{self, BufReader, BufWriter, Read, Write};
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_archive::Fault;
 use tidewater_engine::{Engine, Snapshot};
 use tidewater_types::Height;
 use tidewater_types::dag::Anchor;
@@ -53,6 +54,9 @@ pub enum LoadError {
     /// The bytes are not those that were written.
     #[error("it is damaged: {0}")]
     Damaged(io::Error),
+    /// This says nothing of its bytes.
+    #[error("it cannot be read: {0}")]
+    Unreadable(io::Error),
     /// The file is whole, so discarding it would hide a mistake.
     #[error("this program cannot use it: {0}")]
     Unusable(io::Error),
@@ -95,8 +99,11 @@ pub fn write(output: &mut dyn Write, genesis: &Genesis, anchor: &Anchor, state: 
 
 /// Reads the file twice, so that the engine never parses damaged bytes.
 pub fn load<R: Read>(open: impl Fn() -> io::Result<R>) -> Result<(Genesis, Runner), LoadError> {
-    open().and_then(check).map_err(LoadError::Damaged)?;
-    open().and_then(parse).map_err(LoadError::Unusable)
+    open().and_then(check).map_err(|error| match Fault::of(&error) {
+        Fault::Damaged => LoadError::Damaged(error),
+        _ => LoadError::Unreadable(error),
+    })?;
+    parse(open().map_err(LoadError::Unreadable)?).map_err(LoadError::Unusable)
 }
 
 /// Checks every byte of a snapshot's file.
@@ -104,7 +111,7 @@ pub fn check(input: impl Read) -> io::Result<()> {
     let mut sum = Checksummed::new(io::sink());
     io::copy(&mut BufReader::with_capacity(BUFFER_BYTES, input), &mut sum)?;
     if sum.length < MAGIC.len() as u64 || sum.hasher.finalize() != RESIDUE {
-        return Err(io::Error::other("wrong checksum"));
+        return Err(io::Error::new(io::ErrorKind::InvalidData, "wrong checksum"));
     }
     Ok(())
 }

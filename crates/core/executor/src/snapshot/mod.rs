@@ -19,7 +19,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io::{self, Write};
 use std::sync::{Arc, OnceLock};
 
-use tidewater_archive::{Kind, Piece};
+use tidewater_archive::{Fault, Kind, Piece};
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::venue::Genesis;
@@ -88,6 +88,8 @@ pub struct Snapshots {
     schedule: Schedule,
     /// Each with its length.
     stored: BTreeMap<Name, u64>,
+    /// Found damaged at the start. Each file stays until a snapshot that is as new has been stored.
+    damaged: Vec<Name>,
     /// When the newest was stored, if in this run.
     stored_us: Option<Micros>,
     writing: VecDeque<Writing>,
@@ -102,7 +104,7 @@ pub struct Snapshots {
 }
 
 impl Snapshots {
-    /// Loads the newest snapshot that is whole, or else starts from the genesis.
+    /// Loads the newest snapshot that is whole, or else starts from the genesis. It removes nothing.
     pub fn open(
         disk: &mut dyn Disk,
         listing: &[(String, u64)],
@@ -114,6 +116,7 @@ impl Snapshots {
             origin: Origin { genesis: genesis.clone(), shards },
             schedule,
             stored: listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect(),
+            damaged: Vec::new(),
             stored_us: None,
             writing: VecDeque::new(),
             slot: 0,
@@ -130,12 +133,15 @@ impl Snapshots {
                     snapshots.slot = snapshots.schedule.slot(runner.anchor.time);
                     return Ok((snapshots, runner));
                 }
-                Err(error @ LoadError::Unusable(_)) => {
-                    return Err(io::Error::other(format!("{file}: {error}")));
+                Err(LoadError::Damaged(error)) => {
+                    tracing::warn!(file, %error, "passing over a damaged snapshot");
+                    snapshots.damaged.push(name);
                 }
-                Err(error) => tracing::warn!(file, %error, "discarding a snapshot"),
+                Err(LoadError::Unreadable(error)) if Fault::of(&error) == Fault::Lost => {
+                    tracing::warn!(file, %error, "passing over a snapshot that the disk cannot read");
+                }
+                Err(error) => return Err(io::Error::other(format!("{file}: {error}"))),
             }
-            disk.remove(&file);
             snapshots.stored.remove(&name);
         }
         let runner = snapshots.origin.runner();
@@ -218,6 +224,11 @@ impl Snapshots {
         while let Some(done) = self.writing.pop_front_if(|writing| writing.ticket <= completed) {
             self.stored.insert(done.name, *done.length.get().expect("a finished write has a length"));
             self.stored_us = Some(now_us);
+            for name in self.damaged.extract_if(.., |name| *name <= done.name) {
+                if !self.stored.contains_key(&name) {
+                    disk.remove(&name.file());
+                }
+            }
             self.prune(disk, history);
         }
     }

@@ -1,0 +1,146 @@
+//! Only a file that is known to be damaged is ever removed.
+
+use std::fs;
+use std::io::{self, Read};
+use std::sync::Arc;
+
+use tidewater_archive::{Archive, Fault, Kind, NewPiece, Piece};
+use tidewater_executor::{Executor, Role};
+use tidewater_store::{FakeDisk, Folder};
+use tidewater_types::disk::{Disk, Files, Producer, Space, Task, Ticket};
+use tidewater_types::{Height, NodeId, ReplicaId};
+
+use crate::snapshots::damage;
+use crate::venue::frequent;
+use crate::world::{GENESIS, World, executor, layout};
+
+const NODE: NodeId = executor(0);
+const EIO: i32 = 5;
+const EACCES: i32 = 13;
+const EMFILE: i32 = 24;
+
+/// Opening any file fails with this error number.
+struct Failing(Box<dyn Disk>, i32);
+
+impl Disk for Failing {
+    fn open(&self, _: &str) -> io::Result<Box<dyn Read + Send>> {
+        Err(io::Error::from_raw_os_error(self.1))
+    }
+    fn write(&mut self, name: &str, offset: u64, bytes: Vec<u8>) -> Ticket {
+        self.0.write(name, offset, bytes)
+    }
+    fn prepare(&mut self, name: &str, length: u64) -> Ticket {
+        self.0.prepare(name, length)
+    }
+    fn put(&mut self, name: &str, producer: Producer) -> Ticket {
+        self.0.put(name, producer)
+    }
+    fn remove(&mut self, name: &str) -> Ticket {
+        self.0.remove(name)
+    }
+    fn run(&mut self, task: Task) -> Ticket {
+        self.0.run(task)
+    }
+    fn completed(&mut self) -> io::Result<Ticket> {
+        self.0.completed()
+    }
+    fn files(&self) -> Arc<dyn Files> {
+        self.0.files()
+    }
+    fn space(&self) -> io::Result<Space> {
+        self.0.space()
+    }
+    fn segment_bytes(&self) -> u64 {
+        self.0.segment_bytes()
+    }
+    fn second_queue(&self) -> Box<dyn Disk> {
+        self.0.second_queue()
+    }
+}
+
+fn open(disk: Box<dyn Disk>) -> io::Result<Executor> {
+    Executor::open(Role::Replica(ReplicaId(0)), layout(), &GENESIS, frequent(), disk)
+}
+
+pub fn store(disk: &FakeDisk, name: &str, bytes: Vec<u8>) {
+    disk.handle().put(name, Box::new(move |file| file.write_all(&bytes)));
+    disk.settle();
+}
+
+#[test]
+fn a_snapshot_that_cannot_be_opened_is_kept() {
+    let disk = crate::verify::archive(1);
+    let before = disk.list().unwrap();
+    for number in [EACCES, EMFILE, EIO] {
+        let opened = open(Box::new(Failing(disk.handle(), number)));
+        assert_eq!(opened.is_ok(), number == EIO, "only a failing device is worked around");
+        disk.settle();
+        assert_eq!(disk.list().unwrap(), before);
+    }
+}
+
+#[test]
+fn a_damaged_snapshot_goes_only_once_a_newer_one_is_stored() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(2_500, 1);
+    let newest = world.files(NODE, "snapshot").pop().unwrap();
+    let disk = world.kill(NODE);
+    damage(&disk, &newest);
+    open(disk.handle()).unwrap();
+    disk.settle();
+    assert!(disk.list().unwrap().iter().any(|(name, _)| *name == newest));
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(3_000);
+    assert!(!world.files(NODE, "snapshot").contains(&newest));
+}
+
+#[test]
+fn a_piece_of_an_unknown_version_stops_the_node_and_is_kept() {
+    let mut world = World::with_venue(2, frequent());
+    world.trade_ms(2_500, 1);
+    let (name, disk) = (world.files(NODE, "input").remove(0), world.node(NODE).disk.clone());
+    let mut bytes = disk.read(&name, 0, usize::MAX).unwrap();
+    bytes[7] = 2;
+    store(&disk, &name, bytes.clone());
+    world.wait_ms(60_000);
+    let cause = world.node(NODE).halted.clone().unwrap();
+    assert!(cause.starts_with(&name) && cause.contains("version 2"), "{cause}");
+    assert!(disk.read(&name, 0, usize::MAX).unwrap() == bytes);
+}
+
+#[test]
+fn a_read_that_fails_is_told_from_damage() {
+    let (folder, piece) = (tempfile::tempdir().unwrap(), Piece::new(Kind::Input, 1..2));
+    let (path, files) = (folder.path().join(piece.name()), Arc::new(Folder(folder.path().into())));
+    fs::write(&path, "too short").unwrap();
+    let archive = Archive::open(files).unwrap();
+    let fault = || match archive.replay(Height(1)) {
+        Err(tidewater_archive::ReadError::Damaged(_, error)) => Fault::of(&error),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(fault(), Fault::Damaged);
+    fs::remove_file(&path).unwrap();
+    assert_eq!(fault(), Fault::Lost);
+    fs::create_dir(&path).unwrap();
+    assert_eq!(fault(), Fault::Passing);
+}
+
+#[test]
+fn a_damaged_piece_that_its_neighbours_overlap_is_removed() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(2_500, 1);
+    let disk = world.kill(NODE);
+    let archive = Archive::open(Arc::new(disk.clone())).unwrap();
+    let edge = archive.catalog.pieces(Kind::Input).next_back().unwrap().0.start;
+    let across = (edge - 2..edge + 2).map(|number| Arc::new(archive.replay(Height(number)).unwrap()));
+    let (new, mut bytes) = (NewPiece::input(across.collect()), Vec::new());
+    let name = new.piece.name();
+    new.write(&mut bytes).unwrap();
+    store(&disk, &name, bytes);
+    damage(&disk, &name);
+    world.start_replica(0, frequent(), disk);
+    world.wait_ms(60_000);
+    assert_eq!(world.metric(NODE, "archive_damage_found_total"), 1.0);
+    assert_eq!(world.metric(NODE, "archive_damaged_pieces"), 0.0);
+    assert!(!world.files(NODE, "input").contains(&name));
+}
