@@ -3,6 +3,7 @@
 use tidewater_gateway::{ConnectionId, Gateway};
 use tidewater_json as json;
 use tidewater_types::client::{CertificateHash, MAX_REQUEST_BYTES, Reply, Request, Topic, append_frame};
+use tidewater_types::login::Login;
 use tidewater_types::machine::{Machine, Now, Outbox};
 use tidewater_types::peer::ToGateway;
 use tidewater_types::query::Query;
@@ -44,9 +45,11 @@ fn gateway() -> Gateway {
     gateway.open(NOW, CLIENT);
     gateway.vouch(NOW, CLIENT, public_key);
     let beat = ToGateway::Heartbeat { serving: true, height: Height(9), time: TIME };
-    for message in
-        [beat.clone(), beat, ToGateway::Identified { time: TIME, keys: vec![(public_key, Some(identity))] }]
-    {
+    for message in [
+        beat.clone(),
+        beat,
+        ToGateway::Identified { time: TIME, keys: vec![(public_key, Some(Login::first(identity)))] },
+    ] {
         settle(&mut gateway);
         gateway.handle_message(NOW, NodeId::Executor(ReplicaId(0)), message.into(), &mut Outbox::default());
     }

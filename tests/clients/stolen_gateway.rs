@@ -63,14 +63,24 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
         (alice.id(), Action::Withdraw { account: ALICE, amount: Money(1) }),
     ]
     .map(|(sender, action)| Entry { sender, key: fresh_key(), action });
-    let copy = |(ticket, entry)| Submission { ticket, holder: HolderId(2), insist: true, age_us: 0, entry };
+    let copy = |(ticket, entry)| Submission {
+        ticket,
+        holder: HolderId(2),
+        insist: true,
+        age_us: 0,
+        entry,
+        signatory: None,
+    };
     let mut out = Outbox::default();
     out.send(
         WORKER,
         ToWorker::Submit { copies: (0..).zip(entries.clone()).map(copy).collect(), watermark: None },
     );
     let asker = Identity { sender: SenderId::OPERATOR, holder: HolderId(0) };
-    out.send(EXECUTOR, ToExecutor::Query { id: 1, asker, query: Query::Audit });
+    out.send(
+        EXECUTOR,
+        ToExecutor::Query { id: 1, asker, generation: Default::default(), query: Query::Audit },
+    );
     let answer = exchange(&mut net, out, |event| match event {
         Event::Message(_, Message::Gateway(ToGateway::Answer { answer, .. })) => Some(answer),
         _ => None,

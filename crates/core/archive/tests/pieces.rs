@@ -51,10 +51,7 @@ fn block(height: u64, messages: usize) -> (Block, Arc<Replay>) {
         for entry in entries.iter().cloned() {
             let account = Some(AccountId(entry.sender.0));
             codec::append(&mut body, &Record::Ran { entry: entry.clone(), account, effect: Effect::Done });
-            codec::append(
-                &mut batch,
-                &Routed { gateway: GatewayId(number % 7), stamp: Stamp(number / 7), entry },
-            );
+            codec::append(&mut batch, &Routed::new(GatewayId(number % 7), Stamp(number / 7), entry));
         }
         steps.push(Step::Apply(batch.into()));
     }
@@ -208,7 +205,7 @@ fn what_records_repeat_of_their_message_takes_no_room_and_comes_back_however_the
     let random = &mut Random::seed_from_u64(4);
     let (mut batch, mut body) = (Vec::new(), Vec::new());
     for (entry, records) in std::iter::repeat_with(|| trade(random)).take(MESSAGES) {
-        codec::append(&mut batch, &Routed { gateway: GatewayId(0), stamp: Stamp(0), entry });
+        codec::append(&mut batch, &Routed::new(GatewayId(0), Stamp(0), entry));
         records.iter().for_each(|record| codec::append(&mut body, record));
     }
     let replay = Arc::new(Replay { steps: vec![Step::Apply(batch.into())], ..Replay::clone(&block(1, 0).1) });

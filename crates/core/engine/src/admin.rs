@@ -1,7 +1,7 @@
 //! The operator's dealings with customers, and its questions about them.
 
 use tidewater_types::admin::{
-    Activity, Admin, AdminAnswer, AdminQuery, Logout, MAX_REFERENCE_BYTES, Payment, SenderView,
+    Activity, Admin, AdminAnswer, AdminQuery, MAX_REFERENCE_BYTES, Payment, SenderView,
 };
 use tidewater_types::balance::Cause;
 use tidewater_types::block::Removal;
@@ -80,7 +80,7 @@ impl Engine {
             }
             Admin::Disconnect { holder } => {
                 self.check_customer(holder)?;
-                self.registry.logouts.push(Logout::Holder(holder));
+                self.disconnect(holder);
             }
         }
         Ok(Effect::Done)

@@ -1,9 +1,13 @@
 //! Which key logs in as which sender, and how keys are replaced and retired.
 //!
 //! A key that has been registered once is never registered again, so one that stops working does so for good.
+//! Gateways may not know that yet, so each message and query says which key it came by, and is judged here.
 
 use tidewater_types::admin::Logout;
+use tidewater_types::batch::Routed;
 use tidewater_types::block::Removal;
+use tidewater_types::login::{Generation, Login, Signatory};
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Effect, HolderId, Key, PublicKey, Rejection, SenderId};
 
@@ -16,6 +20,46 @@ impl Engine {
     /// `None` also for a key that was replaced or retired.
     pub fn identify(&self, public_key: &PublicKey) -> Option<Identity> {
         self.key_owner(public_key).filter(|identity| self.is_current(identity.sender, public_key))
+    }
+
+    /// As [`Self::identify`], with what will show that the login has ended.
+    pub fn login(&self, public_key: &PublicKey) -> Option<Login> {
+        let identity = self.identify(public_key)?;
+        let disconnects = self.registry.disconnects(identity.holder);
+        Some(Login { identity, generation: self.generation(identity.sender), disconnects })
+    }
+
+    /// That of the sender's newest key.
+    pub fn generation(&self, sender: SenderId) -> Generation {
+        self.registry.generation(sender)
+    }
+
+    /// Whether this key of the sender's was replaced or retired. One that is yet to come here has not ended.
+    pub fn has_ended(&self, sender: SenderId, generation: Generation) -> bool {
+        generation < self.generation(sender) || self.registry.is_retired(sender)
+    }
+
+    /// Whether the key, or the link's agent, that signed a message has lost its power.
+    #[inline(always)]
+    pub(crate) fn is_signed_in_vain(&self, Routed { entry, signatory, .. }: &Routed) -> bool {
+        (signatory.is_some() || self.registry.is_rekeyed(entry.sender))
+            && self.has_lost_power(entry.sender, signatory.as_deref().copied().unwrap_or_default())
+    }
+
+    #[inline(never)]
+    fn has_lost_power(&self, sender: SenderId, Signatory { generation, agent }: Signatory) -> bool {
+        let is_listed = |agent| {
+            self.links.signers(sender).iter().any(|(it, _)| it.address == agent && it.is_valid(self.now))
+        };
+        self.rules() >= Rules::V3 && (self.has_ended(sender, generation) || !agent.is_none_or(is_listed))
+    }
+
+    pub(crate) fn disconnect(&mut self, holder: HolderId) {
+        let disconnects = self.registry.disconnects(holder).saturating_add(1);
+        if self.rules() >= Rules::V3 {
+            self.registry.put(Fact::Disconnects(holder, disconnects));
+        }
+        self.registry.logouts.push(Logout::Holder { holder, disconnects });
     }
 
     /// Whether the key was replaced or retired.
@@ -72,6 +116,12 @@ impl Engine {
         self.registry.logouts.extend(self.public_key(sender).map(Logout::Key));
         self.registry.put(Fact::Login { public_key, sender });
         self.registry.put(Fact::Credential(sender, Credential { public_key, retired: false, next_from }));
+        if self.rules() >= Rules::V3 {
+            // All that waits for a seal came by the old key.
+            for (_, claim) in self.block.queues.iter_mut().flatten().filter(|(it, _)| it.sender == sender) {
+                claim.veto = Some(Rejection::NotAuthorised);
+            }
+        }
         Ok(())
     }
 

@@ -51,12 +51,14 @@ impl Engine {
     /// Each path calls `tell` itself. Fates that met in one variable would stall on their way through memory.
     #[inline(always)]
     fn commit(&mut self, routed: &Routed, content: Fingerprint, notes: &Notes, mut tell: impl FnMut(Fate)) {
-        let Routed { gateway, stamp, ref entry } = *routed;
+        let Routed { gateway, stamp, ref entry, .. } = *routed;
         if self.totals.times.is_spent(entry.key) {
             return tell(self.skip(routed, content));
         }
+        let is_void = self.is_signed_in_vain(routed);
         // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
         if let Action::Cancel { order } = entry.action
+            && !is_void
             && let Some((found, order)) = self.orders.locate(order_id(entry.sender, order), notes.named)
             && !self.sweeps.is_dead(order)
             && entry.sender != SenderId::OPERATOR
@@ -77,6 +79,9 @@ impl Engine {
             self.note_activity();
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
+        if is_void {
+            return tell(self.judge(entry, claim, (None, Err(Rejection::NotAuthorised))));
+        }
         if let Some(order) = entry.action.order() {
             claim.guesses = Guesses::of(notes);
             claim.priority = self.totals.ticks.admit(stamp, gateway, self.now);
@@ -113,7 +118,7 @@ impl Engine {
     }
 
     /// Passes over a copy that repeats a key or comes too late.
-    fn skip(&mut self, &Routed { gateway, stamp, ref entry }: &Routed, content: Fingerprint) -> Fate {
+    fn skip(&mut self, &Routed { gateway, stamp, ref entry, .. }: &Routed, content: Fingerprint) -> Fate {
         let name @ OrderRef { sender, key } = name_of(entry);
         let fate = self.fate(sender, key);
         if let Fate::Committed { content: first } = fate {
@@ -174,6 +179,7 @@ impl Engine {
             Action::PlaceLabelled(ref it) => {
                 (Some(it.placement.order.account), self.run_queued(entry, &it.placement.order, claim))
             }
+            _ if let Some(rejection) = claim.veto => (None, Err(rejection)),
             _ if self.totals.controls.disks_full
                 && matches!(Phase::of(action), Some(Phase::Deposits | Phase::Last)) =>
             {

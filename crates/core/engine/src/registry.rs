@@ -5,6 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::admin::{Activity, Logout, Payment};
+use tidewater_types::login::Generation;
 use tidewater_types::{AccountId, Digest, Height, HolderId, Key, PublicKey, Rejection, SenderId, UnixMillis};
 
 use crate::set_back::SetBack;
@@ -33,6 +34,8 @@ pub enum Fact {
     /// By the hash of its reference.
     Payment(Digest, Payment),
     Activity(Activity),
+    /// How often the operator has disconnected a holder. From rules 3.
+    Disconnects(HolderId, u32),
 }
 
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
@@ -51,6 +54,7 @@ pub enum Subject {
     Restriction(HolderId),
     Payment(Digest),
     Activity(Height),
+    Disconnects(HolderId),
 }
 
 impl Keyed for Fact {
@@ -64,6 +68,7 @@ impl Keyed for Fact {
             Self::Restriction { holder, .. } => Subject::Restriction(holder),
             Self::Payment(reference, _) => Subject::Payment(reference),
             Self::Activity(activity) => Subject::Activity(activity.height),
+            Self::Disconnects(holder, _) => Subject::Disconnects(holder),
         }
     }
 }
@@ -73,9 +78,12 @@ impl Row for Fact {}
 #[derive(Default)]
 pub struct Registry {
     pub table: Table<Fact>,
-    /// These three are derived from `table`, for the checks that every order passes and for listing.
+    /// These are derived from `table`, for the checks that every order passes and for listing.
     frozen: BTreeSet<AccountId>,
     retired: BTreeSet<SenderId>,
+    generations: BTreeMap<SenderId, Generation>,
+    /// The senders that have a credential, and may send.
+    rekeyed: Bits,
     pub restrictions: BTreeMap<HolderId, u32>,
     activity: BTreeMap<(UnixMillis, Height), PublicKey>,
     /// Derived from the accounts.
@@ -107,7 +115,14 @@ impl Registry {
 
     /// Takes the place of any fact about the same subject.
     pub fn put(&mut self, fact: Fact) {
+        if let Fact::Credential(sender, _) = fact
+            && sender != SenderId::READER
+        {
+            self.rekeyed.insert(sender.0);
+        }
         match fact {
+            // No key is registered twice.
+            Fact::Login { sender, .. } => self.generations.entry(sender).or_default().0 += 1,
             Fact::Freeze { account, frozen: true, .. } => _ = self.frozen.insert(account),
             Fact::Freeze { account, .. } => _ = self.frozen.remove(&account),
             Fact::Restriction { holder, per_second: Some(rate), .. } => {
@@ -116,7 +131,7 @@ impl Registry {
             Fact::Restriction { holder, .. } => _ = self.restrictions.remove(&holder),
             Fact::Credential(sender, Credential { retired: true, .. }) => _ = self.retired.insert(sender),
             Fact::Activity(it) => _ = self.activity.insert((it.time, it.height), it.public_key),
-            Fact::Login { .. } | Fact::Credential(..) | Fact::Payment(..) => {}
+            Fact::Credential(..) | Fact::Payment(..) | Fact::Disconnects(..) => {}
         }
         self.table.take(fact.id());
         self.table.insert(fact);
@@ -140,6 +155,23 @@ impl Registry {
     #[inline]
     pub fn is_retired(&self, sender: SenderId) -> bool {
         self.retired.contains(&sender)
+    }
+
+    /// Whether a key of the sender's has been replaced or retired.
+    #[inline(always)]
+    pub fn is_rekeyed(&self, sender: SenderId) -> bool {
+        self.rekeyed.contains(sender.0)
+    }
+
+    pub fn generation(&self, sender: SenderId) -> Generation {
+        self.generations.get(&sender).copied().unwrap_or_default()
+    }
+
+    pub fn disconnects(&self, holder: HolderId) -> u32 {
+        match self.table.by_id(Subject::Disconnects(holder)) {
+            Some(&Fact::Disconnects(_, count)) => count,
+            _ => 0,
+        }
     }
 
     pub fn add_account(&mut self, owner: SenderId, account: AccountId) {

@@ -1,5 +1,7 @@
 //! Tells gateways whose connections to close.
 
+use std::collections::BTreeMap;
+
 use tidewater_engine::Engine;
 use tidewater_types::admin::Logout;
 use tidewater_types::machine::Outbox;
@@ -21,9 +23,15 @@ pub fn announce<'a>(
     }
 }
 
+/// Says again all that has ended logins with these keys. The gateway knows which of its own came later.
 pub fn recheck(engine: &Engine, gateway: NodeId, keys: Vec<PublicKey>, out: &mut Outbox) {
-    let revoked: Vec<_> = keys.into_iter().filter(|key| engine.is_revoked(key)).map(Logout::Key).collect();
-    if !revoked.is_empty() {
-        out.send(gateway, ToGateway::LogOut(revoked));
+    let revoked = keys.iter().copied().filter(|key| engine.is_revoked(key)).map(Logout::Key);
+    let logins = keys.iter().filter_map(|key| engine.login(key)).filter(|login| login.disconnects > 0);
+    let holders: BTreeMap<_, _> = logins.map(|login| (login.identity.holder, login.disconnects)).collect();
+    let disconnected =
+        holders.into_iter().map(|(holder, disconnects)| Logout::Holder { holder, disconnects });
+    let logouts: Vec<_> = revoked.chain(disconnected).collect();
+    if !logouts.is_empty() {
+        out.send(gateway, ToGateway::LogOut(logouts));
     }
 }

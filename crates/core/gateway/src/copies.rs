@@ -21,9 +21,11 @@ use std::mem;
 use tidewater_admission::{Offer, Shedder};
 use tidewater_types::client::{Reply, Verdict};
 use tidewater_types::failover::Failure;
+use tidewater_types::login::{Login, Signatory};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::{Decline, Notice, Throttle};
 use tidewater_types::planted::Bug;
+use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Entry, Fate, Height, HolderId, Micros, NodeId, Refusal, UnixMillis};
 
 use crate::dispatch::Dispatch;
@@ -100,12 +102,21 @@ impl Copies {
         self.queues.iter().map(|queue| queue.hedged_total).sum()
     }
 
-    pub fn submit(&mut self, connection: ConnectionId, id: u32, mut entry: Entry, cx: &mut Context) {
+    /// `agent` is the link's signer whose signature the message came with.
+    pub fn submit(
+        &mut self,
+        connection: ConnectionId,
+        id: u32,
+        mut entry: Entry,
+        agent: Option<[u8; 20]>,
+        cx: &mut Context,
+    ) {
         let overdue = entry.key.deadline() < cx.venue.committed_time();
-        let (holder, alone) = match self.accept(connection, &mut entry, overdue, cx) {
-            Ok(accepted) => accepted,
-            Err(refusal) => return self.refuse(connection, id, refusal, cx),
-        };
+        let (Login { identity: Identity { holder, .. }, generation, .. }, alone) =
+            match self.accept(connection, &mut entry, overdue, cx) {
+                Ok(accepted) => accepted,
+                Err(refusal) => return self.refuse(connection, id, refusal, cx),
+            };
         self.tally.received += 1;
         let ticket = self.pending.insert(Copy {
             connection,
@@ -122,6 +133,7 @@ impl Copies {
             // Other copies may be among many that a busy sender has waiting.
             timed: alone || entry.action.class() == Some(Class::Cancel),
             entry,
+            signatory: Signatory { generation, agent }.unless_default(),
             stage: if overdue { Stage::Overdue } else { Stage::Held },
             since_us: cx.now.mono_us,
             retry: overdue.then_some(Retry::Overdue),
@@ -147,16 +159,17 @@ impl Copies {
         cx.sessions.reply(connection, Reply::Copy { id, arrived: cx.venue.published(), verdict });
     }
 
-    /// Returns the holder, and whether the connection has no other copy waiting.
+    /// Returns the sender's login, and whether the connection has no other copy waiting.
     fn accept(
         &mut self,
         connection: ConnectionId,
         entry: &mut Entry,
         overdue: bool,
         cx: &mut Context,
-    ) -> Result<(HolderId, bool), Refusal> {
+    ) -> Result<(Login, bool), Refusal> {
         let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
-        let holder = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
+        let login = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
+        let holder = login.identity.holder;
         let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
         shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
         while let Some(class) = entry.action.class()
@@ -176,7 +189,7 @@ impl Copies {
             return Err(Refusal::Unavailable);
         }
         session.pending += 1;
-        Ok((holder, session.pending == 1))
+        Ok((login, session.pending == 1))
     }
 
     pub fn declined(&mut self, worker: NodeId, ticket: Ticket, decline: Decline, cx: &mut Context) {

@@ -33,6 +33,7 @@ fn submission(now_us: Micros, ticket: Ticket, copy: &mut Copy) -> Submission {
         insist: mem::take(&mut copy.insist),
         age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
         entry: copy.entry.clone(),
+        signatory: copy.signatory.clone(),
     }
 }
 

@@ -9,12 +9,13 @@ use tidewater_types::client::{
     CertificateHash, MAX_REQUEST_BYTES, PROTOCOL_VERSION, Reply, Request, login_message, mint_message,
     split_frame,
 };
+use tidewater_types::login::Login;
 use tidewater_types::machine::Now;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::timers::Timers;
 use tidewater_types::venue::{Identity, Layout};
 use tidewater_types::{
-    Action, FollowerId, GatewayId, Height, HolderId, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
+    Action, Entry, FollowerId, GatewayId, Height, Micros, NodeId, PublicKey, Refusal, ReplicaId, SenderId,
     UnixMillis,
 };
 
@@ -159,7 +160,7 @@ impl Gateway {
                     && !public_key.is_link() =>
             {
                 let (public_key, signature, message) = (*public_key, **proof, mint_message(entry.sender));
-                let Some(&holder) = session.senders.get(&entry.sender) else {
+                let Some(holder) = session.senders.get(&entry.sender).map(|it| it.identity.holder) else {
                     return self.refuse(now, connection, id, Refusal::NotLoggedIn);
                 };
                 let purpose =
@@ -169,7 +170,7 @@ impl Gateway {
             }
             Request::Submit { id, entry } => {
                 let (copies, mut cx) = self.copies(now);
-                copies.submit(connection, id, entry, &mut cx);
+                copies.submit(connection, id, entry, None, &mut cx);
             }
             Request::Login { version: PROTOCOL_VERSION, public_key, signature } => {
                 session.can_move = true;
@@ -187,11 +188,15 @@ impl Gateway {
             }
             Request::Query { id, asker, query } => {
                 match self.allow(now, connection, asker, query.is_public(), Some(&query)) {
-                    Ok(holder) => {
+                    Ok(Login { identity: Identity { holder, .. }, generation, .. }) => {
                         let waiter = Waiter::Client { connection, id };
                         let seen =
                             self.sessions.get(connection).map(|session| session.seen).unwrap_or_default();
-                        self.queries.ask_after(now.mono_us, Question { waiter, asker, holder, query }, seen);
+                        self.queries.ask_after(
+                            now.mono_us,
+                            Question { waiter, asker, holder, generation, query },
+                            seen,
+                        );
                     }
                     Err(error) => {
                         self.sessions.reply(connection, Reply::Answer { id, answer: Answer::Error(error) })
@@ -200,10 +205,11 @@ impl Gateway {
             }
             Request::Subscribe { id, asker, topic, from } => {
                 let subscribed =
-                    self.allow(now, connection, asker, topic.is_public(), None).and_then(|holder| {
+                    self.allow(now, connection, asker, topic.is_public(), None).and_then(|login| {
+                        let (holder, generation) = (login.identity.holder, login.generation);
                         let (feeds, mut cx) = self.feeds(now);
                         feeds.subscribe(
-                            feeds::Interest { connection, id, asker, holder, topic, from },
+                            feeds::Interest { connection, id, asker, holder, generation, topic, from },
                             &mut cx,
                         )
                     });
@@ -227,6 +233,21 @@ impl Gateway {
         if logins::begin(connection, public_key, &mut self.sessions) {
             self.logins.proved(now.mono_us, connection, public_key, &mut self.sessions);
         }
+    }
+
+    /// Takes a link's message that the caller found to be signed by this agent of the link's.
+    pub fn submit_as_agent(
+        &mut self,
+        now: Now,
+        connection: ConnectionId,
+        id: u32,
+        entry: Entry,
+        agent: [u8; 20],
+    ) {
+        let Some(session) = self.sessions.get(connection) else { return };
+        session.heard_us = now.mono_us;
+        let (copies, mut cx) = self.copies(now);
+        copies.submit(connection, id, entry, Some(agent), &mut cx);
     }
 
     /// Says whether a client has much left to read. While it has, its feeds pause and its queries fail.
@@ -291,7 +312,7 @@ impl Gateway {
             }
             Purpose::Mint { id, entry, .. } if holds => {
                 let (copies, mut cx) = self.copies(now);
-                copies.submit(connection, id, *entry, &mut cx);
+                copies.submit(connection, id, *entry, None, &mut cx);
             }
             Purpose::Mint { id, .. } => {
                 let reason = "the proof is not the new key's signature for this minter".to_owned();
@@ -331,15 +352,14 @@ impl Gateway {
         asker: SenderId,
         is_public: bool,
         query: Option<&Query>,
-    ) -> Result<HolderId, QueryError> {
+    ) -> Result<Login, QueryError> {
         let session = self.sessions.get(connection).ok_or(QueryError::Forbidden)?;
-        let holder = match asker {
+        let login = match asker {
             SenderId::PUBLIC if is_public => session.read_publicly(now.mono_us)?,
             _ => *session.senders.get(&asker).ok_or(QueryError::Forbidden)?,
         };
-        let allowed =
-            !session.congested && self.queries.allow(now.mono_us, Identity { sender: asker, holder }, query);
-        allowed.then_some(holder).ok_or(QueryError::Busy)
+        let allowed = !session.congested && self.queries.allow(now.mono_us, login.identity, query);
+        allowed.then_some(login).ok_or(QueryError::Busy)
     }
 }
 

@@ -2,15 +2,16 @@
 //!
 //! "Not registered" is final for a client, who may have heard of its registration from a replica that
 //! is ahead of ours. So that answer counts only if it comes from a block sealed after the login began.
+//! That a key works counts only while blocks come, and only from the executor in use, which will also say when it ends.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::mem;
 
 use tidewater_types::client::{NOT_REGISTERED, Reply};
+use tidewater_types::login::Login;
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::ToExecutor;
-use tidewater_types::venue::Identity;
-use tidewater_types::{Micros, NodeId, PublicKey, UnixMillis};
+use tidewater_types::{Height, Micros, NodeId, PublicKey, UnixMillis};
 
 use crate::ConnectionId;
 use crate::limits::{ANSWER_TIMEOUT_US, MAX_SENDERS_PER_CONNECTION};
@@ -24,7 +25,7 @@ const UNAVAILABLE: &str = "unavailable: this gateway cannot reach a replica that
 const NOT_PRIVATE: &str = "unavailable: the operator, the oracle and the reader log in only at a gateway \
                            that the cluster file marks `private = true`";
 
-struct Login {
+struct Attempt {
     connection: ConnectionId,
     since_us: Micros,
     /// Once its key has been called unknown: how new a block must be for that to stand.
@@ -34,7 +35,7 @@ struct Login {
 #[derive(Default)]
 pub struct Logins {
     /// A key stays until its next review, even with no login left, so it is never twice in `reviews`.
-    waiting: BTreeMap<PublicKey, Vec<Login>>,
+    waiting: BTreeMap<PublicKey, Vec<Attempt>>,
     reviews: VecDeque<(Micros, PublicKey)>,
     unasked: VecDeque<PublicKey>,
     /// The executor in use at the last turn. Another has not been asked about any key.
@@ -63,15 +64,15 @@ pub fn begin(connection: ConnectionId, public_key: PublicKey, sessions: &mut Ses
 pub fn finish(
     connection: ConnectionId,
     public_key: PublicKey,
-    result: Result<Identity, &str>,
+    result: Result<Login, &str>,
     sessions: &mut Sessions,
 ) {
     let Some(session) = sessions.get(connection) else { return };
     session.logins -= 1;
     let reply = match result {
-        Ok(identity) => {
-            sessions.log_in(connection, public_key, identity);
-            Reply::LoggedIn { public_key, identity }
+        Ok(login) => {
+            sessions.log_in(connection, public_key, login);
+            Reply::LoggedIn { public_key, identity: login.identity }
         }
         Err(reason) => Reply::LoginFailed { public_key, reason: reason.to_owned() },
     };
@@ -98,30 +99,30 @@ impl Logins {
         if logins.is_empty() {
             self.unasked.push_back(key);
         }
-        logins.push(Login { connection, since_us: now_us, final_at: None });
+        logins.push(Attempt { connection, since_us: now_us, final_at: None });
         self.under_way += 1;
     }
 
-    /// Takes an executor's answer for `key`, as of a block that was sealed at `time`.
+    /// Takes the answer of the executor in use for `key`, as of a block that was sealed at `time`.
     pub fn identified(
         &mut self,
         now: Now,
         time: UnixMillis,
-        (key, identity): (PublicKey, Option<Identity>),
+        (key, login): (PublicKey, Option<Login>),
         venue: &Venue,
         sessions: &mut Sessions,
     ) {
         let Some(logins) = self.waiting.get_mut(&key) else { return };
         let before = logins.len();
-        logins.retain_mut(|Login { connection, final_at, .. }| {
-            if self.is_public && identity.is_some_and(|identity| identity.sender.is_privileged()) {
+        logins.retain_mut(|Attempt { connection, final_at, .. }| {
+            if self.is_public && login.is_some_and(|login| login.identity.sender.is_privileged()) {
                 sessions.dismiss(*connection, NOT_PRIVATE);
-            } else if identity.is_some()
-                || time >= *final_at.get_or_insert_with(|| venue.beyond_the_present(now))
+            } else if login.is_some() && venue.is_live(now)
+                || login.is_none() && time >= *final_at.get_or_insert_with(|| venue.beyond_the_present(now))
             {
-                finish(*connection, key, identity.ok_or(NOT_REGISTERED), sessions);
-                self.logins_total += u64::from(identity.is_some());
-            } else if venue.is_live(now) {
+                finish(*connection, key, login.ok_or(NOT_REGISTERED), sessions);
+                self.logins_total += u64::from(login.is_some());
+            } else if venue.is_live(now) || login.is_some() && venue.published() == Height(0) {
                 return true;
             } else {
                 sessions.dismiss(*connection, UNAVAILABLE);

@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use tidewater_types::login::Signatory;
 use tidewater_types::{Class, Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
 
 use crate::ConnectionId;
@@ -52,6 +53,7 @@ pub struct Copy {
     pub answered: bool,
     pub holder: HolderId,
     pub entry: Entry,
+    pub signatory: Option<Box<Signatory>>,
     pub stage: Stage,
     /// When it entered its stage.
     pub since_us: Micros,

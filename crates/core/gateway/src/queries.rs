@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
 use tidewater_types::query::usage::Usage;
@@ -34,6 +35,7 @@ pub struct Question {
     pub waiter: Waiter,
     pub asker: SenderId,
     pub holder: HolderId,
+    pub generation: Generation,
     pub query: Query,
 }
 
@@ -212,7 +214,7 @@ impl Queries {
             if asked.sent_to.is_some() {
                 continue;
             }
-            let Question { asker, holder, query, .. } = &asked.question;
+            let Question { asker, holder, generation, query, .. } = &asked.question;
             asked.sent_to = match query {
                 _ if let Some((first, last)) = asked.lacking => {
                     let mut readers = routes.readers_after(first, last);
@@ -231,7 +233,10 @@ impl Queries {
                 Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder: *holder }),
                 Some(node) => {
                     let asker = Identity { sender: *asker, holder: *holder };
-                    out.send(node, ToExecutor::Query { id, asker, query: query.clone() });
+                    out.send(
+                        node,
+                        ToExecutor::Query { id, asker, generation: *generation, query: query.clone() },
+                    );
                 }
                 None => self.stuck_from = Some(self.stuck_from.map_or(id, |first| first.min(id))),
             }

@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use tidewater_types::admin::Logout;
 use tidewater_types::client::{CertificateHash, Reply, Verdict};
+use tidewater_types::login::Login;
 use tidewater_types::occupancy::Occupancy;
 use tidewater_types::query::QueryError;
 use tidewater_types::venue::Identity;
@@ -29,7 +30,7 @@ pub struct Session {
     pub challenge: [u8; 32],
     /// The client was shown one of these.
     pub certificates: Arc<[CertificateHash]>,
-    pub senders: Map<SenderId, HolderId>,
+    pub senders: Map<SenderId, Login>,
     keys: Vec<PublicKey>,
     /// Copies that wait for a verdict.
     pub pending: u32,
@@ -55,14 +56,14 @@ pub struct Session {
 }
 
 impl Session {
-    /// Charges it for a query or a subscription without a login, and returns the holder that all those count as.
-    pub fn read_publicly(&mut self, now_us: Micros) -> Result<HolderId, QueryError> {
+    /// Charges it for a query or a subscription without a login, and returns the login that all those count as.
+    pub fn read_publicly(&mut self, now_us: Micros) -> Result<Login, QueryError> {
         let paid_at_us = self.public_paid_at_us.max(now_us) + 1_000_000 / PUBLIC_QUERIES_PER_S;
         if paid_at_us > now_us + 2_000_000 {
             return Err(QueryError::Busy);
         }
         self.public_paid_at_us = paid_at_us;
-        Ok(Identity::PUBLIC.holder)
+        Ok(Login::first(Identity::PUBLIC))
     }
 
     #[inline]
@@ -126,12 +127,8 @@ impl Sessions {
         }
     }
 
-    pub fn log_in(
-        &mut self,
-        connection: ConnectionId,
-        key: PublicKey,
-        Identity { sender, holder }: Identity,
-    ) {
+    pub fn log_in(&mut self, connection: ConnectionId, key: PublicKey, login: Login) {
+        let Identity { sender, holder } = login.identity;
         let Some(session) = self.open.get_mut(&connection) else { return };
         if session.holder.is_none() {
             if self.per_holder.count(holder) >= MAX_CONNECTIONS_PER_HOLDER as usize {
@@ -142,7 +139,9 @@ impl Sessions {
             self.per_holder.insert(holder, connection);
             self.strangers.remove(&(session.check_at_us, connection));
         }
-        session.senders.insert(sender, holder);
+        // A second login does not make the connection a newer one than its first did.
+        let disconnects = session.senders.get(&sender).unwrap_or(&login).disconnects;
+        session.senders.insert(sender, Login { disconnects, ..login });
         if self.logged_in.insert((key, connection)) {
             session.keys.push(key);
         }
@@ -153,13 +152,14 @@ impl Sessions {
         let (mut connections, reason): (Vec<_>, _) = match logout {
             Logout::Key(key) => {
                 let its = self.logged_in.range((key, ConnectionId(0))..=(key, ConnectionId(u64::MAX)));
-                (its.map(|&(_, id)| id).collect(), "logged out: a key was replaced or retired")
+                (its.map(|&(_, id)| id).collect(), "unavailable: logged out: a key was replaced or retired")
             }
-            Logout::Holder(holder) => {
-                let its = self.open.iter().filter(|(_, it)| it.senders.values().any(|&of| of == holder));
+            Logout::Holder { holder, disconnects } => {
+                let is_meant = |it: &Login| it.identity.holder == holder && it.disconnects < disconnects;
+                let its = self.open.iter().filter(|(_, it)| it.senders.values().any(is_meant));
                 (
                     its.map(|(&id, _)| id).collect(),
-                    "logged out: the operator closed this holder's connections",
+                    "unavailable: logged out: the operator closed this holder's connections",
                 )
             }
         };

@@ -6,7 +6,7 @@ use tidewater_types::machine::Now;
 use tidewater_types::peer::{Decline, Submission};
 use tidewater_types::stamp::Stamp;
 use tidewater_types::venue::Layout;
-use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard, codec};
+use tidewater_types::{GatewayId, Incarnation, Micros, ReplicaId, Shard};
 
 use crate::author::Author;
 use crate::delayed_retries::DelayedRetries;
@@ -52,7 +52,8 @@ impl Intake {
         let (now_us, entry) = (now.mono_us, &copy.entry);
         self.scratch.clear();
         let stamp = Stamp::at(self.arrivals.time(now_us.saturating_sub(copy.age_us.into())));
-        codec::append(&mut self.scratch, &(gateway, stamp, entry));
+        Routed::write((gateway, stamp), entry, copy.signatory.as_deref(), &mut self.scratch)
+            .expect("writing to memory cannot fail");
         let print = self.filter.print(&self.scratch[ARRIVAL_BYTES..]);
         if !copy.insist && self.filter.contains(entry.key, print) {
             self.duplicates += 1;

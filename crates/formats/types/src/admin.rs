@@ -102,5 +102,6 @@ pub struct Activity {
 pub enum Logout {
     /// It was replaced or retired.
     Key(PublicKey),
-    Holder(HolderId),
+    /// Those that logged in before it had been disconnected so often.
+    Holder { holder: HolderId, disconnects: u32 },
 }

@@ -2,11 +2,13 @@
 
 use std::io;
 
+use borsh::de::EnumExt;
 use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
+use crate::login::Signatory;
 use crate::stamp::Stamp;
-use crate::{Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
+use crate::{Action, Class, Entry, GatewayId, Height, Incarnation, REPLICAS, ReplicaId, Shard, codec};
 
 /// Each worker writes three lanes, so that no quiet holder's cancel waits behind orders, or behind a heavy
 /// holder's messages.
@@ -55,11 +57,57 @@ pub struct Tip {
 }
 
 /// An entry, with where and when it arrived. That gateway waits for its outcome.
-#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+///
+/// Its encoding is the gateway, the stamp, the sender, the key and the action. A signatory comes just before the
+/// action, after a byte with which no action begins.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Routed {
     pub gateway: GatewayId,
     pub stamp: Stamp,
     pub entry: Entry,
+    pub signatory: Option<Box<Signatory>>,
+}
+
+pub(crate) const SIGNATORY_TAG: u8 = u8::MAX;
+
+impl Routed {
+    /// One that its sender's first key signed.
+    #[inline(always)]
+    pub fn new(gateway: GatewayId, stamp: Stamp, entry: Entry) -> Self {
+        Self { gateway, stamp, entry, signatory: None }
+    }
+
+    /// Writes the encoding of one that has these parts.
+    #[inline]
+    pub fn write(
+        (gateway, stamp): (GatewayId, Stamp),
+        entry: &Entry,
+        signatory: Option<&Signatory>,
+        writer: &mut impl io::Write,
+    ) -> io::Result<()> {
+        (gateway, stamp, entry.sender, entry.key).serialize(writer)?;
+        if let Some(signatory) = signatory {
+            (SIGNATORY_TAG, signatory).serialize(writer)?;
+        }
+        entry.action.serialize(writer)
+    }
+}
+
+impl BorshSerialize for Routed {
+    fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
+        Self::write((self.gateway, self.stamp), &self.entry, self.signatory.as_deref(), writer)
+    }
+}
+
+impl BorshDeserialize for Routed {
+    fn deserialize_reader<R: io::Read>(reader: &mut R) -> io::Result<Self> {
+        let (gateway, stamp, sender, key) = BorshDeserialize::deserialize_reader(reader)?;
+        let (signatory, action) = match u8::deserialize_reader(reader)? {
+            SIGNATORY_TAG => (Some(Box::deserialize_reader(reader)?), Action::deserialize_reader(reader)?),
+            tag => (None, Action::deserialize_variant(reader, tag)?),
+        };
+        Ok(Self { gateway, stamp, entry: Entry { sender, key, action }, signatory })
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -24,6 +24,7 @@ pub mod ids;
 pub mod key;
 pub mod label;
 pub mod link;
+pub mod login;
 pub mod machine;
 pub mod occupancy;
 pub mod orders;

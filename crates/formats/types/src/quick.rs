@@ -10,8 +10,9 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::action::{Fingerprint, SelfTrade};
 use crate::balance::{BalanceChange, Cause};
-use crate::batch::Routed;
+use crate::batch::{Routed, SIGNATORY_TAG};
 use crate::block::{Fill, OrderRef, Party, Removal};
+use crate::login::Signatory;
 use crate::stamp::Stamp;
 use crate::{
     AccountId, Action, Effect, Entry, GatewayId, Key, MarketId, Order, Price, SenderId, Side, Size,
@@ -46,6 +47,9 @@ impl Routed {
             PLACE_TAG => PLACE_BYTES,
             CANCEL_TAG => CANCEL_BYTES,
             REPLACE_TAG => REPLACE_BYTES,
+            SIGNATORY_TAG => {
+                borsh::object_length(&<(u8, Signatory, Action)>::deserialize(&mut &action[..]).ok()?).ok()?
+            }
             _ => borsh::object_length(&Action::deserialize(&mut &action[..]).ok()?).ok()?,
         };
         Some((Key(*key), bytes.split_off(..KEY_AT + key.len() + action_bytes)?))
@@ -69,7 +73,7 @@ impl Routed {
         let gateway = GatewayId(u16::from_le_bytes(take(rest)?));
         let stamp = Stamp(u16::from_le_bytes(take(rest)?));
         let (sender, key) = (SenderId(u32::from_le_bytes(take(rest)?)), Key(take(rest)?));
-        let mut push = |action| entries.push(Self { gateway, stamp, entry: Entry { sender, key, action } });
+        let mut push = |action| entries.push(Self::new(gateway, stamp, Entry { sender, key, action }));
         match take(rest)? {
             [PLACE_TAG] => push(Action::Place(take_order(rest)?)),
             [CANCEL_TAG] => push(Action::Cancel { order: Key(take(rest)?) }),

@@ -1,5 +1,6 @@
 use tidewater_types::batch::Routed;
 use tidewater_types::block::Record;
+use tidewater_types::login::{Generation, Signatory};
 use tidewater_types::quick::{Cursor, MOST_BYTES};
 use tidewater_types::*;
 use xxhash_rust::xxh3::xxh3_64;
@@ -24,8 +25,25 @@ fn encodings() -> [Vec<u8>; 4] {
     ]
     .map(|action| {
         let entry = Entry { sender: SenderId(7), key: Key::new(8, 9), action };
-        codec::encode(&Routed { gateway: GatewayId(10), stamp: Default::default(), entry })
+        codec::encode(&Routed::new(GatewayId(10), Default::default(), entry))
     })
+}
+
+#[test]
+fn a_signatory_takes_room_only_where_there_is_one() {
+    for plain in encodings() {
+        let routed: Routed = borsh::from_slice(&plain).unwrap();
+        assert_eq!(plain, codec::encode(&(routed.gateway, routed.stamp, &routed.entry)));
+        for agent in [None, Some([7; 20])] {
+            let signatory = Signatory { generation: Generation(3), agent }.unless_default();
+            let signed = Routed { signatory, ..routed.clone() };
+            let (one, mut decoded) = (codec::encode(&signed), Vec::new());
+            let body = [&one[..], &plain].concat();
+            Routed::decode_all(&body, &mut decoded).unwrap();
+            assert_eq!(decoded, [signed, routed.clone()]);
+            assert_eq!(Routed::split_off(&mut &body[..]), Some((routed.entry.key, &one[..])));
+        }
+    }
 }
 
 #[test]

@@ -52,7 +52,7 @@ fn with_input(block: Block) -> (Block, Option<Arc<Replay>>) {
     let mut batch = Vec::new();
     for record in block.records() {
         if let Ok(Record::Ran { entry, .. }) = record {
-            codec::append(&mut batch, &Routed { gateway: GatewayId(0), stamp: Default::default(), entry });
+            codec::append(&mut batch, &Routed::new(GatewayId(0), Default::default(), entry));
         }
     }
     let (steps, anchor) = (vec![Step::Apply(batch.into())], Arc::new(Anchor::genesis(1)));

@@ -8,8 +8,8 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
-use tidewater_types::PublicKey;
 use tidewater_types::client::{Reply, Request};
+use tidewater_types::{Entry, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// Requests of one connection that may wait for the gateway's thread.
@@ -39,6 +39,12 @@ pub enum Event {
     Opened(mpsc::Sender<Reply>),
     Request(Request),
     Vouched(PublicKey),
+    /// A `Submit` for a link, which this agent of the link's has signed.
+    SubmittedByAgent {
+        id: u32,
+        entry: Entry,
+        agent: [u8; 20],
+    },
     Closed,
 }
 
@@ -104,6 +110,14 @@ impl Requests {
     /// Logs in a sender whose signature the caller has checked itself. It is answered as a login is.
     pub async fn vouch(&self, public_key: PublicKey) -> Result<(), Stopped> {
         self.push(Event::Vouched(public_key)).await
+    }
+
+    /// Sends a copy. With an `agent`, it runs only if that is still one of the link's signers by then.
+    pub async fn submit(&self, id: u32, entry: Entry, agent: Option<[u8; 20]>) -> Result<(), Stopped> {
+        match agent {
+            Some(agent) => self.push(Event::SubmittedByAgent { id, entry, agent }).await,
+            None => self.send(Request::Submit { id, entry }).await,
+        }
     }
 
     async fn push(&self, event: Event) -> Result<(), Stopped> {

@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::failure::{Failure, Result};
-use crate::lock;
+use crate::{Address, lock};
 
 /// Takes apart the answer that a query must get.
 macro_rules! unpack {
@@ -160,9 +160,9 @@ impl Channel {
     }
 
     /// Fails if the connection has closed, and nothing was sent. `None` if the request was sent and not answered.
-    async fn call(
+    async fn call<F: Future<Output = Result<(), Stopped>>>(
         &self,
-        request: impl FnOnce(u32) -> Request,
+        send: impl FnOnce(u32) -> F,
     ) -> Result<Option<(Reply, Option<Traded>)>, Stopped> {
         let (waiter, reply) = oneshot::channel();
         let (id, is_ping_due) = {
@@ -176,16 +176,21 @@ impl Channel {
             (id, is_ping_due)
         };
         let _waiting = Waiting(self, id);
-        self.requests.send(request(id)).await?;
+        send(id).await?;
         if is_ping_due {
             _ = self.requests.send(Request::Ping { id: 0 }).await;
         }
         Ok(timeout(ANSWER_TIME, reply).await.ok().and_then(Result::ok))
     }
 
-    pub async fn submit(&self, key: Key, action: Action) -> (Verdict, Option<Traded>) {
+    pub async fn submit(
+        &self,
+        key: Key,
+        action: Action,
+        agent: Option<Address>,
+    ) -> (Verdict, Option<Traded>) {
         let entry = Entry { sender: self.identity.sender, key, action };
-        match self.call(|id| Request::Submit { id, entry }).await {
+        match self.call(|id| self.requests.submit(id, entry, agent.map(|it| it.0))).await {
             Ok(Some((Reply::Copy { verdict, .. }, traded))) => {
                 if let Verdict::Outcome { outcome, .. } = verdict {
                     let mut shared = lock(&self.shared);
@@ -199,7 +204,10 @@ impl Channel {
     }
 
     pub async fn query(&self, query: Query) -> Result<Answer> {
-        match self.call(|id| Request::Query { id, asker: self.identity.sender, query }).await {
+        match self
+            .call(|id| self.requests.send(Request::Query { id, asker: self.identity.sender, query }))
+            .await
+        {
             Ok(Some((Reply::Answer { answer: Answer::Error(error), .. }, _))) => Err(error.into()),
             Ok(Some((Reply::Answer { answer, .. }, _))) => Ok(answer),
             _ => Err(Failure::unavailable()),

@@ -35,8 +35,8 @@ struct Envelope<'a> {
     expires_after: Option<UnixMillis>,
 }
 
-/// The request with its keys and its own deadline, or `None` if it changes nothing.
-async fn authenticate(link: &Arc<Link>, body: &str) -> Result<Option<(Request, Keys, Option<UnixMillis>)>> {
+/// `None` if the request changes nothing.
+async fn authenticate<'a>(link: &'a Arc<Link>, body: &str) -> Result<Option<(Request, Signed<'a>)>> {
     let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
     if vault_address.is_some() {
         return Err(Failure::invalid(
@@ -44,7 +44,7 @@ async fn authenticate(link: &Arc<Link>, body: &str) -> Result<Option<(Request, K
         ));
     }
     let request = serde_json::from_str(action.get())?;
-    let (keys, expires_after) = match &request {
+    let (keys, signer, expires_after) = match &request {
         Request::ApproveBuilderFee(_) => return Ok(None),
         // Only what is inside this action is signed.
         Request::ApproveAgent(it) => {
@@ -60,15 +60,17 @@ async fn authenticate(link: &Arc<Link>, body: &str) -> Result<Option<(Request, K
             if signature.signer(digest) != Some(wallet) {
                 return Err(Failure::declined(format!("only {wallet} may approve an agent at this URL")));
             }
-            (Keys::new(it.nonce, &digest, wallet), None)
+            (Keys::new(it.nonce, &digest, wallet), wallet, None)
         }
         _ => {
             let hash = action_hash(action.get(), nonce, expires_after)?;
-            (Keys::new(nonce, &hash, authority::trader(link, &signature, &hash).await?), expires_after)
+            let signer = authority::trader(link, &signature, &hash).await?;
+            (Keys::new(nonce, &hash, signer), signer, expires_after)
         }
     };
     let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
-    Ok(Some((request, keys, expires_after)))
+    let agent = (signer != link.token.wallet).then_some(signer);
+    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after })))
 }
 
 impl Caller {
@@ -79,8 +81,7 @@ impl Caller {
             ((link.channel.identity.holder, network(self.address)), &self.connection().is_proven);
         let checked =
             self.service.gates.pass(party, is_proven, body.len(), authenticate(&link, body)).await?;
-        let Some((request, keys, expires_after)) = checked else { return Ok(DONE.into()) };
-        let signed = Signed { channel: &link.channel, keys, expires_after };
+        let Some((request, signed)) = checked else { return Ok(DONE.into()) };
         let account = Account { service: self.service.clone(), link: link.clone() };
         let trader = Trader::new(&signed, &account);
         match request {
@@ -96,7 +97,7 @@ impl Caller {
                 each("cancel", &cancels, |at, it| trader.cancel_by_cloid(at, it.cloid)).await
             }
             // ccxt sends the nonce itself to turn the switch off, and the SDK could to fire it now.
-            Request::ScheduleCancel { time: Some(time) } if time <= keys.nonce => {
+            Request::ScheduleCancel { time: Some(time) } if time <= signed.keys.nonce => {
                 Err(Failure::declined("the time must be in the future. To turn the switch off, leave it out"))
             }
             Request::ScheduleCancel { time } => {

@@ -6,6 +6,7 @@ use tidewater_types::detail::Traded;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Action, Effect, Fate, Key, UnixMillis};
 
+use crate::Address;
 use crate::channel::{Channel, unpack};
 use crate::failure::{Failure, Result};
 use crate::names::Keys;
@@ -14,6 +15,8 @@ use crate::names::Keys;
 pub struct Signed<'a> {
     pub channel: &'a Channel,
     pub keys: Keys,
+    /// Who signed it, unless the wallet did.
+    pub agent: Option<Address>,
     pub expires_after: Option<UnixMillis>,
 }
 
@@ -40,7 +43,7 @@ impl Signed<'_> {
             {
                 return Err(Failure::declined("the action has expired: expiresAfter has passed"));
             }
-            let (verdict, traded) = self.channel.submit(key, action.clone()).await;
+            let (verdict, traded) = self.channel.submit(key, action.clone(), self.agent).await;
             return match verdict {
                 Verdict::KeyReused => continue,
                 Verdict::Outcome { outcome, .. } => Ok(Ran { key, effect: outcome.effect, traded }),

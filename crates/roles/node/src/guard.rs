@@ -1,7 +1,7 @@
 //! Limits what a gateway may tell other nodes. A gateway faces the internet, so its key may be stolen, and
 //! the checks that it makes itself then count for nothing.
 //!
-//! Any gateway speaks for traders, and reads whole blocks, from which it makes their feeds. Only a private
+//! Any gateway speaks for traders, and reads whole blocks and their headers, from which it makes their feeds. Only a private
 //! one speaks for the operator, the oracle and the reader. None takes part in replication.
 
 use tidewater_config::ClusterFile;
@@ -37,8 +37,10 @@ impl Guard {
             }
             // A worker looks at who sent each of its other messages.
             Message::Worker(_) => true,
-            Message::Executor(ToExecutor::Query { id, asker, query })
-                if !is_private && asker.sender.is_privileged() && !matches!(query, Query::Block { .. }) =>
+            Message::Executor(ToExecutor::Query { id, asker, query, .. })
+                if !is_private
+                    && asker.sender.is_privileged()
+                    && !matches!(query, Query::Block { .. } | Query::Header { .. }) =>
             {
                 out.send(from, ToGateway::Answer { id: *id, answer: Answer::Error(QueryError::Forbidden) });
                 false

@@ -11,7 +11,9 @@ use tidewater_types::admin::{Admin, AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, Record};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::query::QueryError;
-use tidewater_types::{Action, Effect, Entry, Epoch, Fate, Height, Key, Outcome, SenderId, UnixMillis};
+use tidewater_types::{
+    Action, Effect, Entry, Epoch, Fate, Height, Key, Outcome, PublicKey, Rejection, SenderId, UnixMillis,
+};
 
 use crate::commands::table::print_while_read;
 use crate::commands::trade::history::utc;
@@ -23,6 +25,8 @@ pub async fn log(session: &Session, since: Option<Timestamp>, until: Option<Time
     let millis = |time: Timestamp| time.as_millisecond().max(0) as UnixMillis;
     let (mut since, until) = (since.map_or(0, millis), until.map_or(UnixMillis::MAX, millis));
     let (newest, catalog) = (session.sender.header(None).await?.height, session.catalog().await?);
+    // The key that was replaced last, unless that was before `since`.
+    let mut replaced = None;
     while let Some(AdminAnswer::Activity(mut page)) = session.admin(AdminQuery::Activity { since }).await? {
         page.retain(|it| it.time < until && it.height <= newest);
         let Some(last) = page.last() else { break };
@@ -38,15 +42,22 @@ pub async fn log(session: &Session, since: Option<Timestamp>, until: Option<Time
                 else {
                     continue;
                 };
-                let (time, by) = (utc(activity.time), hex::encode(signer.0));
+                // The key in force may do any operation.
+                let is_by_ended_key = matches!(
+                    (&action, effect),
+                    (Action::Operate(_), Effect::Rejected(Rejection::NotAuthorised))
+                );
+                let by = if is_by_ended_key { replaced } else { Some(signer) };
+                let (time, by) = (utc(activity.time), by.map(|key: PublicKey| hex::encode(key.0)));
                 let what = json!(json::Action::describe(&action, &catalog).ok());
                 let outcome = json::Outcome::describe(Outcome { height: activity.height, effect }, &catalog)?;
                 let line = if session.venue.json {
                     json!({ "time": time, "by": by, "key": json::Key(key), "action": what, "outcome": outcome }).to_string()
                 } else {
                     format!(
-                        "{time}  block {}  by {by:.16}  {what}  {}",
+                        "{time}  block {}  by {:.16}  {what}  {}",
                         outcome.height,
+                        by.as_deref().unwrap_or("a replaced key"),
                         explain(&outcome.effect)
                     )
                 };
@@ -57,7 +68,7 @@ pub async fn log(session: &Session, since: Option<Timestamp>, until: Option<Time
                     && let Operation::Admin(Admin::ReplaceKey { sender: SenderId::OPERATOR, public_key }) =
                         *operation
                 {
-                    signer = public_key;
+                    replaced = Some(std::mem::replace(&mut signer, public_key));
                 }
             }
         }

@@ -97,7 +97,7 @@ impl Traffic {
             key: Key::new(self.now, n),
             action: Action::Operate(operation.into()),
         });
-        entries.map(|entry| Routed { gateway: GatewayId(0), stamp: Default::default(), entry }).collect()
+        entries.map(|entry| Routed::new(GatewayId(0), Default::default(), entry)).collect()
     }
 
     pub fn batch(&mut self) -> Vec<Routed> {
@@ -125,6 +125,7 @@ impl Traffic {
                 gateway: GatewayId(self.rng.random_range(0..3)),
                 stamp: Stamp::at(self.now + 4 - self.pick(&[0, 4, 4, 4, 6, 8, 30, 300])),
                 entry,
+                signatory: None,
             });
         }
         batch

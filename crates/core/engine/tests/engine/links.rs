@@ -9,7 +9,7 @@ use tidewater_types::*;
 use crate::admin::{run, run_entry};
 use crate::venue::{DOLLAR, Venue, order};
 
-fn add_link(venue: &mut Venue) -> (SenderId, AccountId) {
+pub fn add_link(venue: &mut Venue) -> (SenderId, AccountId) {
     let (owner, account) = venue.open(10_000 * DOLLAR);
     venue.seal();
     let mint = Action::MintAgent { public_key: PublicKey::of_link(b"token"), proof: Box::new([0; 64]) };

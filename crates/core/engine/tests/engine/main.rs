@@ -5,6 +5,7 @@ mod collusion;
 mod cost;
 mod crashes;
 mod desk;
+mod ended_keys;
 mod equivalence;
 mod generate;
 mod labels;

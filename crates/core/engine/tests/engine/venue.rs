@@ -4,6 +4,7 @@ use tidewater_engine::{Engine, Snapshot};
 use tidewater_types::action::{Operation, SelfTrade};
 use tidewater_types::batch::Routed;
 use tidewater_types::block::{Fill, Record};
+use tidewater_types::login::Signatory;
 use tidewater_types::query::{Answer, Audit, OpenOrder, Query};
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::stamp::Stamp;
@@ -164,7 +165,9 @@ impl Venue {
 
     pub fn commit_from(&mut self, gateway: GatewayId, arrived: u64, entry: Entry) -> Key {
         let key = entry.key;
-        self.engine.apply(&[Routed { gateway, stamp: Stamp::at(arrived), entry }], &mut |_, _| {});
+        let signatory =
+            Signatory { generation: self.engine.generation(entry.sender), agent: None }.unless_default();
+        self.engine.apply(&[Routed { gateway, stamp: Stamp::at(arrived), entry, signatory }], &mut |_, _| {});
         key
     }
 

@@ -205,7 +205,7 @@ impl Traffic {
         let shard = HolderId(sender.0).shard(SHARDS);
         let lane = LaneId { shard, replica: ReplicaId(replica), kind, incarnation: Incarnation(1) };
         let entry = Entry { sender, key, action };
-        let routed = Routed { gateway: GatewayId(replica.into()), stamp: Stamp::at(time), entry };
+        let routed = Routed::new(GatewayId(replica.into()), Stamp::at(time), entry);
         codec::append(beat.bodies.entry(lane).or_default(), &routed);
         key
     }

@@ -41,9 +41,12 @@ impl Machine for Executor {
             ToExecutor::Recheck(keys) => crate::logouts::recheck(&self.runner.engine, from, keys, out),
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
             ToExecutor::Probe { sender, key } => out.send(from, self.runner.probe(sender, key)),
-            ToExecutor::Query { id, asker, query } => {
-                let is_audit = query == Query::Audit && asker.sender.reads_all() && self.feed.is_caught_up();
-                let question = Question { gateway: from, id, asker, query };
+            ToExecutor::Query { id, asker, generation, query } => {
+                let question = Question { gateway: from, id, asker, generation, query };
+                let is_audit = question.query == Query::Audit
+                    && asker.sender.reads_all()
+                    && !self.runner.engine.has_ended(asker.sender, generation)
+                    && self.feed.is_caught_up();
                 if is_audit {
                     self.archive_reader.audit(&mut self.runner.engine, question, out);
                 } else {

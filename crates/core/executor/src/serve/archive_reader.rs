@@ -216,7 +216,7 @@ impl ReadJob {
             Done::Send(to, message, bytes)
         };
         match self {
-            Self::Query(Question { gateway, id, asker, query }, fate) => {
+            Self::Query(Question { gateway, id, asker, query, .. }, fate) => {
                 let answer = answer(view, index, asker.sender, query, fate).unwrap_or_else(Answer::Error);
                 send(gateway, ToGateway::Answer { id, answer }.into())
             }

@@ -6,6 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -27,6 +28,7 @@ pub struct Question {
     pub gateway: NodeId,
     pub id: u64,
     pub asker: Identity,
+    pub generation: Generation,
     pub query: Query,
 }
 
@@ -93,7 +95,11 @@ impl Queries {
         let (now_us, before_us) = (reader.now_us, common.spent_us);
         let Some(question) = self.pop() else { return };
         let Identity { sender, holder } = question.asker;
-        match reader.answer(sender, &question.query, common) {
+        let answer = match reader.engine.has_ended(sender, question.generation) {
+            true => Some(Answer::Error(QueryError::Forbidden)),
+            false => reader.answer(sender, &question.query, common),
+        };
+        match answer {
             Some(answer) => question.answer(answer, out),
             None => archive_reader.ask(reader.known_fate(sender, &question.query), question, out),
         }

@@ -53,7 +53,7 @@ impl Requests {
     /// Answers some, and returns when to call again.
     pub fn poll(&mut self, reader: &Reader, archive_reader: &mut ArchiveReader, out: &mut Outbox) -> Micros {
         self.logins.serve(KEYS_PER_POLL, |gateway, keys| {
-            let keys = keys.into_iter().map(|key| (key, reader.engine.identify(&key))).collect();
+            let keys = keys.into_iter().map(|key| (key, reader.engine.login(&key))).collect();
             out.send(gateway, ToGateway::Identified { time: reader.engine.header().time, keys });
         });
         self.look_ups.serve(KEYS_PER_POLL, |gateway, keys| {

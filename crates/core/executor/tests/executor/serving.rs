@@ -1,7 +1,10 @@
 //! Heartbeats, look-ups, queries and streams.
 
 use tidewater_executor::Retention;
+use tidewater_types::action::Operation;
+use tidewater_types::admin::{Admin, Logout};
 use tidewater_types::block::Party;
+use tidewater_types::login::Generation;
 use tidewater_types::peer::{ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
@@ -36,7 +39,13 @@ fn an_audit_is_gathered_off_the_executors_thread() {
     world.trade_ms(50, 5);
     let asker = Identity { sender: SenderId::OPERATOR, holder: HolderId(0) };
     world.node(NODE).disk_stalled = true;
-    assert_eq!(world.ask(NODE, ToExecutor::Query { id: 1, asker, query: Query::Audit }), []);
+    assert_eq!(
+        world.ask(
+            NODE,
+            ToExecutor::Query { id: 1, asker, generation: Default::default(), query: Query::Audit }
+        ),
+        []
+    );
     let height = world.header(NODE).height;
     let Answer::Account(alice) = world.query(NODE, ALICE, Query::Account { account: AccountId(0) }) else {
         panic!("no account")
@@ -68,7 +77,31 @@ fn nothing_is_answered_until_the_primary_is_active() {
     let [ToGateway::Identified { keys: identities, .. }] = &world.take_inbox()[..] else {
         panic!("no identity")
     };
-    assert_eq!(identities[0].1.unwrap().sender, ALICE);
+    assert_eq!(identities[0].1.unwrap().identity.sender, ALICE);
+}
+
+#[test]
+fn a_replaced_key_reads_nothing_and_a_disconnection_is_told_again() {
+    let mut world = World::with_venue(1, Retention::default());
+    let (public_key, alices) = (PublicKey([0xee; 32]), holder(ALICE).holder);
+    for admin in [
+        Admin::Disconnect { holder: alices },
+        Admin::ReplaceKey { sender: ALICE, public_key },
+        Admin::ReplaceKey { sender: SenderId::OPERATOR, public_key: PublicKey([0xef; 32]) },
+    ] {
+        world.submit(0, SenderId::OPERATOR, Action::Operate(Box::new(Operation::Admin(admin))));
+        world.run_ms(20);
+    }
+    let account = Query::Account { account: AccountId(0) };
+    for (asker, query) in [(ALICE, account.clone()), (SenderId::OPERATOR, Query::Audit)] {
+        assert_eq!(world.query(NODE, asker, query), Answer::Error(QueryError::Forbidden));
+    }
+    let query = ToExecutor::Query { id: 1, asker: holder(ALICE), generation: Generation(1), query: account };
+    assert!(matches!(world.ask(NODE, query)[..], [ToGateway::Answer { answer: Answer::Account(_), .. }]));
+    assert_eq!(
+        world.ask(NODE, ToExecutor::Recheck(vec![ALICE_KEY, public_key])),
+        [ToGateway::LogOut(vec![Logout::Key(ALICE_KEY), Logout::Holder { holder: alices, disconnects: 1 }])]
+    );
 }
 
 #[test]
@@ -109,7 +142,15 @@ fn a_flood_of_queries_waits_or_is_refused_while_trading_goes_on() {
     let mut world = World::with_venue(1, Retention::default());
     world.inbox.clear();
     (0..20_000).for_each(|id| {
-        world.send(NODE, ToExecutor::Query { id, asker: holder(ALICE), query: Query::Markets })
+        world.send(
+            NODE,
+            ToExecutor::Query {
+                id,
+                asker: holder(ALICE),
+                generation: Default::default(),
+                query: Query::Markets,
+            },
+        )
     });
     world.junk(1, 1);
     world.commit(true);
@@ -166,9 +207,20 @@ fn one_holders_pile_of_costly_queries_delays_no_other_holder() {
     world.commit(true);
     let Answer::Header(header) = world.query(NODE, BOB, Query::Header { height: None }) else { panic!() };
     let (asker, query) = (holder(SenderId::OPERATOR), Query::Block { height: header.height });
-    (0..200).for_each(|id| world.send(NODE, ToExecutor::Query { id, asker, query: query.clone() }));
+    (0..200).for_each(|id| {
+        world
+            .send(NODE, ToExecutor::Query { id, asker, generation: Default::default(), query: query.clone() })
+    });
     for _ in 0..100 {
-        world.send(NODE, ToExecutor::Query { id: 777, asker: holder(BOB), query: Query::Markets });
+        world.send(
+            NODE,
+            ToExecutor::Query {
+                id: 777,
+                asker: holder(BOB),
+                generation: Default::default(),
+                query: Query::Markets,
+            },
+        );
         world.wait_ms(2);
         assert!(
             world.take_inbox().iter().any(|message| matches!(message, ToGateway::Answer { id: 777, .. }))

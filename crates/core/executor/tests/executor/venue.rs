@@ -104,7 +104,11 @@ impl World {
 
     pub fn query(&mut self, node: NodeId, asker: SenderId, query: Query) -> Answer {
         self.wait_ms(20);
-        match &self.ask(node, ToExecutor::Query { id: 7, asker: holder(asker), query })[..] {
+        match &self.ask(
+            node,
+            ToExecutor::Query { id: 7, asker: holder(asker), generation: Default::default(), query },
+        )[..]
+        {
             [ToGateway::Answer { id: 7, answer }] => answer.clone(),
             other => panic!("got {other:?}"),
         }

@@ -166,7 +166,7 @@ impl World {
             LaneId { shard: Shard(0), replica: ReplicaId(author), kind, incarnation: tips.incarnation };
         let mut body = Vec::new();
         entries.into_iter().for_each(|entry| {
-            codec::append(&mut body, &Routed { gateway: GatewayId(0), stamp: Default::default(), entry })
+            codec::append(&mut body, &Routed::new(GatewayId(0), Default::default(), entry))
         });
         let batch = Batch::new(lane, 0, tips.tips[kind as usize], None, body.into());
         tips.tips[kind as usize] = batch.tip;

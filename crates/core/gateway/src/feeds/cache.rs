@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use bytes::Bytes;
 use tidewater_types::block::{Block, BlockHeader};
+use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToExecutor;
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -233,8 +234,16 @@ impl BlockCache {
                 Query::Block { height }
             };
             let (asker, holder) = (SenderId::OPERATOR, HolderId(SenderId::OPERATOR.0));
-            cx.queries
-                .ask(cx.now.mono_us, Question { waiter: Waiter::BlockCache(height), asker, holder, query });
+            cx.queries.ask(
+                cx.now.mono_us,
+                Question {
+                    waiter: Waiter::BlockCache(height),
+                    asker,
+                    holder,
+                    generation: Generation::ENDLESS,
+                    query,
+                },
+            );
         }
     }
 }

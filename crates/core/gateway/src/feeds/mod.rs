@@ -329,7 +329,8 @@ impl Feeds {
 /// Asks what `subscription` must know before it reads on, and says whether there was anything.
 fn check(id: SubscriptionId, subscription: &Subscription, cx: &mut Context) -> bool {
     let Some(query) = subscription.check() else { return false };
-    let Interest { asker, holder, .. } = subscription.interest;
-    cx.queries.ask(cx.now.mono_us, Question { waiter: Waiter::Subscription(id), asker, holder, query });
+    let Interest { asker, holder, generation, .. } = subscription.interest;
+    cx.queries
+        .ask(cx.now.mono_us, Question { waiter: Waiter::Subscription(id), asker, holder, generation, query });
     true
 }

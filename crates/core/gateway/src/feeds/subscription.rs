@@ -2,6 +2,7 @@
 
 use tidewater_types::block::{Block, Record};
 use tidewater_types::client::{Topic, Update};
+use tidewater_types::login::Generation;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{Action, Entry, Height, HolderId, SenderId, UnixMillis};
 
@@ -15,6 +16,7 @@ pub struct Interest {
     pub id: u32,
     pub asker: SenderId,
     pub holder: HolderId,
+    pub generation: Generation,
     pub topic: Topic,
     pub from: Option<Height>,
 }

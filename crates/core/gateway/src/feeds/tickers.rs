@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use std::mem;
 
 use tidewater_types::client::Update;
+use tidewater_types::login::Generation;
 use tidewater_types::query::market::{MarketAnswer, MarketQuery, Ticker};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Height, HolderId, MarketId, Micros, SenderId};
@@ -36,7 +37,10 @@ impl Tickers {
             // Its own allowance, so that no crowd of anonymous queries holds it up.
             let (asker, holder) = (SenderId::PUBLIC, HolderId(SenderId::READER.0));
             let query = Query::Market(MarketQuery::Tickers { market: None });
-            cx.queries.ask(cx.now.mono_us, Question { waiter: Waiter::Tickers, asker, holder, query });
+            cx.queries.ask(
+                cx.now.mono_us,
+                Question { waiter: Waiter::Tickers, asker, holder, generation: Generation::ENDLESS, query },
+            );
         }
     }
 

@@ -187,6 +187,8 @@ impl Machine for Gateway {
                     out.send(next, ToExecutor::LookUp(keys));
                 }
             }
+            // The one in use has been asked too. Another may have slept since the question.
+            ToGateway::Identified { .. } if self.routes.executor() != Some(from) => {}
             ToGateway::Identified { time, keys } => {
                 self.watermarks
                     .logged_in(now.mono_us, keys.iter().filter(|(_, known)| known.is_some()).count());
@@ -246,10 +248,10 @@ impl Machine for Gateway {
         }
         self.signatures.poll(&mut self.sessions, &mut self.jobs);
         let reader = self.routes.reader();
+        // A new executor is asked which logins have ended before it is asked for blocks to feed them.
+        let more_logins = self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, out);
         let (feeds, mut cx) = self.feeds(now);
-        let more = feeds.poll(reader, &mut cx, out)
-            | self.queries.poll(&self.routes, out)
-            | self.logins.poll(now_us, self.routes.executor(), &mut self.sessions, out);
+        let more = more_logins | feeds.poll(reader, &mut cx, out) | self.queries.poll(&self.routes, out);
 
         let silent_us = self.routes.workers.iter().map(|workers| workers.due_us).min();
         let deadlines_us = [copies_us, silent_us, self.watermarks.due_us(), more.then_some(now_us)];

@@ -9,6 +9,7 @@ use ed25519_dalek::{Signer, SigningKey};
 use tidewater_gateway::{ConnectionId, Gateway};
 use tidewater_types::block::{Block, BlockHeader, Record};
 use tidewater_types::client::{CertificateHash, PROTOCOL_VERSION, Reply, Request, Verdict, login_message};
+use tidewater_types::login::{Generation, Login};
 use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{
     Decline, Message, Notice, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
@@ -112,6 +113,9 @@ pub struct Rig {
     pub replies: Vec<(ConnectionId, Reply)>,
     linked: BTreeSet<NodeId>,
     pub identities: BTreeMap<PublicKey, Identity>,
+    /// Of every key, and of every holder.
+    pub generation: Generation,
+    pub disconnects: u32,
     out: Outbox,
     serial: u128,
 }
@@ -166,6 +170,8 @@ impl Rig {
             replies: Vec::new(),
             linked: BTreeSet::new(),
             identities: (0..REGISTERED).map(identity).collect(),
+            generation: Generation(0),
+            disconnects: 0,
             out: Outbox::default(),
             serial: 0,
         };
@@ -390,13 +396,18 @@ impl Rig {
             Message::Executor(ToExecutor::Shadow(true)) => _ = self.shadowing.insert(node),
             Message::Executor(ToExecutor::Shadow(false)) => _ = self.shadowing.remove(&node),
             Message::Executor(ToExecutor::Identify(keys)) => {
-                let keys = keys.into_iter().map(|key| (key, self.identities.get(&key).copied())).collect();
+                let keys = keys.into_iter().map(|key| (key, self.login(&key))).collect();
                 let time = self.blocks.last().map_or(0, |block| block.header.time);
                 self.hear(node, ToGateway::Identified { time, keys });
             }
-            Message::Executor(ToExecutor::Recheck(mut keys)) => {
-                keys.retain(|key| !self.identities.contains_key(key));
-                self.hear(node, ToGateway::LogOut(keys.into_iter().map(admin::Logout::Key).collect()));
+            Message::Executor(ToExecutor::Recheck(keys)) => {
+                let logout = |key| match self.login(&key) {
+                    Some(Login { identity, disconnects, .. }) => {
+                        admin::Logout::Holder { holder: identity.holder, disconnects }
+                    }
+                    None => admin::Logout::Key(key),
+                };
+                self.hear(node, ToGateway::LogOut(keys.into_iter().map(logout).collect()));
             }
             Message::Executor(ToExecutor::LookUp(keys)) if self.repairing.contains(&node) => {
                 self.hear(node, ToGateway::FatesLacking(keys));
@@ -413,7 +424,7 @@ impl Rig {
                 };
                 self.hear(node, ToGateway::Probed { notice: Notice { sender, key, fate }, time });
             }
-            Message::Executor(ToExecutor::Query { id, asker, query }) => {
+            Message::Executor(ToExecutor::Query { id, asker, query, .. }) => {
                 let answer = self.answer(node, asker.sender, &query).unwrap_or_else(Answer::Error);
                 self.queried.push((node, query));
                 self.hear(node, ToGateway::Answer { id, answer });
@@ -423,6 +434,11 @@ impl Rig {
             Message::Executor(ToExecutor::BlocksTaken(_)) => {}
             other => panic!("{node} did not expect {other:?}"),
         }
+    }
+
+    pub fn login(&self, key: &PublicKey) -> Option<Login> {
+        let identity = *self.identities.get(key)?;
+        Some(Login { identity, generation: self.generation, disconnects: self.disconnects })
     }
 
     fn fate(&self, node: NodeId, sender: SenderId, key: Key) -> Fate {

@@ -4,8 +4,9 @@ use ed25519_dalek::Signer;
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
 use tidewater_types::client::*;
+use tidewater_types::login::{Generation, Signatory};
 use tidewater_types::machine::{Command, Machine, Outbox};
-use tidewater_types::peer::{Message, ToExecutor};
+use tidewater_types::peer::{Message, ToExecutor, ToGateway};
 use tidewater_types::venue::Identity;
 use tidewater_types::*;
 
@@ -306,6 +307,53 @@ fn a_key_that_was_revoked_while_the_executor_failed_is_logged_out_by_the_next() 
     rig.identities.remove(&public(BOB));
     rig.faults.insert(executor(0), Fault::Down);
     rig.run_ms(100);
-    assert_eq!(complaint(&mut rig), (OTHER, "logged out: a key was replaced or retired".into()));
+    assert_eq!(complaint(&mut rig), (OTHER, "unavailable: logged out: a key was replaced or retired".into()));
     assert_eq!(rig.metric("gateway_connections"), 1.0);
+}
+
+#[test]
+fn a_disconnection_that_was_missed_closes_the_connections_from_before_it() {
+    let mut rig = Rig::new();
+    rig.disconnects = 1;
+    rig.connect(OTHER, &[ALICE]);
+    rig.faults.insert(executor(0), Fault::Down);
+    rig.run_ms(100);
+    let reason = "unavailable: logged out: the operator closed this holder's connections";
+    assert_eq!(complaint(&mut rig), (CLIENT, reason.into()));
+    assert_eq!(rig.metric("gateway_connections"), 1.0);
+}
+
+#[test]
+fn an_executor_that_wakes_with_an_old_answer_logs_nobody_in() {
+    let mut rig = Rig::new();
+    let (challenge, login) = (rig.open(OTHER), rig.login(&public(BOB)));
+    rig.identities.remove(&public(BOB));
+    rig.log_in(OTHER, BOB, &challenge);
+    rig.hear(executor(1), ToGateway::Identified { time: 1, keys: vec![(public(BOB), login)] });
+    rig.run_ms(600);
+    assert_eq!(complaint(&mut rig), (OTHER, NOT_REGISTERED.into()));
+}
+
+#[test]
+fn a_gateway_with_no_blocks_logs_nobody_in() {
+    let mut rig = Rig::new();
+    let challenge = rig.open(OTHER);
+    rig.sealing = false;
+    rig.run_ms(1_500);
+    rig.log_in(OTHER, BOB, &challenge);
+    assert!(complaint(&mut rig).1.starts_with("unavailable"));
+}
+
+#[test]
+fn a_copy_says_which_key_and_which_agent_it_came_by() {
+    let mut rig = Rig::new();
+    rig.generation = Generation(2);
+    rig.connect(OTHER, &[ALICE]);
+    rig.submit_order(1);
+    assert_eq!(rig.submission().1.signatory, None);
+    let entry = rig.cancel();
+    rig.gateway.submit_as_agent(rig.now, OTHER, 2, entry, [7; 20]);
+    rig.settle();
+    let signatory = Signatory { generation: Generation(2), agent: Some([7; 20]) };
+    assert_eq!(rig.submission().1.signatory, Some(Box::new(signatory)));
 }

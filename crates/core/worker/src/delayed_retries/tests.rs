@@ -17,7 +17,14 @@ fn delayed_retries(round_trip_us: Micros) -> DelayedRetries {
 fn offer(delayed_retries: &mut DelayedRetries, now_ms: u64, sender: SenderId, age_ms: u64) -> bool {
     let key = Key::new(START_MS + now_ms - age_ms, 0);
     let entry = Entry { sender, key, action: Action::DeadMan { at: None } };
-    let copy = Submission { ticket: now_ms, holder: HolderId(sender.0), insist: false, age_us: 0, entry };
+    let copy = Submission {
+        ticket: now_ms,
+        holder: HolderId(sender.0),
+        insist: false,
+        age_us: 0,
+        entry,
+        signatory: None,
+    };
     delayed_retries.keep(
         Now { mono_us: now_ms * 1000, wall_ms: START_MS + now_ms },
         GatewayId(0),

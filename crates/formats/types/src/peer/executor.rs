@@ -7,6 +7,7 @@ use bytes::Bytes;
 
 use crate::batch::{Batch, LaneId};
 use crate::dag::Anchor;
+use crate::login::Generation;
 use crate::query::Query;
 use crate::replay::Replay;
 use crate::venue::Identity;
@@ -43,7 +44,8 @@ pub enum ToExecutor {
     /// exits as well. The first to arrive answers the client, so one slow executor delays none of those.
     Shadow(bool),
     Identify(Vec<PublicKey>),
-    /// Keys that are logged in. Those that no longer work are named in a [`super::ToGateway::LogOut`].
+    /// Keys that are logged in. Those that no longer work, and holders that have been disconnected, are named in a
+    /// [`super::ToGateway::LogOut`].
     Recheck(Vec<PublicKey>),
     /// Answered with [`super::ToGateway::Fates`] and [`super::ToGateway::FatesLacking`].
     LookUp(Vec<(SenderId, Key)>),
@@ -56,6 +58,8 @@ pub enum ToExecutor {
     Query {
         id: u64,
         asker: Identity,
+        /// Of the key that the asker logged in with.
+        generation: Generation,
         query: Query,
     },
     /// Send every whole block from this height on, or stop.

@@ -5,9 +5,9 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::admin::Logout;
 use crate::block::{Block, BlockHeader, OrderRef};
 use crate::detail::Detail;
+use crate::login::Login;
 use crate::query::usage::Usage;
 use crate::query::{Answer, QueryError};
-use crate::venue::Identity;
 use crate::{Class, Fate, Height, Key, PublicKey, SenderId, UnixMillis};
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -43,7 +43,7 @@ pub enum ToGateway {
     /// Whose keys these were, as of a block that was sealed at `time`.
     Identified {
         time: UnixMillis,
-        keys: Vec<(PublicKey, Option<Identity>)>,
+        keys: Vec<(PublicKey, Option<Login>)>,
     },
     Fates(Vec<Notice>),
     /// The answer to a probe. `time` is that of the newest anchor that has run to its end.

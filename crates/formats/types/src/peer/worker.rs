@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::batch::{Batch, LaneId, Tip};
+use crate::login::Signatory;
 use crate::venue::Policy;
 use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
 
@@ -51,6 +52,7 @@ pub struct Submission {
     /// How long ago the copy reached the gateway. The worker takes it off its own time to make the stamp.
     pub age_us: u32,
     pub entry: Entry,
+    pub signatory: Option<Box<Signatory>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -48,6 +48,9 @@ impl Bridged {
             }
             Event::Request(request) => gateway.handle_request(now, connection_id(id), request),
             Event::Vouched(public_key) => gateway.vouch(now, connection_id(id), public_key),
+            Event::SubmittedByAgent { id: copy, entry, agent } => {
+                gateway.submit_as_agent(now, connection_id(id), copy, entry, agent)
+            }
             Event::Closed => {
                 self.open.remove(&id);
                 gateway.close(connection_id(id));

@@ -93,7 +93,7 @@ fn assert_owners_can_cancel(engine: &mut Engine, old: &State) {
         let (now, action) =
             (engine.header().time, Action::CancelAll { account: Some(row.id), market: None, agent: None });
         let entry = Entry { sender: row.owner, key: Key::new(now, rest), action };
-        engine.apply(&[Routed { gateway: GatewayId(0), stamp: Stamp::at(now), entry }], &mut |_, _| {});
+        engine.apply(&[Routed::new(GatewayId(0), Stamp::at(now), entry)], &mut |_, _| {});
         assert_eq!(open_orders(engine, row.id), []);
     }
 }

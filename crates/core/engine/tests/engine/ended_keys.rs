@@ -1,0 +1,134 @@
+//! A key that was replaced or retired, and a link's agent that was replaced, have no power, whatever gateways pass on.
+
+use tidewater_types::action::Operation;
+use tidewater_types::admin::{Admin, Logout};
+use tidewater_types::batch::Routed;
+use tidewater_types::link::Signer;
+use tidewater_types::login::{Generation, Signatory};
+use tidewater_types::stamp::Stamp;
+use tidewater_types::*;
+
+use crate::admin::run;
+use crate::links::add_link;
+use crate::venue::{DOLLAR, Venue, order, public_key, restored};
+
+const VOID: Effect = Effect::Rejected(Rejection::NotAuthorised);
+
+fn admin(admin: Admin) -> Action {
+    Action::Operate(Box::new(Operation::Admin(admin)))
+}
+
+fn commit(venue: &mut Venue, sender: SenderId, signatory: Signatory, action: Action) -> Key {
+    let entry = venue.entry(sender, action);
+    let key = entry.key;
+    let routed = Routed::new(GatewayId(0), Stamp::at(venue.now), entry);
+    venue.engine.apply(&[Routed { signatory: signatory.unless_default(), ..routed }], &mut |_, _| {});
+    key
+}
+
+fn run_by(venue: &mut Venue, sender: SenderId, signatory: Signatory, action: Action) -> Effect {
+    venue.seal();
+    venue.engine = restored(&venue.engine.snapshot());
+    let key = commit(venue, sender, signatory, action);
+    venue.seal();
+    venue.effect(sender, key)
+}
+
+fn key_number(generation: u32) -> Signatory {
+    Signatory { generation: Generation(generation), agent: None }
+}
+
+#[test]
+fn only_a_senders_newest_key_moves_money_or_prices() {
+    let mut venue = Venue::new();
+    let (owner, account) = venue.open(1_000 * DOLLAR);
+    venue.seal();
+    let amount = Money(DOLLAR);
+    for (sender, action) in [
+        (owner, Action::Withdraw { account, amount }),
+        (SenderId::ORACLE, Action::Prices(vec![(MarketId(0), Price(10_000))])),
+        (SenderId::OPERATOR, Action::Operate(Box::new(Operation::Deposit { account, amount }))),
+    ] {
+        for newest in 1..=2 {
+            venue.wait(6_000);
+            let public_key = public_key(100 * newest + sender.0);
+            assert_eq!(
+                run(&mut venue, SenderId::OPERATOR, admin(Admin::ReplaceKey { sender, public_key })),
+                Effect::Done
+            );
+            assert_eq!(venue.engine.login(&public_key).unwrap().generation, Generation(newest));
+            for generation in 0..=newest {
+                let expected = if generation == newest { Effect::Done } else { VOID };
+                assert_eq!(run_by(&mut venue, sender, key_number(generation), action.clone()), expected);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_replaced_key_cancels_nothing_and_what_it_left_waiting_does_not_run() {
+    let mut venue = Venue::new();
+    let (owner, account) = venue.open(1_000 * DOLLAR);
+    venue.seal();
+    let bid = Order { time_in_force: TimeInForce::GoodTillCancelled, ..order(account, Side::Buy, 1, 9_900) };
+    let resting = venue.send(owner, Action::Place(bid));
+    venue.seal();
+    let waiting = [Action::Place(bid), Action::Withdraw { account, amount: Money(DOLLAR) }]
+        .map(|it| venue.send(owner, it));
+    venue.send(SenderId::OPERATOR, admin(Admin::ReplaceKey { sender: owner, public_key: public_key(100) }));
+    let later = commit(&mut venue, owner, key_number(1), Action::Withdraw { account, amount: Money(DOLLAR) });
+    venue.seal();
+    assert_eq!(waiting.map(|key| venue.effect(owner, key)), [VOID; 2]);
+    assert_eq!(venue.effect(owner, later), Effect::Done);
+    assert_eq!(run_by(&mut venue, owner, key_number(0), Action::Cancel { order: resting }), VOID);
+    assert_eq!(venue.engine.resting_orders(), 1);
+}
+
+#[test]
+fn a_retired_key_and_the_readers_old_key_have_ended() {
+    let mut venue = Venue::new();
+    let (owner, _) = venue.open(DOLLAR);
+    let agent = venue.mint(owner);
+    venue.seal();
+    let arm = Action::DeadMan { at: Some(venue.now + 60_000) };
+    assert_eq!(run_by(&mut venue, agent, key_number(0), arm.clone()), Effect::Done);
+    run(&mut venue, owner, Action::RetireKey { agent });
+    assert_eq!(run_by(&mut venue, agent, key_number(0), arm), VOID);
+
+    for number in [100, 101] {
+        let replace = Admin::ReplaceKey { sender: SenderId::READER, public_key: public_key(number) };
+        run(&mut venue, SenderId::OPERATOR, admin(replace));
+    }
+    assert_eq!([1, 2].map(|it| venue.engine.has_ended(SenderId::READER, Generation(it))), [true, false]);
+}
+
+#[test]
+fn a_links_agent_trades_until_it_is_replaced_or_expires() {
+    let mut venue = Venue::new();
+    let (link, account) = add_link(&mut venue);
+    let trades = |venue: &mut Venue, agent: Option<u8>| {
+        let signatory = Signatory { agent: agent.map(|it| [it; 20]), ..Signatory::default() };
+        run_by(venue, link, signatory, Action::Place(order(account, Side::Buy, 1, 9_900))) != VOID
+    };
+    for agent in [1, 2] {
+        let signer = Signer { name: None, address: [agent; 20], expires: Some(venue.now + 1_000) };
+        run(&mut venue, link, Action::SetSigner(Box::new(signer)));
+        assert_eq!([1, 2].map(|it| trades(&mut venue, Some(it))), [agent == 1, agent == 2]);
+    }
+    venue.wait(1_000);
+    assert_eq!([Some(2), None].map(|it| trades(&mut venue, it)), [false, true]);
+}
+
+#[test]
+fn a_disconnection_stays_on_record_for_gateways_that_missed_it() {
+    let mut venue = Venue::new();
+    let (owner, _) = venue.open(DOLLAR);
+    let holder = HolderId(owner.0);
+    for disconnects in 1..=2 {
+        venue.send(SenderId::OPERATOR, admin(Admin::Disconnect { holder }));
+        assert_eq!(venue.engine.take_logouts(), [Logout::Holder { holder, disconnects }]);
+        venue.seal();
+        venue.engine = restored(&venue.engine.snapshot());
+        assert_eq!(venue.engine.login(&public_key(owner.0)).unwrap().disconnects, disconnects);
+    }
+}
