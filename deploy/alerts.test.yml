@@ -104,6 +104,13 @@ tests:
       - { eval_time: 31m, expr: 'count(ALERTS{alertname="ClusterFilesDiffer", alertstate="firing"})', exp_samples: [value: 1] }
   - interval: 1m
     input_series:
+      - { series: 'tidewater_members_digest{node="executor-0"}', values: 7x40 8x40 }
+      - { series: 'tidewater_members_digest{node="follower-0"}', values: 7x80 }
+    promql_expr_test:
+      - { eval_time: 40m, expr: 'count(ALERTS{alertname="ClusterFilesDiffer", alertstate="firing"})' }
+      - { eval_time: 75m, expr: 'count(ALERTS{alertname="ClusterFilesDiffer", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
       - { series: 'tidewater_taking_traders', values: 1x12 }
       - { series: 'tidewater_venue_time_seconds{node="primary-0"}', values: 0+60x5 400+60x6 }
     promql_expr_test:

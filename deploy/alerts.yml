@@ -145,7 +145,9 @@ groups:
           summary: "{{ $labels.node }} keeps refusing a node that was removed or replaced, or runs twice."
 
       - alert: ClusterFilesDiffer
-        expr: max(tidewater_peers_with_other_settings) > 0
+        expr: >
+          max(tidewater_peers_with_other_settings) > 0
+          or count(count_values("digest", tidewater_members_digest)) > 1
         for: 30m
         labels: { severity: ticket }
         annotations:

@@ -3,7 +3,7 @@ use std::process::ExitCode;
 
 use clap::builder::PossibleValuesParser;
 use tidewater_config::tls::{Authority, Rotation};
-use tidewater_config::{Folder, HostList};
+use tidewater_config::{Edit, Folder, HostList};
 use tidewater_types::NodeId;
 
 use super::table::print;
@@ -19,6 +19,10 @@ pub struct Args {
     /// address, or a key that has leaked
     #[arg(long, value_name = "HOST")]
     replace: Vec<String>,
+    /// Allow an edit that shuts out more than three replicas, since the venue is stopped. Their successors
+    /// then need the old machines' data, or a restore
+    #[arg(long)]
+    stopped: bool,
     /// Replace the certificate authority in three steps, in this order, with a rolling restart after each
     #[arg(long, value_name = "STEP", value_parser = PossibleValuesParser::new(["add", "switch", "drop"]))]
     authority: Option<String>,
@@ -35,7 +39,8 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     if let Some((step, _)) = rotation {
         Authority::rotate(&folder, step)?;
     }
-    let (cluster, changes) = hosts.provision_replacing(&folder, &args.replace)?;
+    let (cluster, changes) =
+        hosts.provision_replacing(&folder, &Edit { replaced: args.replace, is_stopped: args.stopped })?;
     print("Copy each folder to its host, and there run `tidewater node NAME --dir FOLDER` for each name:\n")?;
     for (host, nodes) in cluster.nodes_by_host() {
         let processes = nodes.iter().filter(|node| !matches!(node, NodeId::Executor(_)));

@@ -36,8 +36,18 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
-    let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
     start_logging();
+    let cluster = match ClusterFile::load(&Folder::new(&args.dir).cluster_file()) {
+        Ok(cluster) => cluster,
+        Err(error) => {
+            tracing::error!("{error}");
+            return Ok(ExitCode::from(DO_NOT_RESTART));
+        }
+    };
+    Ok(run_in(&cluster, &args).map_or_else(|error| exit_code(&error), |()| ExitCode::SUCCESS))
+}
+
+fn run_in(cluster: &ClusterFile, args: &Args) -> anyhow::Result<()> {
     // A launcher has written them itself.
     if !args.launched {
         durable::adopt_configuration(&cluster.folder, args.name.0)?;
@@ -50,21 +60,18 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
             NodeId::Worker(..) => memory::stay_ahead_of_the_heap(32, RESTART)?,
             NodeId::Gateway(_) => memory::stay_ahead_of_the_heap(150, RESTART)?,
             node => {
-                memory::prepare_for(MEMORY_PER_SNAPSHOT_BYTE * snapshot_bytes(&cluster, node))?;
+                memory::prepare_for(MEMORY_PER_SNAPSHOT_BYTE * snapshot_bytes(cluster, node))?;
                 memory::stay_ahead_of_the_heap(90, Duration::ZERO)?;
             }
         }
     }
     let options = Options { launched: args.launched, force_start: args.force_start, core: args.core };
-    let Err(error) = tidewater_node::run(&cluster, args.name.0, options) else {
-        return Ok(ExitCode::SUCCESS);
-    };
+    tidewater_node::run(cluster, args.name.0, options)
+}
+
+fn exit_code(error: &anyhow::Error) -> ExitCode {
     tracing::error!("{error:#}");
-    Ok(if tidewater_node::needs_a_person(&error) {
-        ExitCode::from(DO_NOT_RESTART)
-    } else {
-        ExitCode::FAILURE
-    })
+    if tidewater_node::needs_a_person(error) { ExitCode::from(DO_NOT_RESTART) } else { ExitCode::FAILURE }
 }
 
 fn log_level(setting: &str) -> Option<LevelFilter> {

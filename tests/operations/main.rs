@@ -3,6 +3,7 @@
 mod deploy;
 mod deployment;
 mod faults;
+mod files;
 mod history;
 mod power;
 mod shards;

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde_json::json;
-use tidewater_client::{Client, Error, Failure, Options, Sender};
+use tidewater_client::{Client, Endpoint, Error, Failure, Options, Sender};
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_json as json;
 use tidewater_types::admin::{AdminAnswer, AdminQuery, SenderView};
@@ -114,7 +114,9 @@ impl Venue {
         options.gateways.rotate_left(self.gateway);
         if ROLES.contains(&signer) {
             let private = Options::from_private_gateways(&cluster)?.gateways;
-            options.gateways.retain(|gateway| private.contains(gateway));
+            let as_private =
+                |it: &Endpoint| private.iter().find(|other| other.address == it.address).cloned();
+            options.gateways = options.gateways.iter().filter_map(as_private).collect();
             ensure!(
                 !private.is_empty(),
                 "the {signer} needs a private gateway, and {} has none: run `tidewater init` again to add them",

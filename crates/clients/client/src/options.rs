@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use tidewater_config::{ClusterFile, Gateway, tls};
+use tidewater_types::NodeId;
 use tidewater_types::key::KEY_LIFETIME_MS;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,22 +51,28 @@ impl Options {
 
     /// Every gateway of a cluster file, trusting the `ca.pem` beside it.
     pub fn from_cluster(cluster: &ClusterFile) -> Result<Self, tidewater_config::Error> {
-        Self::from_gateways(cluster, |_| true)
+        Self::from_gateways(cluster, false)
     }
 
     /// The gateways at which the operator, the oracle and the reader can log in.
     pub fn from_private_gateways(cluster: &ClusterFile) -> Result<Self, tidewater_config::Error> {
-        Self::from_gateways(cluster, Gateway::is_private)
+        Self::from_gateways(cluster, true)
     }
 
-    fn from_gateways(
-        cluster: &ClusterFile,
-        wanted: fn(&Gateway) -> bool,
-    ) -> Result<Self, tidewater_config::Error> {
-        let gateways = cluster.gateways.iter().filter(|gateway| wanted(gateway)).map(|gateway| Endpoint {
-            address: gateway.clients.to_string(),
-            server_name: tls::GATEWAY_NAME.into(),
-        });
+    fn from_gateways(cluster: &ClusterFile, only_private: bool) -> Result<Self, tidewater_config::Error> {
+        // Any gateway's certificate, even a removed one's, has the common name. A trader may have been given a file
+        // with a few of the gateways and no numbers, so it asks for more only once a node has been replaced or removed.
+        let is_exact = only_private || cluster.revision() > 0;
+        let listed = cluster.gateway_ids().map(NodeId::Gateway).zip(&cluster.gateways);
+        let gateways =
+            listed.filter(|(_, it)| !only_private || it.is_private()).map(|(node, gateway)| Endpoint {
+                address: gateway.clients.to_string(),
+                server_name: if is_exact {
+                    tls::generation_name(node, cluster.generation(node))
+                } else {
+                    tls::GATEWAY_NAME.into()
+                },
+            });
         let region = |it: &Gateway| (it.clients.to_string(), cluster.replicas[it.home.index()].region);
         let tls = tls::client_config(&cluster.folder.ca_certificate())?;
         Ok(Self {

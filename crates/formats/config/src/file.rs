@@ -120,7 +120,8 @@ pub struct Gateway {
 
 impl Gateway {
     /// Whether it faces no internet, so that replicas take its word for the operator and the oracle.
-    /// Unless the file says, that holds only for one that listens on loopback and has no other name.
+    /// Unless the file says, that holds only for one that listens on loopback and has no other name, in a venue
+    /// that is all on loopback. In any other, a proxy may stand in front of it, and loading the file says no.
     pub fn is_private(&self) -> bool {
         self.private.unwrap_or(self.names.is_empty() && self.clients.is_loopback() && self.http.is_loopback())
     }
@@ -159,6 +160,12 @@ impl ClusterFile {
             (file.gateway_ids().collect(), file.follower_ids().collect());
         file.gateways.iter_mut().zip(gateways).for_each(|(it, id)| it.number = Some(id));
         file.followers.iter_mut().zip(followers).for_each(|(it, id)| it.number = Some(id));
+        if !file.is_on_loopback() {
+            file.gateways
+                .iter_mut()
+                .filter(|it| it.is_private())
+                .for_each(|it| _ = it.private.get_or_insert(false));
+        }
         Ok(file)
     }
 
@@ -166,15 +173,22 @@ impl ClusterFile {
     pub fn save(&self, folder: &Folder) -> Result<(), Error> {
         let path = folder.cluster_file();
         check::cluster(self).map_err(|it| Error::at(&path)(format!("`{}`: {}", it.key, it.problem)))?;
-        // Programs built with the first release read this file too, and know of no `number`.
         let mut file = self.clone();
-        if self.gateway_ids().zip(0..).all(|(id, place)| id.0 == place) {
-            file.gateways.iter_mut().for_each(|it| it.number = None);
-        }
-        if self.follower_ids().zip(0..).all(|(id, place)| id.0 == place) {
-            file.followers.iter_mut().for_each(|it| it.number = None);
+        // Without numbers, a table that is deleted by hand would move every later one onto another's certificate. But
+        // programs built with 0.1.0 know of no `number`, and can otherwise read the file of a venue that faces nobody.
+        if self.is_on_loopback() && self.gateways.iter().all(|it| it.private.is_none() && it.is_private()) {
+            if self.gateway_ids().zip(0..).all(|(id, place)| id.0 == place) {
+                file.gateways.iter_mut().for_each(|it| it.number = None);
+            }
+            if self.follower_ids().zip(0..).all(|(id, place)| id.0 == place) {
+                file.followers.iter_mut().for_each(|it| it.number = None);
+            }
         }
         durable::replace(&path, &toml::to_string(&file).map_err(Error::at(&path))?)
+    }
+
+    fn is_on_loopback(&self) -> bool {
+        self.replicas.iter().all(|replica| replica.primary.is_loopback())
     }
 
     pub fn layout(&self) -> Layout {
@@ -204,7 +218,8 @@ impl ClusterFile {
     /// A hash of the settings that nodes should share, and that they read only when they start.
     pub fn settings_digest(&self) -> Digest {
         let Layout { regions, round_trips_us, pace_us, .. } = self.layout();
-        Digest::of(&codec::encode(&(regions, round_trips_us, pace_us)))
+        let kept = format!("{:?}", (self.history, &self.store));
+        Digest::of(&codec::encode(&(regions, round_trips_us, pace_us, self.certify_first, kept)))
     }
 
     /// In the order of the entries. One with no number follows the one before.

@@ -56,6 +56,12 @@ pub struct ReplicaHosts {
     pub workers: Vec<String>,
 }
 
+impl ReplicaHosts {
+    pub(crate) fn worker_host(&self, shard: usize) -> &str {
+        self.workers.get(shard).unwrap_or(&self.host)
+    }
+}
+
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct GatewayHost {
@@ -102,7 +108,21 @@ impl HostList {
     }
 
     pub fn load(path: &Path) -> Result<Self, Error> {
-        read_toml(path, VERSION, check::hosts).map(Self::with_private_gateways)
+        let mut list: Self = read_toml(path, VERSION, check::hosts)?;
+        if !list.replicas.iter().all(|replica| is_loopback(&replica.host)) {
+            list.gateways
+                .iter_mut()
+                .filter(|it| it.is_private())
+                .for_each(|it| _ = it.private.get_or_insert(false));
+        }
+        Ok(list)
+    }
+
+    /// This list as an edit of the venue `before`: its replicas in the order of their numbers there.
+    pub(crate) fn after(&self, before: Option<&ClusterFile>) -> Self {
+        let replicas = before.map(|before| revise::replicas_by_number(&before.replicas, &self.replicas));
+        Self { replicas: replicas.unwrap_or_else(|| self.replicas.clone()), ..self.clone() }
+            .with_private_gateways()
     }
 
     /// The operator and the oracle need a private gateway. A list without any gets one in each region, on
@@ -133,7 +153,7 @@ impl HostList {
         folder: &Folder,
         next_port: impl FnMut(&str) -> Result<u16, String>,
     ) -> Result<ClusterFile, Error> {
-        self.plan_after(None, folder, next_port)
+        self.after(None).plan_after(None, folder, next_port)
     }
 
     /// Gateways and followers keep the numbers that they had `before`.
@@ -169,12 +189,12 @@ impl HostList {
             followers: Vec::new(),
         };
         // Replicas come first, so that adding a gateway or a follower moves none of their ports.
-        for ReplicaHosts { region, host, workers: hosts } in &self.replicas {
+        for replica @ ReplicaHosts { region, host, .. } in &self.replicas {
             let (primary, executor, admin) =
                 (address(host, false)?, address(host, false)?, address(host, true)?);
             let mut workers = Vec::new();
             for shard in 0..usize::from(self.shards) {
-                let host = hosts.get(shard).unwrap_or(host);
+                let host = replica.worker_host(shard);
                 workers.push(Worker { address: address(host, false)?, admin: address(host, true)? });
             }
             cluster.replicas.push(Replica { region: *region, primary, executor, admin, workers });

@@ -3,7 +3,10 @@
 //! A certificate names a node and a **generation**. `init` gives a new generation to every node that it
 //! adds, moves, replaces or removes, so the cluster file alone tells a retired machine from its successor.
 
-use tidewater_types::NodeId;
+use std::collections::{BTreeMap, BTreeSet};
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::{Digest, NodeId, codec};
 
 use crate::{ClusterFile, NodeName};
 
@@ -16,7 +19,46 @@ pub enum Outcast {
     Unlisted,
 }
 
+/// The part of a cluster file that says which machines are nodes.
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct Members {
+    listed: BTreeSet<NodeId>,
+    generations: BTreeMap<NodeId, u32>,
+}
+
+impl Members {
+    /// The newest generation that they include.
+    pub fn revision(&self) -> u32 {
+        self.generations.values().copied().max().unwrap_or(0)
+    }
+
+    /// A node that was added after the file was written is let in, so adding one needs no copying.
+    pub fn admit(&self, node: NodeId, generation: u32) -> Result<(), Outcast> {
+        if !self.listed.contains(&node) && generation <= self.revision() {
+            return Err(Outcast::Unlisted);
+        }
+        if generation < self.generations.get(&node).copied().unwrap_or(0) {
+            Err(Outcast::Replaced)
+        } else {
+            Ok(())
+        }
+    }
+}
+
 impl ClusterFile {
+    pub fn members(&self) -> Members {
+        let generations = self.generations.iter().map(|(name, &generation)| (name.0, generation)).collect();
+        Members { listed: self.nodes().collect(), generations }
+    }
+
+    /// The same in all files that have the same members and private gateways. It fits a metric.
+    pub fn members_digest(&self) -> u32 {
+        let private: Vec<_> = self.gateway_ids().filter(|&id| self.is_private(id)).collect();
+        u32::from_le_bytes(
+            *Digest::of(&codec::encode(&(self.members(), private))).0.first_chunk().expect("32 bytes"),
+        )
+    }
+
     pub fn generation(&self, node: NodeId) -> u32 {
         self.generations.get(&NodeName(node)).copied().unwrap_or(0)
     }
@@ -26,11 +68,25 @@ impl ClusterFile {
         self.generations.values().copied().max().unwrap_or(0)
     }
 
-    /// A node that was added after this file was written is let in, so adding one needs no copying.
     pub fn admits(&self, node: NodeId, generation: u32) -> Result<(), Outcast> {
-        if !self.contains(node) && generation <= self.revision() {
-            return Err(Outcast::Unlisted);
-        }
-        if generation < self.generation(node) { Err(Outcast::Replaced) } else { Ok(()) }
+        self.members().admit(node, generation)
+    }
+
+    /// Whether no replica is on the machine that it began on. Seven empty disks are then no new venue.
+    pub fn has_replaced_every_replica(&self) -> bool {
+        self.nodes().filter(|node| matches!(node, NodeId::Primary(_))).all(|node| self.generation(node) > 0)
+    }
+
+    /// A node whose address this file gives to another node's certificate, as when a table with no `number` is deleted.
+    pub fn renumbered_since(&self, before: &Self) -> Option<NodeId> {
+        let address = |file: &Self, node| file.listeners(node).first().map(ToString::to_string);
+        let edge = |file: &Self| file.nodes().filter(|node| node.replica().is_none());
+        let owners: BTreeMap<_, _> = edge(before).map(|node| (address(before, node), node)).collect();
+        let stayed = edge(self)
+            .filter(|&node| before.contains(node) && self.generation(node) == before.generation(node));
+        stayed
+            .filter_map(|node| owners.get(&address(self, node)).filter(|&&owner| owner != node))
+            .next()
+            .copied()
     }
 }

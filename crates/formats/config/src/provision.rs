@@ -9,26 +9,35 @@ use crate::revise::{self, Change};
 use crate::tls::Authority;
 use crate::{ClusterFile, Error, Folder, HostList, durable};
 
+/// What the operator says of an edit, besides the host list itself.
+#[derive(Clone, Debug, Default)]
+pub struct Edit {
+    /// Hosts whose nodes get new keys.
+    pub replaced: Vec<String>,
+    /// The venue does not run, so any number of its machines may change.
+    pub is_stopped: bool,
+}
+
 impl HostList {
     /// Writes the cluster file, the authority and the operator's and oracle's keys in `folder`, and
     /// under `hosts/` a folder for each host with only its own secrets. Keys that exist are kept, so
     /// running it again after an edit describes the same venue.
     pub fn provision(&self, folder: &Folder) -> Result<ClusterFile, Error> {
-        self.provision_replacing(folder, &[]).map(|(cluster, _)| cluster)
+        self.provision_replacing(folder, &Edit::default()).map(|(cluster, _)| cluster)
     }
 
-    /// As [`Self::provision`], and the nodes of the `replaced` hosts get new keys. It also returns what has
-    /// changed, unless the venue is new.
+    /// As [`Self::provision`]. It also returns what has changed, unless the venue is new.
     pub fn provision_replacing(
         &self,
         folder: &Folder,
-        replaced: &[String],
+        Edit { replaced, is_stopped }: &Edit,
     ) -> Result<(ClusterFile, Option<Vec<Change>>), Error> {
         let path = folder.cluster_file();
         let before = path.exists().then(|| ClusterFile::load(&path)).transpose()?;
-        self.check_against(before.as_ref()).map_err(Error::at(&path))?;
+        let list = self.after(before.as_ref());
+        list.check_against(before.as_ref()).map_err(Error::at(&path))?;
         let mut next_ports = HashMap::new();
-        let mut cluster = self.plan_after(before.as_ref(), folder, |host| {
+        let mut cluster = list.plan_after(before.as_ref(), folder, |host| {
             let next = next_ports.entry(host.to_owned()).or_insert(self.first_port);
             let port = *next;
             *next = port.checked_add(1).ok_or(format!("{host} has run out of ports"))?;
@@ -41,6 +50,9 @@ impl HostList {
         if let Some(before) = &before {
             revise::keep_ports(before, &mut cluster, self.first_port).map_err(Error::at(&path))?;
             revise::raise_generations(before, &mut cluster, replaced);
+            if !is_stopped {
+                revise::check_quorum_stays(before, &cluster).map_err(Error::at(&path))?;
+            }
         }
         let authority = Authority::open(folder)?;
         cluster.save(folder)?;

@@ -1,11 +1,12 @@
 //! What stays fixed when a host list is edited: the numbers and ports of the nodes that did not move.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashSet};
 use std::fmt;
 
-use tidewater_types::NodeId;
+use tidewater_types::{NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
-use crate::{Address, ClusterFile, NodeName};
+use crate::{Address, ClusterFile, NodeName, Replica, ReplicaHosts};
 
 /// What tells one gateway or follower from another in a host list.
 #[derive(Clone, Copy, PartialEq)]
@@ -34,6 +35,45 @@ pub(crate) fn numbers(before: &[(u16, Likeness)], now: &[Likeness], mut unused: 
         unused - 1
     };
     numbers.into_iter().map(|number| number.unwrap_or_else(&mut next)).collect()
+}
+
+/// The lines of `listed` in the order of the replicas' numbers. Each has the number of the most alike in `before` that
+/// is left, wherever it stands in the list, since a machine's data and certificate go by that number.
+pub(crate) fn replicas_by_number(before: &[Replica], listed: &[ReplicaHosts]) -> Vec<ReplicaHosts> {
+    let likeness = |number: usize, place: usize| {
+        let (old, new) = (&before[number], &listed[place]);
+        let workers = old.workers.iter().enumerate();
+        let stayed = workers.filter(|&(shard, it)| it.address.host() == new.worker_host(shard)).count();
+        (old.primary.host() == new.host, stayed, old.region == new.region, number == place)
+    };
+    let mut pairs: Vec<_> =
+        (0..before.len()).flat_map(|number| (0..listed.len()).map(move |place| (number, place))).collect();
+    pairs.sort_by_key(|&(number, place)| Reverse(likeness(number, place)));
+    let mut places = vec![None; before.len()];
+    for (number, place) in pairs {
+        if places[number].is_none() && !places.contains(&Some(place)) {
+            places[number] = Some(place);
+        }
+    }
+    places.into_iter().flatten().map(|place| listed[place].clone()).collect()
+}
+
+/// Fails if so many replicas' machines are shut out at once that a running venue would lose its quorum.
+pub(crate) fn check_quorum_stays(before: &ClusterFile, now: &ClusterFile) -> Result<(), String> {
+    let is_shut_out = |node| before.generation(node) != now.generation(node);
+    for shard in (0..now.shards).map(Shard) {
+        let is_hit =
+            |&it: &ReplicaId| is_shut_out(NodeId::Primary(it)) || is_shut_out(NodeId::Worker(it, shard));
+        let hit: Vec<u8> = ReplicaId::all().filter(is_hit).map(|it| it.0).collect();
+        if REPLICAS - hit.len() < QUORUM {
+            return Err(format!(
+                "this edit shuts out machines of replicas {hit:?}, which would stop the venue. Replace at most three \
+                 at a time. If the venue is stopped, and the new machines will get the old ones' data or a backup, \
+                 add --stopped. If it has never run, give `init` a new folder"
+            ));
+        }
+    }
+    Ok(())
 }
 
 /// Gives each node that stayed on its host the ports that it had, and the others the lowest that are free.
@@ -98,8 +138,7 @@ pub enum Change {
 
 /// The processes that differ between the two files, or whose certificates were `issued`.
 pub(crate) fn changes(before: &ClusterFile, now: &ClusterFile, issued: &[NodeId]) -> Vec<Change> {
-    let everywhere = before.settings_digest() != now.settings_digest()
-        || (before.history, &before.store) != (now.history, &now.store);
+    let everywhere = before.settings_digest() != now.settings_digest();
     let differs = |node| match node {
         NodeId::Gateway(id) => before.gateway(id) != now.gateway(id),
         NodeId::Follower(id) => before.follower(id) != now.follower(id),

@@ -6,6 +6,7 @@
 
 mod authority;
 
+use std::collections::HashSet;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -28,7 +29,8 @@ pub fn node_name(node: NodeId) -> ServerName<'static> {
     format!("{node}.tidewater").try_into().expect("a node's name is a valid DNS name")
 }
 
-fn generation_name(node: NodeId, generation: u32) -> String {
+/// The name that only `node`'s certificates of that generation carry. A gateway's later ones do too.
+pub fn generation_name(node: NodeId, generation: u32) -> String {
     if generation == 0 { format!("{node}.tidewater") } else { format!("g{generation}.{node}.tidewater") }
 }
 
@@ -48,6 +50,15 @@ pub fn names_node(certificate: &CertificateDer<'_>, node: NodeId, generation: u3
 /// Whether the certificate in the cluster file's folder is the one that the file asks of `node`.
 pub fn is_current(cluster: &ClusterFile, node: NodeId) -> Result<bool, Error> {
     Ok(names_node(&certificates(&cluster.folder.certificate(node))?[0], node, cluster.generation(node)))
+}
+
+/// Whether a certificate that TLS has already verified may ask a node how it is: the monitor's, which has no name, or
+/// that of one of today's nodes.
+pub fn may_monitor(certificate: &CertificateDer<'_>, cluster: &ClusterFile) -> bool {
+    let Ok(parsed) = webpki::EndEntityCert::try_from(certificate) else { return false };
+    let names: HashSet<&str> = parsed.valid_dns_names().collect();
+    names.is_empty()
+        || cluster.nodes().any(|node| names.contains(&*generation_name(node, cluster.generation(node))))
 }
 
 /// For asking nodes how they are. The certificate is `secrets/monitor.pem`, which names no node, and is made

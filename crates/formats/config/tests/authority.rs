@@ -37,7 +37,8 @@ fn nodes_one_step_apart_link_and_the_old_authority_ends_with_the_last() {
     let (folder, path) = (Folder::new(dir.path()), dir.path().join("hosts.toml"));
     fs::write(&path, include_str!("../../../../deploy/hosts.toml")).unwrap();
     let init = || {
-        let (cluster, changes) = HostList::load(&path).unwrap().provision_replacing(&folder, &[]).unwrap();
+        let (cluster, changes) =
+            HostList::load(&path).unwrap().provision_replacing(&folder, &Default::default()).unwrap();
         let host = folder.host(cluster.host(NODE));
         let running =
             (tls::peer_client_config(&host, NODE).unwrap(), tls::peer_server_config(&host, NODE).unwrap());

@@ -3,18 +3,22 @@
 use std::fs;
 
 use tempfile::{TempDir, tempdir};
-use tidewater_config::{ClusterFile, Folder, HostList, NodeName, Outcast, tls};
+use tidewater_config::{ClusterFile, Edit, Folder, HostList, NodeName, Outcast, tls};
 use tidewater_types::NodeId;
 
 const EXAMPLE: &str = include_str!("../../../../deploy/hosts.toml");
 const SECOND_GATEWAY: &str = r#"{ home = 3, host = "10.0.1.30" },"#;
 
 fn init(dir: &TempDir, text: &str, replaced: &[String]) -> Result<(ClusterFile, Vec<String>), String> {
+    edit(dir, text, &Edit { replaced: replaced.to_vec(), is_stopped: false })
+}
+
+fn edit(dir: &TempDir, text: &str, edit: &Edit) -> Result<(ClusterFile, Vec<String>), String> {
     let path = dir.path().join("hosts.toml");
     fs::write(&path, text).unwrap();
     let hosts = HostList::load(&path).map_err(|error| error.to_string())?;
     let (cluster, changes) =
-        hosts.provision_replacing(&Folder::new(dir.path()), replaced).map_err(|error| error.to_string())?;
+        hosts.provision_replacing(&Folder::new(dir.path()), edit).map_err(|error| error.to_string())?;
     assert_eq!(ClusterFile::load(&cluster.folder.cluster_file()).unwrap(), cluster);
     Ok((cluster, changes.iter().flatten().map(ToString::to_string).collect()))
 }
@@ -118,4 +122,116 @@ fn a_new_authority_leaves_no_certificate_of_the_old_and_its_key_alone_restores_i
 
     fs::write(folder.ca_key(), old_key).unwrap();
     assert!(init(&dir, EXAMPLE, &[]).unwrap_err().contains("it is not the key of"));
+}
+
+const LAST_REPLICA: &str = r#"{ region = 2, host = "10.0.2.11" },"#;
+
+#[test]
+fn replicas_keep_their_numbers_wherever_they_stand_in_the_list() {
+    let (dir, before) = venue(EXAMPLE);
+    let dead = r#"{ region = 0, host = "10.0.0.11" },"#;
+    let appended = [LAST_REPLICA, &dead.replace(".11", ".99")].concat();
+    let text = EXAMPLE.replace(dead, "").replace(LAST_REPLICA, &appended);
+    let (after, changes) = init(&dir, &text, &[]).unwrap();
+    assert_eq!(changes.len(), 3, "{changes:?}");
+    assert_eq!(changes[0], "primary-1 has moved, and 10.0.0.11 is shut out: start it on 10.0.0.99");
+    assert_the_rest_stay(&before, &after);
+
+    let mut lines: Vec<&str> = text.lines().collect();
+    let first = lines.iter().position(|line| *line == "replica = [").unwrap() + 1;
+    lines[first..first + 7].reverse();
+    assert_eq!(init(&dir, &lines.join("\n"), &[]).unwrap(), (after, Vec::new()));
+}
+
+#[test]
+fn an_edit_that_would_stop_the_venue_is_refused_and_writes_nothing() {
+    let (dir, before) = venue(EXAMPLE);
+    let three = EXAMPLE.replace("\"10.0.1.1", "\"10.9.1.1").replace("10.0.2.10", "10.9.2.10");
+    let hosts = ["10.0.0.11", "10.0.0.12", "10.0.1.11", "10.0.2.11"].map(str::to_owned);
+    for (text, replaced) in [(&*three.replace("10.0.0.21", "10.9.0.21"), &[][..]), (EXAMPLE, &hosts)] {
+        assert!(init(&dir, text, replaced).unwrap_err().contains("would stop the venue"));
+        assert_eq!(ClusterFile::load(&before.folder.cluster_file()).unwrap(), before);
+    }
+    assert!(!init(&dir, &three, &[]).unwrap().0.has_replaced_every_replica());
+    let stopped = Edit { is_stopped: true, ..Edit::default() };
+    assert!(
+        edit(&dir, &EXAMPLE.replace("\"10.0.", "\"10.8."), &stopped).unwrap().0.has_replaced_every_replica()
+    );
+}
+
+fn without_first_gateway(path: &std::path::Path, keeps: fn(&&str) -> bool) -> ClusterFile {
+    let text = fs::read_to_string(path).unwrap().lines().filter(keeps).collect::<Vec<_>>().join("\n");
+    let mut tables: Vec<&str> = text.split("[[gateway]]").collect();
+    tables.remove(1);
+    fs::write(path, tables.join("[[gateway]]")).unwrap();
+    ClusterFile::load(path).unwrap()
+}
+
+#[test]
+fn a_gateway_that_is_deleted_by_hand_moves_no_other() {
+    let (_dir, before) = venue(EXAMPLE);
+    let after = without_first_gateway(&before.folder.cluster_file(), |_| true);
+    assert_eq!(after.gateways, before.gateways[1..]);
+    assert_eq!(
+        (after.admits(node("gateway-0"), 0), after.renumbered_since(&before)),
+        (Err(Outcast::Unlisted), None)
+    );
+    assert_ne!(after.members_digest(), before.members_digest());
+}
+
+#[test]
+fn in_a_file_without_numbers_that_is_noticed() {
+    let (_dir, before) = venue(EXAMPLE);
+    let after = without_first_gateway(&before.folder.cluster_file(), |line| !line.starts_with("number"));
+    assert_eq!(after.renumbered_since(&before), Some(node("gateway-1")));
+}
+
+#[test]
+fn a_deployed_gateway_on_loopback_may_be_behind_a_proxy() {
+    let (_dir, cluster) = venue(&EXAMPLE.replace("10.0.1.30", "127.0.0.1"));
+    assert!(!cluster.gateways[1].is_private());
+    let path = cluster.folder.cluster_file();
+    fs::write(&path, fs::read_to_string(&path).unwrap().replace("private = false", "")).unwrap();
+    assert!(!ClusterFile::load(&path).unwrap().gateways[1].is_private());
+}
+
+#[test]
+#[should_panic(expected = "known issue: a proxy in front of a venue on one machine")]
+fn known_issue_init_trusts_no_gateway_unasked_on_one_machine() {
+    let list = EXAMPLE.replace(", private = true", "").replace("\"10.", "\"127.");
+    assert!(
+        !venue(&list).1.gateways[0].is_private(),
+        "known issue: a proxy in front of a venue on one machine"
+    );
+}
+
+#[test]
+fn every_setting_that_needs_a_restart_is_in_the_digest() {
+    let (dir, before) = venue(EXAMPLE);
+    let store = "[store]\nurl = 's3://b'\nendpoint = 'https://s3.example.com'";
+    for table in ["[history]\ndiscard_beyond_mb = 1000", store] {
+        let (after, _) = init(&dir, &[EXAMPLE, table].concat(), &[]).unwrap();
+        assert_ne!(after.settings_digest(), before.settings_digest(), "{table}");
+    }
+    assert_ne!(
+        ClusterFile { certify_first: true, ..before.clone() }.settings_digest(),
+        before.settings_digest()
+    );
+}
+
+#[test]
+fn only_the_monitor_and_todays_nodes_may_ask_how_a_node_is() {
+    use rustls::pki_types::CertificateDer;
+    use rustls::pki_types::pem::PemObject;
+
+    let (dir, before) = venue(EXAMPLE);
+    let read =
+        |host, name| CertificateDer::from_pem_file(before.folder.host(host).certificate(node(name))).unwrap();
+    let (replaced, removed) = (read("10.0.2.30", "gateway-2"), read("10.0.1.30", "gateway-1"));
+    let (after, _) = init(&dir, &EXAMPLE.replace(SECOND_GATEWAY, ""), &["10.0.2.30".to_owned()]).unwrap();
+    tls::monitor_config(&after).unwrap();
+    let monitor = CertificateDer::from_pem_file(after.folder.secrets().join("monitor.pem")).unwrap();
+    let callers =
+        [monitor, read("10.0.2.30", "gateway-2"), read("10.0.0.11", "primary-1"), replaced, removed];
+    assert_eq!(callers.map(|it| tls::may_monitor(&it, &after)), [true, true, true, false, false]);
 }

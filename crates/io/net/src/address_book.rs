@@ -38,6 +38,12 @@ impl AddressBook {
                     "the cluster file is now another venue's, or has other shards; keeping what was read before"
                 );
             }
+            Ok(cluster) if let Some(node) = cluster.renumbered_since(&self.cluster) => {
+                tracing::error!(
+                    "the cluster file now gives {node}'s address to another number; keeping what was read before. \
+                     Give each gateway and follower in it the `number` that it has had, or run `tidewater init`"
+                );
+            }
             Ok(cluster) => {
                 self.read.1 |= cluster != self.cluster;
                 self.cluster = cluster;

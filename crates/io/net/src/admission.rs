@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_config::{ClusterFile, Outcast};
+use tidewater_config::{ClusterFile, Members, Outcast};
 use tidewater_types::epoch::Lineage;
 use tidewater_types::{Digest, Micros, NodeId};
 
@@ -62,7 +62,11 @@ pub enum News {
 }
 
 pub(crate) struct Admission {
-    cluster: ClusterFile,
+    members: Members,
+    /// A follower's: what the node that feeds it holds to. So shutting a gateway out takes only the replicas' files.
+    upstream: Option<Members>,
+    /// [`Self::newest_members`] has changed since this was last cleared.
+    pub has_new_members: bool,
     mine: Credentials,
     started_us: Micros,
     /// The newest generation that each peer has shown, which this node's cluster file may not know yet.
@@ -87,7 +91,9 @@ impl Admission {
         };
         let (newest, news) = Default::default();
         Self {
-            cluster: cluster.clone(),
+            members: cluster.members(),
+            upstream: None,
+            has_new_members: false,
             mine,
             started_us: now_us,
             newest,
@@ -109,8 +115,26 @@ impl Admission {
         if let Err(outcast) = cluster.admits(self.mine.node, self.mine.generation) {
             self.news.push(News::Expelled(format!("its cluster file has changed, and {outcast}")));
         }
-        self.news.push(News::ClusterFile(Box::new(cluster.clone())));
-        self.cluster = cluster;
+        self.change_members(|it| it.members = cluster.members());
+        self.news.push(News::ClusterFile(Box::new(cluster)));
+    }
+
+    /// What this node tells the followers that it feeds.
+    pub(crate) fn newest_members(&self) -> &Members {
+        self.upstream.as_ref().filter(|it| it.revision() >= self.members.revision()).unwrap_or(&self.members)
+    }
+
+    /// From a node that this one has dialled.
+    pub(crate) fn hear_members(&mut self, members: Members) {
+        if self.upstream.as_ref().is_none_or(|known| members.revision() >= known.revision()) {
+            self.change_members(|it| it.upstream = Some(members));
+        }
+    }
+
+    fn change_members(&mut self, change: impl FnOnce(&mut Self)) {
+        let before = self.newest_members().clone();
+        change(self);
+        self.has_new_members |= *self.newest_members() != before;
     }
 
     pub(crate) fn has_other_settings(&self, theirs: &Credentials) -> bool {
@@ -119,7 +143,8 @@ impl Admission {
 
     fn check_membership(&self, theirs: &Credentials) -> Result<(), Refusal> {
         let is_superseded = self.newest.get(&theirs.node).is_some_and(|&newest| theirs.generation < newest);
-        match self.cluster.admits(theirs.node, theirs.generation) {
+        let admit = |members: &Members| members.admit(theirs.node, theirs.generation);
+        match admit(&self.members).and_then(|()| admit(self.newest_members())) {
             Err(Outcast::Unlisted) => Err(Refusal::Unlisted),
             Ok(()) if !is_superseded => Ok(()),
             _ => Err(Refusal::Replaced),

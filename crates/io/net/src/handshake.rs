@@ -9,7 +9,7 @@ use mio::net::{TcpListener, TcpStream};
 use mio::{Interest, Registry};
 use rustls::{ClientConfig, ServerConfig};
 use slab::Slab;
-use tidewater_config::{ClusterFile, tls};
+use tidewater_config::{ClusterFile, Members, tls};
 use tidewater_types::client::{append_frame, split_frame};
 use tidewater_types::{Digest, Micros, NodeId};
 
@@ -20,6 +20,8 @@ use crate::{Readiness, TlsStream, mono_us, socket};
 /// Raised with each change to what nodes send each other.
 const PROTOCOL_VERSION: u16 = 8;
 const MAX_GREETING_BYTES: usize = 256;
+/// The answer to a follower's greeting is followed by the [`Members`], of about ten bytes a node.
+const MAX_ANSWER_BYTES: usize = 1 << 20;
 const MAX_GREETINGS: usize = 4096;
 const PATIENCE_US: Micros = 3_000_000;
 
@@ -184,7 +186,7 @@ impl Handshakes {
         now_us: Micros,
     ) -> io::Result<()> {
         if let Some((_, hello)) = &dialled {
-            append_frame(stream.outbound(), hello);
+            append_frame(stream.outbound(), &(hello, None::<Members>));
         }
         let entry = self.greetings.vacant_entry();
         registry.register(&mut stream, Owner::Handshake(entry.key()).token(), BOTH_WAYS)?;
@@ -233,10 +235,13 @@ impl Handshake {
         }
         let open = self.stream.receive().and_then(|()| self.stream.flush());
         let mut bytes = self.stream.received();
-        let Some(frame) = split_frame(&mut bytes, MAX_GREETING_BYTES).map_err(io::Error::other)? else {
+        let most = if self.dialled.is_some() { MAX_ANSWER_BYTES } else { MAX_GREETING_BYTES };
+        let Some(frame) = split_frame(&mut bytes, most).map_err(io::Error::other)? else {
             return open;
         };
         let (theirs, used) = (self.identify(frame, &mine), self.stream.received().len() - bytes.len());
+        let (theirs, members) =
+            theirs.map_or_else(|error| (Err(error), None), |(hello, members)| (Ok(hello), members));
         // Whoever answers at the address that was dialled is no duplicate.
         let refusal = theirs.as_ref().ok().and_then(|theirs| {
             let incumbent = incumbent(theirs.from.node).filter(|_| self.dialled.is_none());
@@ -244,7 +249,10 @@ impl Handshake {
         });
         if self.dialled.is_none() {
             // It is sent whatever the verdict, so that both ends can log a mismatch.
-            append_frame(self.stream.outbound(), &Hello { refusal, ..mine });
+            let is_fed = refusal.is_none()
+                && theirs.as_ref().is_ok_and(|it| matches!(it.from.node, NodeId::Follower(_)));
+            let members = is_fed.then(|| admission.newest_members());
+            append_frame(self.stream.outbound(), &(Hello { refusal, ..mine }, members));
             self.stream.flush()?;
         }
         let theirs = theirs?;
@@ -264,13 +272,17 @@ impl Handshake {
             }
             (None, None) => {}
         }
+        members
+            .filter(|_| self.dialled.is_some())
+            .into_iter()
+            .for_each(|members| admission.hear_members(members));
         self.stream.consume(used);
         self.greeted = Some((theirs.from, self.dialled.map_or(theirs, |(_, hello)| hello)));
         open
     }
 
     /// Reads a greeting, and holds it against the certificate.
-    fn identify(&self, frame: &[u8], mine: &Hello) -> io::Result<Hello> {
+    fn identify(&self, frame: &[u8], mine: &Hello) -> io::Result<(Hello, Option<Members>)> {
         let version = u16::deserialize(&mut &frame[..])?;
         if version != mine.version {
             return Err(io::Error::other(format!(
@@ -278,7 +290,7 @@ impl Handshake {
                 mine.version
             )));
         }
-        let theirs = Hello::try_from_slice(frame)?;
+        let (theirs, members): (Hello, _) = borsh::from_slice(frame)?;
         let Credentials { node: peer, generation, .. } = theirs.from;
         if theirs.venue != mine.venue {
             return Err(io::Error::other(format!("{peer}'s cluster file has other genesis keys or shards")));
@@ -287,6 +299,6 @@ impl Handshake {
         if !is_named || self.dialled.is_some_and(|(dialled, _)| dialled != peer) {
             return Err(io::Error::other(format!("it claims to be {peer}, and has another's certificate")));
         }
-        Ok(theirs)
+        Ok((theirs, members))
     }
 }

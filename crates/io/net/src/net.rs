@@ -137,6 +137,16 @@ impl Net {
         }
     }
 
+    /// The followers that this node feeds dial again at once, and are told the members in its greeting.
+    fn pass_members_on(&mut self, now_us: Micros) {
+        self.review_links(now_us);
+        let fed =
+            self.links.iter().filter(|(_, link)| !link.dialled && matches!(link.peer, NodeId::Follower(_)));
+        for peer in fed.map(|(_, link)| link.peer).collect::<Vec<_>>() {
+            self.close(peer, &io::Error::other("the venue's members have changed"), now_us);
+        }
+    }
+
     /// When the last sleep ended.
     pub fn woke_us(&self) -> Micros {
         self.woke_us
@@ -205,6 +215,9 @@ impl Net {
             self.review_links(now_us);
         }
         self.connect(now_us);
+        if std::mem::take(&mut self.handshakes.admission.has_new_members) {
+            self.pass_members_on(now_us);
+        }
         for channel in [URGENT, BULK] {
             for (_, link) in &mut self.links {
                 link.receive(channel, now_us, &mut self.events);
@@ -287,7 +300,7 @@ impl Net {
         }
         self.links.insert(Link::new(credentials, dialled, path, streams, now_us));
         if self.handshakes.admission.has_other_settings(&credentials) {
-            tracing::warn!(%peer, "its cluster file has another pace, other regions or other round trips");
+            tracing::warn!(%peer, "its cluster file has other settings");
         }
         // A peer dials again only when its end of the old link is gone.
         self.close(peer, &io::Error::other("a new link replaces it"), now_us);

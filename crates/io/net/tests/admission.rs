@@ -106,3 +106,30 @@ fn peers_with_other_settings_are_counted() {
     link((&mut b, B), (&mut a, A));
     assert_eq!((a.net.peers_with_other_settings(), b.net.peers_with_other_settings()), (1, 1));
 }
+
+#[test]
+fn a_follower_with_an_old_file_shuts_out_whom_its_upstream_does() {
+    const FOLLOWER: NodeId = NodeId::Follower(tidewater_types::FollowerId(0));
+    let mut venue = Venue::new(false);
+    venue.file.followers[0].address = free_address();
+    venue.file.save(&venue.file.folder).unwrap();
+    [GATEWAY, FOLLOWER].into_iter().for_each(|node| issue(&venue.file, node));
+    let own = tempfile::tempdir().unwrap();
+    let mut old = venue.file.clone();
+    old.folder = tidewater_config::Folder::new(own.path());
+    old.save(&old.folder).unwrap();
+    std::os::unix::fs::symlink(venue.file.folder.ca_certificate(), old.folder.ca_certificate()).unwrap();
+    std::os::unix::fs::symlink(venue.file.folder.path().join("certs"), own.path().join("certs")).unwrap();
+
+    let (mut a, mut follower, mut gateway) =
+        (venue.start(A), End::new(&old, FOLLOWER), End::new(&old, GATEWAY));
+    link((&mut follower, FOLLOWER), (&mut a, A));
+    link((&mut gateway, GATEWAY), (&mut follower, FOLLOWER));
+    venue.file.gateways.remove(1);
+    venue.file.save(&venue.file.folder).unwrap();
+    assert_eq!(next_events(1, &mut [&mut gateway, &mut follower, &mut a]), [down(FOLLOWER)]);
+    while follower.net.refused_links() == 0 {
+        turn_for_a_while(&mut [&mut gateway, &mut follower, &mut a]);
+    }
+    assert_eq!(gateway.seen, []);
+}

@@ -109,6 +109,14 @@ fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
     {
         warnings.push(format!("The venue's clock differs from this machine's by {ahead_s:+.0} s."));
     }
+    let digest = f64::from(cluster.members_digest());
+    let others: Vec<_> = now.metrics("members_digest", &[]).filter(|(_, it)| it.value != digest).collect();
+    if let Some((first, _)) = others.first() {
+        let count = others.len();
+        warnings.push(format!(
+            "{count} nodes, such as {first}, have other members or private gateways than this cluster file."
+        ));
+    }
     for (metric, warning) in [
         (
             "authority_violations_total",

@@ -63,6 +63,7 @@ pub(crate) fn open(
     for remote in &remotes {
         tokio::spawn(log_readiness(remote.clone()));
     }
+    let current = remotes[0].cluster.clone();
     let admin = Arc::new(Admin {
         venue: cluster.venue_id().to_string(),
         remotes,
@@ -82,7 +83,7 @@ pub(crate) fn open(
     if let Some(address) = cluster.remote_admin_address(node) {
         let tls = tls::peer_server_config(&cluster.folder, node)?;
         match listen(cluster, &address) {
-            Ok(listener) => drop(tokio::spawn(remote_admin::serve(listener, tls, routes.clone()))),
+            Ok(listener) => drop(tokio::spawn(remote_admin::serve(listener, tls, current, routes.clone()))),
             Err(error) => {
                 tracing::warn!(%address, %error, "`tidewater status` cannot reach this node from elsewhere")
             }

@@ -6,7 +6,7 @@ use tidewater_config::ClusterFile;
 use tidewater_net::{Event, Faults, Net, News, Wake, mono_us, now};
 use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::{Micros, NodeId};
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
 
 use crate::epochs::Epochs;
 use crate::guard::Guard;
@@ -19,10 +19,14 @@ enum Request {
     Faults(Faults),
 }
 
+/// The cluster file that a node now goes by.
+pub(crate) type Current = watch::Receiver<ClusterFile>;
+
 /// How other threads reach a machine's thread.
 #[derive(Clone)]
 pub(crate) struct Remote {
     pub node: NodeId,
+    pub cluster: Current,
     requests: Sender<Request>,
     wake: Wake,
 }
@@ -50,6 +54,8 @@ pub(crate) struct Driver {
     /// What may explain why the machine is not ready, until it is.
     pub hint: Option<String>,
     requests: Receiver<Request>,
+    cluster: watch::Sender<ClusterFile>,
+    members_digest: u32,
     guard: Guard,
     turns: Turns,
     /// The thread moves there at its first wait, once it has started all of its own.
@@ -85,7 +91,8 @@ impl Driver {
         let mut net = Net::open(cluster, node).with_context(|| format!("cannot start {node}"))?;
         net.set_lineage(epochs.lineage);
         let (sender, requests) = bounded(MAX_REQUESTS);
-        let remote = Remote { node, requests: sender, wake: net.waker() };
+        let (current, watched) = watch::channel(cluster.clone());
+        let remote = Remote { node, cluster: watched, requests: sender, wake: net.waker() };
         let guard = Guard::new(cluster);
         Ok((
             Self {
@@ -94,6 +101,8 @@ impl Driver {
                 epochs,
                 hint: None,
                 requests,
+                cluster: current,
+                members_digest: cluster.members_digest(),
                 guard,
                 turns: Turns::default(),
                 core,
@@ -164,7 +173,9 @@ impl Driver {
             News::Refused(reason) => self.hint = Some(reason),
             News::Expelled(reason) => return Err(Stop::ForGood(reason).into()),
             News::ClusterFile(cluster) => {
-                self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) }
+                self.guard = Guard { violations: self.guard.violations, ..Guard::new(&cluster) };
+                self.members_digest = cluster.members_digest();
+                self.cluster.send_replace(*cluster);
             }
         }
         Ok(())
@@ -189,6 +200,7 @@ impl Driver {
         status.add("epoch", &[], self.epochs.lineage.epoch.0.into());
         status.add("refused_links_total", &[], self.net.refused_links() as f64);
         status.add("peers_with_other_settings", &[], self.net.peers_with_other_settings() as f64);
+        status.add("members_digest", &[], self.members_digest.into());
         status.add("links", &[], self.net.link_count() as f64);
         status.add("link_sent_bytes_total", &[], self.net.sent_bytes() as f64);
         status.add("authority_violations_total", &[], self.guard.violations as f64);

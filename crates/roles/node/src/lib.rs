@@ -62,10 +62,11 @@ pub fn run(cluster: &ClusterFile, node: NodeId, options: Options) -> Result<()> 
     result
 }
 
-/// Whether the cluster file has `node`, and its certificate is the newest.
+/// Whether the cluster file has `node`, its certificate is the newest, and the files that go with that can be used.
 fn check_membership(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     let (path, certificate) = (cluster.folder.cluster_file(), cluster.folder.certificate(node));
     ensure!(cluster.contains(node), "{} has no {node}", path.display());
+    tls::peer_client_config(&cluster.folder, node)?;
     ensure!(
         tls::is_current(cluster, node)?,
         "{} is not the certificate that {} asks of {node}. If another machine has replaced this one, leave it \

@@ -8,8 +8,8 @@ use tidewater_config::{ClusterFile, Store};
 use tidewater_executor::{Executor, Role};
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
-use tidewater_types::NodeId;
 use tidewater_types::retention::Retention;
+use tidewater_types::{Epoch, NodeId};
 use tidewater_worker::Worker;
 
 use crate::driver::Driver;
@@ -36,6 +36,9 @@ pub(crate) fn run(
             let mut primary = Primary::open(replica, layout, incarnation(), disk()?)?;
             if cluster.certify_first {
                 primary.certify_first();
+            }
+            if cluster.has_replaced_every_replica() {
+                primary.note_history(Epoch(0));
             }
             epochs::run_primary(driver, shutdown.watch(primary), options.force_start)
         }

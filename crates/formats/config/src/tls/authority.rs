@@ -135,6 +135,10 @@ impl Authority {
         if self.has_issued(folder, node, &names) {
             return Ok(false);
         }
+        if let NodeId::Gateway(_) = node {
+            // A client asks for the generation in its own cluster file, which may be an old one.
+            names.extend((1..cluster.generation(node)).map(|earlier| generation_name(node, earlier)));
+        }
         let mut params = params(&node.to_string(), names).map_err(Error::at(&certificate_path))?;
         params.use_authority_key_identifier_extension = true;
         params.key_usages = vec![KeyUsagePurpose::DigitalSignature];

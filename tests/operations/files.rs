@@ -1,0 +1,25 @@
+//! A node whose own files are of no use.
+
+use std::fs;
+use std::process::Command;
+
+use tidewater_config::{Folder, HostList};
+
+#[test]
+fn a_node_that_cannot_use_its_files_asks_for_a_person() {
+    for file in ["cluster.toml", "ca.pem", "certs/gateway-1.key", "certs/gateway-1.pem"] {
+        let folder = tempfile::tempdir().unwrap();
+        let list = folder.path().join("hosts.toml");
+        fs::write(&list, include_str!("../../deploy/hosts.toml").replace("\"10.", "\"127.")).unwrap();
+        let cluster = HostList::load(&list).unwrap().provision(&Folder::new(folder.path())).unwrap();
+        let host = cluster.folder.host("127.0.1.30");
+        fs::write(host.path().join(file), "").unwrap();
+        let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+        let output = command.args(["node", "gateway-1", "--dir"]).arg(host.path()).output().unwrap();
+        let log = String::from_utf8_lossy(&output.stderr);
+        assert!(
+            output.status.code() == Some(78) && log.starts_with('{') && log.contains(file),
+            "{file}: {log}"
+        );
+    }
+}
