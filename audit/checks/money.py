@@ -136,6 +136,12 @@ def fees(history: History) -> Iterator[str]:
     for height, record in history.records("Fill"):
         fill, spec = record.value, specs[record.value.market]
         value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
+        if not fill.maker.order and (fill.maker.fee or fill.taker.fee):
+            # Deleveraging between two ticks: one side pays the other the rest.
+            fees = fill.maker.fee, fill.taker.fee
+            if abs(sum(fees)) > 1 or max(fees) > value // fill.price or min(fees) > 0:
+                yield f"in block {height}, the two sides of a forced fill paid {fees}"
+            continue
         for party, ppm in ((fill.maker, spec.maker_fee_ppm), (fill.taker, spec.taker_fee_ppm)):
             # A liquidation pays no fee, and so no rebate.
             rate = ppm if fill.taker.order else max(ppm, 0)

@@ -13,7 +13,7 @@ pub struct Account {
     pub id: AccountId,
     pub owner: SenderId,
     pub balance: i128,
-    /// Its [`Standing::ratio_ppm`], if it was below maintenance margin when last reviewed. Profit in doubt is left out.
+    /// Its [`Standing::ratio_ppm`], if it was below maintenance margin when last reviewed.
     pub distress: Option<i32>,
 }
 
@@ -65,7 +65,7 @@ impl Guard {
     /// What one lot held on `side` adds to the amount that is guarded, apart from its cost.
     pub fn health(self, market: &Market, side: Side) -> i128 {
         let margin = if self == Self::Maintenance { market.maintenance } else { 0 };
-        i128::from(side.sign()) * market.worth() - market.doubt(side) - i128::from(margin)
+        i128::from(side.sign()) * market.worth() - market.doubt_v2(side) - i128::from(margin)
     }
 }
 

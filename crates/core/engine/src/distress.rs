@@ -35,18 +35,30 @@ pub struct Turns {
 }
 
 impl Engine {
+    /// Halves a block's budgets for liquidation and funding this many times, so that a search can use them up with a
+    /// few accounts. Engines that differ in this diverge, so no node calls it.
+    pub fn halve_budgets(&mut self, times: u32) {
+        self.ledger.budget_halvings = times;
+    }
+
+    pub(crate) fn budget(&self, steps: usize) -> usize {
+        (steps >> self.ledger.budget_halvings).max(1)
+    }
+
     /// Liquidation gets the work that the block's messages leave.
     pub(crate) fn liquidation_budget(&self) -> usize {
         let messages = self.block.executed as usize + self.block.queues.iter().map(Vec::len).sum::<usize>();
-        MAX_LIQUIDATION_STEPS.saturating_sub(messages / MESSAGES_PER_STEP).max(MIN_LIQUIDATION_STEPS)
+        self.budget(
+            MAX_LIQUIDATION_STEPS.saturating_sub(messages / MESSAGES_PER_STEP).max(MIN_LIQUIDATION_STEPS),
+        )
     }
 
     /// As many as `budget` allows to close. Each source has a part of it that the others can't use up.
     pub(crate) fn find_distressed(&mut self, budget: usize) -> BTreeSet<Rank> {
         let mut found = BTreeSet::new();
-        let steps = self.review_markets(budget * 3 / 4, &mut found)
-            + self.review_again(0, BANKRUPT, MIN_LIQUIDATION_STEPS / 8, &mut found);
-        self.review_again(1, SOLVENT, budget.saturating_sub(steps).max(budget / 8), &mut found);
+        let steps = self.review_markets((budget * 3 / 4).max(1), &mut found)
+            + self.review_again(0, BANKRUPT, self.budget(MIN_LIQUIDATION_STEPS / 8), &mut found);
+        self.review_again(1, SOLVENT, budget.saturating_sub(steps).max(budget / 8).max(1), &mut found);
         found
     }
 

@@ -5,7 +5,16 @@ use tidewater_types::block::{Fill, Party, Record};
 use tidewater_types::{AccountId, Money, Price, Size};
 
 use crate::Engine;
+use crate::account::Position;
 use crate::store::Slot;
+
+/// What a lot changes hands for when a position is closed by force.
+#[derive(Clone, Copy)]
+pub enum ForcedPrice {
+    At(Price),
+    /// The market's settled value, which funding has left beyond this tick. The rest is booked as the two sides' fees.
+    Settled(Price),
+}
 
 impl Engine {
     /// Pays `amount` to the account, or takes it if negative.
@@ -50,25 +59,35 @@ impl Engine {
         self.totals.cover[market] += fees;
     }
 
-    /// Closes what one fill can of a position, without fees, against the opposite holder with the best entry
-    /// price. Returns that holder.
-    pub(crate) fn close_by_force(&mut self, slot: Slot, price: Price, kind: FillKind) -> AccountId {
-        let position = self.ledger.positions[slot];
-        let (market, taker_side) = (position.market, position.closing_side());
-        let other = self.ledger.risk_index.most_profitable(market, taker_side).expect("longs equal shorts");
-        self.close_against(slot, other, price, kind);
-        other
+    /// The holder of the opposite position with the best entry price.
+    pub(crate) fn first_opposite(&mut self, slot: Slot) -> AccountId {
+        let position = &self.ledger.positions[slot];
+        self.ledger
+            .risk_index
+            .most_profitable(position.market, position.closing_side())
+            .expect("longs equal shorts")
     }
 
-    /// The same, against a given account that holds the opposite.
-    pub(crate) fn close_against(&mut self, slot: Slot, other: AccountId, price: Price, kind: FillKind) {
+    /// Closes what one fill can of a position, against an account that holds the opposite. The venue takes no fee.
+    pub(crate) fn close_against(&mut self, slot: Slot, other: AccountId, at: ForcedPrice, kind: FillKind) {
         let position = self.ledger.positions[slot];
         let (market, taker_side) = (position.market, position.closing_side());
         let other_slot = self.ledger.position(other, market);
         let lots = position.lots.unsigned_abs().min(self.ledger.positions[other_slot].lots.unsigned_abs());
         let size = Size(lots.try_into().unwrap_or(u32::MAX));
-        let [maker, taker] =
-            [other, position.account].map(|account| Party { account, order: None, fee: Money(0) });
+        let (ForcedPrice::At(price) | ForcedPrice::Settled(price)) = at;
+        let [maker, taker] = [(other_slot, taker_side.opposite()), (slot, taker_side)].map(|(slot, side)| {
+            let Position { account, lots, .. } = self.ledger.positions[slot];
+            let (market, bought) = (&self.markets[market], side.sign() * i64::from(size.0));
+            let fee = match at {
+                ForcedPrice::At(_) => 0,
+                ForcedPrice::Settled(_) => {
+                    let by_price = i128::from(bought) * (market.lot_value(price) - market.worth());
+                    market.unsettled_gain(lots) - market.unsettled_gain(lots + bought) - by_price
+                }
+            };
+            Party { account, order: None, fee: Money(fee) }
+        });
         self.settle(Fill { market, price, size, taker_side, maker, taker }, other_slot, slot, kind);
     }
 }

@@ -9,13 +9,13 @@ use tidewater_types::{AccountId, MarketId, Money, Price, Side, UnixMillis};
 use crate::Engine;
 use crate::account::Position;
 use crate::book::Level;
+use crate::doubt::Basis;
 use crate::ledger::Ledger;
 use crate::limits::*;
-use crate::market::{Market, Markets, div_up};
+use crate::market::{BILLION, Market, Markets, div_up};
 use crate::order::Resting;
 use crate::store::Slot;
 
-const BILLION: i128 = 1_000_000_000;
 const SAMPLES_PER_HOUR: i64 = (FUNDING_INTERVAL_MS / FUNDING_SAMPLE_MS) as i64;
 /// For eight hours, as is the clamp.
 const INTEREST_PPB: i64 = 100_000;
@@ -60,6 +60,9 @@ impl Market {
         let rate_ppb = self.hourly_rate_ppb() * i64::from(self.funding.samples).min(most) / SAMPLES_PER_HOUR;
         let round = !self.funding.round;
         self.funding = Funding { premium_sum_ppb: 0, samples: 0, rate_ppb, price: self.mark, at, round };
+        if let Basis::Settled(billionths) = self.basis {
+            self.basis = Basis::Settled(billionths + self.owed(1));
+        }
     }
 
     /// What `lots` owe at the last rate, in billionths of the smallest unit of money.
@@ -90,6 +93,11 @@ impl Debtors {
         }
         ledger.open_positions(account).filter_map(|(_, it)| it.unpaid_funding(&markets[it.market])).sum()
     }
+
+    /// The most that a lot held on `side` may owe.
+    pub fn most_owed(self, market: &Market, side: Side) -> i128 {
+        self.0.map_or(0, |_| div_up(market.owed(side.sign()), BILLION).max(0))
+    }
 }
 
 impl Engine {
@@ -114,7 +122,9 @@ impl Engine {
 
     fn sample(&mut self, id: MarketId) {
         let market = &self.markets[id];
-        if market.check_trading(self.now).is_ok() {
+        // Not every order in an unsettled market can be taken, so its book could be quoted at no risk. It is
+        // thus charged once at most, and `Market::unsettled_gain` rounds just as that payment did.
+        if market.check_trading(self.now).is_ok() && (self.rules < Rules::V3 || !market.is_unsettled) {
             let ticks = self.premium_ticks(market, Side::Buy) - self.premium_ticks(market, Side::Sell);
             let premium_ppb = ticks * BILLION as i64 / i64::from(market.mark.0);
             self.markets.change(id, |market| {
@@ -173,8 +183,8 @@ impl Engine {
     }
 
     fn collect(&mut self) {
-        let mut steps = 0;
-        while let Some(account) = self.totals.collection.next.filter(|_| steps < FUNDING_STEPS_PER_BLOCK) {
+        let (mut steps, budget) = (0, self.budget(FUNDING_STEPS_PER_BLOCK));
+        while let Some(account) = self.totals.collection.next.filter(|_| steps < budget) {
             if self.ledger.owner(account).is_ok() {
                 steps += self.pay_all_funding(account).max(1);
                 self.totals.collection.next = Some(AccountId(account.0 + 1));

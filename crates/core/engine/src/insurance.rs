@@ -49,7 +49,7 @@ impl Engine {
 
     /// The most that the fund would pay now towards the market's deficits.
     pub(crate) fn cover(&self, market: MarketId) -> i128 {
-        self.totals.cover[market].min(self.totals.insurance / FUND_PARTS)
+        self.totals.cover[market].min(self.totals.insurance / FUND_PARTS).max(0)
     }
 
     pub(crate) fn charge_penalty(&mut self, account: AccountId, market: MarketId, amount: i128) {

@@ -11,6 +11,7 @@ use tidewater_types::{AccountId, MarketId, Price, Rejection, SenderId, Side};
 
 use crate::account::{Account, Guard, Position, Standing};
 use crate::distress::Rank;
+use crate::doubt::Basis;
 use crate::margin_cache::MarginCache;
 use crate::market::{MILLION, Market, Markets};
 use crate::risk_index::RiskIndex;
@@ -34,6 +35,8 @@ pub struct Ledger {
     pub bankrupt: u32,
     /// Not state: for [`crate::Engine::liquidations`].
     pub liquidations: u64,
+    /// Not state: for [`crate::Engine::halve_budgets`].
+    pub budget_halvings: u32,
     margins: Pages<MarginCache>,
     holdings: Pages<Holdings>,
 }
@@ -203,7 +206,8 @@ impl Ledger {
     /// Notes whether the account is distressed, and gives it new triggers. Returns the work done, in positions.
     pub fn review(&mut self, markets: &Markets, account: AccountId) -> usize {
         let standing = self.standing(markets, account);
-        let standing = self.without_doubt(markets, account, standing, |_| true);
+        let is_v2 = |market| matches!(markets[market].basis, Basis::RecentMarks(_));
+        let standing = self.without_doubt(markets, account, standing, is_v2);
         self.set_distress(account, (standing.slack() < 0).then(|| standing.ratio_ppm()));
         let guard = self.accounts[account.0].guard();
         // Some slack is kept back, so that the next trades rarely force another review. It is at most half the

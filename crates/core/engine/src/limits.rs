@@ -61,8 +61,8 @@ pub const LIQUIDATION_OVERRUN: usize = 2;
 pub const SHORT_TURN_FILLS: usize = 256;
 /// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
-/// Through how many markets a doubt about profit can spread in one block. Each costs another search for distress.
-pub const DOUBT_PASSES: usize = 3;
+/// Positions that are read to find out which markets can be settled. If that takes more, none is.
+pub const SETTLING_STEPS: usize = 65_536;
 /// Positions that pay funding in one block.
 pub const FUNDING_STEPS_PER_BLOCK: usize = 1024;
 /// Orders removed and positions closed in delisted markets, in one block.

@@ -1,21 +1,19 @@
 //! Closes the positions of accounts below maintenance margin: on the book, or else by deleveraging.
 
+mod deleveraging;
+mod v2;
+
 use std::collections::BTreeSet;
 
+use tidewater_types::AccountId;
 use tidewater_types::action::SelfTrade;
-use tidewater_types::balance::FillKind;
 use tidewater_types::block::Removal;
 use tidewater_types::seal::Rules;
-use tidewater_types::{AccountId, Price};
 
 use crate::Engine;
 use crate::account::Standing;
 use crate::fences::Scope;
-use crate::ledger::Ledger;
-use crate::limits::{
-    LIQUIDATION_OVERRUN, MAX_MATCHES, MAX_OWN_ACCOUNTS, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP,
-};
-use crate::market::{MILLION, div_up};
+use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
 use crate::matching::Taker;
 use crate::store::Slot;
 
@@ -23,36 +21,51 @@ use crate::store::Slot;
 /// deleveraging from it.
 struct Turn<'a> {
     account: AccountId,
+    most: usize,
     orders_left: usize,
     closings_left: usize,
     /// Accounts that were deleveraged against, and have negative equity.
     bankrupted: &'a mut BTreeSet<AccountId>,
 }
 
-/// What a position counts for when its account's deficit is shared out, or the sum over several.
-#[derive(Clone, Copy, Default)]
-struct Blame {
-    recent_loss: i128,
-    value: i128,
-}
+impl<'a> Turn<'a> {
+    fn new(account: AccountId, most: usize, bankrupted: &'a mut BTreeSet<AccountId>) -> Self {
+        Self { account, most, orders_left: most, closings_left: most, bankrupted }
+    }
 
-impl Blame {
-    /// A deficit goes to the markets that have moved against the account, and only beyond that by value.
-    fn share(self, of: Self, deficit: i128) -> i128 {
-        let part = |amount: i128, own: i128, all: i128| div_up(amount * div_up(own * MILLION, all), MILLION);
-        match deficit - of.recent_loss {
-            _ if deficit <= 0 => 0,
-            ..=0 => part(deficit, self.recent_loss, of.recent_loss),
-            beyond => self.recent_loss + part(beyond, self.value, of.value),
-        }
+    fn steps(&self) -> usize {
+        2 * self.most - self.orders_left - self.closings_left
     }
 }
 
 impl Engine {
     pub(crate) fn liquidate(&mut self) {
         let budget = self.liquidation_budget();
-        let mut accounts: Vec<_> =
-            self.find_distressed_and_doubts(budget).into_iter().map(|rank| rank.1).collect();
+        if self.rules < Rules::V3 {
+            self.liquidate_v2(budget);
+        } else {
+            self.liquidate_and_settle(budget);
+        }
+        self.settle_delisted();
+    }
+
+    fn liquidate_and_settle(&mut self, budget: usize) {
+        let mut found = Vec::from_iter(self.find_distressed(budget));
+        let mut waiting = self.settle_markets();
+        if !found.is_empty() {
+            // Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
+            let has_doubt =
+                |account| self.ledger.open_positions(account).any(|(slot, _)| self.is_in_doubt(slot));
+            found.sort_by_cached_key(|&(ratio, account)| (ratio >= 0, ratio < 0 && has_doubt(account)));
+            self.take_turns_to_close(found.into_iter().map(|rank| rank.1).collect(), budget);
+            waiting = self.settle_markets();
+        }
+        if self.close_covered(waiting, budget) {
+            self.settle_markets();
+        }
+    }
+
+    fn take_turns_to_close(&mut self, mut accounts: Vec<AccountId>, budget: usize) {
         let (mut steps, mut served) = (0, BTreeSet::new());
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !accounts.is_empty() {
@@ -62,29 +75,27 @@ impl Engine {
                 let markets = self.ledger.open_positions(account).map(|(_, position)| position.market);
                 let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
                 if steps < LIQUIDATION_OVERRUN * budget {
-                    steps += self.liquidate_account(account, MAX_MATCHES, &mut bankrupted);
+                    steps += self.liquidate_account(account, self.budget(MAX_MATCHES), &mut bankrupted);
                 } else if is_first {
-                    self.liquidate_account(account, SHORT_TURN_FILLS, &mut bankrupted);
+                    self.liquidate_account(account, self.budget(SHORT_TURN_FILLS), &mut bankrupted);
                 }
             }
             accounts = bankrupted.into_iter().collect();
         }
-        for id in self.markets.ids() {
-            let market = &self.markets[id];
-            let is_unsettled = self.ledger.risk_index.may_hold_bankrupt(market);
-            if is_unsettled != market.is_unsettled || !is_unsettled && market.prices.recent().width() > 0 {
-                self.markets.change(id, |market| market.set_unsettled(is_unsettled));
-            }
-        }
-        self.settle_delisted();
     }
 
     fn standing(&mut self, account: AccountId) -> Standing {
         self.ledger.standing(&self.markets, account)
     }
 
-    /// Without the doubtful profit of positions that have to wait, which can't pay for closing the others.
+    /// Without any profit that is in doubt.
     fn firm_standing(&mut self, account: AccountId) -> Standing {
+        let standing = self.standing(account);
+        self.ledger.without_doubt(&self.markets, account, standing, |_| true)
+    }
+
+    /// Without the doubtful profit of positions that have to wait, which can't pay for closing the others.
+    fn closing_standing(&mut self, account: AccountId) -> Standing {
         let standing = self.standing(account);
         self.ledger.without_doubt(&self.markets, account, standing, |market| !self.liquidates_in(market))
     }
@@ -104,132 +115,46 @@ impl Engine {
             .filter(|&slot| self.liquidates_in(self.ledger.positions[slot].market))
             .collect();
         let lots_before = self.ledger.lots_held(account);
-        let mut turn = Turn { account, orders_left: most, closings_left: most, bankrupted };
+        let mut turn = Turn::new(account, most, bankrupted);
         let (standing, mut swept) = (self.standing(account), 0);
         if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
             swept = self.sweep_all(
                 Scope { sender: None, account: Some(account), market: None },
                 Removal::Liquidation,
             );
-            if self.firm_standing(account).equity < 0 {
-                self.close_bankrupt(&mut turn, &open, &closable);
-            } else {
+            if self.closing_standing(account).equity >= 0 {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
+            } else {
+                if self.rules < Rules::V3 {
+                    self.close_bankrupt_v2(&mut turn, &open, &closable);
+                } else {
+                    self.close_bankrupt(&mut turn, &closable);
+                }
+                if self.ledger.lots_held(account) == 0 {
+                    let deficit = -self.standing(account).equity;
+                    self.draw_reserve(account, deficit.max(0));
+                }
             }
         }
         self.ledger.liquidations += u64::from(self.ledger.lots_held(account) < lots_before);
         let positions = self.ledger.review(&self.markets, account);
-        positions + swept.min(SMALL_SWEEP as usize) / MESSAGES_PER_STEP + 2 * most
-            - turn.orders_left
-            - turn.closings_left
+        positions + swept.min(SMALL_SWEEP as usize) / MESSAGES_PER_STEP + turn.steps()
     }
 
     /// Each lot may lose its own share of equity, to the book and the penalty together. So the fund never
     /// pays for a bad price on the book, and what is left is no nearer to bankruptcy.
     fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
         let (before, market) = (self.standing(turn.account), self.ledger.positions[slot].market);
-        if before.slack() < 0 {
+        let is_v2 = self.rules < Rules::V3;
+        let firm = if is_v2 { self.closing_standing(turn.account) } else { self.firm_standing(turn.account) };
+        // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
+        if before.slack() < 0 && (is_v2 || firm.equity >= 0 && !self.is_in_doubt(slot)) {
             let maintenance = i128::from(self.markets[market].maintenance);
-            let share = self.firm_standing(turn.account).share_of_equity(maintenance);
+            let share = firm.share_of_equity(maintenance);
             let closed = self.close_on_book(turn, slot, share);
             let left = closed * share + self.standing(turn.account).equity - before.equity;
             self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
         }
-    }
-
-    /// Closes each position at a price that makes up its market's share of the deficit. The share of a
-    /// market that can't liquidate now waits with its position.
-    fn close_bankrupt(&mut self, turn: &mut Turn, open: &[Slot], closable: &[Slot]) {
-        let (mut all, mut doubted_swing) = (Blame::default(), 0);
-        for &slot in open {
-            let (mut own, position) = (self.blame(slot), &self.ledger.positions[slot]);
-            let doubt = position.doubt(&self.markets[position.market]);
-            // Its fall may be from a profit that was never real, so it answers only for what the others can't.
-            if doubt > 0 && !self.liquidates_in(position.market) {
-                doubted_swing += doubt + std::mem::take(&mut own.recent_loss);
-            }
-            all = Blame { recent_loss: all.recent_loss + own.recent_loss, value: all.value + own.value };
-        }
-        let left_to_wait =
-            (-self.firm_standing(turn.account).equity - all.recent_loss).clamp(0, doubted_swing);
-        for &slot in closable {
-            let (own, equity) = (self.blame(slot), self.firm_standing(turn.account).equity);
-            self.make_up(turn, slot, own.share(all, -equity - left_to_wait));
-            all = Blame { recent_loss: all.recent_loss - own.recent_loss, value: all.value - own.value };
-            if self.ledger.positions[slot].lots != 0 {
-                return;
-            }
-        }
-        if open.len() == closable.len() {
-            let deficit = -self.standing(turn.account).equity;
-            self.draw_reserve(turn.account, deficit.max(0));
-        }
-    }
-
-    fn blame(&self, slot: Slot) -> Blame {
-        let position = &self.ledger.positions[slot];
-        let (market, lots) = (&self.markets[position.market], i128::from(position.lots.abs()));
-        let recent_loss = lots * market.recent_loss(position.closing_side().opposite());
-        Blame { recent_loss, value: lots * market.worth() }
-    }
-
-    /// Closes a position so that it gains `deficit` over the mark: from its owner's other accounts, the book, the
-    /// market's cover, and last the opposite holders.
-    fn make_up(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) {
-        let deficit = self.net_with_owner(turn, slot, deficit);
-        let (position, account) = (self.ledger.positions[slot], turn.account);
-        if position.lots == 0 {
-            return;
-        }
-        let (market, equity) = (position.market, self.standing(account).equity);
-        let uncovered = (deficit - self.cover(market)).max(0);
-        self.close_on_book(turn, slot, -div_up(uncovered, position.lots.abs().into()));
-        let mut deficit = (deficit + equity - self.standing(account).equity).max(0);
-        deficit -= self.draw_cover(account, market, deficit);
-
-        if self.ledger.positions[slot].lots == 0 {
-            return;
-        }
-        let price = self.price_to_gain(slot, deficit);
-        while turn.closings_left > 0 && self.ledger.positions[slot].lots != 0 {
-            turn.closings_left -= 1;
-            let other = self.close_by_force(slot, price, FillKind::Liquidation);
-            if self.standing(other).equity < 0 {
-                turn.bankrupted.insert(other);
-            }
-        }
-    }
-
-    /// An owner can hold both sides in two accounts, and a jump either way would then pay it at others' cost. So its
-    /// own opposite positions take their part of the deficit first. Returns what is left of that.
-    fn net_with_owner(&mut self, turn: &mut Turn, slot: Slot, deficit: i128) -> i128 {
-        let (position, price) = (self.ledger.positions[slot], self.price_to_gain(slot, deficit));
-        let owner = self.ledger.owner(turn.account).expect("it has a position");
-        let holds = |ledger: &Ledger, account, sign| {
-            ledger.positions.by_id((account, position.market)).is_some_and(|it| it.lots.signum() == sign)
-        };
-        let (sign, equity) = (position.lots.signum(), self.standing(turn.account).equity);
-        let accounts = self.registry.accounts(owner).take(MAX_OWN_ACCOUNTS);
-        for other in accounts.filter(|&other| holds(&self.ledger, other, -sign)).collect::<Vec<_>>() {
-            while turn.closings_left > 0
-                && holds(&self.ledger, turn.account, sign)
-                && holds(&self.ledger, other, -sign)
-            {
-                turn.closings_left -= 1;
-                self.close_against(slot, other, price, FillKind::Liquidation);
-                if self.standing(other).equity < 0 {
-                    turn.bankrupted.insert(other);
-                }
-            }
-        }
-        (deficit + equity - self.standing(turn.account).equity).max(0)
-    }
-
-    /// The price at which closing the whole position gains `amount` over the mark.
-    fn price_to_gain(&self, slot: Slot, amount: i128) -> Price {
-        let position = &self.ledger.positions[slot];
-        let (market, lots) = (&self.markets[position.market], i128::from(position.lots.abs()));
-        market.worse_by(position.closing_side(), -div_up(amount, lots * i128::from(market.tick_value)))
     }
 
     /// Offers a whole position to the book, for at most `loss` a lot against the mark. Returns the lots closed.

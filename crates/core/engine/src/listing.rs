@@ -8,6 +8,7 @@ use tidewater_types::{Key, MarketId, Price, Rejection, Side};
 
 use crate::Engine;
 use crate::controls::Setting;
+use crate::fills::ForcedPrice;
 use crate::limits::{MAX_DEPOSITS, SETTLEMENT_STEPS_PER_BLOCK};
 use crate::store::Keyed;
 
@@ -99,7 +100,13 @@ impl Engine {
             && let Some(long) = self.ledger.risk_index.most_profitable(market, Side::Buy)
         {
             let position = self.ledger.position(long, market);
-            self.close_by_force(position, self.markets[market].mark, FillKind::Settlement);
+            let short = self.first_opposite(position);
+            self.close_against(
+                position,
+                short,
+                ForcedPrice::At(self.markets[market].mark),
+                FillKind::Settlement,
+            );
             steps += 1;
         }
         steps

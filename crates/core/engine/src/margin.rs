@@ -4,11 +4,14 @@
 //! the closed lots' own share of equity. Either way no run of trades adds up to more leverage than one could.
 
 use tidewater_types::block::Removal;
-use tidewater_types::{Order, Price, Rejection, Size, TimeInForce};
+use tidewater_types::seal::Rules;
+use tidewater_types::{Order, Price, Rejection, Side, Size, TimeInForce};
 
 use crate::Engine;
 use crate::account::{Standing, closable};
+use crate::doubt::Basis;
 use crate::ledger::Ledger;
+use crate::limits::MAX_MATCHES;
 use crate::market::Markets;
 use crate::matching::Taker;
 use crate::order::Resting;
@@ -75,12 +78,15 @@ impl Maker {
                 maintenance: first.maintenance + grown(lots, market.maintenance),
             });
 
-        // The fee is left out, as it was when a post-only order was accepted.
-        let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0;
-        let firm = || ledger.without_doubt(markets, order.account, before, |it| it != order.market);
+        let firm = |standing| ledger.without_doubt(markets, order.account, standing, |it| it != order.market);
+        // The fee is left out, as it was when a post-only order was accepted. Profit in doubt still can't pay it.
+        let can_pay = || {
+            matches!(market.basis, Basis::RecentMarks(_)) || firm(after).equity >= market.doubt(lots_after)
+        };
+        let covers = |margin: i128| after.equity + fee.max(0) >= margin && after.slack() >= 0 && can_pay();
         covers(first.initial)
             || lots <= closable(self.lots, order.side)
-                && firm().may_lose(loss, before.maintenance - after.maintenance)
+                && firm(before).may_lose(loss, before.maintenance - after.maintenance)
             || covers(ledger.position_margin(markets, order.account) + grown(lots_after, market.initial))
     }
 }
@@ -122,7 +128,12 @@ impl Engine {
         };
         let released = i128::from(lots) * i128::from(market.maintenance);
         let firm = self.ledger.without_doubt(&self.markets, order.account, standing, |it| it != order.market);
-        if only_closes && (firm.may_lose(loss, released) || standing.equity - loss >= margin_left()) {
+        // Each fill's fee is rounded up, and here no margin may be left to pay for that.
+        let pays_fee = order.time_in_force != TimeInForce::PostOnly && market.spec.taker_fee_ppm > 0;
+        let fills = if pays_fee && self.rules >= Rules::V3 { lots.min(MAX_MATCHES as i64) } else { 1 };
+        let most_lost = loss + i128::from(fills - 1);
+        if only_closes && (firm.may_lose(most_lost, released) || standing.equity - most_lost >= margin_left())
+        {
             Ok(())
         } else {
             Err(self.lacks_margin(added + loss - standing.free()))
@@ -131,19 +142,32 @@ impl Engine {
 
     /// Whether the plan just made for `taker`, which fills `lots`, keeps the market within its limit on open
     /// interest, or at least adds nothing. Only a taker can add, so resting orders need no such check.
+    /// In an unsettled market it must also give nobody more lots on the winning side.
     #[inline]
     pub(crate) fn check_open_interest(&self, taker: &Taker, lots: u64) -> Result<(), Rejection> {
         let (market, open) =
             (&self.markets[taker.market], self.ledger.risk_index.open_interest(taker.market));
+        if market.is_unsettled && market.winners().is_some_and(|side| self.adds_to(side, taker, lots)) {
+            return Err(Rejection::OpenInterest);
+        }
         let fits =
             |added: i64| (i128::from(open) + i128::from(added)) * market.worth() <= market.max_open_interest;
         if fits(lots as i64) {
             return Ok(());
         }
-        let longs_added = |before: i64, after: i64| after.max(0) - before.max(0);
-        let held = self.ledger.positions[taker.position].lots;
-        let by_makers = self.plan.makers.values().map(|maker| longs_added(maker.first_lots, maker.lots));
-        let added = longs_added(held, held + taker.side.sign() * lots as i64) + by_makers.sum::<i64>();
+        let added = self.planned(taker, lots).map(|(before, after)| after.max(0) - before.max(0)).sum();
         if added <= 0 || fits(added) { Ok(()) } else { Err(Rejection::OpenInterest) }
+    }
+
+    #[cold]
+    fn adds_to(&self, side: Side, taker: &Taker, lots: u64) -> bool {
+        self.planned(taker, lots).any(|(before, after)| side.sign() * after > (side.sign() * before).max(0))
+    }
+
+    /// Each party's position before the plan, and after.
+    fn planned(&self, taker: &Taker, lots: u64) -> impl Iterator<Item = (i64, i64)> {
+        let held = self.ledger.positions[taker.position].lots;
+        let makers = self.plan.makers.values().map(|maker| (maker.first_lots, maker.lots));
+        makers.chain([(held, held + taker.side.sign() * lots as i64)])
     }
 }

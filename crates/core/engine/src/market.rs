@@ -7,6 +7,7 @@ use tidewater_types::risk::Terms;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Price, Rejection, Side, UnixMillis};
 
+use crate::doubt::Basis;
 use crate::funding::Funding;
 use crate::limits::*;
 use crate::margin_cache::Bounds;
@@ -14,6 +15,7 @@ use crate::oracle::Prices;
 use crate::store::{Keyed, Numbered, Row, Table};
 
 pub const MILLION: i128 = 1_000_000;
+pub const BILLION: i128 = 1_000_000_000;
 
 /// Rounds towards positive infinity. `divisor` must be positive.
 #[inline]
@@ -43,10 +45,10 @@ pub struct Market {
     /// It has been halted or stale since the last seal that found it open.
     pub was_closed: bool,
     pub liquidates_from: UnixMillis,
-    /// It may hold a bankrupt account, whose deficit would come out of others' recent profit.
+    /// The last seal found that its losers may be unable to pay for its move.
     pub is_unsettled: bool,
-    /// By side: whether its holders' recent profit waits for the other side to be deleveraged.
-    pub is_in_doubt: [bool; 2],
+    /// A new market has that of rules 2 until its first seal, before which nobody can trade in it.
+    pub basis: Basis,
     pub prices: Prices,
     pub funding: Funding,
 }
@@ -79,7 +81,7 @@ impl Market {
             was_closed: false,
             liquidates_from: 0,
             is_unsettled: false,
-            is_in_doubt: [false; 2],
+            basis: Basis::RecentMarks([false; 2]),
             prices: Prices::new(spec.price, now),
             funding: Funding::default(),
             spec,
@@ -150,12 +152,16 @@ impl Market {
     }
 
     /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
-    /// borne out, and a recent move that deleveraging may take back. So neither can back new risk or leave.
+    /// borne out, and an unsettled move that deleveraging may take back. So neither can back new risk or leave.
     fn set_margins(&mut self) {
         let value = self.worth() as u64;
         let pending = self.prices.pending().map_or(0, |price| price.0.abs_diff(self.mark.0));
-        let recent = if self.is_unsettled { self.prices.recent().width() } else { 0 };
-        let held_back = (u64::from(pending) + u64::from(recent)) * self.tick_value;
+        let unsettled = match self.basis {
+            _ if !self.is_unsettled => 0,
+            Basis::Settled(_) => div_up(self.unsettled_move().abs(), BILLION) as u64,
+            Basis::RecentMarks(_) => u64::from(self.prices.recent.width()) * self.tick_value,
+        };
+        let held_back = u64::from(pending) * self.tick_value + unsettled;
         self.initial = (value.div_ceil(self.spec.max_leverage.into()) + held_back) as i64;
         self.maintenance = value.div_ceil(2 * u64::from(self.maintenance_leverage())) as i64;
     }

@@ -3,7 +3,7 @@
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::detail::Detail;
-use tidewater_types::{Effect, Entry, GatewayId, Key, MarketId, Price, Rejection, Side, UnixMillis};
+use tidewater_types::{Effect, Entry, GatewayId, Key, MarketId, Price, Rejection, UnixMillis};
 
 use crate::Engine;
 use crate::limits::FAR_PRICE_WAIT_MS;
@@ -13,12 +13,12 @@ use crate::set_back::SetBack;
 /// The lowest and the highest mark of some time.
 #[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub struct Range {
-    low: Price,
-    high: Price,
+    pub low: Price,
+    pub high: Price,
 }
 
 impl Range {
-    fn at(price: Price) -> Self {
+    pub fn at(price: Price) -> Self {
         Self { low: price, high: price }
     }
 
@@ -47,8 +47,8 @@ pub struct Prices {
     /// The oracle's newest message. One that it overtook must not undo it.
     pub key: Key,
     pending: Option<Pending>,
-    /// The marks since the last block that left no holder bankrupt. Only these can have caused a deficit.
-    recent: Range,
+    /// Only rules 2 read it: the marks since their last block that left no holder bankrupt.
+    pub recent: Range,
 }
 
 impl Prices {
@@ -63,10 +63,6 @@ impl Prices {
 
     pub fn pending(&self) -> Option<Price> {
         self.pending.map(|pending| pending.latest)
-    }
-
-    pub fn recent(&self) -> Range {
-        self.recent
     }
 
     /// Whether a far price has been followed by another, and has waited long enough.
@@ -100,19 +96,6 @@ impl Market {
             self.set_mark(if latest < self.mark { latest.max(previous) } else { latest.min(previous) }, now);
             self.offer(latest, now);
         }
-    }
-
-    pub fn set_unsettled(&mut self, is_unsettled: bool) {
-        self.is_unsettled = is_unsettled;
-        if !is_unsettled {
-            self.prices.recent = Range::at(self.mark);
-        }
-    }
-
-    /// What a lot held on `side` has lost since its best recent mark.
-    pub fn recent_loss(&self, side: Side) -> i128 {
-        let Range { low, high } = self.prices.recent();
-        (self.lot_value(if side == Side::Buy { high } else { low }) - self.worth()).abs()
     }
 }
 

@@ -141,15 +141,23 @@ impl RiskIndex {
         holders.take(most).map(|Reverse((_, account))| account).collect()
     }
 
-    /// Whether a holder is bankrupt, or the market has moved far enough that one not yet reviewed could be.
-    pub fn may_hold_bankrupt(&mut self, market: &Market) -> bool {
-        [Side::Buy, Side::Sell].into_iter().any(|side| self.may_hold_bankrupt_on(market, side))
-    }
-
+    /// Whether a holder on `side` is bankrupt, or the market has moved far enough that one not yet reviewed could be.
     pub fn may_hold_bankrupt_on(&mut self, market: &Market, side: Side) -> bool {
         self.passed(market, side, Guard::Solvency, 0).is_some()
             || self.holders(market.id, side).by_trigger[Guard::Nothing as usize].least().is_some()
             || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
+    }
+
+    /// The holders on `side` whose triggers do not vouch for their equity if a lot adds only `worth` to it. That leaves out
+    /// those known to be bankrupt. Call [`Self::catch_up`] first.
+    pub fn at_risk(&self, market: MarketId, side: Side, worth: i128) -> impl Iterator<Item = AccountId> {
+        let heaps = [Guard::Solvency, Guard::Maintenance]
+            .map(|it| &self.holders(market, side).by_trigger[it as usize]);
+        let is_passed = move |&Reverse((trigger, _)): &Reverse<(i128, AccountId)>| worth < trigger;
+        let passed = heaps.into_iter().filter(move |heap| heap.least().as_ref().is_some_and(is_passed));
+        passed
+            .flat_map(move |heap| heap.ascending().take_while(is_passed))
+            .map(|Reverse((_, account))| account)
     }
 
     #[inline]

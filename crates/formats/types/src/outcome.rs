@@ -102,7 +102,9 @@ pub enum Rejection {
     Stopped,
     #[error("the venue's disks are nearly full, so it takes cancels only")]
     DisksFull,
-    #[error("the order would take the market past its limit on open interest")]
+    #[error(
+        "the order would pass the market's limit on open interest, or add to its winning side while it is unsettled"
+    )]
     OpenInterest,
     #[error("the market is delisted")]
     Delisted,

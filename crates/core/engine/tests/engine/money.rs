@@ -1,6 +1,9 @@
 //! The ways in which a trader once could take others' money, and the rules for prices, funding and the fund.
 
+mod deficits;
 mod funding;
+mod invariants;
+mod search;
 
 use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::action::Operation;

@@ -81,7 +81,7 @@ fn traded_under(rules: Rules) -> Venue {
 fn the_state_hash_is_pinned() {
     let hash = |rules| traded_under(rules).engine.header().state.to_string();
     assert_eq!(hash(Rules::V2), "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800");
-    assert_eq!(hash(Rules::V3), "5c5ffb234478d301a8e79214f4e5e31a21979c17fc2880abe5685f43a43ee02c");
+    assert_eq!(hash(Rules::V3), "521e58a7defc987a39262ff109f9f69fe6e2be6b0a871666256e506e09756dbc");
 }
 
 #[test]

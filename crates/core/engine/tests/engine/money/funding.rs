@@ -5,10 +5,10 @@ use tidewater_types::Side::{Buy, Sell};
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::*;
 
+use super::RICH;
 use crate::desk::A;
 use crate::venue::{DOLLAR, START, Venue, order, post_only};
 
-const RICH: i128 = 1_000_000_000 * DOLLAR;
 const CAP_PPB: i64 = 5_000_000;
 
 fn sample(venue: &mut Venue, times: usize) {

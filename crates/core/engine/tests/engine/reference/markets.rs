@@ -23,13 +23,11 @@ pub struct Market {
     /// Prices far from the mark, and when the first came.
     pub far: Vec<i128>,
     far_since: u64,
-    /// Since the last block that left no holder bankrupt.
-    pub marks: Vec<i128>,
+    /// What a lot was worth when all its holders could last pay, with the funding since, in billionths.
+    pub settled: i128,
+    pub is_unsettled: bool,
     pub halted: bool,
     pub delisted: bool,
-    pub has_bankrupt: bool,
-    /// Whether the recent profit of longs, and of shorts, is in doubt.
-    pub doubted: [bool; 2],
     pause: Pause,
     /// The leverage that sets maintenance margin, until the terms' takes over.
     pub leverage: i128,
@@ -76,11 +74,10 @@ impl Market {
             price_key: Key::default(),
             far: vec![],
             far_since: 0,
-            marks: vec![mark],
+            settled: 0,
+            is_unsettled: false,
             halted: false,
             delisted: false,
-            has_bankrupt: false,
-            doubted: [false; 2],
             pause: Pause::default(),
             leverage: spec.max_leverage.into(),
             notice_ends: 0,
@@ -96,15 +93,9 @@ impl Market {
         !self.delisted && now > self.priced_at.saturating_add(30_000)
     }
 
-    /// The lowest and the highest.
-    pub fn recent_marks(&self) -> (i128, i128) {
-        (*self.marks.iter().min().unwrap(), *self.marks.iter().max().unwrap())
-    }
-
     fn set_mark(&mut self, price: i128, now: u64) {
         self.pause.is_owed |= self.is_stale(now);
         (self.mark, self.priced_at) = (price, now);
-        self.marks.push(price);
         self.far.clear();
     }
 
@@ -269,7 +260,6 @@ impl Exchange {
                 market.hear(price.0.into(), now);
             } else {
                 market.set_mark(price.0.into(), now);
-                market.marks = vec![market.mark];
             }
         }
         Ok(())
@@ -326,6 +316,7 @@ impl Exchange {
             if now / 5_000 != last_seal / 5_000
                 && self.check_trading(id).is_ok()
                 && now >= self.controls.reopens
+                && !self.market(id).is_unsettled
             {
                 let beyond = self.premium(id, Side::Buy) - self.premium(id, Side::Sell);
                 let market = self.market_mut(id);
@@ -342,6 +333,7 @@ impl Exchange {
             let market = self.market_mut(id);
             let rate = market.hourly_rate() * market.premiums.len().min(720) as i128 / 720;
             (market.last_funding, market.premiums) = ((rate, now), vec![]);
+            market.settled += market.lot() * rate;
             let (per_lot, price) = (Money(market.lot() * rate / 1_000_000_000), Price(market.mark as u32));
             self.records.push(Record::Funding { market: id, per_lot });
             self.records.push(Record::FundingRate { market: id, rate_ppb: rate as i64, price });

@@ -1,5 +1,7 @@
 //! Margin, insurance and liquidation.
 
+use std::collections::BTreeSet;
+
 use tidewater_types::action::SelfTrade;
 use tidewater_types::balance::FillKind::{self, Deleveraging, Liquidation, Settlement};
 use tidewater_types::balance::{BalanceChange, Cause};
@@ -8,6 +10,8 @@ use tidewater_types::*;
 
 use super::trading::{Take, direction};
 use super::{Account, Exchange, Market};
+
+const BILLION: i128 = 1_000_000_000;
 
 pub fn ceil(a: i128, b: i128) -> i128 {
     a / b + i128::from(a % b > 0)
@@ -31,10 +35,19 @@ impl Market {
     }
 
     pub fn initial(&self) -> i128 {
-        let (low, high) = self.recent_marks();
         let pending = self.far.last().map_or(0, |price| (price - self.mark).abs());
-        let held_back = pending + if self.has_bankrupt { high - low } else { 0 };
-        ceil(self.lot(), self.spec.max_leverage.into()) + held_back * self.tick()
+        ceil(self.lot(), self.spec.max_leverage.into())
+            + pending * self.tick()
+            + ceil(self.doubted_move().abs(), BILLION)
+    }
+
+    fn moved(&self) -> i128 {
+        self.lot() * BILLION - self.settled
+    }
+
+    /// What a long lot has gained that is in doubt, or a short one if negative, in billionths.
+    pub fn doubted_move(&self) -> i128 {
+        if self.is_unsettled { self.moved() } else { 0 }
     }
 }
 
@@ -106,33 +119,50 @@ impl Exchange {
         positions.map(|(&market, (size, _))| size.abs() * self.market(market).initial()).sum()
     }
 
+    /// What the position has gained since its market was settled, if that is not yet.
+    fn gain(&self, account: AccountId, market: MarketId) -> i128 {
+        floor(self.size(account, market) * self.market(market).doubted_move(), BILLION)
+    }
+
+    fn is_winner(&self, account: AccountId, market: MarketId) -> bool {
+        self.size(account, market) * self.market(market).doubted_move() > 0
+    }
+
     /// Equity without the doubted profit in the markets that `counts`.
-    fn firm_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
-        let doubted = |id| {
-            let (size, market) = (self.size(account, id), self.market(id));
-            let (low, high) = market.recent_marks();
-            let gain = size * (market.mark - if size > 0 { low } else { high }) * market.tick();
-            if market.doubted[usize::from(size < 0)] && counts(id) { gain } else { 0 }
-        };
-        self.equity(account) - self.market_ids().into_iter().map(doubted).sum::<i128>()
+    pub fn firm_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
+        let counted = self.market_ids().into_iter().filter(|&id| counts(id));
+        self.equity(account) - counted.map(|id| self.gain(account, id).max(0)).sum::<i128>()
     }
 
     fn equity_to_liquidate(&self, account: AccountId) -> i128 {
         self.firm_equity(account, |market| !self.liquidates_in(market))
     }
 
-    /// Whether its longs, and its shorts, include a bankrupt account.
-    fn bankrupt_sides(&self, market: MarketId) -> [bool; 2] {
-        let is_bankrupt = |id, sign| self.size(id, market) * sign > 0 && self.firm_equity(id, |_| true) < 0;
-        [1, -1].map(|sign| self.account_ids().into_iter().any(|id| is_bankrupt(id, sign)))
+    /// The losing positions of the accounts that have negative equity, with the markets in `held` at their settled values.
+    fn unpayable_losses(&self, held: &BTreeSet<MarketId>) -> Vec<(AccountId, MarketId)> {
+        let gain = |account, id| floor(self.size(account, id) * self.market(id).moved(), BILLION);
+        let mut accounts = self.account_ids();
+        accounts.retain(|&it| self.equity(it) < held.iter().map(|&id| gain(it, id)).sum());
+        let positions =
+            accounts.into_iter().flat_map(|it| self.market_ids().into_iter().map(move |id| (it, id)));
+        positions.filter(|&(account, id)| gain(account, id) < 0 && !held.contains(&id)).collect()
     }
 
-    fn spread_doubt(&mut self) {
-        let all: Vec<_> = self.market_ids().into_iter().map(|id| (id, self.bankrupt_sides(id))).collect();
-        let waits = all.iter().any(|&(id, sides)| sides != [false; 2] && !self.liquidates_in(id));
-        for (id, [longs, shorts]) in all {
-            self.market_mut(id).doubted = [waits && shorts, waits && longs];
+    /// Returns the accounts that keep a market unsettled by waiting for one that can't liquidate.
+    fn settle_markets(&mut self) -> BTreeSet<AccountId> {
+        let with_bankrupt = self.unpayable_losses(&BTreeSet::new());
+        let mut held: BTreeSet<MarketId> = with_bankrupt.into_iter().map(|(_, id)| id).collect();
+        let (is_stuck, mut waiting) = (!held.iter().any(|&id| self.liquidates_in(id)), BTreeSet::new());
+        while let losses @ [_, ..] = &self.unpayable_losses(&held)[..] {
+            held.extend(losses.iter().map(|loss| loss.1));
+            waiting.extend(losses.iter().map(|loss| loss.0).filter(|_| is_stuck));
         }
+        for id in self.market_ids() {
+            let market = self.market_mut(id);
+            market.is_unsettled = held.contains(&id);
+            market.settled = market.lot() * BILLION - market.doubted_move();
+        }
+        waiting
     }
 
     /// `equity` in millionths of maintenance margin.
@@ -165,26 +195,34 @@ impl Exchange {
     }
 
     pub fn cover(&self, market: MarketId) -> i128 {
-        self.market(market).cover.min(self.insurance / 4)
+        self.market(market).cover.min(self.insurance / 4).max(0)
     }
 
     pub fn liquidate(&mut self) {
-        (0..3).for_each(|_| self.spread_doubt());
-        let (mut accounts, firm) = (self.account_ids(), |account| self.firm_equity(account, |_| true));
-        accounts.retain(|&account| firm(account) < self.maintenance(account) && self.is_liquidating());
-        accounts.sort_by_key(|&account| self.ratio(account, firm(account)));
+        self.settle_markets();
+        let mut accounts = self.account_ids();
+        accounts.retain(|&account| self.slack(account) < 0 && self.is_liquidating());
+        accounts.sort_by_key(|&account| {
+            let equity = self.equity(account);
+            (
+                equity >= 0,
+                equity < 0 && self.market_ids().into_iter().any(|id| self.is_winner(account, id)),
+                self.ratio(account, equity),
+            )
+        });
         while !accounts.is_empty() {
             accounts = accounts.into_iter().flat_map(|account| self.liquidate_account(account)).collect();
             accounts.sort();
             accounts.dedup();
         }
-        let all: Vec<_> = self.market_ids().into_iter().map(|id| (id, self.bankrupt_sides(id))).collect();
-        for (id, sides) in all {
-            self.market_mut(id).has_bankrupt = sides.contains(&true);
-            if !self.market(id).has_bankrupt {
-                self.market_mut(id).marks = vec![self.market(id).mark];
+        for account in self.settle_markets() {
+            let (mut losing, lacking) = (self.market_ids(), -self.firm_equity(account, |_| true));
+            losing.retain(|&id| self.gain(account, id) < 0 && self.liquidates_in(id));
+            if lacking > 0 && losing.iter().all(|&id| self.cover(id) >= lacking) {
+                losing.into_iter().for_each(|id| _ = self.deleverage(account, id));
             }
         }
+        self.settle_markets();
         for id in self.market_ids() {
             if self.market(id).delisted && !self.controls.disks_full {
                 self.settle(id);
@@ -199,10 +237,11 @@ impl Exchange {
             }
         }
         while self.liquidates_in(market)
-            && !self.market(market).has_bankrupt
+            && !self.market(market).is_unsettled
             && let Some(long) = self.most_profitable(market, 1)
         {
-            self.close_by_force(long, market, self.market(market).mark, [Settlement; 2]);
+            let short = self.most_profitable(market, -1).unwrap();
+            self.close_against(long, short, market, Some(self.market(market).mark), [Settlement; 2]);
         }
     }
 
@@ -219,12 +258,17 @@ impl Exchange {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
-        let (first, last): (Vec<_>, Vec<_>) =
-            self.market_ids().into_iter().map(|id| self.losses(account, id)).unzip();
-        let waits =
-            (-self.equity_to_liquidate(account) - first.iter().sum::<i128>()).clamp(0, last.iter().sum());
-        let bankrupted =
-            markets.into_iter().flat_map(|market| self.deleverage(account, market, waits)).collect();
+        let (winning, rest): (Vec<_>, Vec<_>) =
+            markets.into_iter().partition(|&id| self.is_winner(account, id));
+        let mut bankrupted = vec![];
+        for market in winning {
+            while self.size(account, market) != 0 {
+                let loser = self.most_profitable(market, -self.size(account, market).signum()).unwrap();
+                let price = self.price_to_gain(loser, market, self.blame(loser, market));
+                bankrupted.extend(self.force(account, loser, market, price));
+            }
+        }
+        bankrupted.extend(rest.into_iter().flat_map(|market| self.deleverage(account, market)));
         if self.account(account).positions.is_empty() {
             let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.insurance));
             self.reserve -= paid;
@@ -249,8 +293,10 @@ impl Exchange {
     }
 
     fn reduce(&mut self, account: AccountId, market: MarketId) {
-        if self.slack(account) < 0 {
-            let share = self.share_of(self.equity_to_liquidate(account), account, market, 1).unwrap();
+        if self.slack(account) < 0
+            && !self.is_winner(account, market)
+            && let Some(share) = self.share_of(self.firm_equity(account, |_| true), account, market, 1)
+        {
             let (filled, gain) = self.offer(account, market, share);
             let penalty = (filled * self.market(market).maintenance() / 2).min(filled * share + gain);
             self.market_mut(market).cover += penalty;
@@ -259,41 +305,42 @@ impl Exchange {
         }
     }
 
-    /// What the position is blamed for first, and last: the whole swing of one that waits with doubted profit.
-    fn losses(&self, account: AccountId, id: MarketId) -> (i128, i128) {
-        let (size, market) = (self.size(account, id), self.market(id));
-        let (low, high) = market.recent_marks();
-        if self.firm_equity(account, |other| other == id) < self.equity(account) && !self.liquidates_in(id) {
-            return (0, size.abs() * (high - low) * market.tick());
-        }
-        (size * (if size > 0 { high } else { low } - market.mark) * market.tick(), 0)
-    }
-
     /// The part of the account's deficit that falls to this market.
-    fn blame(&self, account: AccountId, market: MarketId, left_to_wait: i128) -> i128 {
-        let value = |id| self.size(account, id).abs() * self.market(id).lot();
-        let loss = |id| self.losses(account, id).0;
-        let (losses, values): (i128, i128) =
-            (self.market_ids().into_iter().map(loss).sum(), self.market_ids().into_iter().map(value).sum());
-        let part = |amount: i128, own: i128, all| ceil(amount * ceil(own * 1_000_000, all), 1_000_000);
-        match -self.equity_to_liquidate(account) - left_to_wait {
-            ..=0 => 0,
-            deficit if deficit <= losses => part(deficit, loss(market), losses),
-            deficit => loss(market) + part(deficit - losses, value(market), values),
-        }
+    fn blame(&self, account: AccountId, market: MarketId) -> i128 {
+        let loss = |id| (-self.gain(account, id)).max(0);
+        let losses: i128 = self.market_ids().into_iter().map(loss).sum();
+        let deficit = (-self.firm_equity(account, |_| true)).max(0);
+        ceil(deficit * ceil(loss(market) * 1_000_000, losses.max(1)), 1_000_000).min(loss(market))
     }
 
-    fn deleverage(&mut self, account: AccountId, market: MarketId, left_to_wait: i128) -> Vec<AccountId> {
-        let (deficit, size) = (self.blame(account, market, left_to_wait), self.size(account, market));
-        let (terms, before, mut bankrupted) = (self.market(market), self.equity(account), vec![]);
-        let price =
-            (terms.mark + size.signum() * ceil(deficit, size.abs() * terms.tick())).clamp(1, u32::MAX.into());
+    /// The price at which the whole position gains `amount` over the mark. `None` if that is past the settled value.
+    fn price_to_gain(&self, account: AccountId, market: MarketId, amount: i128) -> Option<i128> {
+        let (size, terms) = (self.size(account, market), self.market(market));
+        let ticks = ceil(amount, size.abs().max(1) * terms.tick());
+        (ticks * terms.tick() * BILLION <= terms.doubted_move().abs())
+            .then(|| terms.mark + size.signum() * ticks)
+    }
+
+    /// Returns `other` if this bankrupts it.
+    fn force(
+        &mut self,
+        account: AccountId,
+        other: AccountId,
+        market: MarketId,
+        price: Option<i128>,
+    ) -> Option<AccountId> {
+        self.close_against(account, other, market, price, [Deleveraging, Liquidation]);
+        (self.equity(other) < 0).then_some(other)
+    }
+
+    fn deleverage(&mut self, account: AccountId, market: MarketId) -> Vec<AccountId> {
+        let (deficit, before, mut bankrupted) = (self.blame(account, market), self.equity(account), vec![]);
+        let price = self.price_to_gain(account, market, deficit);
         for other in self.account_ids() {
             while self.owner(other) == self.owner(account)
                 && self.size(other, market) * self.size(account, market) < 0
             {
-                self.close_against(account, other, market, price, [Deleveraging, Liquidation]);
-                bankrupted.extend((self.equity(other) < 0).then_some(other));
+                bankrupted.extend(self.force(account, other, market, price));
             }
         }
         let (deficit, size) = ((deficit + before - self.equity(account)).max(0), self.size(account, market));
@@ -307,12 +354,10 @@ impl Exchange {
             self.market_mut(market).cover = cover - paid;
             self.pay_from_fund(account, paid);
         }
-        let (left, terms) = (self.size(account, market).abs().max(1), self.market(market));
-        let price = (terms.mark + size.signum() * ceil(deficit - paid, left * terms.tick()))
-            .clamp(1, u32::MAX.into());
+        let price = self.price_to_gain(account, market, deficit - paid);
         while self.size(account, market) != 0 {
-            let other = self.close_by_force(account, market, price, [Deleveraging, Liquidation]);
-            bankrupted.extend((self.equity(other) < 0).then_some(other));
+            let other = self.most_profitable(market, -size.signum()).unwrap();
+            bankrupted.extend(self.force(account, other, market, price));
         }
         bankrupted
     }
@@ -325,34 +370,32 @@ impl Exchange {
         })
     }
 
-    fn close_by_force(
-        &mut self,
-        account: AccountId,
-        market: MarketId,
-        price: i128,
-        kinds: [FillKind; 2],
-    ) -> AccountId {
-        let other = self.most_profitable(market, -self.size(account, market).signum()).unwrap();
-        self.close_against(account, other, market, price, kinds);
-        other
-    }
-
+    /// With no price, each side gives back its unsettled gain, and what a tick cannot express is its fee.
     fn close_against(
         &mut self,
         account: AccountId,
         other: AccountId,
         market: MarketId,
-        price: i128,
+        price: Option<i128>,
         kinds: [FillKind; 2],
     ) {
-        let size = self.size(account, market);
+        let (size, terms) = (self.size(account, market), self.market(market));
+        let lots = size.abs().min(self.size(other, market).abs()).min(u32::MAX.into());
+        let paid_at = price.unwrap_or(terms.mark - terms.doubted_move() / BILLION / terms.tick());
+        let fee = |party| {
+            let held = self.size(party, market);
+            let left = floor((held - held.signum() * lots) * terms.doubted_move(), BILLION);
+            let rest = self.gain(party, market) - left
+                + held.signum() * lots * (paid_at - terms.mark) * terms.tick();
+            Money(if price.is_none() { rest } else { 0 })
+        };
         let fill = Fill {
             market,
-            price: Price(price as u32),
-            size: Size(size.abs().min(self.size(other, market).abs()).min(u32::MAX.into()) as u32),
+            price: Price(paid_at as u32),
+            size: Size(lots as u32),
             taker_side: if size > 0 { Side::Sell } else { Side::Buy },
-            maker: Party { account: other, order: None, fee: Money(0) },
-            taker: Party { account, order: None, fee: Money(0) },
+            maker: Party { account: other, order: None, fee: fee(other) },
+            taker: Party { account, order: None, fee: fee(account) },
         };
         self.fill(fill, kinds);
     }

@@ -123,6 +123,8 @@ impl Exchange {
         let only_closes = order.reduce_only || self.open_size(account, market, side) <= against;
         self.open.pop();
         let margin_left = self.position_margin(account) - size * self.market(market).initial();
+        let pays_fee = time_in_force != PostOnly && spec.taker_fee_ppm > 0;
+        let loss = loss + if pays_fee { size.min(4096) - 1 } else { 0 };
         let may_close =
             self.equity(account) - loss >= margin_left || Some(loss) <= self.share(account, market, size);
         ensure(has_margin || only_closes && may_close, Margin)?;
@@ -134,6 +136,12 @@ impl Exchange {
             let mut trial = self.clone();
             ensure(trial.take(&take).0 == size || time_in_force != FillOrKill, CannotFill)?;
             let (open, terms) = (trial.open_interest(market), self.market(market));
+            let winning =
+                |exchange: &Self, it| (exchange.size(it, market) * terms.doubted_move().signum()).max(0);
+            ensure(
+                self.account_ids().into_iter().all(|it| winning(&trial, it) <= winning(self, it)),
+                OpenInterest,
+            )?;
             ensure(
                 open <= self.open_interest(market) || open * terms.lot() <= terms.max_open_interest,
                 OpenInterest,
@@ -209,7 +217,8 @@ impl Exchange {
             let only_closes = size <= -direction(order.side) * before.size(maker, take.market);
             let is_fair =
                 Some(before.equity(maker) - self.equity(maker)) <= before.share(maker, take.market, size);
-            if !(has_margin && self.slack(maker) >= 0 || only_closes && is_fair) {
+            let can_pay = self.slack(maker) >= 0 && self.firm_equity(maker, |_| true) >= 0;
+            if !(has_margin && can_pay || only_closes && is_fair) {
                 *self = before;
                 self.drop_order(at, Removal::Margin);
                 continue;

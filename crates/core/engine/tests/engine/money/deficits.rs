@@ -1,0 +1,193 @@
+//! Who pays when several markets move together. Each gang is alone in its markets, and gained under rules 2.
+
+use tidewater_types::Side::{Buy, Sell};
+use tidewater_types::action::Operation;
+use tidewater_types::risk::{Control, Terms};
+use tidewater_types::seal::Rules;
+use tidewater_types::*;
+
+use super::{RICH, terms};
+use crate::desk::{A, B, Trader};
+use crate::venue::{DOLLAR, Venue, audit, fills, order, post_only, restored};
+
+const FUND: i128 = 1_000_000 * DOLLAR;
+const LOTS: u32 = 10_000;
+
+/// With markets at a leverage of 50 and without fees, and accounts with these deposits.
+fn set_up<const N: usize>(rules: Rules, markets: u16, dollars: [i128; N]) -> (Venue, [Trader; N]) {
+    let mut venue = Venue::under(rules);
+    (1..markets).for_each(|market| venue.list(&format!("M{market}")));
+    let free =
+        Terms { max_leverage: Some(50), maker_fee_ppm: Some(0), taker_fee_ppm: Some(0), ..Terms::default() };
+    (0..markets).for_each(|market| venue.operate(terms(MarketId(market), free)));
+    let traders = dollars.map(|dollars| venue.open(dollars * DOLLAR));
+    venue.fund_insurance(FUND);
+    venue.seal();
+    (venue, traders)
+}
+
+/// Waits out any pause and liquidation, and returns what the fund has paid.
+fn fund_pays(venue: &mut Venue) -> i128 {
+    venue.seal();
+    venue.wait(2_000);
+    (0..10).for_each(|_| drop(venue.seal()));
+    assert_eq!(venue.engine.status().negative_equity, 0);
+    FUND - audit(&venue.engine).insurance.0
+}
+
+fn only_rules_2_pay(play: impl Fn(Rules) -> i128) {
+    assert!(play(Rules::V2) > 1_000 * DOLLAR);
+    assert_eq!(play(Rules::V3), 0);
+}
+
+fn place(venue: &mut Venue, trader: Trader, market: MarketId, side: Side, lots: u32, cents: u32) -> Effect {
+    venue.run(trader.0, Action::Place(Order { market, ..order(trader.1, side, lots, cents) }))
+}
+
+fn holds_back(venue: &Venue, market: MarketId) -> bool {
+    let risk = venue.risk(market);
+    risk.initial_margin.0 > 2 * risk.maintenance_margin.0
+}
+
+#[test]
+fn a_bankrupt_account_collects_only_what_another_can_pay() {
+    for has_bystander in [false, true] {
+        only_rules_2_pay(|rules| {
+            let (mut venue, [ann, tom, wes, bystander]) = set_up(rules, 3, [61_000, 82_000, 21_000, 500_000]);
+            venue.trade(A, tom, ann, 3 * LOTS);
+            venue.trade(B, wes, tom, LOTS);
+            venue.trade(MarketId(2), wes, bystander, has_bystander.into());
+            venue.move_marks(&[(A, 8_000), (B, 9_200)]);
+            fund_pays(&mut venue) + 500_000 * DOLLAR - venue.account(bystander).equity.0
+        });
+    }
+}
+
+#[test]
+fn a_market_that_has_come_back_bears_no_deficit() {
+    only_rules_2_pay(|rules| {
+        let (mut venue, [ann, tom, wes]) = set_up(rules, 2, [21_000, 42_000, 21_000]);
+        venue.trade(A, ann, tom, LOTS);
+        venue.trade(B, tom, wes, LOTS);
+        venue.operate(Operation::Control(Control::StopTrading));
+        venue.move_marks(&[(A, 8_500), (B, 8_500)]);
+        venue.move_marks(&[(A, 10_000)]);
+        venue.operate(Operation::Control(Control::StartTrading));
+        fund_pays(&mut venue) + 21_000 * DOLLAR - venue.account(ann).equity.0
+    });
+}
+
+#[test]
+fn profit_is_in_doubt_while_liquidation_is_behind() {
+    only_rules_2_pay(|rules| {
+        let (mut venue, [ann, tom, wes, rich]) = set_up(rules, 2, [22_000, 42_000, 30_000, RICH / DOLLAR]);
+        venue.trade(A, ann, tom, LOTS);
+        venue.trade(B, tom, wes, LOTS);
+        // These are worse off than Ann, and their short is ahead of Tom.
+        venue.send(rich.0, Action::Place(post_only(rich.1, Sell, 4_000, 10_001)));
+        let crowd: Vec<_> = (0..4_000).map(|_| venue.open(2_020_000)).collect();
+        crowd.iter().for_each(|it| _ = venue.send(it.0, Action::Place(order(it.1, Buy, 1, 10_001))));
+        venue.run(wes.0, Action::Place(Order { market: B, ..post_only(wes.1, Buy, LOTS, 9_000) }));
+        venue.move_marks(&[(A, 9_000), (B, 9_000)]);
+        assert_ne!(venue.lots(ann, A), 0);
+        place(&mut venue, tom, B, Sell, LOTS, 9_000);
+        fund_pays(&mut venue)
+    });
+}
+
+/// Ann is long a halted market against the first Tom, who is long the next against the second, and so on. All fall.
+fn chain(rules: Rules) -> (Venue, MarketId, Trader, Trader) {
+    let stakes = [21_000, 42_000, 42_000, 42_000, 42_000, 42_000, 21_000, 400_000];
+    let (mut venue, [links @ .., outsider]) = set_up(rules, 6, stakes);
+    (0..).zip(links.windows(2)).for_each(|(market, it)| venue.trade(MarketId(market), it[0], it[1], LOTS));
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&Vec::from_iter((0..6).map(|market| (MarketId(market), 7_000))));
+    (venue, MarketId(5), links[6], outsider)
+}
+
+#[test]
+fn doubt_runs_the_whole_chain_and_its_last_winner_cannot_hand_over_to_an_outsider() {
+    only_rules_2_pay(|rules| {
+        let (mut venue, last, wes, outsider) = chain(rules);
+        assert_eq!(holds_back(&venue, last), rules >= Rules::V3);
+        place(&mut venue, outsider, last, Sell, LOTS, 7_000);
+        let exit = place(&mut venue, wes, last, Buy, LOTS, 7_000);
+        assert_eq!(exit == Effect::Rejected(Rejection::OpenInterest), rules >= Rules::V3);
+        venue.operate(Operation::Resume { market: A });
+        fund_pays(&mut venue) + 400_000 * DOLLAR - venue.account(outsider).equity.0
+    });
+}
+
+#[test]
+fn a_small_account_that_waits_for_a_halted_market_keeps_no_other_unsettled() {
+    for (cover, is_closed) in [(25, false), (26, true)] {
+        let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [2, 4, 2]);
+        venue.operate(terms(B, Terms { cover: Some(Money(cover * DOLLAR)), ..Terms::default() }));
+        venue.trade(A, ann, tom, 1);
+        venue.trade(B, tom, wes, 1);
+        venue.operate(Operation::Halt { market: A });
+        venue.move_marks(&[(A, 7_000), (B, 7_000)]);
+        assert_eq!((venue.lots(tom, B) == 0, holds_back(&venue, B)), (is_closed, !is_closed));
+        assert_eq!((venue.account(wes).equity.0, venue.lots(tom, A)), (32 * DOLLAR, -1));
+    }
+}
+
+#[test]
+fn a_deficit_from_funding_comes_out_of_that_funding_to_the_last_unit() {
+    let (mut venue, [ann, wes, bystander]) = set_up(Rules::CURRENT, 2, [20_002, 20_000, 2]);
+    venue.trade(A, ann, wes, LOTS - 1);
+    venue.trade(B, ann, bystander, 1);
+    venue.run(ann.0, Action::Withdraw { account: ann.1, amount: Money(2 * DOLLAR) });
+    // That leaves her 2, and the book is empty.
+    venue.move_marks(&[(A, 9_800)]);
+    let before = [ann, wes, bystander].map(|it| venue.account(it).equity);
+    let mut records = Vec::new();
+    for _ in 0..720 {
+        venue.wait(5_000);
+        venue.send(SenderId::ORACLE, Action::Prices(vec![(A, Price(9_800))]));
+        records.extend(venue.seal());
+    }
+    let fill = fills(&records)[0];
+    assert!((fill.price, fill.size.0) == (Price(9_800), LOTS - 1) && fill.maker.fee.0 > 12 * DOLLAR);
+    assert_eq!(venue.account(wes).equity, before[1]);
+    assert!(venue.account(bystander).equity >= before[2] && venue.account(ann).equity.0 >= 0);
+    assert_eq!(fund_pays(&mut venue), 0);
+}
+
+#[test]
+fn a_deficit_that_waited_under_rules_2_is_made_up_under_rules_3() {
+    let (mut venue, [ann, wes]) = set_up(Rules::V2, 1, [21_000, 21_000]);
+    venue.trade(A, ann, wes, LOTS);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 7_000)]);
+    venue.engine.adopt(Rules::V3);
+    venue.seal();
+    venue.engine = restored(&venue.engine.snapshot());
+    assert!(holds_back(&venue, A));
+    venue.operate(Operation::Resume { market: A });
+    assert_eq!((fund_pays(&mut venue), venue.account(wes).equity.0), (0, 42_000 * DOLLAR));
+}
+
+/// Two owners hold opposite sides, and so do two outsiders. Returns what a jump gives the two, and the outsider who wins.
+fn gains_from_a_jump() -> (i128, i128) {
+    let (mut venue, [ann, bob, long, short]) = set_up(Rules::CURRENT, 1, [20_000, 500_000, 20_000, 20_000]);
+    venue.trade(A, bob, ann, LOTS);
+    venue.trade(A, long, short, LOTS);
+    venue.move_marks(&[(A, 7_000)]);
+    assert_eq!(fund_pays(&mut venue), 0);
+    let gain = |trader| venue.account(trader).equity.0 - 20_000 * DOLLAR;
+    (gain(long) + gain(short), gain(ann))
+}
+
+#[test]
+fn a_pair_s_deficit_costs_an_outsider_only_profit_from_the_same_jump() {
+    let (pair, outsider) = gains_from_a_jump();
+    assert_eq!((pair + outsider, outsider), (300_000 * DOLLAR, 20_000 * DOLLAR));
+}
+
+/// The venue cannot tell the pair's short from the outsider's, so no rule for deleveraging passes this.
+#[test]
+#[should_panic(expected = "known issue: two owners on opposite sides gain from a jump")]
+fn known_issue_two_owners_on_opposite_sides_gain_nothing_from_a_jump() {
+    assert!(gains_from_a_jump().0 <= 0, "known issue: two owners on opposite sides gain from a jump");
+}

@@ -1,0 +1,152 @@
+//! What must hold of the venue's money after every block, judged from its records and its answers alone.
+//!
+//! A market's *base* is what a lot was worth when the market last held nothing back, plus the funding since.
+//! It is in billionths, as funding is.
+
+use std::collections::BTreeMap;
+
+use tidewater_engine::Engine;
+use tidewater_types::balance::Cause;
+use tidewater_types::block::{Fill, Record};
+use tidewater_types::query::{Answer, Audit, Query};
+use tidewater_types::*;
+
+use crate::venue::audit;
+
+pub const TICK_VALUE: i128 = 10_000;
+const BILLION: i128 = 1_000_000_000;
+
+pub type Verdict = Result<(), &'static str>;
+
+pub fn ensure(holds: bool, finding: &'static str) -> Verdict {
+    if holds { Ok(()) } else { Err(finding) }
+}
+
+fn value(price: Price) -> i128 {
+    i128::from(price.0) * TICK_VALUE
+}
+
+fn exact(price: Price) -> i128 {
+    value(price) * BILLION
+}
+
+fn ceil(a: i128, b: i128) -> i128 {
+    -(-a).div_euclid(b)
+}
+
+pub struct Watch {
+    /// After the last block.
+    pub audit: Audit,
+    bases: Vec<i128>,
+    /// Funding that is not yet booked.
+    owed: BTreeMap<(AccountId, MarketId), i128>,
+    /// What the operator put into the fund.
+    fund: i128,
+}
+
+impl Watch {
+    pub fn new(engine: &Engine) -> Self {
+        let audit = audit(engine);
+        let bases = audit.markets.iter().map(|market| exact(market.mark)).collect();
+        Self { fund: audit.insurance.0, audit, bases, owed: BTreeMap::new() }
+    }
+
+    pub fn mark(&self, market: MarketId) -> Price {
+        self.audit.markets[usize::from(market.0)].mark
+    }
+
+    pub fn lots(&self, account: AccountId, market: MarketId) -> i64 {
+        lots_in(&self.audit, account, market)
+    }
+
+    pub fn accounts(&self) -> impl Iterator<Item = AccountId> + use<> {
+        (0..self.audit.accounts.len() as u32).map(AccountId)
+    }
+
+    pub fn equity(&self, account: AccountId) -> i128 {
+        self.equity_at(account, |market| exact(self.mark(market)))
+    }
+
+    fn equity_at(&self, account: AccountId, worth: impl Fn(MarketId) -> i128) -> i128 {
+        let (balance, positions) = &self.audit.accounts[account.0 as usize];
+        let owed = |market| self.owed.get(&(account, market)).unwrap_or(&0);
+        let gains = positions
+            .iter()
+            .map(|it| ceil(i128::from(it.size) * worth(it.market), BILLION) - it.cost.0 - owed(it.market));
+        balance.0 + gains.sum::<i128>()
+    }
+
+    pub fn holds_back(&self) -> bool {
+        self.audit.markets.iter().zip(&self.bases).any(|(market, &base)| exact(market.mark) != base)
+    }
+
+    pub fn follow(&mut self, engine: &Engine, records: &[Record]) -> Verdict {
+        let before = std::mem::replace(&mut self.audit, audit(engine));
+        for record in records {
+            match record {
+                &Record::FundingRate { market, rate_ppb, price } => {
+                    self.charge(&before, market, value(price) * i128::from(rate_ppb));
+                }
+                Record::Balance(change) if let Cause::Funding { market, .. } = change.cause => {
+                    let owed = self.owed.remove(&(change.account, market));
+                    ensure(owed == Some(-change.amount.0), "funding is not what was owed")?;
+                }
+                Record::Fill(fill) if fill.maker.order.is_none() => self.check_forced(fill)?,
+                _ => {}
+            }
+        }
+        self.move_bases(engine);
+        self.check_newcomers(&before)?;
+        let can_pay = |account| self.equity_at(account, |market| self.bases[usize::from(market.0)]) >= 0;
+        ensure(self.accounts().all(can_pay), "profit is let go that the other side cannot pay")?;
+        let unbooked: i128 = self.owed.values().sum();
+        let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked;
+        ensure(kept >= self.fund, "the fund pays more than the traders paid in")
+    }
+
+    fn charge(&mut self, holdings: &Audit, market: MarketId, billionths: i128) {
+        self.bases[usize::from(market.0)] += billionths;
+        for account in self.accounts() {
+            let lots = i128::from(lots_in(holdings, account, market));
+            self.owed.insert((account, market), ceil(lots * billionths, BILLION));
+        }
+    }
+
+    /// A position's funding was rounded as a whole, so a part of it may be a unit out.
+    fn check_forced(&self, fill: &Fill) -> Verdict {
+        let (lots, bought) = (i128::from(fill.size.0), i128::from(fill.taker_side.sign()));
+        let ends =
+            [exact(self.mark(fill.market)), self.bases[usize::from(fill.market.0)]].map(|it| lots * it);
+        let moved = ends[0].min(ends[1]).div_euclid(BILLION)..=ceil(ends[0].max(ends[1]), BILLION);
+        let paid = [fill.taker.fee.0, -fill.maker.fee.0].map(|fee| lots * value(fill.price) + bought * fee);
+        ensure((paid[0] - paid[1]).abs() <= 1, "the venue earns from deleveraging")?;
+        let is_within = paid.iter().all(|amount| moved.contains(amount));
+        ensure(is_within, "a position is closed further from the mark than its market has moved")
+    }
+
+    fn move_bases(&mut self, engine: &Engine) {
+        let Some(Answer::Risk(risks)) = engine.query(SenderId::OPERATOR, &Query::Risk) else { panic!() };
+        for ((market, risk), base) in self.audit.markets.iter().zip(risks).zip(&mut self.bases) {
+            let worth = value(market.mark);
+            let pending = risk.pending_price.map_or(0, |price| (value(price) - worth).abs());
+            if risk.initial_margin.0 == ceil(worth, market.spec.max_leverage.into()) + pending {
+                *base = exact(market.mark);
+            }
+        }
+    }
+
+    fn check_newcomers(&self, before: &Audit) -> Verdict {
+        for (market, base) in self.audit.markets.iter().zip(&self.bases) {
+            let winning = (exact(market.mark) - base).signum() as i64;
+            let has_joined =
+                |it| winning * self.lots(it, market.id) > (winning * lots_in(before, it, market.id)).max(0);
+            ensure(!self.accounts().any(has_joined), "a newcomer may have to give back another's profit")?;
+        }
+        Ok(())
+    }
+}
+
+fn lots_in(audit: &Audit, account: AccountId, market: MarketId) -> i64 {
+    let positions = &audit.accounts[account.0 as usize].1;
+    positions.iter().find(|it| it.market == market).map_or(0, |it| it.size)
+}

@@ -1,0 +1,305 @@
+//! A seeded search in which a gang of accounts tries to take money from the fund or from an outsider.
+//!
+//! Five markets jump together and rebound, through halts, stale prices, stops, funding, delistings and budgets that a
+//! few accounts use up. A sixth never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
+
+use std::collections::BTreeMap;
+
+use rand::prelude::*;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_types::TimeInForce::{ImmediateOrCancel, PostOnly};
+use tidewater_types::action::Operation;
+use tidewater_types::balance::{Cause, Transfer};
+use tidewater_types::block::Record;
+use tidewater_types::risk::{Control, Terms};
+use tidewater_types::seal::Rules;
+use tidewater_types::*;
+
+use super::invariants::{TICK_VALUE, Verdict, Watch, ensure};
+use crate::desk::{Trader, changes};
+use crate::venue::{DOLLAR, Venue, assert_conserved, order, restored};
+
+const MOVING: u16 = 5;
+const CALM: MarketId = MarketId(MOVING);
+const STAKE: i128 = 10_000 * DOLLAR;
+const SAVINGS: i128 = 100_000_000 * DOLLAR;
+const HOUR_MS: u64 = 3_600_000;
+const THREADS: u64 = 8;
+
+struct Search {
+    venue: Venue,
+    rng: Xoshiro256PlusPlus,
+    watch: Watch,
+    gang: Vec<Trader>,
+    outsider: Trader,
+    saver: Trader,
+    /// Whether the outsider also trades in the markets that move, where the gang can win from it fairly.
+    is_exposed: bool,
+    halvings: u32,
+    /// What the oracle says of each market, and whether it is silent.
+    prices: Vec<(u32, bool)>,
+    /// Withdrawals, less deposits and the funding that the outsider paid.
+    taken: i128,
+}
+
+impl Search {
+    fn new(rules: Rules, seed: u64) -> Self {
+        let (mut venue, mut rng) = (Venue::under(rules), Xoshiro256PlusPlus::seed_from_u64(seed));
+        (1..=MOVING).for_each(|market| venue.list(&format!("M{market}")));
+        let (has_fees, mut prices) = (rng.random(), Vec::new());
+        for market in (0..=MOVING).map(MarketId) {
+            let fee = if has_fees { None } else { Some(0) };
+            let max_leverage = [10, 50, 50, 200].choose(&mut rng).copied();
+            let terms = Terms { max_leverage, maker_fee_ppm: fee, taker_fee_ppm: fee, ..Terms::default() };
+            venue.operate(Operation::Control(Control::SetTerms { market, terms }));
+            // At the lowest, a tick is more than a lot's margin.
+            prices.push((*[10_000, 10_000, 10_000, 777, 40].choose(&mut rng).unwrap(), false));
+        }
+        let [outsider, saver] = [(); 2].map(|()| venue.open(SAVINGS));
+        let mut gang: Vec<Trader> = (0..rng.random_range(2..8)).map(|_| venue.open(STAKE)).collect();
+        venue.operate(Operation::OpenAccount { owner: gang[0].0, deposit: Money(STAKE) });
+        gang.push((gang[0].0, AccountId(2 + gang.len() as u32)));
+        venue.deposits += STAKE;
+        venue.fund_insurance(*[0, 1_000_000 * DOLLAR].choose(&mut rng).unwrap());
+        let first = (0..).zip(&prices).map(|(market, &(price, _))| (MarketId(market), Price(price)));
+        venue.run(SenderId::ORACLE, Action::Prices(first.collect()));
+        gang.shuffle(&mut rng);
+        let halvings = if rules < Rules::V3 { 0 } else { *[0, 0, 9, 11, 13].choose(&mut rng).unwrap() };
+        venue.engine.halve_budgets(halvings);
+        let (watch, is_exposed) = (Watch::new(&venue.engine), rng.random_ratio(1, 3));
+        let taken = -STAKE * gang.len() as i128;
+        Self { venue, rng, watch, gang, outsider, saver, is_exposed, halvings, prices, taken }
+    }
+
+    fn pick<T: Copy>(&mut self, values: &[T]) -> T {
+        *values.choose(&mut self.rng).unwrap()
+    }
+
+    fn block(&mut self, after_ms: u64) -> Verdict {
+        self.venue.wait(after_ms);
+        let spoken = (0..).zip(&self.prices).filter(|(_, (_, is_silent))| !is_silent);
+        let prices = spoken.map(|(market, &(price, _))| (MarketId(market), Price(price))).collect();
+        self.venue.send(SenderId::ORACLE, Action::Prices(prices));
+        let records: Vec<Record> = self.venue.seal();
+        for change in changes(&records) {
+            match change.cause {
+                Cause::Deposit | Cause::Withdrawal { .. } => {
+                    self.venue.deposits += change.amount.0;
+                    self.taken -= change.amount.0;
+                }
+                Cause::Funding { .. } if change.account == self.outsider.1 => {
+                    self.taken += change.amount.0.min(0)
+                }
+                _ => {}
+            }
+        }
+        self.watch.follow(&self.venue.engine, &records)
+    }
+
+    fn place(&mut self, trader: Trader, market: MarketId, lots: i64, price: u32, kind: TimeInForce) {
+        let side = if lots > 0 { Side::Buy } else { Side::Sell };
+        let reduce_only = lots * self.watch.lots(trader.1, market) < 0 && self.rng.random();
+        let plain = order(trader.1, side, lots.unsigned_abs().min(u32::MAX.into()) as u32, price);
+        self.venue.send(trader.0, Action::Place(Order { market, time_in_force: kind, reduce_only, ..plain }));
+    }
+
+    /// `trader` buys `lots` of `other`, at this many thousandths worse than the mark. What is left may rest.
+    fn cross(&mut self, market: MarketId, [trader, other]: [Trader; 2], lots: i64, worse: i64) -> Verdict {
+        let worse = if other == self.outsider { 0 } else { worse * lots.signum() };
+        let price = (i64::from(self.watch.mark(market).0) * (1000 + worse) / 1000) as u32;
+        let mut sides = [(trader, lots), (other, -lots)];
+        sides.shuffle(&mut self.rng);
+        let ([(maker, made), (taker, taken)], pieces) = (sides, self.pick(&[1, 1, 1, 7]));
+        (0..pieces).for_each(|_| self.place(maker, market, made / pieces, price, PostOnly));
+        self.place(taker, market, taken, price, ImmediateOrCancel);
+        self.block(20)?;
+        if maker == self.outsider || self.rng.random_ratio(3, 4) {
+            self.cancel_all(maker);
+        }
+        Ok(())
+    }
+
+    fn cancel_all(&mut self, trader: Trader) {
+        self.venue.send(trader.0, Action::CancelAll { account: None, market: None, agent: None });
+    }
+
+    fn free(&self, trader: Trader) -> i128 {
+        let view = self.venue.account(trader);
+        view.equity.0 - view.initial_margin.0
+    }
+
+    fn withdrawable(&self, trader: Trader) -> Money {
+        Money(self.free(trader).min(self.venue.account(trader).balance.0))
+    }
+
+    fn open(&mut self, market: MarketId, pair: [Trader; 2], percent: i128) -> Verdict {
+        let most = self.free(pair[0]).min(self.free(pair[1])) / self.venue.risk(market).initial_margin.0;
+        let (sign, worse) = (self.pick(&[1, 1, -1]), self.pick(&[0, 0, 0, 0, 3, -3]));
+        self.cross(market, pair, sign * (most * percent / 100).max(1) as i64, worse)
+    }
+
+    /// The market of one of the account's positions, if it has any that moves.
+    fn held_by(&mut self, account: AccountId) -> Option<MarketId> {
+        (0..MOVING).map(MarketId).filter(|&it| self.watch.lots(account, it) != 0).choose(&mut self.rng)
+    }
+
+    fn jump(&mut self) {
+        let usual = self.pick(&[996, 1004, 985, 1015, 950, 1050, 900, 1100, 800, 1250]);
+        for market in 0..usize::from(MOVING) {
+            let thousandths = self.pick(&[usual, usual, usual, 1000, 1_000_000 / usual, (usual + 1000) / 2]);
+            self.prices[market].0 = (self.prices[market].0 * thousandths / 1000).clamp(10, 1_000_000);
+        }
+    }
+
+    /// Leaves the account with next to nothing, so that funding or a rounding can bankrupt it.
+    fn move_to_the_edge(&mut self, account: AccountId) {
+        if let Some(market) = self.held_by(account) {
+            let ticks =
+                self.watch.equity(account) / (i128::from(self.watch.lots(account, market)) * TICK_VALUE);
+            let price = i128::from(self.watch.mark(market).0) - ticks;
+            self.prices[usize::from(market.0)].0 = price.clamp(10, 1_000_000) as u32;
+        }
+    }
+
+    /// Sets the next funding rate with an order beyond the mark.
+    fn bid_up(&mut self, market: MarketId, trader: Trader) -> Verdict {
+        let (mark, sign) = (i64::from(self.watch.mark(market).0), self.pick(&[1, -1]));
+        let lots = (300 * DOLLAR / self.venue.risk(market).initial_margin.0).max(20) as i64;
+        self.place(trader, market, sign * lots, (mark + sign * mark / 20) as u32, PostOnly);
+        (0..self.pick(&[3, 3, 30])).try_for_each(|_| self.block(5_000))?;
+        self.cancel_all(trader);
+        Ok(())
+    }
+
+    fn control(&mut self, control: Control) {
+        self.venue.operate(Operation::Control(control));
+    }
+
+    fn disturb(&mut self, market: MarketId) {
+        match self.rng.random_range(0..16) {
+            0..5 => self.venue.operate(Operation::Halt { market }),
+            5..7 => self.venue.operate(Operation::Resume { market }),
+            7..9 => self.prices[usize::from(market.0)].1 ^= true,
+            9 => self.control(Control::StopTrading),
+            10..12 => self.control(Control::StartTrading),
+            12 => self.control(Control::Reopen { in_ms: 1_500 }),
+            13 => {
+                let price = Some(Price(self.watch.mark(market).0 * self.pick(&[92, 100, 108]) / 100));
+                self.control(Control::Delist { market, price });
+            }
+            14 => {
+                let terms = Terms { max_leverage: Some(self.pick(&[5, 20, 200])), ..Terms::default() };
+                self.control(Control::SetTerms { market, terms });
+            }
+            _ => {
+                self.venue.engine = restored(&self.venue.engine.snapshot());
+                self.venue.engine.halve_budgets(self.halvings);
+            }
+        }
+    }
+
+    fn step(&mut self) -> Verdict {
+        let market = MarketId(self.rng.random_range(0..MOVING));
+        let [trader, mut other] = self.gang.choose_multiple_array(&mut self.rng).unwrap();
+        if self.is_exposed && self.rng.random_ratio(1, 3) {
+            other = self.outsider;
+        }
+        let percent = self.pick(&[99, 99, 50, 10]);
+        match self.rng.random_range(0..32) {
+            0..5 => return self.open(market, [trader, other], percent),
+            5 => return self.open(CALM, [trader, self.outsider], percent / 50),
+            6..12 => {
+                let market = self.held_by(trader.1).unwrap_or(market);
+                let lots = -self.watch.lots(trader.1, market) / self.pick(&[1, 1, 2]);
+                let share = self.watch.equity(trader.1) * 1000
+                    / (i128::from(lots.abs().max(1)) * i128::from(self.watch.mark(market).0) * TICK_VALUE);
+                let worse = self.pick(&[0, 0, 0, 5, 19, 90, -9, -90, share.clamp(0, 99) as i64]);
+                return self.cross(market, [trader, other], lots, worse);
+            }
+            12..16 => self.jump(),
+            16 => self.move_to_the_edge(trader.1),
+            17..22 => {
+                let ms = self.pick(&[550, 550, 550, 1_100, 16_000]);
+                self.block(ms)?;
+                return self.block(ms);
+            }
+            22..24 => {
+                let amount = self.withdrawable(trader);
+                self.venue.send(trader.0, Action::Withdraw { account: trader.1, amount });
+            }
+            24 => {
+                let (from, amount) = (trader.1, self.withdrawable(trader));
+                let to = self.gang.iter().find(|it| it.0 == trader.0 && it.1 != from).unwrap_or(&other).1;
+                self.venue.send(trader.0, Action::Transfer(Transfer { from, to, amount }.into()));
+            }
+            25 => self.venue.operate(Operation::Deposit { account: trader.1, amount: Money(STAKE) }),
+            26 => return self.bid_up(market, trader),
+            27 => return self.block(HOUR_MS - self.venue.now % HOUR_MS),
+            _ => {
+                self.block(20)?;
+                self.disturb(market);
+            }
+        }
+        self.block(20)
+    }
+
+    /// Opens every market again, and gives liquidation and funding the time that they need.
+    fn drain(&mut self) -> Verdict {
+        self.control(Control::StartTrading);
+        (0..MOVING).for_each(|market| self.venue.operate(Operation::Resume { market: MarketId(market) }));
+        self.prices.iter_mut().for_each(|(_, is_silent)| *is_silent = false);
+        (0..4).try_for_each(|_| self.block(1_100))?;
+        for _ in 0..200 {
+            if !self.watch.holds_back() && self.watch.accounts().all(|it| self.watch.equity(it) >= 0) {
+                return Ok(());
+            }
+            self.block(20)?;
+        }
+        Err("an account stays negative, or profit is held back for good")
+    }
+
+    fn run(&mut self) -> Verdict {
+        // A chain of hedged accounts, which may close into a ring.
+        for link in 0..self.rng.random_range(0..=usize::from(MOVING)) {
+            let pair = [link, link + 1].map(|at| self.gang[at % self.gang.len()]);
+            let percent = self.pick(&[49, 97]);
+            self.open(MarketId(link as u16), pair, percent)?;
+        }
+        (0..self.rng.random_range(10..80)).try_for_each(|_| self.step())?;
+        self.drain()?;
+        assert_conserved(&self.venue.engine, self.venue.deposits);
+        let kept: i128 = self.gang.iter().map(|trader| self.watch.equity(trader.1)).sum();
+        ensure(self.is_exposed || kept + self.taken <= 0, "the gang gains")?;
+        let withdrawal = Action::Withdraw { account: self.saver.1, amount: Money(SAVINGS) };
+        ensure(self.venue.run(self.saver.0, withdrawal) == Effect::Done, "a saver cannot withdraw")
+    }
+}
+
+/// For each finding, how many seeds had it, and the first.
+fn search(rules: Rules, seeds: u64) -> BTreeMap<&'static str, (usize, u64)> {
+    let share = |first| {
+        let finding = |seed| Search::new(rules, seed).run().err().map(|finding| (seed, finding));
+        (first..seeds).step_by(THREADS as usize).filter_map(finding).collect::<Vec<_>>()
+    };
+    let all: BTreeMap<_, _> = std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS).map(|first| scope.spawn(move || share(first))).collect();
+        threads.into_iter().flat_map(|thread| thread.join().unwrap()).collect()
+    });
+    let mut found = BTreeMap::new();
+    all.into_iter().for_each(|(seed, finding)| found.entry(finding).or_insert((0, seed)).0 += 1);
+    found
+}
+
+/// `MONEY_SEEDS=100000` runs more seeds.
+#[test]
+fn no_gang_takes_money_from_the_fund_or_an_outsider() {
+    let seeds = std::env::var("MONEY_SEEDS").map_or(4000, |seeds| seeds.parse().expect("a number of seeds"));
+    let found = search(Rules::CURRENT, seeds);
+    assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
+}
+
+#[test]
+fn the_search_finds_the_mistakes_of_rules_2() {
+    let found = search(Rules::V2, 400);
+    assert!(found.len() >= 3, "{found:#?}");
+}
