@@ -68,6 +68,7 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
         holder: HolderId(2),
         insist: true,
         age_us: 0,
+        unread_us: 0,
         entry,
         signatory: None,
     };
@@ -79,7 +80,13 @@ async fn a_public_gateways_key_speaks_for_traders_only() {
     let asker = Identity { sender: SenderId::OPERATOR, holder: HolderId(0) };
     out.send(
         EXECUTOR,
-        ToExecutor::Query { id: 1, asker, generation: Default::default(), query: Query::Audit },
+        ToExecutor::Query {
+            id: 1,
+            asker,
+            generation: Default::default(),
+            connection: 0,
+            query: Query::Audit,
+        },
     );
     let answer = exchange(&mut net, out, |event| match event {
         Event::Message(_, Message::Gateway(ToGateway::Answer { answer, .. })) => Some(answer),

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::{Duration, Instant};
 
-use tidewater_admission::Admission;
+use tidewater_admission::{Admission, Offer};
 use tidewater_types::venue::{Layout, Policy};
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
@@ -21,7 +21,8 @@ fn main() {
             let now_us = u64::from(now_ms) * 1_000;
             for copy in now_ms * COPIES_PER_MS..(now_ms + 1) * COPIES_PER_MS {
                 let id = copy.wrapping_mul(0x9e37_79b9) % holders;
-                let verdict = admission.admit(now_us, HolderId(id), SenderId(id), Class::Cancel, 1);
+                let verdict =
+                    admission.admit(now_us, Offer::new(HolderId(id), SenderId(id), Class::Cancel, 1));
                 throttled += u32::from(verdict.is_err());
             }
             let stepping = Instant::now();

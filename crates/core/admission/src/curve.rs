@@ -3,7 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 /// Steps of a [`Scale`]: four to an octave.
-pub const STEPS: usize = 112;
+pub const STEPS: usize = 196;
 
 /// A logarithmic scale, read straight from the exponent and the top two mantissa bits of a float.
 #[derive(Clone, Copy)]
@@ -28,8 +28,9 @@ impl Scale {
     }
 }
 
-/// The levels at which a curve is known, in messages a second for each unit of weight.
-pub const LEVELS: Scale = Scale::from(0.125);
+/// The levels at which a curve is known, in messages a second for each unit of weight. The lowest gives the
+/// greatest weight, a million, a message in 17 s.
+pub const LEVELS: Scale = Scale::from(1.0 / (1 << 24) as f32);
 
 /// At each of [`LEVELS`], the sum over holders of the lesser of its demand and its weight times the
 /// level, in messages a second.

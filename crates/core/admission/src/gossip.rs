@@ -3,6 +3,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::{Class, HolderId, Micros, SenderId};
 
+use crate::Offer;
 use crate::control::Limits;
 use crate::curve::Curve;
 
@@ -58,6 +59,30 @@ pub struct Used {
     pub admitted: u32,
     /// Those of the admitted that drew on the holder's relief.
     pub relieved: u32,
+    /// Those of the offered that were [pulls](Offer::is_pull).
+    pub pulls: u32,
+    /// The cost of the largest that was admitted, and the longest that one [waited](Offer::waited_us).
+    pub largest: u32,
+    pub waited_us: u32,
+}
+
+/// One copy that is admitted.
+impl From<Offer> for Used {
+    #[inline]
+    fn from(Offer { holder, sender, class, cost, is_pull, waited_us }: Offer) -> Self {
+        let pulls = cost * u32::from(is_pull);
+        Self {
+            holder,
+            sender,
+            class,
+            offered: cost,
+            admitted: cost,
+            relieved: 0,
+            pulls,
+            largest: cost,
+            waited_us,
+        }
+    }
 }
 
 /// From a worker to its replica's other shards. Its size is fixed, however many holders there are.

@@ -8,7 +8,7 @@ use rand::SeedableRng;
 use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_types::peer::{Bill, Throttle};
 use tidewater_types::venue::{Policy, weight_of};
-use tidewater_types::{Class, HolderId, Micros, SenderId};
+use tidewater_types::{Class, HolderId, Micros};
 
 use self::account::{Account, Grant};
 use self::deficit::{Deficit, Refill};
@@ -18,9 +18,9 @@ use crate::curve::Curve;
 use crate::gossip::Used;
 use crate::markups::Markups;
 use crate::report::Busiest;
-use crate::seconds;
 use crate::table::Table;
 use crate::window::{Pair, Weight, Windows};
+use crate::{Offer, seconds};
 
 /// Half the short window, which sees a burst begin.
 const FAST_HALF_US: Micros = 20_000;
@@ -38,6 +38,10 @@ struct Holder {
     weight: Weight,
     fast_epoch: u32,
     slow_epoch: u32,
+    /// The slow epoch in which it last claimed a part of the floor.
+    floor_epoch: u32,
+    /// How much of this slow epoch's time at the floor was let off, since its copies had waited.
+    excused_s: f32,
     /// Copies offered at any replica, and those of them offered here.
     fast: Pair<u32>,
     fast_here: Pair<u32>,
@@ -79,7 +83,9 @@ struct ClassLedger {
     refill: Refill,
     /// The time that one copy takes at the floor.
     floor_s: f64,
-    floor_per_s: u64,
+    floor_per_s: f64,
+    /// The weight of the holders that split the floor in each slow window.
+    floor_weight: Pair<u64>,
     busiest: Busiest,
 }
 
@@ -105,7 +111,8 @@ impl Ledger {
             slow: Windows::new(SLOW_HALF_US),
             refill: Refill::new(capacity_per_s),
             floor_s: 0.0,
-            floor_per_s: 0,
+            floor_per_s: 0.0,
+            floor_weight: Pair::default(),
             busiest: Busiest::default(),
         };
         Self {
@@ -127,7 +134,7 @@ impl Ledger {
     pub fn set_limits(&mut self, now_us: Micros, limits: &Limits) {
         for (ledger, limit) in self.classes.iter_mut().zip(&limits.classes) {
             ledger.refill.set(now_us, limit);
-            (ledger.floor_s, ledger.floor_per_s) = (1.0 / limit.floor_per_s, limit.floor_per_s as u64);
+            (ledger.floor_s, ledger.floor_per_s) = (1.0 / limit.floor_per_s, limit.floor_per_s);
         }
     }
 
@@ -136,7 +143,9 @@ impl Ledger {
         self.markups.age(now_us);
         for ledger in &mut self.classes {
             ledger.fast.roll(now_us);
+            let epoch = ledger.slow.epoch;
             if ledger.slow.roll(now_us) {
+                ledger.floor_weight.shift(ledger.slow.epoch.wrapping_sub(epoch));
                 ledger.busiest.roll();
             }
         }
@@ -147,7 +156,7 @@ impl Ledger {
     pub fn demand(&self, now_us: Micros) -> ([Curve; 4], [u64; 4]) {
         let classes = self.classes.each_ref();
         let curves = classes.map(|ledger| ledger.fast.curve(now_us).max(&ledger.slow.curve(now_us)));
-        (curves, classes.map(|ledger| ledger.slow.weight()))
+        (curves, classes.map(|ledger| ledger.floor_weight.old))
     }
 
     /// What was judged here since the last call.
@@ -173,7 +182,7 @@ impl Ledger {
     /// The holder's part of the class's guarantee, if all who sent in it lately wanted theirs.
     #[inline]
     pub fn floor_per_s(&self, holder: HolderId, class: Class) -> u64 {
-        self.classes[class as usize].floor_per_s * u64::from(weight_of(&self.weights, holder))
+        (self.classes[class as usize].floor_per_s * f64::from(weight_of(&self.weights, holder))) as u64
     }
 
     pub fn ration_per_s(&self, id: HolderId, class: Class) -> u32 {
@@ -206,16 +215,9 @@ impl Ledger {
 
     /// Judges a copy offered here.
     #[inline]
-    pub fn judge(
-        &mut self,
-        now_us: Micros,
-        holder: HolderId,
-        sender: SenderId,
-        class: Class,
-        cost: u32,
-    ) -> Result<(), Throttle> {
-        let used = Used { holder, sender, class, offered: cost, admitted: cost, relieved: 0 };
-        if self.classes[class as usize].refill.enforced {
+    pub fn judge(&mut self, now_us: Micros, offer: Offer) -> Result<(), Throttle> {
+        let used = Used::from(offer);
+        if self.classes[used.class as usize].refill.enforced {
             return self.judge_limited(now_us, used);
         }
         self.count_judged(used);
@@ -241,12 +243,12 @@ impl Ledger {
         if verdict.is_ok() {
             self.markups.note_admitted(used.holder, used.class, used.offered);
         } else if expected > used.offered {
-            let (unlisted, rest) = (Used { offered: 0, ..used }, expected - used.offered);
+            let (unlisted, rest) = (Used { offered: 0, pulls: 0, ..used }, expected - used.offered);
             ledger.offer(now_us, &unlisted, rest, self.shards, &self.weights).holder.count_here(rest);
         }
         let [admitted, relieved] =
             [verdict.is_ok(), verdict == Ok(Grant::Relief)].map(|is_so| used.offered * u32::from(is_so));
-        self.unreported.add(Used { admitted, relieved, ..used });
+        self.unreported.add(Used { admitted, relieved, largest: admitted, ..used });
         verdict.map(drop)
     }
 
@@ -263,7 +265,7 @@ impl Ledger {
 
     pub fn pay(&mut self, now_us: Micros, Bill { holder, sender, class, listed, extra }: Bill) {
         self.markups.note_bill(now_us, holder, class, listed, extra);
-        let used = Used { holder, sender, class, offered: extra, admitted: extra, relieved: 0 };
+        let used = Used::from(Offer::new(holder, sender, class, extra));
         let mut account =
             self.classes[class as usize].offer(now_us, &used, extra, self.shards, &self.weights);
         // A bill does not say where its messages came in, and must not change the part that seems to come here.
@@ -310,16 +312,14 @@ impl ClassLedger {
         holder.senders.young += u32::from(halves > 0);
         holder.senders.old += u32::from(halves > 1);
 
-        let now_s = seconds(now_us);
         let each_s = self.floor_s * f64::from(holder.weight.inverse);
-        // The window may have dropped the last copy sooner than the promise does.
-        let gap_s = now_s - std::mem::replace(&mut holder.last_s, now_s);
-        let after_last_s = if gap_s < FLOOR_MEMORY_S.min(now_s) { each_s - gap_s } else { 0.0 };
-        let takes_s = f64::from(used.offered) * each_s;
-        // The promise allows one unit of cost beyond the rate, however many the copy has.
-        let lead_s = after_last_s.max(holder.floor_done_s.old - now_s).max(0.0) + takes_s - each_s;
-        for done_s in [&mut holder.floor_done_s.old, &mut holder.floor_done_s.young] {
-            *done_s = done_s.max(now_s) + takes_s;
+        let mut lead_s = f64::INFINITY;
+        if used.offered > used.pulls {
+            let halves =
+                self.slow.epoch.wrapping_sub(std::mem::replace(&mut holder.floor_epoch, self.slow.epoch));
+            self.floor_weight.young += u64::from(holder.weight.units) * u64::from(halves > 0);
+            self.floor_weight.old += u64::from(holder.weight.units) * u64::from(halves > 1);
+            lead_s = holder.count_against_floor(seconds(now_us), used, each_s);
         }
         let (refill, fast, slow) = (&self.refill, &self.fast, &self.slow);
         Account { holder, sender, is_owner, floor_per_s: 1.0 / each_s, lead_s, refill, fast, slow }
@@ -327,6 +327,26 @@ impl ClassLedger {
 }
 
 impl Holder {
+    /// Returns how far ahead of its floor the copies put it, when one takes `each_s` there.
+    #[inline]
+    fn count_against_floor(&mut self, now_s: f64, used: &Used, each_s: f64) -> f64 {
+        // Copies that waited were sent over that time, so as many as the floor passes in it are no burst.
+        let (waited_s, listed_s) =
+            (seconds(used.waited_us.into()), f64::from(used.offered - used.pulls) * each_s);
+        let excused_s = (waited_s - f64::from(self.excused_s)).clamp(0.0, listed_s);
+        self.excused_s += excused_s as f32;
+        let takes_s = listed_s - excused_s;
+        // The window may have dropped the last copy sooner than the promise does.
+        let gap_s = now_s - std::mem::replace(&mut self.last_s, now_s);
+        let after_last_s = if gap_s < FLOOR_MEMORY_S.min(now_s) { each_s - gap_s - waited_s } else { 0.0 };
+        // The promise allows one unit of cost beyond the rate, however many the copy has.
+        let lead_s = after_last_s.max(self.floor_done_s.old - now_s).max(0.0) + takes_s - each_s;
+        for done_s in [&mut self.floor_done_s.old, &mut self.floor_done_s.young] {
+            *done_s = done_s.max(now_s) + takes_s;
+        }
+        lead_s
+    }
+
     #[inline]
     fn count_here(&mut self, copies: u32) {
         self.fast_here.add(copies);
@@ -364,6 +384,7 @@ impl Holder {
         self.slow_here.shift(halves);
         self.senders.shift(halves);
         self.floor_done_s.shift(halves);
+        self.excused_s = 0.0;
         let weight = weight();
         if weight != self.weight.units {
             fast.forget(&mut self.fast, self.weight);

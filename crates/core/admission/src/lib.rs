@@ -18,6 +18,7 @@ mod heavy;
 mod lateness;
 mod ledger;
 mod markups;
+mod offer;
 mod report;
 mod restrictions;
 mod shedder;
@@ -28,7 +29,7 @@ mod window;
 use bytes::Bytes;
 use tidewater_types::peer::{Bill, Ration, Shed, Throttle};
 use tidewater_types::venue::{Layout, Policy};
-use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, SenderId, Shard, codec};
+use tidewater_types::{Class, HolderId, Micros, REPLICAS, ReplicaId, Shard, codec};
 
 pub use capacity::{CapacityFinder, Load};
 use control::{Controller, Limits};
@@ -36,8 +37,9 @@ use gossip::{Demand, Flow, Source, Usage, Used};
 use heavy::Heavy;
 pub use lateness::Lateness;
 use ledger::Ledger;
+pub use offer::Offer;
 use restrictions::Restrictions;
-pub use shedder::{Offer, Shedder};
+pub use shedder::Shedder;
 use throttled::Throttled;
 
 /// The least time between two control steps. It grows with the shards, which all hear from each other.
@@ -134,14 +136,8 @@ impl Admission {
     /// Each counts by its `cost`. One that is admitted may overdraw its holder's deficit, so a small share still
     /// pays for a large message in the end.
     #[inline]
-    pub fn admit(
-        &mut self,
-        now_us: Micros,
-        holder: HolderId,
-        sender: SenderId,
-        class: Class,
-        cost: u32,
-    ) -> Result<Admitted, Throttle> {
+    pub fn admit(&mut self, now_us: Micros, offer: Offer) -> Result<Admitted, Throttle> {
+        let Offer { holder, class, cost, is_pull, .. } = offer;
         self.wake(now_us);
         if let Err(throttle) = self.restrictions.check(now_us, holder, class) {
             // It is no demand, since no level would admit it.
@@ -149,8 +145,8 @@ impl Admission {
             self.throttled.note(now_us, holder, class, cost);
             return Err(throttle);
         }
-        if let Err(throttle) = self.ledger.judge(now_us, holder, sender, class, cost) {
-            self.count_refused(now_us, holder, class, cost);
+        if let Err(throttle) = self.ledger.judge(now_us, offer) {
+            self.count_refused(now_us, offer);
             return Err(throttle);
         }
         self.restrictions.charge(now_us, holder, class, cost);
@@ -158,6 +154,7 @@ impl Admission {
         self.judged.count(class, cost, cost);
         let is_heavy = match class {
             Class::Exit => false,
+            _ if is_pull => self.controller.limits().classes[class as usize].enforced,
             _ if self.is_limiting() => self.heavy.is_throttled(now_us, holder, class),
             _ => {
                 let cost = self.ledger.expected_cost(holder, class, cost);
@@ -170,19 +167,22 @@ impl Admission {
     /// Counts copies that a gateway's [`Shedder`] refused, and returns the terms on which it should go on.
     pub fn count_shed(&mut self, now_us: Micros, Shed { holder, sender, class, copies }: Shed) -> Ration {
         self.wake(now_us);
-        self.ledger.count_judged(Used { holder, sender, class, offered: copies, admitted: 0, relieved: 0 });
-        self.count_refused(now_us, holder, class, copies);
+        let offer = Offer::new(holder, sender, class, copies);
+        self.ledger.count_judged(Used { admitted: 0, largest: 0, ..offer.into() });
+        self.count_refused(now_us, offer);
         let (share_per_s, per_s) =
             (self.share_per_s(holder, class) as u32, self.ledger.ration_per_s(holder, class));
         Ration { sender, class, share_per_s: share_per_s.max(1), per_s }
     }
 
     #[inline]
-    fn count_refused(&mut self, now_us: Micros, holder: HolderId, class: Class, cost: u32) {
+    fn count_refused(&mut self, now_us: Micros, Offer { holder, class, cost, is_pull, .. }: Offer) {
         self.shard_flow.count(class, self.ledger.expected_cost(holder, class, cost), 0);
         self.judged.count(class, cost, 0);
         self.throttled.note(now_us, holder, class, cost);
-        self.heavy.note_throttle(now_us, holder, class);
+        if !is_pull {
+            self.heavy.note_throttle(now_us, holder, class);
+        }
     }
 
     /// Charges what messages cost beyond their list price. Every replica's executor tells its own workers.

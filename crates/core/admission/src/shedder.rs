@@ -7,7 +7,9 @@ use foldhash::fast::FixedState;
 use hashbrown::HashMap;
 use tidewater_types::bucket::Bucket;
 use tidewater_types::peer::{Ration, Shed, Throttle};
-use tidewater_types::{Class, HolderId, Micros, SenderId, UnixMillis};
+use tidewater_types::{Class, Key, Micros, SenderId};
+
+use crate::Offer;
 
 /// Beyond this many senders and classes, further floods are refused by their workers.
 const MAX_RATIONS: usize = 4096;
@@ -18,21 +20,12 @@ const SAVED_US: Micros = 150_000;
 /// A ration's refusals are reported this often.
 const REPORT_US: Micros = 5_000;
 
-/// One copy, as admission sees it.
-#[derive(Clone, Copy)]
-pub struct Offer {
-    pub holder: HolderId,
-    pub sender: SenderId,
-    pub class: Class,
-    pub cost: u32,
-    /// When its key was made.
-    pub created: UnixMillis,
-}
-
 struct Flood {
     /// The copy whose throttle began it, and the newest throttle.
     cause: Offer,
     terms: Throttle,
+    /// The greatest key that has been offered or throttled since.
+    newest: Key,
     until_us: Micros,
     passed: Bucket,
     unreported: u32,
@@ -47,14 +40,15 @@ pub struct Shedder {
 
 impl Shedder {
     /// Takes in a worker's throttle. A ration refuses nothing within the share, so it holds however late it comes.
-    pub fn throttled(&mut self, now_us: Micros, cause: Offer, terms: Throttle) {
-        if terms.ration_per_s > 0 && self.rations.len() < MAX_RATIONS {
+    pub fn throttled(&mut self, now_us: Micros, cause: Offer, key: Key, terms: Throttle) {
+        if terms.ration_per_s > 0 && !cause.is_pull && self.rations.len() < MAX_RATIONS {
             // The throttle shows that it has nothing saved.
             let mut passed = Bucket::default();
             passed.fill(now_us + SAVED_US, 1, terms.ration_per_s.into());
-            let new = Flood { cause, terms, until_us: 0, passed, unreported: 0 };
+            let new = Flood { cause, terms, newest: key, until_us: 0, passed, unreported: 0 };
             let ration = self.rations.entry((cause.sender, cause.class)).or_insert(new);
             (ration.terms, ration.until_us) = (terms, now_us + RATION_US);
+            ration.newest = ration.newest.max(key);
         }
     }
 
@@ -69,15 +63,16 @@ impl Shedder {
         }
     }
 
-    /// Refuses a copy beyond its sender's ration. A key that is older than the ration may be a retry of one that
-    /// ran, which uses no share, so it goes to the worker.
+    /// Refuses a copy beyond its sender's ration. Keys rise, so one that does not may be a retry of one that ran, here or
+    /// elsewhere. That uses no share, and goes to the worker. So does a pull, which must leave the ration to cancels.
     #[inline]
-    pub fn judge(&mut self, now_us: Micros, offer: Offer) -> Result<(), Throttle> {
+    pub fn judge(&mut self, now_us: Micros, offer: Offer, key: Key) -> Result<(), Throttle> {
         let ration = self.rations.get_mut(&(offer.sender, offer.class));
-        let Some(ration) = ration.filter(|it| now_us < it.until_us && offer.created >= it.cause.created)
+        let Some(ration) = ration.filter(|it| now_us < it.until_us && key > it.newest && !offer.is_pull)
         else {
             return Ok(());
         };
+        ration.newest = key;
         match ration.passed.ahead_us(now_us + SAVED_US).min(ration.until_us - now_us) {
             0 => {
                 ration.passed.fill(now_us, offer.cost.into(), ration.terms.ration_per_s.into());

@@ -9,7 +9,7 @@ use crate::curve::{Curve, LEVELS, STEPS, Scale};
 use crate::seconds;
 
 /// Copies in a window for each unit of weight.
-const COUNTS: Scale = Scale::from(1.0 / 64.0);
+const COUNTS: Scale = Scale::from(1.0 / (1 << 24) as f32);
 
 /// A value for each of the two open windows.
 #[derive(Clone, Copy, Default)]
@@ -85,7 +85,7 @@ impl Windows {
     }
 
     /// The summed weight of the holders in the older window.
-    pub fn weight(&self) -> u64 {
+    fn weight(&self) -> u64 {
         self.histograms.old.0.iter().map(|bin| bin.weight).sum()
     }
 

@@ -83,7 +83,7 @@ impl Engine {
         self.senders.identify(public_key).or_else(|| self.identity(self.registry.login(*public_key)?))
     }
 
-    pub(crate) fn identity(&self, sender: SenderId) -> Option<Identity> {
+    pub fn identity(&self, sender: SenderId) -> Option<Identity> {
         let holder =
             if sender == SenderId::READER { HolderId(sender.0) } else { self.senders.holder(sender)? };
         Some(Identity { sender, holder })

@@ -26,7 +26,7 @@ use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::{Decline, Notice, Throttle};
 use tidewater_types::planted::Bug;
 use tidewater_types::venue::Identity;
-use tidewater_types::{Class, Entry, Fate, Height, HolderId, Micros, NodeId, Refusal, UnixMillis};
+use tidewater_types::{Class, Entry, Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 
 use crate::dispatch::Dispatch;
 use crate::limits::{MAX_COPIES_PER_KEY, MAX_PENDING, QUIET_PENDING};
@@ -65,13 +65,11 @@ pub struct Word {
 /// What the rest of the gateway lends to [`Copies`].
 pub struct Context<'a> {
     pub now: Now,
+    /// How long what is read now may have lain unread.
+    pub unread_us: u32,
     pub venue: &'a Venue,
     pub routes: &'a mut Routes,
     pub sessions: &'a mut Sessions,
-}
-
-fn offer(holder: HolderId, entry: &Entry, class: Class) -> Offer {
-    Offer { holder, sender: entry.sender, class, cost: entry.action.cost(), created: entry.key.created() }
 }
 
 fn refusal(class: Class, Throttle { rate_per_s, retry_after_ms, .. }: Throttle) -> Refusal {
@@ -123,6 +121,7 @@ impl Copies {
             id,
             arrived: cx.venue.published(),
             arrived_us: cx.now.mono_us,
+            unread_us: cx.unread_us,
             arrived_time: cx.venue.clock(cx.now).unwrap_or(0),
             passed_over: 0,
             out_of_time: false,
@@ -140,6 +139,7 @@ impl Copies {
             in_doubt: false,
             duplicate: overdue,
             insist: false,
+            details: Vec::new(),
             listed: false,
         });
         self.checks.push_back((cx.now.mono_us + cx.venue.patience_us, ticket));
@@ -170,10 +170,11 @@ impl Copies {
         let session = cx.sessions.get(connection).ok_or(Refusal::NotLoggedIn)?;
         let login = *session.senders.get(&entry.sender).ok_or(Refusal::NotLoggedIn)?;
         let holder = login.identity.holder;
-        let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now));
+        let clock = cx.venue.clock(cx.now).filter(|_| cx.venue.is_live(cx.now) && !session.is_leaving);
         shape::check(entry, clock.ok_or(Refusal::Unavailable)?)?;
         while let Some(class) = entry.action.class()
-            && let Err(throttle) = self.shedder.judge(cx.now.mono_us, offer(holder, entry, class))
+            && let Err(throttle) =
+                self.shedder.judge(cx.now.mono_us, Offer::of(holder, entry, class), entry.key)
         {
             if !entry.action.keep_only_cancels() {
                 self.tally.shed += 1;
@@ -200,7 +201,12 @@ impl Copies {
             return;
         }
         if let Decline::Throttled(class, throttle) = decline {
-            self.shedder.throttled(cx.now.mono_us, offer(copy.holder, &copy.entry, class), throttle);
+            self.shedder.throttled(
+                cx.now.mono_us,
+                Offer::of(copy.holder, &copy.entry, class),
+                copy.entry.key,
+                throttle,
+            );
             if copy.entry.action.keep_only_cancels() {
                 return self.hold(ticket, cx);
             }

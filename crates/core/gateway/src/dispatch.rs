@@ -32,6 +32,7 @@ fn submission(now_us: Micros, ticket: Ticket, copy: &mut Copy) -> Submission {
         holder: copy.holder,
         insist: mem::take(&mut copy.insist),
         age_us: u32::try_from(now_us.saturating_sub(copy.arrived_us)).unwrap_or(u32::MAX),
+        unread_us: copy.unread_us,
         entry: copy.entry.clone(),
         signatory: copy.signatory.clone(),
     }

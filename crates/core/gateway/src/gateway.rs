@@ -24,6 +24,7 @@ use crate::feeds::{self, Feeds};
 use crate::jobs::{Claim, Finding, Purpose};
 use crate::limits::{MAX_CONNECTIONS, QUIET_PENDING};
 use crate::logins::{self, Logins};
+use crate::pauses::Pauses;
 use crate::pending::Pending;
 use crate::queries::{Queries, Question, Waiter};
 use crate::routes::Routes;
@@ -43,7 +44,7 @@ pub struct Gateway {
     /// A client that connects now is shown one of these.
     certificates: Arc<[CertificateHash]>,
     random: blake3::OutputReader,
-    polled_us: Option<Micros>,
+    pauses: Pauses,
     venue: Venue,
     routes: Routes,
     /// The executor that has been asked to shadow the one in use.
@@ -77,7 +78,7 @@ impl Gateway {
             id,
             certificates: Arc::new([certificate]),
             random,
-            polled_us: None,
+            pauses: Pauses::default(),
             venue: Venue::new(&Timers::of(&layout)),
             routes: Routes::new(home, follower, &layout),
             shadow: None,
@@ -128,7 +129,7 @@ impl Gateway {
         let (began_us, next_us) = self.draining.get_or_insert((now_us, now_us));
         if now_us >= *next_us {
             *next_us = now_us + DRAIN_STEP_US;
-            // A client that always has copies waiting goes at the end, and looks them up elsewhere.
+            // A client that always has copies waiting is refused more at the end.
             self.sessions.send_away(DRAINED_PER_STEP, now_us >= *began_us + DRAIN_US);
         }
         self.copies.len() == 0 && self.queries.len() == 0
@@ -218,7 +219,7 @@ impl Gateway {
                     self.sessions.reply(connection, Reply::FeedEnded { id, next, reason });
                 }
             }
-            Request::Unsubscribe { id } => self.feeds.unsubscribe(connection, id),
+            Request::Unsubscribe { id } => self.feeds.unsubscribe(connection, id, &mut self.queries),
             Request::Ping { id } => {
                 let (time, height) = (self.time(now), self.venue.published());
                 self.sessions.reply(connection, Reply::Pong { id, time, height });
@@ -335,8 +336,8 @@ impl Gateway {
     }
 
     fn copies(&mut self, now: Now) -> (&mut Copies, Context<'_>) {
-        let Self { copies, venue, routes, sessions, .. } = self;
-        (copies, Context { now, venue, routes, sessions })
+        let Self { copies, pauses, venue, routes, sessions, .. } = self;
+        (copies, Context { now, unread_us: pauses.unread_us(now.mono_us), venue, routes, sessions })
     }
 
     fn feeds(&mut self, now: Now) -> (&mut Feeds, feeds::Context<'_>) {

@@ -10,6 +10,7 @@
 //! 3. Deliver [`Gateway::replies`]. A `Goodbye` is a connection's last reply.
 //! 4. Run [`Gateway::jobs`], on any thread, and hand each result to [`Gateway::handle_done`].
 
+mod clock;
 mod copies;
 mod dispatch;
 mod feeds;
@@ -17,7 +18,9 @@ mod gateway;
 mod jobs;
 pub mod limits;
 mod logins;
+mod pauses;
 mod pending;
+mod places;
 mod queries;
 mod retries;
 mod routes;

@@ -1,10 +1,12 @@
 //! The limits that a client can meet. `docs/protocol.md` states each of them.
 
 use tidewater_types::Micros;
+pub use tidewater_types::peer::ANSWER_TIMEOUT_US;
 
 /// When all are taken, the holder with the most gives way to a newcomer, or else the oldest stranger.
 pub const MAX_CONNECTIONS: usize = 16_000;
-/// Connections on which a sender of one holder was the first to log in.
+/// Connections on which a sender of one holder was the first to log in. When all are taken, the minted key with the
+/// most gives one up.
 pub const MAX_CONNECTIONS_PER_HOLDER: u32 = 10_000;
 /// Senders logged in, or logging in, on one connection.
 pub const MAX_SENDERS_PER_CONNECTION: usize = 1 << 16;
@@ -41,8 +43,6 @@ pub const MAX_LOOKUPS_PER_HOLDER: u32 = 1 << 14;
 pub const QUERIES_PER_S: u64 = 5_000;
 /// Look-ups that cost as much as one other query.
 pub const LOOKUPS_PER_QUERY: u64 = 20;
-/// How long a query, or a login, waits for a replica.
-pub const ANSWER_TIMEOUT_US: Micros = 5_000_000;
 
 /// When all are taken, the holder with the most gives one up. Inside a holder, the minted key with the most does.
 pub const MAX_SUBSCRIPTIONS: usize = 1 << 17;

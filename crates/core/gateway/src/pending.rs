@@ -4,6 +4,7 @@ use std::hash::BuildHasher;
 
 use foldhash::fast::FixedState;
 use hashbrown::HashTable;
+use tidewater_types::detail::Detail;
 use tidewater_types::login::Signatory;
 use tidewater_types::{Class, Entry, Height, HolderId, Key, Micros, NodeId, SenderId, UnixMillis, cache};
 
@@ -43,6 +44,7 @@ pub struct Copy {
     pub id: u32,
     pub arrived: Height,
     pub arrived_us: Micros,
+    pub unread_us: u32,
     /// The venue's clock at that moment.
     pub arrived_time: UnixMillis,
     /// How many checks have found it uncommitted although later commits had run.
@@ -71,6 +73,8 @@ pub struct Copy {
     pub duplicate: bool,
     /// It skips the worker's duplicate filter, which may know its key from a batch that is stuck.
     pub insist: bool,
+    /// Those that its client has been given.
+    pub details: Vec<Detail>,
     /// It is in a queue to be looked up.
     pub listed: bool,
 }

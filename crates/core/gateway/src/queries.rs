@@ -2,13 +2,15 @@
 
 use std::collections::BTreeMap;
 
+use tidewater_types::admin::AdminAnswer;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
+use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::usage::Usage;
-use tidewater_types::query::{Answer, Query};
+use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Height, HolderId, Micros, NodeId, SenderId};
+use tidewater_types::{Fate, Height, HolderId, Micros, NodeId, SenderId};
 
 use crate::feeds::SubscriptionId;
 use crate::limits::{
@@ -26,7 +28,7 @@ const QUERIES_PER_TURN: usize = 512;
 #[derive(Clone, Copy)]
 pub enum Waiter {
     Client { connection: ConnectionId, id: u32 },
-    Subscription(SubscriptionId),
+    Subscription { connection: ConnectionId, id: SubscriptionId },
     BlockCache(Height),
     Tickers,
 }
@@ -75,6 +77,18 @@ fn is_lookup(query: &Query) -> bool {
     matches!(query, Query::Fate { .. })
 }
 
+/// Whether `answer` holds however far behind its source is.
+pub fn is_final(query: &Query, answer: &Answer) -> bool {
+    match answer {
+        Answer::Fate(fate) | Answer::Admin(AdminAnswer::Fate(fate)) => *fate != Fate::Unseen,
+        Answer::Header(_) => *query != Query::Header { height: None },
+        Answer::Block(_) | Answer::Details(_) => true,
+        Answer::Past(PastAnswer::Certificate(_) | PastAnswer::Certificates(_)) => true,
+        Answer::Error(QueryError::TooOld | QueryError::EpochEnded) => true,
+        _ => false,
+    }
+}
+
 impl Queries {
     /// The first id is random, so that an answer meant for an earlier run of this gateway finds no taker.
     pub fn new(seed: u64) -> Self {
@@ -95,13 +109,13 @@ impl Queries {
     pub fn allow(
         &mut self,
         now_us: Micros,
-        Identity { sender, holder }: Identity,
+        asker @ Identity { sender, holder }: Identity,
         query: Option<&Query>,
     ) -> bool {
         if SenderId(holder.0).reads_all() {
             return self.asked.len() < MAX_QUERIES;
         }
-        let allowance = self.allowances.entry((holder, sender.0 == holder.0)).or_default();
+        let allowance = self.allowances.entry(asker.party()).or_default();
         let most = if sender == SenderId::PUBLIC { MAX_PUBLIC_QUERIES } else { MAX_QUERIES_PER_HOLDER };
         let (room, cost_us) = match query.map(is_lookup) {
             Some(true) => {
@@ -122,7 +136,8 @@ impl Queries {
         self.ask_after(now_us, question, Seen::default());
     }
 
-    pub fn ask_after(&mut self, now_us: Micros, question: Question, seen: Seen) {
+    /// Returns its id.
+    pub fn ask_after(&mut self, now_us: Micros, question: Question, seen: Seen) -> u64 {
         if let Some(count) = self.in_flight(&question) {
             *count += 1;
         }
@@ -131,15 +146,16 @@ impl Queries {
             Asked { question, seen, since_us: now_us, sent_to: None, forgotten: false, lacking: None },
         );
         self.next_id += 1;
+        self.next_id - 1
     }
 
     /// Takes the query that `id` answers, and the node that it was last sent to.
-    pub fn take(&mut self, id: u64) -> Option<(Waiter, Option<NodeId>)> {
+    pub fn take(&mut self, id: u64) -> Option<(Question, Option<NodeId>)> {
         let asked = self.asked.remove(&id)?;
         if let Some(count) = self.in_flight(&asked.question) {
             *count -= 1;
         }
-        Some((asked.question.waiter, asked.sent_to))
+        Some((asked.question, asked.sent_to))
     }
 
     /// A worker says the same to both of the questions that it is asked.
@@ -152,8 +168,10 @@ impl Queries {
 
     fn in_flight(&mut self, question: &Question) -> Option<&mut u32> {
         let Waiter::Client { .. } = question.waiter else { return None };
-        let allowance =
-            self.allowances.entry((question.holder, question.asker.0 == question.holder.0)).or_default();
+        let allowance = self
+            .allowances
+            .entry(Identity { sender: question.asker, holder: question.holder }.party())
+            .or_default();
         Some(&mut allowance.in_flight[usize::from(is_lookup(&question.query))])
     }
 
@@ -214,7 +232,7 @@ impl Queries {
             if asked.sent_to.is_some() {
                 continue;
             }
-            let Question { asker, holder, generation, query, .. } = &asked.question;
+            let Question { waiter, asker, holder, generation, query } = &asked.question;
             asked.sent_to = match query {
                 _ if let Some((first, last)) = asked.lacking => {
                     let mut readers = routes.readers_after(first, last);
@@ -233,9 +251,21 @@ impl Queries {
                 Some(node @ NodeId::Worker(..)) => out.send(node, ToWorker::AskUsage { id, holder: *holder }),
                 Some(node) => {
                     let asker = Identity { sender: *asker, holder: *holder };
+                    let connection = match *waiter {
+                        Waiter::Client { connection, .. } | Waiter::Subscription { connection, .. } => {
+                            connection.0
+                        }
+                        Waiter::BlockCache(_) | Waiter::Tickers => 0,
+                    };
                     out.send(
                         node,
-                        ToExecutor::Query { id, asker, generation: *generation, query: query.clone() },
+                        ToExecutor::Query {
+                            id,
+                            asker,
+                            generation: *generation,
+                            connection,
+                            query: query.clone(),
+                        },
                     );
                 }
                 None => self.stuck_from = Some(self.stuck_from.map_or(id, |first| first.min(id))),

@@ -21,6 +21,11 @@ impl Seen {
         self.newest = self.newest.max(height);
     }
 
+    /// The same, and all of block `height`.
+    pub fn and_block(self, height: Height) -> Self {
+        Self { newest: self.newest.max(height), elsewhere: self.elsewhere.max(height), ..self }
+    }
+
     /// Whether `node`, which has sealed block `height`, has run them all.
     pub fn is_known_to(&self, node: NodeId, height: Height) -> bool {
         height >= if self.source == Some(node) { self.elsewhere } else { self.newest }

@@ -7,7 +7,6 @@ use std::sync::Arc;
 use tidewater_types::admin::Logout;
 use tidewater_types::client::{CertificateHash, Reply, Verdict};
 use tidewater_types::login::Login;
-use tidewater_types::occupancy::Occupancy;
 use tidewater_types::query::QueryError;
 use tidewater_types::venue::Identity;
 use tidewater_types::{HolderId, Micros, NodeId, PublicKey, SenderId, base};
@@ -17,6 +16,7 @@ use crate::limits::{
     IDLE_TIMEOUT_US, LOGIN_TIMEOUT_US, MAX_BAD_LOGINS, MAX_CONNECTIONS, MAX_CONNECTIONS_PER_HOLDER,
     MAX_LOGINS, PUBLIC_QUERIES_PER_S,
 };
+use crate::places::Places;
 use crate::seen::Seen;
 
 /// Connections closed for silence in one turn.
@@ -37,8 +37,8 @@ pub struct Session {
     /// Logins under way.
     pub logins: usize,
     bad_logins: u32,
-    /// The holder that logged in first, against whose limit the connection counts.
-    holder: Option<HolderId>,
+    /// The sender that logged in first, against whose limit the connection counts.
+    first: Option<Identity>,
     opened_us: Micros,
     /// The client has much left to read, so it is sent only what it must have.
     pub congested: bool,
@@ -48,6 +48,8 @@ pub struct Session {
     pub wants_details: bool,
     /// It signs its logins, as an SDK does, and so can move to another gateway. An HTTP request cannot.
     pub can_move: bool,
+    /// The gateway is stopping, and waits only for the copies that it already has of this client's.
+    pub is_leaving: bool,
     pub seen: Seen,
     pub heard_us: Micros,
     check_at_us: Micros,
@@ -79,7 +81,7 @@ pub struct Sessions {
     /// The checks of those on which nobody has logged in, and so the oldest first.
     strangers: BTreeSet<(Micros, ConnectionId)>,
     logged_in: BTreeSet<(PublicKey, ConnectionId)>,
-    per_holder: Occupancy<HolderId, ConnectionId>,
+    places: Places<ConnectionId>,
     pub replies: Vec<(ConnectionId, Reply)>,
     /// Connections that have closed, and may still have subscriptions.
     pub closed: Vec<ConnectionId>,
@@ -106,12 +108,13 @@ impl Sessions {
             pending: 0,
             logins: 0,
             bad_logins: 0,
-            holder: None,
+            first: None,
             opened_us: now_us,
             congested: false,
             extended: false,
             wants_details: false,
             can_move: false,
+            is_leaving: false,
             seen: Seen::default(),
             heard_us: now_us,
             check_at_us: now_us + LOGIN_TIMEOUT_US,
@@ -119,7 +122,12 @@ impl Sessions {
         };
         self.checks.insert((session.check_at_us, connection));
         let oldest = self.strangers.first().map(|&(_, stranger)| stranger);
-        let leaver = self.per_holder.to_yield_to_stranger(self.strangers.len(), oldest).unwrap_or(connection);
+        let leaver =
+            self.places.holders.to_yield_to_stranger(self.strangers.len(), oldest).unwrap_or(connection);
+        let leaver = match self.open.get(&leaver).and_then(|session| session.first) {
+            Some(first) => self.places.to_give_up(first.holder, leaver),
+            None => leaver,
+        };
         self.strangers.insert((session.check_at_us, connection));
         self.open.insert(connection, session);
         if self.open.len() > MAX_CONNECTIONS {
@@ -129,14 +137,19 @@ impl Sessions {
 
     pub fn log_in(&mut self, connection: ConnectionId, key: PublicKey, login: Login) {
         let Identity { sender, holder } = login.identity;
+        if self.places.holders.count(holder) >= MAX_CONNECTIONS_PER_HOLDER as usize
+            && self.open.get(&connection).is_some_and(|session| session.first.is_none())
+        {
+            let leaver = self.places.to_yield_within(login.identity).unwrap_or(connection);
+            self.dismiss(
+                leaver,
+                format!("busy: this holder has {MAX_CONNECTIONS_PER_HOLDER} connections here"),
+            );
+        }
         let Some(session) = self.open.get_mut(&connection) else { return };
-        if session.holder.is_none() {
-            if self.per_holder.count(holder) >= MAX_CONNECTIONS_PER_HOLDER as usize {
-                let reason = format!("busy: this holder has {MAX_CONNECTIONS_PER_HOLDER} connections here");
-                return self.dismiss(connection, reason);
-            }
-            session.holder = Some(holder);
-            self.per_holder.insert(holder, connection);
+        if session.first.is_none() {
+            session.first = Some(login.identity);
+            self.places.insert(login.identity, connection);
             self.strangers.remove(&(session.check_at_us, connection));
         }
         // A second login does not make the connection a newer one than its first did.
@@ -197,8 +210,8 @@ impl Sessions {
         if let Some(session) = self.open.remove(&connection) {
             self.checks.remove(&(session.check_at_us, connection));
             self.strangers.remove(&(session.check_at_us, connection));
-            if let Some(holder) = session.holder {
-                self.per_holder.remove(holder, connection);
+            if let Some(first) = session.first {
+                self.places.remove(first, connection);
             }
             session.keys.iter().for_each(|&key| _ = self.logged_in.remove(&(key, connection)));
             self.closed.push(connection);
@@ -215,13 +228,14 @@ impl Sessions {
     }
 
     /// Dismisses a quarter of the connections. Those with no login go first, and a holder's second
-    /// before anyone's only one, so that a crowd of one holder's cannot push others out. Then the newest go.
+    /// before anyone's only one, so that a crowd of one holder's cannot push others out. Then the newest go. Its
+    /// minted keys count apart from its own.
     pub fn shed(&mut self) {
         let mut oldest_first: Vec<_> =
-            self.open.iter().map(|(&id, it)| (it.opened_us, id, it.holder)).collect();
+            self.open.iter().map(|(&id, it)| (it.opened_us, id, it.first.map(Identity::party))).collect();
         oldest_first.sort_unstable();
-        let mut counts = Map::<HolderId, u32>::default();
-        let rank = |(opened_us, id, holder): (_, _, Option<HolderId>)| {
+        let mut counts = Map::<(HolderId, bool), u32>::default();
+        let rank = |(opened_us, id, holder): (_, _, Option<_>)| {
             let nth =
                 holder.map_or(u32::MAX, |holder| *counts.entry(holder).and_modify(|n| *n += 1).or_default());
             Reverse((nth, opened_us, id))
@@ -233,9 +247,12 @@ impl Sessions {
         }
     }
 
-    /// Sends away up to `most` clients that can move, and unless `hurried` only those with no copy waiting.
+    /// Sends away up to `most` clients that can move and have no copy waiting. If `hurried`, the others may add none.
     pub fn send_away(&mut self, most: usize, hurried: bool) {
-        let ready = self.open.iter().filter(|(_, it)| it.can_move && (hurried || it.pending == 0));
+        if hurried {
+            self.open.values_mut().for_each(|session| session.is_leaving = session.can_move);
+        }
+        let ready = self.open.iter().filter(|(_, it)| it.can_move && it.pending == 0);
         for id in ready.map(|(&id, _)| id).take(most).collect::<Vec<_>>() {
             self.dismiss(id, "unavailable: this gateway is stopping");
         }

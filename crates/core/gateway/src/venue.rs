@@ -5,10 +5,10 @@ use tidewater_types::machine::Now;
 use tidewater_types::timers::Timers;
 use tidewater_types::{Height, Micros, UnixMillis};
 
-/// The most that the clock is taken to be ahead of what executors say, since it may really stand still.
+use crate::clock::Clock;
+
+/// No executor serves with a longer lag.
 const MAX_LAG_US: Micros = 10_000_000;
-/// The lag is forgotten at one part in this many of the time that passes, more than any clock drifts.
-const FORGET_ONE_IN: Micros = 1_000;
 
 /// A block takes about this many round trips or commits, when those are what is slow.
 const ROUND_TRIPS_PER_BLOCK: Micros = 6;
@@ -18,9 +18,8 @@ pub struct Venue {
     published_at_us: Micros,
     /// The time of the newest anchor that any executor has run.
     time: UnixMillis,
-    time_at_us: Micros,
-    /// How old `time` was when it came. Executors that fall behind must not slow the clock down, or
-    /// honest keys would seem to come from the future.
+    clock: Clock,
+    /// How old `time` was when it came.
     lag_us: Micros,
     /// What `lag_us` was before commits began to take longer, and when it last was that low.
     calm_lag: (Micros, Micros),
@@ -41,7 +40,7 @@ impl Venue {
             published: Height(0),
             published_at_us: 0,
             time: 0,
-            time_at_us: 0,
+            clock: Clock::default(),
             lag_us: 0,
             calm_lag: (0, 0),
             outage_us: timers.unavailable_us,
@@ -90,14 +89,18 @@ impl Venue {
         now.mono_us >= self.published_at_us + self.starved_us
     }
 
+    /// A worker has read the venue's clock. Executors that fall behind must not slow ours down, or honest keys would
+    /// seem to come from the future.
+    pub fn hear_clock(&mut self, now: Now, time: UnixMillis) {
+        self.clock.hear(now.mono_us, time);
+    }
+
+    /// An executor has run the anchor of this time.
     pub fn hear_time(&mut self, now: Now, time: UnixMillis) {
         if time > self.time {
-            let elapsed_us = now.mono_us.saturating_sub(self.time_at_us);
-            let gained_us =
-                (time - self.time).saturating_mul(1000).saturating_add(elapsed_us.div_ceil(FORGET_ONE_IN));
-            self.lag_us = (self.lag_us + elapsed_us).saturating_sub(gained_us).min(MAX_LAG_US);
-            (self.time, self.time_at_us) = (time, now.mono_us);
-            // After a while the gaps between blocks show the slowness, and a lag that stays may be the clock's.
+            self.clock.hear(now.mono_us, time);
+            (self.time, self.lag_us) = (time, self.age_us(now, time).min(MAX_LAG_US));
+            // After a while the gaps between blocks show the slowness.
             let (calm_us, calm_at_us) = self.calm_lag;
             if self.lag_us <= calm_us || now.mono_us >= calm_at_us + LONGEST_WAIT_US {
                 self.calm_lag = (self.lag_us, now.mono_us);
@@ -112,17 +115,26 @@ impl Venue {
         self.time
     }
 
-    /// The best guess at the venue's clock, once an executor has told it.
+    /// The best guess at the venue's clock, once a node has told it.
     pub fn clock(&self, now: Now) -> Option<UnixMillis> {
-        (self.time > 0)
-            .then(|| self.time + (self.lag_us + now.mono_us.saturating_sub(self.time_at_us)) / 1000)
+        self.clock.read(now.mono_us)
+    }
+
+    fn age_us(&self, now: Now, time: UnixMillis) -> Micros {
+        self.clock(now).unwrap_or(0).saturating_sub(time).saturating_mul(1_000)
+    }
+
+    /// Whether a node that has run the anchor of `time` may speak of the present. Blocks alone do not show that: one
+    /// that wakes from a pause has old ones to publish.
+    pub fn is_current(&self, now: Now, time: UnixMillis) -> bool {
+        self.is_live(now) && self.age_us(now, time) < self.outage_us + self.least_outage_us
     }
 
     /// A time that no block sealed so far can bear, even at replicas that are ahead of this gateway's.
     pub fn beyond_the_present(&self, now: Now) -> UnixMillis {
         let Some(clock) = self.clock(now) else { return now.wall_ms + self.patience_us / 1000 };
-        // Only the local clock can show a lag that has been there from the start. No executor serves
-        // with a lag above the limit, so a clock that far ahead is wrong.
+        // Only the local clock can show a delay that has been there from the start. One that is further ahead than
+        // any executor lags is wrong.
         let is_plausible = now.wall_ms <= clock + MAX_LAG_US / 1000;
         (if is_plausible { clock.max(now.wall_ms) } else { clock }) + self.patience_us / 1000
     }

@@ -8,6 +8,7 @@
 //! own vertices. A link that is slower one way than the other shifts its replica's stamps by half the
 //! difference.
 
+use tidewater_types::followed_clock::STEER_ONE_IN;
 use tidewater_types::machine::WRONG_CLOCKS;
 use tidewater_types::peer::ClockOrder;
 use tidewater_types::planted::Bug;
@@ -17,8 +18,6 @@ use tidewater_types::{Epoch, Micros, QUORUM, UnixMillis};
 const AGREE_MS: u64 = 1_000;
 /// Wall clocks that are further off than this steer nothing.
 const STEER_MS: u64 = 5_000;
-/// Steering changes the rate by one part in this many at most.
-const STEER_ONE_IN: u64 = 20;
 /// An order holds for long enough that a new leader would obey it too.
 const COMMAND_US: Micros = 2_000_000;
 

@@ -1,6 +1,6 @@
 //! From a gateway's copies to this worker's batches: the duplicate filter, then admission, then a lane.
 
-use tidewater_admission::{Admission, Admitted};
+use tidewater_admission::{Admission, Admitted, Offer};
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::machine::Now;
 use tidewater_types::peer::{Decline, Submission};
@@ -62,10 +62,11 @@ impl Intake {
         if !copy.insist && !waited && self.delayed_retries.keep(now, gateway, copy, print) {
             return Ok(());
         }
-        let (class, cost) = (entry.action.class(), entry.action.cost());
+        let class = entry.action.class();
         let mut kind = LaneKind::of(class);
         if let Some(class) = class {
-            match self.admission.admit(now_us, copy.holder, entry.sender, class, cost) {
+            let waited_us = copy.age_us.saturating_add(copy.unread_us);
+            match self.admission.admit(now_us, Offer { waited_us, ..Offer::of(copy.holder, entry, class) }) {
                 Ok(Admitted::Light) => {}
                 Ok(Admitted::Heavy) => kind = LaneKind::Heavy,
                 Err(throttle) => return Err(Decline::Throttled(class, throttle)),

@@ -3,14 +3,19 @@
 use std::collections::BTreeMap;
 
 use tidewater_types::followed_clock::FollowedClock;
+use tidewater_types::machine::Outbox;
+use tidewater_types::peer::ToGateway;
 use tidewater_types::timers::Timers;
 use tidewater_types::vertex::Watermark;
 use tidewater_types::watermarks::WatermarkTracker;
-use tidewater_types::{GatewayId, Height, Micros, UnixMillis};
+use tidewater_types::{GatewayId, Height, Micros, NodeId, UnixMillis};
+
+const TELL_CLOCK_EVERY_US: Micros = 200_000;
 
 #[derive(Default)]
 pub struct Arrivals {
     pub clock: FollowedClock,
+    tell_clock_at_us: Micros,
     tracker: WatermarkTracker<GatewayId>,
     /// When each gateway that uses this worker last sent to it.
     heard_us: BTreeMap<GatewayId, Micros>,
@@ -25,6 +30,18 @@ impl Arrivals {
     #[inline]
     pub fn time(&self, at_us: Micros) -> UnixMillis {
         self.clock.read(at_us) / 1_000
+    }
+
+    /// Tells the gateways that use this worker the time, now and then. They hear it from executors too, but as late
+    /// as those are behind.
+    pub fn tell_clock(&mut self, now_us: Micros, out: &mut Outbox) {
+        if now_us >= self.tell_clock_at_us && !self.heard_us.is_empty() {
+            self.tell_clock_at_us = now_us + TELL_CLOCK_EVERY_US;
+            out.multicast(
+                self.heard_us.keys().copied().map(NodeId::Gateway),
+                ToGateway::Clock(self.time(now_us)),
+            );
+        }
     }
 
     /// The gateway has forwarded all that it has read. With no `height`, it has left.

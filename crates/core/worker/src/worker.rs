@@ -200,7 +200,11 @@ impl Worker {
                     let gateways = self.gateways.iter().copied().map(NodeId::Gateway);
                     out.multicast(gateways, ToGateway::CutOff(progress.cut_off));
                 }
+                let knows_the_time = progress.active && !progress.cut_off;
                 self.follow(now_us, *progress)?;
+                if knows_the_time {
+                    self.intake.arrivals.tell_clock(now_us, out);
+                }
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
                 self.repair.ask(now_us, &self.lanes, &self.batch_store, out);

@@ -2,6 +2,8 @@
 
 use crate::Micros;
 
+/// Steering changes the rate of the venue's clock by one part in this many at most.
+pub const STEER_ONE_IN: u64 = 20;
 /// The least delayed reading of this window and the one before is believed.
 const WINDOW_US: Micros = 250_000;
 

@@ -40,6 +40,7 @@ pub mod risk;
 pub mod seal;
 pub mod stamp;
 pub mod timers;
+pub mod turns;
 pub mod units;
 pub mod venue;
 pub mod vertex;

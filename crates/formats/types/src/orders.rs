@@ -209,6 +209,12 @@ impl Action {
         is_making
     }
 
+    /// Whether [`Self::keep_only_cancels`] has changed it.
+    #[inline]
+    pub fn is_pull(&self) -> bool {
+        matches!(self, Self::Quote(ladder) if ladder.cancels_only)
+    }
+
     /// Its list price, in its [class](Self::class): 1, or the number of its parts.
     #[inline]
     pub fn cost(&self) -> u32 {
@@ -216,7 +222,7 @@ impl Action {
             Self::CancelMany { orders } => orders.len().max(1) as u32,
             Self::Grant { markets, .. } => markets.len().max(1) as u32,
             Self::GrantWithin(grant) => grant.markets.len().max(1) as u32,
-            Self::Quote(ladder) => ladder.quotes().count().max(1) as u32,
+            Self::Quote(ladder) if !ladder.cancels_only => ladder.quotes().count().max(1) as u32,
             _ => 1,
         }
     }

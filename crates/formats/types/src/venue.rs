@@ -105,4 +105,9 @@ impl Layout {
 impl Identity {
     /// Of all who ask without a login.
     pub const PUBLIC: Self = Self { sender: SenderId::PUBLIC, holder: HolderId(SenderId::PUBLIC.0) };
+
+    /// Its holder, and whether it is that one's own key. Minted keys must not use up what their owner needs to end them.
+    pub fn party(self) -> (HolderId, bool) {
+        (self.holder, self.sender.0 == self.holder.0)
+    }
 }

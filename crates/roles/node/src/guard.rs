@@ -105,3 +105,25 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::StateChunk { .. } => false,
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tidewater_types::login::Generation;
+    use tidewater_types::venue::Identity;
+    use tidewater_types::{Height, HolderId, SenderId};
+
+    use super::*;
+
+    #[test]
+    fn a_public_gateway_may_fetch_what_its_feeds_are_made_from() {
+        let mut guard = Guard { private: Vec::new(), violations: 0 };
+        let (asker, height) = (Identity { sender: SenderId::OPERATOR, holder: HolderId(0) }, Height(1));
+        let admitted =
+            [Query::Block { height }, Query::Header { height: Some(height) }, Query::Audit].map(|query| {
+                let query =
+                    ToExecutor::Query { id: 1, asker, generation: Generation::ENDLESS, connection: 0, query };
+                guard.admit(NodeId::Gateway(GatewayId(0)), &mut query.into(), &mut Outbox::default())
+            });
+        assert_eq!((admitted, guard.violations), ([true, true, false], 1));
+    }
+}

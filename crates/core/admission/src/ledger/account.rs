@@ -116,15 +116,15 @@ impl Account<'_> {
             local.spend(&mut self.holder.local, f64::from(cost) * markup);
         }
         held.spend(&mut self.holder.deficit, cost.into());
-        self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 });
+        self.charge_sender(share, cost, if grant == Grant::Relief { cost } else { 0 }, cost);
         Ok(grant)
     }
 
     /// Charges what another replica admitted.
     pub fn charge(&mut self, now_us: Micros, used: &Used) {
         let share = self.refill.share(now_us, self.holder.weight);
-        share.charge(&mut self.holder.deficit, f64::from(used.admitted));
-        self.charge_sender(share, used.admitted, used.relieved);
+        share.charge(&mut self.holder.deficit, f64::from(used.admitted), used.largest);
+        self.charge_sender(share, used.admitted, used.relieved, used.largest);
         // Replicas' levels differ widely as an overload begins. A debt run up from that alone must not be held
         // against the holder.
         if share.is_settling() {
@@ -146,10 +146,10 @@ impl Account<'_> {
     }
 
     #[inline]
-    fn charge_sender(&mut self, share: Share, admitted: u32, relieved: u32) {
+    fn charge_sender(&mut self, share: Share, admitted: u32, relieved: u32, largest: u32) {
         if let Some(own) = self.sender_share(share) {
-            own.charge(&mut self.sender.deficit, f64::from(admitted));
-            self.relief_share(share).charge(&mut self.holder.relief, f64::from(relieved));
+            own.charge(&mut self.sender.deficit, f64::from(admitted), largest);
+            self.relief_share(share).charge(&mut self.holder.relief, f64::from(relieved), largest);
         }
     }
 

@@ -3,7 +3,7 @@
 //! A class keeps one running sum of its level over time: what a holder of weight 1 has been granted. A
 //! deficit is the point in that sum up to which its owner has spent.
 
-use tidewater_types::Micros;
+use tidewater_types::{Micros, REPLICAS};
 
 use crate::control::Limit;
 use crate::seconds;
@@ -117,17 +117,19 @@ impl Share {
     }
 
     /// Charges what was admitted elsewhere. Replicas differ a little on the level, so this adds no debt beyond a limit.
+    /// That allows for messages the size of the `largest`, each of which was admitted on a credit of one.
     #[inline]
-    pub fn charge(self, deficit: &mut Deficit, cost: f64) {
+    pub fn charge(self, deficit: &mut Deficit, cost: f64, largest: u32) {
         let credit = self.credit(*deficit);
-        let least = credit.min(-OWED - OWED_S * self.rate_per_s);
+        let least = credit
+            .min(-OWED - OWED_S * self.rate_per_s - REPLICAS as f64 * f64::from(largest.saturating_sub(1)));
         deficit.spent = self.granted - (credit - cost).max(least) / self.units;
     }
 
     /// Charges one message that is admitted here. However small the share, its size is owed in full.
     #[inline]
     pub fn spend(self, deficit: &mut Deficit, cost: f64) {
-        self.charge(deficit, 1.0);
+        self.charge(deficit, 1.0, 1);
         deficit.spent += (cost - 1.0) / self.units;
     }
 }

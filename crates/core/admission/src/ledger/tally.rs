@@ -26,6 +26,9 @@ impl Tally {
                 entry.offered += used.offered;
                 entry.admitted += used.admitted;
                 entry.relieved += used.relieved;
+                entry.pulls += used.pulls;
+                entry.largest = entry.largest.max(used.largest);
+                entry.waited_us = entry.waited_us.max(used.waited_us);
             }
             _ => {
                 *place = self.entries.len() as u32;

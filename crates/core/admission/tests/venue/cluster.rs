@@ -11,7 +11,7 @@ use rand_xoshiro::Xoshiro256PlusPlus;
 use tidewater_admission::{Admission, Offer, Shedder};
 use tidewater_types::peer::{Ration, Throttle};
 use tidewater_types::venue::{Layout, Policy};
-use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+use tidewater_types::{Class, HolderId, Key, ReplicaId, SenderId, Shard};
 
 use crate::comparison::FirstCome;
 use crate::load::Load;
@@ -33,7 +33,7 @@ enum Note {
 }
 
 enum Answer {
-    Throttle(Offer, Throttle),
+    Throttle(Offer, Key, Throttle),
     Ration(Ration),
 }
 
@@ -156,7 +156,7 @@ impl Cluster {
             let now_us = self.clock_us(to);
             let shedder = self.shedders.entry(to).or_default();
             match answer {
-                Answer::Throttle(offer, throttle) => shedder.throttled(now_us, offer, throttle),
+                Answer::Throttle(offer, key, throttle) => shedder.throttled(now_us, offer, key, throttle),
                 Answer::Ration(ration) => shedder.renew(now_us, ration),
             }
         }
@@ -188,13 +188,7 @@ impl Cluster {
                 if self.paused_until_ms(to).is_some() {
                     to.0 = self.layout.nearest(replica)[1];
                 }
-                let offer = Offer {
-                    holder: HolderId(holder),
-                    sender: SenderId(sender),
-                    class,
-                    cost: 1,
-                    created: sent_ms,
-                };
+                let offer = Offer::new(HolderId(holder), SenderId(sender), class, 1);
                 let admitted = self.admit(to, offer);
                 let copy = Copy { sent_ms: sent_ms as u32, sender, admitted, served: load.served };
                 self.record.add(holder, class, copy);
@@ -203,21 +197,22 @@ impl Cluster {
         self.streams = streams;
     }
 
-    fn admit(&mut self, to: Worker, offer: Offer) -> bool {
+    pub fn admit(&mut self, to: Worker, offer: Offer) -> bool {
         if let Some(queue) = &mut self.first_come {
             return queue.admit(self.random.random());
         }
         let now_us = self.clock_us(to);
+        let key = Key::new(self.now_ms, u128::from(self.judged) + self.record.shed as u128);
         let (shedder, worker) = (self.shedders.entry(to).or_default(), self.workers.get_mut(&to).unwrap());
-        if shedder.judge(now_us, offer).is_err() {
+        if shedder.judge(now_us, offer, key).is_err() {
             self.record.shed += 1;
             return false;
         }
         self.judged += 1;
-        let verdict = worker.admit(now_us, offer.holder, offer.sender, offer.class, offer.cost);
+        let verdict = worker.admit(now_us, offer);
         let arrives_ms = self.now_ms + self.throttle_age_us / 1_000;
         self.throttles
-            .extend(verdict.err().map(|throttle| (arrives_ms, to, Answer::Throttle(offer, throttle))));
+            .extend(verdict.err().map(|throttle| (arrives_ms, to, Answer::Throttle(offer, key, throttle))));
         verdict.is_ok()
     }
 

@@ -1,6 +1,6 @@
 //! Messages that cost more than one.
 
-use tidewater_admission::Admitted;
+use tidewater_admission::{Admitted, Offer};
 use tidewater_types::peer::Bill;
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
@@ -20,7 +20,7 @@ fn spend(capacity: u32, each_ms: u32, listed: u32, extra: u32, end_ms: u64) -> V
         cluster.run_until(ms);
         let now_us = cluster.clock_us(HOME);
         let worker = cluster.workers.get_mut(&HOME).unwrap();
-        let verdicts = (0..each_ms).map(|_| worker.admit(now_us, holder, sender, class, listed));
+        let verdicts = (0..each_ms).map(|_| worker.admit(now_us, Offer::new(holder, sender, class, listed)));
         admitted.push(verdicts.flatten().count() as u32);
         let ran = admitted.len().checked_sub(BILL_MS).map_or(0, |at| admitted[at]);
         for worker in ReplicaId::all().map(|replica| (replica, HOME.1)).filter(|_| ran * extra > 0) {
@@ -70,7 +70,8 @@ fn a_holder_is_heavy_by_its_rate_or_its_bills_but_never_in_exits() {
         Bill { holder: HolderId(4), sender: SenderId(4), class: Class::Take, listed: 1, extra: 24 },
     );
     let mut light = |holder, class| {
-        let verdicts = (0..200).map(|_| worker.admit(now_us, HolderId(holder), SenderId(holder), class, 1));
+        let verdicts =
+            (0..200).map(|_| worker.admit(now_us, Offer::new(HolderId(holder), SenderId(holder), class, 1)));
         verdicts.take_while(|verdict| *verdict == Ok(Admitted::Light)).count()
     };
     assert_eq!(Class::ALL.map(|class| light(2, class)), [200, 50, 50, 50]);
@@ -84,7 +85,7 @@ fn in_an_overload_only_a_holder_that_is_throttled_is_heavy() {
     cluster.run_until(1_000);
     let now_us = cluster.clock_us(HOME);
     let worker = cluster.workers.get_mut(&HOME).unwrap();
-    let mut cancel = |at_us| worker.admit(at_us, HolderId(20), SenderId(20), Class::Cancel, 1);
+    let mut cancel = |at_us| worker.admit(at_us, Offer::new(HolderId(20), SenderId(20), Class::Cancel, 1));
     let within_share: Vec<_> = (0..100_000).map_while(|_| cancel(now_us).ok()).collect();
     assert!(within_share.len() > 1_000 && !within_share.contains(&Admitted::Heavy));
     assert_eq!(cancel(now_us + 4_000), Ok(Admitted::Heavy));

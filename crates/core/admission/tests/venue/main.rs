@@ -8,6 +8,7 @@ mod cost;
 mod faults;
 mod load;
 mod operator;
+mod others_share;
 mod random;
 mod record;
 mod standard;

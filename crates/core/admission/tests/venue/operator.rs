@@ -1,5 +1,6 @@
 //! Changing the policy of a running venue, and what the operator and the throttled are told.
 
+use tidewater_admission::Offer;
 use tidewater_types::machine::Status;
 use tidewater_types::venue::{Budgets, Policy};
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
@@ -40,7 +41,7 @@ fn a_throttle_the_share_query_and_the_status_agree_on_the_rate() {
     let now_us = cluster.clock_us(home);
     let worker = cluster.workers.get_mut(&home).unwrap();
 
-    let mut cancel_at = |at_us| worker.admit(at_us, HolderId(2), SenderId(2), Class::Cancel, 1);
+    let mut cancel_at = |at_us| worker.admit(at_us, Offer::new(HolderId(2), SenderId(2), Class::Cancel, 1));
     let throttle = (0..100).find_map(|_| cancel_at(now_us).err()).unwrap();
     assert_near(f64::from(throttle.rate_per_s), 2_000.0);
     assert!(cancel_at(now_us + 1_000 * u64::from(throttle.retry_after_ms)).is_ok());

@@ -7,7 +7,7 @@ use crate::serve::Question;
 use crate::snapshot::SnapshotServer;
 use tidewater_archive::Piece;
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
-use tidewater_types::peer::{Message, Repair, StateOffer, ToExecutor};
+use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, Repair, StateOffer, ToExecutor};
 use tidewater_types::query::Query;
 use tidewater_types::{Micros, NodeId};
 
@@ -29,6 +29,9 @@ impl Machine for Executor {
             ToExecutor::Attach(attached) => {
                 if let NodeId::Gateway(gateway) = from {
                     self.notices.attach(gateway, attached);
+                    if attached {
+                        self.notices.explain_again(gateway, |_| true, out);
+                    }
                 }
             }
             ToExecutor::Shadow(shadowing) => {
@@ -40,9 +43,15 @@ impl Machine for Executor {
             ToExecutor::Identify(keys) => self.requests.identify(from, keys),
             ToExecutor::Recheck(keys) => crate::logouts::recheck(&self.runner.engine, from, keys, out),
             ToExecutor::LookUp(keys) => self.requests.look_up(from, keys),
-            ToExecutor::Probe { sender, key } => out.send(from, self.runner.probe(sender, key)),
-            ToExecutor::Query { id, asker, generation, query } => {
-                let question = Question { gateway: from, id, asker, generation, query };
+            ToExecutor::Probe { sender, key } => {
+                if let NodeId::Gateway(gateway) = from {
+                    self.notices.explain_again(gateway, |it| (it.sender, it.key) == (sender, key), out);
+                }
+                out.send(from, self.runner.probe(sender, key));
+            }
+            ToExecutor::Query { id, asker, generation, connection, query } => {
+                let until_us = now.mono_us + ANSWER_TIMEOUT_US;
+                let question = Question { gateway: from, id, asker, generation, connection, query, until_us };
                 let is_audit = question.query == Query::Audit
                     && asker.sender.reads_all()
                     && !self.runner.engine.has_ended(asker.sender, generation)

@@ -11,13 +11,14 @@ use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Outbox, Status};
-use tidewater_types::peer::{Message, Notice, Repair, Replay, ToExecutor, ToGateway};
+use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, Notice, Repair, Replay, ToExecutor, ToGateway};
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::turns::Turns;
+use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Height, HolderId, Key, Micros, NodeId, SenderId};
 
 use super::allowance::Allowance;
-use super::turns::Turns;
 use super::{Question, certificates};
 use crate::history::{History, View};
 use crate::repair::CHUNK_BYTES;
@@ -29,13 +30,17 @@ const MOST_IN_ALL: usize = 512 << 10;
 /// Enough to keep the thread busy, and few enough that a newcomer's turn comes soon.
 const MOST_RUNNING: usize = 4;
 const MOST_AUDITS: usize = 4;
-const KEYS_PER_ERRAND: usize = 8;
+/// Each key may take the reading of a whole block.
+const KEYS_PER_ERRAND: usize = 2;
 const INDEX_EVERY_US: Micros = 100_000;
 const INDEX_STEP_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Client {
-    Holder(HolderId),
+    /// By [`Identity::party`].
+    Holder((HolderId, bool)),
+    /// Retries of old keys. A holder's flood of them leaves its queries their turns.
+    LookUps((HolderId, bool)),
     Node(NodeId),
     /// Each keeps old pages of the engine alive until it is done.
     Audits,
@@ -47,7 +52,8 @@ enum ReadJob {
     /// With what the engine knows of the key that it names.
     Query(Question, Option<Fate>),
     Audit(Question, Box<FrozenAudit>),
-    LookUp(NodeId, Vec<(SenderId, Key)>),
+    /// With the time at which the gateway will have given up.
+    LookUp(NodeId, Vec<(SenderId, Key)>, Micros),
     Chunk(NodeId, Piece, u64),
     Block(Height),
     Replay(Height),
@@ -110,7 +116,7 @@ impl ArchiveReader {
 
     /// The question must be one that its asker may ask.
     pub fn ask(&mut self, fate: Option<Fate>, question: Question, out: &mut Outbox) {
-        let client = Client::Holder(question.asker.holder);
+        let client = Client::Holder(question.asker.party());
         if self.waiting.len() >= MOST_IN_ALL || self.waiting.is_full(client) {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
@@ -126,9 +132,10 @@ impl ArchiveReader {
     }
 
     /// Keys past the limit are dropped, and the gateway asks again.
-    pub fn look_up(&mut self, gateway: NodeId, keys: &[(SenderId, Key)]) {
-        let jobs = keys.chunks(KEYS_PER_ERRAND).map(|keys| ReadJob::LookUp(gateway, keys.to_vec()));
-        self.waiting.extend(Client::Node(gateway), jobs);
+    pub fn look_up(&mut self, now_us: Micros, gateway: NodeId, asker: Identity, keys: &[(SenderId, Key)]) {
+        let job = |keys: &[_]| ReadJob::LookUp(gateway, keys.to_vec(), now_us + ANSWER_TIMEOUT_US);
+        let jobs = keys.chunks(KEYS_PER_ERRAND).map(job).take(MOST_IN_ALL.saturating_sub(self.waiting.len()));
+        self.waiting.extend(Client::LookUps(asker.party()), jobs);
     }
 
     pub fn send_piece(&mut self, peer: NodeId, piece: Piece, offset: u64) {
@@ -195,7 +202,12 @@ impl ArchiveReader {
             if now_us < self.allowance.opens_us() {
                 return self.allowance.opens_us();
             }
-            let Some(job) = self.waiting.next(1).and_then(|(_, mut jobs)| jobs.pop()) else { break };
+            let Some(job) = self.waiting.pop() else { break };
+            if let ReadJob::Query(Question { until_us, .. }, _) | ReadJob::LookUp(.., until_us) = job
+                && now_us >= until_us
+            {
+                continue;
+            }
             let (view, index) = (history.view(newest), self.index.clone());
             self.running.push_back(Pending::start(&mut *self.queue, move || {
                 job.run(&view, &mut index.lock().expect("no job has panicked"))
@@ -223,7 +235,7 @@ impl ReadJob {
             Self::Audit(Question { gateway, id, .. }, audit) => {
                 send(gateway, ToGateway::Answer { id, answer: Answer::Audit(audit.gather()) }.into())
             }
-            Self::LookUp(gateway, keys) => {
+            Self::LookUp(gateway, keys, _) => {
                 let (mut found, mut lacking) = (Vec::new(), Vec::new());
                 for (sender, key) in keys {
                     match view.fate(sender, key) {

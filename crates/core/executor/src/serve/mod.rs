@@ -2,9 +2,9 @@
 //!
 //! | reader | limit | past it |
 //! |---|---|---|
-//! | Queries | about a fifth of the executor's thread; holders take turns | They wait |
-//! | Pages, old blocks and old keys | one thread of low priority; holders and nodes take turns | They wait |
-//! | Queries waiting | 16,384 for each holder, and 524,288 in all | `Busy` |
+//! | Queries | about a fifth of the executor's thread; holders take turns, and within them keys and visitors | They wait, for up to 5 s |
+//! | Pages, old blocks and old keys | one thread of low priority; holders and nodes take turns | They wait, for up to 5 s |
+//! | Queries waiting | 16,384 for each holder, or twice that for a key with few, and 524,288 in all | `Busy` |
 //! | Logins or look-ups waiting, for each gateway | 131,072 | Dropped; the gateway asks again |
 //! | `fills` by height | 1,000 fills, and the rest of the last block | Ask again from `next` |
 //! | A stream of blocks | 8 MiB unacknowledged, also across a gateway's restarts of it | It waits |
@@ -19,7 +19,6 @@ mod notices;
 mod queries;
 mod requests;
 mod streams;
-mod turns;
 
 pub use self::answer::Reader;
 pub use self::archive_reader::{ArchiveReader, Loaded};

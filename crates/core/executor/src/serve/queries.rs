@@ -3,20 +3,26 @@
 //! The holder that has used least of late goes first. That alone would not do: one deep book uses up the
 //! readers' common allowance for tens of milliseconds. So a holder within its own part may overdraw it,
 //! and those beyond theirs pay that back.
+//!
+//! Within a holder its keys take turns, and so do the connections of visitors. A query that its gateway has given up on is
+//! dropped.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
 use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::turns::Turns;
 use tidewater_types::venue::Identity;
-use tidewater_types::{HolderId, Micros, NodeId};
+use tidewater_types::{HolderId, Micros, NodeId, SenderId};
 
 use super::allowance::{Allowance, BURST_US};
 use super::{ArchiveReader, Reader};
 
 const MOST_PER_HOLDER: usize = 16 << 10;
+/// An asker that has fewer than this waiting has as much room again, so its holder's others cannot shut it out.
+const FEW: usize = 64;
 const MOST: usize = 512 << 10;
 /// A holder's own part is the common allowance divided by this.
 const PARTS: Micros = 4;
@@ -29,7 +35,17 @@ pub struct Question {
     pub id: u64,
     pub asker: Identity,
     pub generation: Generation,
+    pub connection: u64,
     pub query: Query,
+    /// By then the gateway no longer waits for it.
+    pub until_us: Micros,
+}
+
+/// Who takes turns within a holder.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Asker {
+    Key(SenderId),
+    Visitor(NodeId, u64),
 }
 
 impl Question {
@@ -40,7 +56,7 @@ impl Question {
 
 #[derive(Default)]
 pub struct Queries {
-    queues: BTreeMap<HolderId, VecDeque<Question>>,
+    queues: BTreeMap<HolderId, Turns<Asker, Question>>,
     /// Each holder that has a queue, by when its own part lets it go on.
     turns: BTreeSet<(Micros, HolderId)>,
     parts: BTreeMap<HolderId, Allowance>,
@@ -53,14 +69,19 @@ pub struct Queries {
 impl Queries {
     pub fn push(&mut self, now_us: Micros, question: Question, out: &mut Outbox) {
         let holder = question.asker.holder;
-        let own = self.queues.get(&holder).map_or(0, VecDeque::len);
-        if own >= MOST_PER_HOLDER || self.waiting >= MOST {
+        let asker = match question.asker.sender {
+            SenderId::PUBLIC => Asker::Visitor(question.gateway, question.connection),
+            sender => Asker::Key(sender),
+        };
+        let (own, askers) =
+            self.queues.get(&holder).map_or((0, 0), |queue| (queue.len(), queue.count(asker)));
+        if own >= MOST_PER_HOLDER * if askers < FEW { 2 } else { 1 } || self.waiting >= MOST {
             return question.answer(Answer::Error(QueryError::Busy), out);
         }
         if own == 0 {
             self.take_turn(now_us, holder);
         }
-        self.queues.entry(holder).or_default().push_back(question);
+        self.queues.entry(holder).or_default().extend(asker, [question]);
         self.waiting += 1;
     }
 
@@ -74,7 +95,7 @@ impl Queries {
             !queue.is_empty()
         });
         self.turns.retain(|(_, holder)| self.queues.contains_key(holder));
-        self.waiting = self.queues.values().map(VecDeque::len).sum();
+        self.waiting = self.queues.values().map(Turns::len).sum();
     }
 
     /// When the next query may be answered.
@@ -95,6 +116,9 @@ impl Queries {
         let (now_us, before_us) = (reader.now_us, common.spent_us);
         let Some(question) = self.pop() else { return };
         let Identity { sender, holder } = question.asker;
+        if now_us >= question.until_us {
+            return self.requeue(now_us, holder);
+        }
         let answer = match reader.engine.has_ended(sender, question.generation) {
             true => Some(Answer::Error(QueryError::Forbidden)),
             false => reader.answer(sender, &question.query, common),
@@ -126,7 +150,7 @@ impl Queries {
     fn pop(&mut self) -> Option<Question> {
         let (_, holder) = self.turns.pop_first()?;
         self.waiting -= 1;
-        self.queues.get_mut(&holder)?.pop_front()
+        self.queues.get_mut(&holder)?.pop()
     }
 
     fn requeue(&mut self, now_us: Micros, holder: HolderId) {

@@ -6,11 +6,12 @@
 
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{Notice, ToGateway};
+use tidewater_types::turns::Turns;
+use tidewater_types::venue::Identity;
 use tidewater_types::{Fate, Key, Micros, NodeId, PublicKey, SenderId};
 
 use super::allowance::Allowance;
 use super::queries::Queries;
-use super::turns::Turns;
 use super::{ArchiveReader, Reader};
 
 /// For each gateway. Keys past the limit are dropped, and the gateway asks again.
@@ -60,8 +61,12 @@ impl Requests {
             let (old, recent): (Vec<Notice>, Vec<Notice>) = (keys.into_iter())
                 .map(|(sender, key)| Notice { sender, key, fate: reader.engine.fate(sender, key) })
                 .partition(|notice| notice.fate == Fate::TooOld);
-            archive_reader
-                .look_up(gateway, &old.iter().map(|notice| (notice.sender, notice.key)).collect::<Vec<_>>());
+            for of_one in old.chunk_by(|a, b| a.sender == b.sender) {
+                let sender = of_one[0].sender;
+                let asker = reader.engine.identity(sender).unwrap_or(Identity::PUBLIC);
+                let keys: Vec<_> = of_one.iter().map(|notice| (sender, notice.key)).collect();
+                archive_reader.look_up(reader.now_us, gateway, asker, &keys);
+            }
             if !recent.is_empty() {
                 out.send(gateway, ToGateway::Fates(recent));
             }

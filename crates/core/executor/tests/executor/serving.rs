@@ -4,8 +4,9 @@ use tidewater_executor::Retention;
 use tidewater_types::action::Operation;
 use tidewater_types::admin::{Admin, Logout};
 use tidewater_types::block::Party;
+use tidewater_types::detail::Detail;
 use tidewater_types::login::Generation;
-use tidewater_types::peer::{ToExecutor, ToGateway};
+use tidewater_types::peer::{ANSWER_TIMEOUT_US, ToExecutor, ToGateway};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
 use tidewater_types::*;
@@ -42,7 +43,13 @@ fn an_audit_is_gathered_off_the_executors_thread() {
     assert_eq!(
         world.ask(
             NODE,
-            ToExecutor::Query { id: 1, asker, generation: Default::default(), query: Query::Audit }
+            ToExecutor::Query {
+                id: 1,
+                asker,
+                generation: Default::default(),
+                connection: 0,
+                query: Query::Audit
+            }
         ),
         []
     );
@@ -96,7 +103,13 @@ fn a_replaced_key_reads_nothing_and_a_disconnection_is_told_again() {
     for (asker, query) in [(ALICE, account.clone()), (SenderId::OPERATOR, Query::Audit)] {
         assert_eq!(world.query(NODE, asker, query), Answer::Error(QueryError::Forbidden));
     }
-    let query = ToExecutor::Query { id: 1, asker: holder(ALICE), generation: Generation(1), query: account };
+    let query = ToExecutor::Query {
+        id: 1,
+        asker: holder(ALICE),
+        generation: Generation(1),
+        connection: 0,
+        query: account,
+    };
     assert!(matches!(world.ask(NODE, query)[..], [ToGateway::Answer { answer: Answer::Account(_), .. }]));
     assert_eq!(
         world.ask(NODE, ToExecutor::Recheck(vec![ALICE_KEY, public_key])),
@@ -148,6 +161,7 @@ fn a_flood_of_queries_waits_or_is_refused_while_trading_goes_on() {
                 id,
                 asker: holder(ALICE),
                 generation: Default::default(),
+                connection: 0,
                 query: Query::Markets,
             },
         )
@@ -208,8 +222,16 @@ fn one_holders_pile_of_costly_queries_delays_no_other_holder() {
     let Answer::Header(header) = world.query(NODE, BOB, Query::Header { height: None }) else { panic!() };
     let (asker, query) = (holder(SenderId::OPERATOR), Query::Block { height: header.height });
     (0..200).for_each(|id| {
-        world
-            .send(NODE, ToExecutor::Query { id, asker, generation: Default::default(), query: query.clone() })
+        world.send(
+            NODE,
+            ToExecutor::Query {
+                id,
+                asker,
+                generation: Default::default(),
+                connection: 0,
+                query: query.clone(),
+            },
+        )
     });
     for _ in 0..100 {
         world.send(
@@ -218,6 +240,7 @@ fn one_holders_pile_of_costly_queries_delays_no_other_holder() {
                 id: 777,
                 asker: holder(BOB),
                 generation: Default::default(),
+                connection: 0,
                 query: Query::Markets,
             },
         );
@@ -246,4 +269,57 @@ fn restarting_a_stream_does_not_open_its_window_again() {
     world.send(NODE, ToExecutor::StreamBlocks(None));
     assert_eq!(heights(world.ask(NODE, ToExecutor::StreamBlocks(Some(last)))), []);
     assert_eq!(heights(world.ask(NODE, ToExecutor::BlocksTaken(last)))[0], Height(last.0 + 1));
+}
+
+#[test]
+fn a_pile_of_queries_delays_no_other_key_or_visitor_and_is_dropped_once_nobody_waits() {
+    let minted = Identity { sender: SenderId(99), ..holder(ALICE) };
+    for (flooder, other) in [(minted, holder(ALICE)), (Identity::PUBLIC, Identity::PUBLIC)] {
+        let mut world = World::with_venue(1, Retention::default());
+        let query = |id, asker, connection| ToExecutor::Query {
+            id,
+            asker,
+            generation: Generation(0),
+            connection,
+            query: Query::Markets,
+        };
+        (0..20_000).for_each(|id| world.send(NODE, query(id, flooder, 1)));
+        world.send(NODE, query(77_777, other, 2));
+        world.wait_ms(4);
+        let is_served =
+            |it: &ToGateway| matches!(it, ToGateway::Answer { id: 77_777, answer: Answer::Markets(_) });
+        assert!(world.take_inbox().iter().any(is_served));
+        world.now_us += ANSWER_TIMEOUT_US;
+        world.wait_ms(10);
+        assert_eq!(world.take_inbox(), []);
+    }
+}
+
+#[test]
+fn one_holders_old_keys_do_not_keep_anothers_waiting() {
+    let mut world = World::with_venue(1, Retention::default());
+    let old = world.junk(1, 1);
+    world.run_ms(15_000);
+    world.inbox.clear();
+    let keys = (0..1_000).map(|number| (ALICE, Key::new(old.created(), number)));
+    world.send(NODE, ToExecutor::LookUp(keys.chain([(BOB, old)]).collect()));
+    world.wait_ms(500);
+    let fates = |message| if let ToGateway::Fates(notices) = message { notices } else { Vec::new() };
+    let place = world.take_inbox().into_iter().flat_map(fates).position(|notice| notice.sender == BOB);
+    assert!(place.is_some_and(|place| place < 20), "{place:?}");
+}
+
+#[test]
+fn a_gateway_that_comes_from_another_executor_gets_the_details_that_it_missed() {
+    let mut world = World::with_venue(1, Retention::default());
+    world.send(NODE, ToExecutor::Attach(false));
+    world.trade_ms(10, 1);
+    world.place(0, ALICE, Side::Buy);
+    world.run_ms(10);
+    let key = world.place(0, BOB, Side::Sell);
+    world.run_ms(10);
+    for message in [ToExecutor::Probe { sender: BOB, key }, ToExecutor::Attach(true)] {
+        let [ToGateway::Details(details), ..] = &world.ask(NODE, message)[..] else { panic!("no details") };
+        assert!(matches!(details.last(), Some((order, Detail::Traded(_))) if order.key == key));
+    }
 }

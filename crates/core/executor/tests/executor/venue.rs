@@ -106,7 +106,13 @@ impl World {
         self.wait_ms(20);
         match &self.ask(
             node,
-            ToExecutor::Query { id: 7, asker: holder(asker), generation: Default::default(), query },
+            ToExecutor::Query {
+                id: 7,
+                asker: holder(asker),
+                generation: Default::default(),
+                connection: 0,
+                query,
+            },
         )[..]
         {
             [ToGateway::Answer { id: 7, answer }] => answer.clone(),

@@ -6,8 +6,8 @@
 //! An ended one stays in its place until its turn comes, and is dropped then.
 
 mod cache;
+mod history;
 mod index;
-mod quota;
 mod subscription;
 mod tickers;
 
@@ -15,17 +15,22 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
 use cache::{BlockCache, Need};
+use history::History;
 pub use index::Index;
-use quota::Quota;
 pub use subscription::Interest;
 use subscription::{Step, Subscription};
 use tickers::Tickers;
 use tidewater_types::client::{Reply, Topic, Update};
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::query::{Answer, QueryError};
+use tidewater_types::venue::Identity;
 use tidewater_types::{Height, Micros, NodeId, SenderId};
 
-use crate::limits::{CURSOR_EVERY_BLOCKS, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION, SLOW_READER_US};
+use crate::limits::{
+    CURSOR_EVERY_BLOCKS, MAX_PUBLIC_SUBSCRIPTIONS, MAX_PUBLIC_SUBSCRIPTIONS_PER_CONNECTION,
+    MAX_SUBSCRIPTIONS, MAX_SUBSCRIPTIONS_PER_HOLDER, SLOW_READER_US,
+};
+use crate::places::Places;
 use crate::queries::{Queries, Question, Waiter};
 use crate::sessions::Sessions;
 use crate::venue::Venue;
@@ -35,6 +40,8 @@ use crate::{ConnectionId, Job, Map};
 const WORK_PER_TURN: usize = 2048;
 const WORK_PER_STEP: usize = 4;
 const HEIGHTS_PER_TURN: usize = 32;
+/// Those who wait for a block that is older than this many take turns.
+const RECENT_BLOCKS: u64 = 8;
 const TIDY_EVERY_US: Micros = 250_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -55,7 +62,7 @@ pub struct Feeds {
     tickers: Tickers,
     subscriptions: Map<SubscriptionId, Subscription>,
     by_connection: BTreeMap<(ConnectionId, u32), SubscriptionId>,
-    quota: Quota,
+    places: Places<SubscriptionId>,
     /// Subscriptions by their [`Need`].
     needing: [usize; 3],
     following_accounts: usize,
@@ -64,6 +71,7 @@ pub struct Feeds {
     /// Each comes with a block before which it is known to have nothing to read.
     ready: VecDeque<(SubscriptionId, Height)>,
     waiting: BTreeMap<(Height, Need), Vec<SubscriptionId>>,
+    history: History,
     asleep: Map<Topic, Vec<SubscriptionId>>,
     /// Sleepers have been woken for every block up to this one.
     swept: Height,
@@ -79,7 +87,7 @@ impl Feeds {
 
     /// A subscription with the id of a running one replaces it.
     pub fn subscribe(&mut self, interest: Interest, cx: &mut Context) -> Result<(), QueryError> {
-        self.unsubscribe(interest.connection, interest.id);
+        self.unsubscribe(interest.connection, interest.id, cx.queries);
         let reads_all = interest.asker.reads_all();
         if interest.topic == Topic::Blocks && !reads_all {
             return Err(QueryError::Forbidden);
@@ -93,42 +101,62 @@ impl Feeds {
         {
             return Err(QueryError::TooManySubscriptions);
         }
-        if let Some(leaver) = self.quota.room_for(&interest)? {
-            self.end(leaver, QueryError::TooManySubscriptions, cx.sessions);
+        if let Some(leaver) = self.room_for(interest.identity())? {
+            self.end(leaver, QueryError::TooManySubscriptions, cx);
         }
         self.issued += 1;
         let id = SubscriptionId(self.issued);
-        self.quota.insert(id, &interest);
+        self.places.insert(interest.identity(), id);
         self.by_connection.insert((interest.connection, interest.id), id);
-        let subscription = Subscription::new(interest, cx.venue.published());
+        let mut subscription = Subscription::new(interest, cx.venue.published());
         self.needing[subscription.need() as usize] += 1;
         self.following_accounts += usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
         self.tickers.followers += usize::from(matches!(subscription.interest.topic, Topic::Tickers(_)));
         if subscription.interest.topic == Topic::Blocks {
             self.reading_whole.insert(id);
         }
-        if !check(id, &subscription, cx) {
+        if !check(id, &mut subscription, cx) {
             self.ready.push_back((id, Height(0)));
         }
         self.subscriptions.insert(id, subscription);
         Ok(())
     }
 
-    pub fn unsubscribe(&mut self, connection: ConnectionId, id: u32) {
+    /// Whether there is room for another, and which must end to make it.
+    fn room_for(&self, asker: Identity) -> Result<Option<SubscriptionId>, QueryError> {
+        let (holders, is_visitor) = (&self.places.holders, asker.sender == SenderId::PUBLIC);
+        let (held, most) = (
+            holders.count(asker.holder),
+            if is_visitor { MAX_PUBLIC_SUBSCRIPTIONS } else { MAX_SUBSCRIPTIONS_PER_HOLDER },
+        );
+        let leaver = if held >= most as usize && !asker.sender.reads_all() {
+            self.places.to_yield_within(asker)
+        } else if holders.total() >= MAX_SUBSCRIPTIONS {
+            holders
+                .to_yield_to(held)
+                .map(|id| self.places.to_give_up(self.subscriptions[&id].interest.holder, id))
+        } else {
+            return Ok(None);
+        };
+        leaver.map(Some).ok_or(QueryError::TooManySubscriptions)
+    }
+
+    pub fn unsubscribe(&mut self, connection: ConnectionId, id: u32, queries: &mut Queries) {
         let Some(id) = self.by_connection.remove(&(connection, id)) else { return };
         let subscription = self.subscriptions.remove(&id).expect("both maps hold the same subscriptions");
         self.needing[subscription.need() as usize] -= 1;
         self.following_accounts -= usize::from(matches!(subscription.interest.topic, Topic::Account(_)));
         self.tickers.followers -= usize::from(matches!(subscription.interest.topic, Topic::Tickers(_)));
         self.reading_whole.remove(&id);
-        self.quota.remove(id, &subscription.interest);
+        self.places.remove(subscription.interest.identity(), id);
+        subscription.query.and_then(|query| queries.take(query));
     }
 
-    fn end(&mut self, id: SubscriptionId, reason: QueryError, sessions: &mut Sessions) {
+    fn end(&mut self, id: SubscriptionId, reason: QueryError, cx: &mut Context) {
         let Some(subscription) = self.subscriptions.get(&id) else { return };
         let Interest { connection, id, .. } = subscription.interest;
-        sessions.reply(connection, Reply::FeedEnded { id, next: subscription.cursor(), reason });
-        self.unsubscribe(connection, id);
+        cx.sessions.reply(connection, Reply::FeedEnded { id, next: subscription.cursor(), reason });
+        self.unsubscribe(connection, id, cx.queries);
     }
 
     pub fn checked(&mut self, id: SubscriptionId, answer: Answer, cx: &mut Context) {
@@ -141,7 +169,7 @@ impl Feeds {
                 }
                 self.ready.push_back((id, Height(0)));
             }
-            Err(reason) => self.end(id, reason, cx.sessions),
+            Err(reason) => self.end(id, reason, cx),
         }
     }
 
@@ -172,7 +200,7 @@ impl Feeds {
         for connection in mem::take(&mut cx.sessions.closed) {
             let held = self.by_connection.range((connection, 0)..=(connection, u32::MAX));
             for id in held.map(|(&(_, id), _)| id).collect::<Vec<_>>() {
-                self.unsubscribe(connection, id);
+                self.unsubscribe(connection, id, cx.queries);
             }
             self.paused.remove(&connection);
         }
@@ -183,6 +211,7 @@ impl Feeds {
         self.tidy(cx);
         self.sweep(cx);
         self.serve_waiting(cx);
+        let mut more = self.serve_history(cx);
 
         let mut work = 0;
         while work < WORK_PER_TURN
@@ -192,8 +221,9 @@ impl Feeds {
         }
         if work > 0 {
             self.serve_waiting(cx);
+            more = self.serve_history(cx);
         }
-        !self.ready.is_empty()
+        more || !self.ready.is_empty()
     }
 
     /// Ends the subscriptions of slow readers, and during an outage gives all others a turn to end.
@@ -206,10 +236,10 @@ impl Feeds {
         let slow: Vec<_> =
             self.paused.extract_if(|_, (since_us, _)| now_us >= *since_us + SLOW_READER_US).collect();
         for id in slow.into_iter().flat_map(|(_, (_, ids))| ids) {
-            self.end(id, QueryError::Busy, cx.sessions);
+            self.end(id, QueryError::Busy, cx);
         }
         if !cx.venue.is_live(cx.now) {
-            let woken = self.tickers.wake_all();
+            let woken = [self.tickers.wake_all(), self.history.take_all()].concat();
             self.wake(woken, Height(0));
             self.wake_all_sleepers();
             for (_, ids) in mem::take(&mut self.waiting) {
@@ -250,7 +280,7 @@ impl Feeds {
         self.swept = cx.venue.published();
     }
 
-    /// Newest first, so that readers of history cannot hold up those who follow the present.
+    /// Those who follow the present, newest first. They come before the readers of history.
     fn serve_waiting(&mut self, cx: &mut Context) {
         let published = self.waiting.range(..=(cx.venue.published(), Need::Index));
         for (height, need) in published.rev().take(HEIGHTS_PER_TURN).map(|(&key, _)| key).collect::<Vec<_>>()
@@ -284,7 +314,7 @@ impl Feeds {
         let block = self.cache.get(next, need).filter(|_| next <= cx.venue.published());
 
         if subscription.interest.topic != Topic::Headers && !cx.venue.is_live(cx.now) {
-            self.end(id, QueryError::Unavailable, cx.sessions);
+            self.end(id, QueryError::Unavailable, cx);
         } else if cx.sessions.get(connection).is_some_and(|session| session.congested) {
             self.paused.entry(connection).or_insert((cx.now.mono_us, Vec::new())).1.push(id);
         } else if let Topic::Tickers(market) = subscription.interest.topic {
@@ -315,10 +345,12 @@ impl Feeds {
             return work;
         } else if self.cache.is_too_old(next) {
             let has_ended = next.epoch() < cx.venue.published().epoch();
-            self.end(id, if has_ended { QueryError::EpochEnded } else { QueryError::TooOld }, cx.sessions);
+            self.end(id, if has_ended { QueryError::EpochEnded } else { QueryError::TooOld }, cx);
         } else if next.0 > cx.venue.published().0 + 1 {
             // It is looked at again with each block, so that it is dropped soon after it ends.
             self.waiting.entry((Height(cx.venue.published().0 + 1), Need::Header)).or_default().push(id);
+        } else if next.0 + RECENT_BLOCKS < cx.venue.published().0 {
+            self.history.queued.extend(subscription.interest.identity().party(), [id]);
         } else {
             self.waiting.entry((next, need)).or_default().push(id);
         }
@@ -327,10 +359,14 @@ impl Feeds {
 }
 
 /// Asks what `subscription` must know before it reads on, and says whether there was anything.
-fn check(id: SubscriptionId, subscription: &Subscription, cx: &mut Context) -> bool {
+fn check(id: SubscriptionId, subscription: &mut Subscription, cx: &mut Context) -> bool {
     let Some(query) = subscription.check() else { return false };
-    let Interest { asker, holder, generation, .. } = subscription.interest;
-    cx.queries
-        .ask(cx.now.mono_us, Question { waiter: Waiter::Subscription(id), asker, holder, generation, query });
+    let Interest { connection, asker, holder, generation, .. } = subscription.interest;
+    // A refusal is final, so it must not come from a node that has yet to run what the client may have heard of.
+    let seen =
+        cx.sessions.get(connection).map(|it| it.seen).unwrap_or_default().and_block(cx.venue.published());
+    let question =
+        Question { waiter: Waiter::Subscription { connection, id }, asker, holder, generation, query };
+    subscription.query = Some(cx.queries.ask_after(cx.now.mono_us, question, seen));
     true
 }

@@ -4,6 +4,7 @@ use tidewater_types::block::{Block, Record};
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::login::Generation;
 use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Entry, Height, HolderId, SenderId, UnixMillis};
 
 use super::cache::{CachedBlock, Need};
@@ -21,6 +22,12 @@ pub struct Interest {
     pub from: Option<Height>,
 }
 
+impl Interest {
+    pub fn identity(&self) -> Identity {
+        Identity { sender: self.asker, holder: self.holder }
+    }
+}
+
 /// An agent's right to read an account, as it stood once block `height` had run.
 struct Grant {
     height: Height,
@@ -36,6 +43,8 @@ pub struct Subscription {
     /// The newest block that the client has been told of.
     pub told: Option<Height>,
     grant: Option<Grant>,
+    /// The query of its last check.
+    pub query: Option<u64>,
 }
 
 /// What a subscription made of a block.
@@ -49,7 +58,7 @@ pub enum Step {
 impl Subscription {
     pub fn new(interest: Interest, published: Height) -> Self {
         let first = interest.from.unwrap_or(Height(published.0 + 1)).max(Height(1));
-        Self { interest, next: first, first, told: None, grant: None }
+        Self { interest, next: first, first, told: None, grant: None, query: None }
     }
 
     pub fn need(&self) -> Need {

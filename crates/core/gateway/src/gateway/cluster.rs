@@ -12,12 +12,10 @@ use tidewater_types::{Fate, Height, Micros, NodeId, Refusal, UnixMillis};
 use super::Gateway;
 use crate::copies::Word;
 use crate::pending::Ticket;
-use crate::queries::Waiter;
+use crate::queries::{Question, Waiter, is_final};
 
 /// The longest time between two polls, and so the grain of every timeout.
 const TICK_US: Micros = 5_000;
-/// A longer time between two polls means that this process was paused or starved.
-const PAUSED_US: Micros = 30_000;
 
 impl Gateway {
     /// Turns away the operator, the oracle and the reader, whose messages replicas would drop.
@@ -26,11 +24,20 @@ impl Gateway {
     }
 
     fn answer(&mut self, now: Now, id: u64, answer: Answer) {
-        let Some((waiter, source)) = self.queries.take(id) else { return };
+        let Some((Question { waiter, query, .. }, source)) = self.queries.take(id) else { return };
+        let is_current = match source.and_then(|node| Some(self.routes.executors_of(node)?.time(node))) {
+            Some(time) => self.venue.is_current(now, time),
+            None => self.venue.is_live(now),
+        };
+        let answer = if is_current || is_final(&query, &answer) {
+            answer
+        } else {
+            Answer::Error(QueryError::Unavailable)
+        };
         let (feeds, mut cx) = self.feeds(now);
         match waiter {
             Waiter::Client { connection, id } => cx.sessions.reply(connection, Reply::Answer { id, answer }),
-            Waiter::Subscription(subscription) => feeds.checked(subscription, answer, &mut cx),
+            Waiter::Subscription { id, .. } => feeds.checked(id, answer, &mut cx),
             Waiter::Tickers => feeds.tickers_answered(answer),
             Waiter::BlockCache(height) => feeds.cache.fetched(now.mono_us, height, source, answer),
         }
@@ -44,7 +51,9 @@ impl Gateway {
     fn explain(&mut self, OrderRef { sender, key }: OrderRef, detail: Detail) {
         for ticket in self.copies.pending.of_key(sender, key).collect::<Vec<_>>() {
             let copy = self.copies.pending.get(ticket).expect("just found");
-            if self.sessions.get(copy.connection).is_some_and(|session| session.wants_details) {
+            let is_wanted = self.sessions.get(copy.connection).is_some_and(|session| session.wants_details);
+            if is_wanted && !copy.answered && !copy.details.contains(&detail) {
+                copy.details.push(detail);
                 self.sessions.reply(copy.connection, Reply::Detail { id: copy.id, detail });
             }
         }
@@ -121,6 +130,7 @@ impl Machine for Gateway {
         let (Message::Gateway(message), Some(peers)) = (message, self.routes.peers_of(from)) else { return };
         match message {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
+            ToGateway::Clock(time) => self.venue.hear_clock(now, time),
             ToGateway::CutOff(is_cut_off) => {
                 if let Some(workers) = self.routes.shard_of(from) {
                     workers.set_cut_off(now.mono_us, from, is_cut_off);
@@ -228,8 +238,7 @@ impl Machine for Gateway {
 
     fn poll(&mut self, now: Now, out: &mut Outbox) -> Result<Micros, Halt> {
         let now_us = now.mono_us;
-        let gap_us = self.polled_us.replace(now_us).map_or(0, |last_us| now_us.saturating_sub(last_us));
-        if gap_us > PAUSED_US {
+        if let Some(gap_us) = self.pauses.poll(now_us) {
             self.venue.excuse(now_us, gap_us);
             self.routes.excuse(now_us, gap_us);
         }

@@ -342,3 +342,57 @@ fn a_throttled_mass_quote_goes_on_as_its_cancels() {
     let refusal = Refusal::Throttled { class: Class::Cancel, rate_per_s: 9, retry_after_ms: 5 };
     assert_eq!(rig.verdicts(), [(1, outcome(false)), (2, Verdict::Refused(refusal))]);
 }
+
+#[test]
+fn a_retry_of_a_key_that_ran_under_a_ration_gets_its_outcome() {
+    let mut rig = Rig::new();
+    rig.submit_cancel(1);
+    let sent = rig.submission();
+    rig.decline(&sent, throttled(125));
+    rig.run_ms(10);
+    let entry = rig.submit_cancel(2);
+    rig.submission();
+    rig.notify(&entry, ran(&entry));
+    rig.verdicts();
+    rig.submit_cancel(3);
+    assert!(matches!(rig.verdicts()[..], [(3, Verdict::Refused(Refusal::Throttled { .. }))]));
+    rig.submit(4, &entry);
+    let sent = rig.submission();
+    rig.decline(&sent, Decline::Duplicate);
+    assert_eq!(rig.verdicts(), [(4, outcome(true))]);
+}
+
+#[test]
+fn a_throttled_ladder_costs_one_and_its_throttle_rations_no_cancel() {
+    let mut rig = Rig::new();
+    let bids = vec![(Price(9), Size(1)); 32];
+    let ladder = orders::Ladder {
+        account: AccountId(0),
+        market: MarketId(0),
+        bids,
+        asks: vec![],
+        cancels_only: false,
+    };
+    let entry = Entry { action: Action::Quote(Box::new(ladder)), ..rig.cancel() };
+    rig.submit(1, &entry);
+    for cost in [32, 1] {
+        let sent = rig.submission();
+        assert_eq!(sent.1.entry.action.cost(), cost);
+        let Decline::Throttled(_, terms) = throttled(125) else { unreachable!() };
+        rig.decline(&sent, Decline::Throttled(sent.1.entry.action.class().unwrap(), terms));
+    }
+    rig.submit_cancel(2);
+    rig.submission();
+}
+
+#[test]
+fn workers_are_told_which_copies_may_have_waited_out_a_pause() {
+    let mut rig = Rig::new();
+    rig.now.mono_us += 500_000;
+    for (id, unread_us) in [(1, 500_000), (2, 500_000), (3, 0)] {
+        let entry = rig.submit_order(id);
+        assert_eq!(rig.submission().1.unread_us, unread_us);
+        rig.notify(&entry, ran(&entry));
+        rig.run_ms(200);
+    }
+}

@@ -1,7 +1,7 @@
 //! Workers and executors fail, and the client does nothing.
 
 use tidewater_gateway::ConnectionId;
-use tidewater_types::client::{Reply, Verdict};
+use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::machine::{Machine, Outbox};
 use tidewater_types::peer::Decline;
 use tidewater_types::*;
@@ -237,4 +237,40 @@ fn a_draining_gateway_is_not_ready_and_sends_a_client_away_once_its_copies_are_a
     assert!(rig.gateway.drain(rig.now.mono_us));
     rig.settle();
     assert!(matches!(rig.take_replies()[..], [Reply::Copy { .. }, Reply::Goodbye { .. }]));
+}
+
+#[test]
+fn a_draining_gateway_refuses_a_busy_client_more_and_answers_all_that_it_took() {
+    let mut rig = Rig::new();
+    let entry = rig.submit_order(1);
+    rig.notify(&entry, Fate::Committed { content: entry.action.fingerprint() });
+    for _ in 0..100 {
+        rig.gateway.drain(rig.now.mono_us);
+        rig.run_ms(10);
+    }
+    rig.submit_cancel(2);
+    rig.notify(&entry, ran(&entry));
+    assert_eq!(
+        rig.verdicts(),
+        [(1, Verdict::Ack), (2, Verdict::Refused(Refusal::Unavailable)), (1, outcome(false))]
+    );
+    assert!(rig.gateway.drain(rig.now.mono_us));
+    rig.settle();
+    assert!(matches!(rig.take_replies()[..], [Reply::Goodbye { .. }]));
+}
+
+#[test]
+fn a_detail_that_two_executors_send_is_given_once() {
+    let mut rig = Rig::new();
+    rig.send(CLIENT, Request::Explain);
+    let Entry { sender, key, .. } = rig.submit_cancel(1);
+    let detail = detail::Detail::Cost(9);
+    for replica in [0, 1] {
+        rig.hear(
+            executor(replica),
+            peer::ToGateway::Details(vec![(block::OrderRef { sender, key }, detail)]),
+        );
+    }
+    rig.settle();
+    assert_eq!(rig.take_replies(), [Reply::Detail { id: 1, detail }]);
 }

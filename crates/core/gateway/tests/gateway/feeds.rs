@@ -370,3 +370,43 @@ fn subscriptions_are_bounded_by_holder_and_freed_when_they_end() {
     rig.run_ms(10);
     assert_eq!(heights(&mut rig).len(), MAX_SUBSCRIPTIONS_PER_HOLDER as usize);
 }
+
+#[test]
+fn a_follower_that_is_a_little_behind_refuses_no_feed_of_what_has_just_opened() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    rig.faults.insert(NodeId::Follower(FollowerId(0)), Fault::BehindBy(2));
+    rig.run_ms(10);
+    rig.opened = rig.height();
+    subscribe(&mut rig, Topic::Book(MARKET), None);
+    rig.run_ms(30);
+    assert!(matches!(rig.take_replies()[..], [Reply::Feed { update: Update::BookSnapshot(_), .. }, ..]));
+}
+
+#[test]
+fn a_visitor_that_waits_for_many_old_blocks_keeps_no_trader_from_older_ones() {
+    let mut rig = Rig::new();
+    trade(&mut rig, [7]);
+    let from = rig.height();
+    rig.run_ms(2_000);
+    // These never come, so the visitor goes on waiting.
+    (rig.gap, rig.gap_error) = (Height(60)..Height(160), QueryError::Unavailable);
+    rig.open(AGENT);
+    for id in 0..100 {
+        let from = Some(Height(60 + u64::from(id)));
+        rig.send(
+            AGENT,
+            Request::Subscribe { id, asker: SenderId::PUBLIC, topic: Topic::Trades(MARKET), from },
+        );
+    }
+    subscribe(&mut rig, Topic::Account(ACCOUNT), Some(from));
+    rig.run_ms(1_000);
+    assert_eq!(received(&mut rig), (vec![7], None));
+}
+
+#[test]
+fn a_subscription_that_has_ended_leaves_no_query_behind() {
+    let mut rig = Rig::new();
+    rig.faults.insert(executor(0), Fault::Deaf);
+    (0..100).for_each(|_| subscribe(&mut rig, Topic::Book(MARKET), None));
+    assert_eq!(rig.metric("gateway_pending_queries"), 1.0);
+}

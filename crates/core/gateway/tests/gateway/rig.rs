@@ -77,6 +77,8 @@ pub struct Rig {
     pub sealing: bool,
     /// How far the executors trail the venue's clock.
     pub backlog_ms: u64,
+    /// How far the venue's clock has been steered.
+    pub steered_us: i64,
     /// Blocks go on, but their time stands still.
     pub clock_stands: bool,
     /// How many blocks the next view of an account trails the newest.
@@ -97,6 +99,8 @@ pub struct Rig {
     /// Blocks that no executor keeps.
     pub gap: Range<Height>,
     pub gap_error: QueryError,
+    /// The block from which accounts and markets exist.
+    pub opened: Height,
     /// What goes into the next block.
     pub records: Vec<Record>,
     /// Alice owns every account, and these are its agents.
@@ -144,6 +148,7 @@ impl Rig {
             now: Now { mono_us: 0, wall_ms: 5 },
             sealing: true,
             backlog_ms: 0,
+            steered_us: 0,
             clock_stands: false,
             view_lag: 0,
             commit_ms: 0,
@@ -158,6 +163,7 @@ impl Rig {
             blocks: Vec::new(),
             gap: Height(0)..Height(0),
             gap_error: QueryError::TooOld,
+            opened: Height(0),
             records: Vec::new(),
             grants: Vec::new(),
             fates: BTreeMap::new(),
@@ -181,7 +187,7 @@ impl Rig {
     }
 
     pub fn venue_ms(&self) -> UnixMillis {
-        EPOCH_MS + self.now.mono_us / 1000
+        (EPOCH_MS + self.now.mono_us / 1000).saturating_add_signed(self.steered_us / 1000)
     }
 
     pub fn height(&self) -> Height {
@@ -322,6 +328,11 @@ impl Rig {
             let fit = fault != Some(Fault::Unfit);
             if let NodeId::Worker(..) = node {
                 self.hear(node, ToGateway::Health { healthy: fit });
+                if self.now.mono_us.is_multiple_of(200_000)
+                    && self.watermarks.get(&node).is_some_and(Option::is_some)
+                {
+                    self.hear(node, ToGateway::Clock(self.venue_ms()));
+                }
             } else if let Some(Fault::StuckAt(height)) = fault {
                 self.hear(node, ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS });
             } else if let Some(Fault::BehindBy(blocks)) = fault {
@@ -452,9 +463,15 @@ impl Rig {
             _ if self.gap.contains(&height) => Err(self.gap_error),
             block => block.cloned().ok_or(QueryError::NotFound),
         };
-        let height = self.height();
+        let height = match self.faults.get(&node) {
+            Some(&Fault::BehindBy(blocks)) => Height(self.height().0 - blocks),
+            _ => self.height(),
+        };
         Ok(match *query {
             _ if self.repairing.contains(&node) => return Err(QueryError::Unavailable),
+            Query::Account { .. } | Query::Book { .. } if height < self.opened => {
+                return Err(QueryError::NotFound);
+            }
             Query::Fate { key } => Answer::Fate(self.fate(node, asker, key)),
             Query::Header { height: wanted } => Answer::Header(block(wanted.unwrap_or(height))?.header),
             Query::Block { height } => Answer::Block(block(height)?),

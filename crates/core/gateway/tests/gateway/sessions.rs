@@ -357,3 +357,21 @@ fn a_copy_says_which_key_and_which_agent_it_came_by() {
     let signatory = Signatory { generation: Generation(2), agent: Some([7; 20]) };
     assert_eq!(rig.submission().1.signatory, Some(Box::new(signatory)));
 }
+
+#[test]
+fn a_minted_key_with_all_of_its_holders_connections_gives_way_to_its_owner_and_its_siblings() {
+    let mut rig = Rig::new();
+    for sender in [SenderId(5), SenderId(6)] {
+        rig.identities.insert(public(sender), Identity { sender, holder: HolderId(BOB.0) });
+    }
+    let last = 1 + u64::from(MAX_CONNECTIONS_PER_HOLDER);
+    for connection in (2..=last).map(ConnectionId) {
+        rig.gateway.open(rig.now, connection);
+        rig.gateway.vouch(rig.now, connection, public(SenderId(5)));
+    }
+    rig.settle();
+    for (sender, place) in [(BOB, 0), (SenderId(6), 1)] {
+        rig.connect(ConnectionId(15_000 + place), &[sender]);
+        assert_eq!(complaint(&mut rig).0, ConnectionId(last - place));
+    }
+}

@@ -22,6 +22,7 @@ fn offer(delayed_retries: &mut DelayedRetries, now_ms: u64, sender: SenderId, ag
         holder: HolderId(sender.0),
         insist: false,
         age_us: 0,
+        unread_us: 0,
         entry,
         signatory: None,
     };

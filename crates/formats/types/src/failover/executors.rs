@@ -85,6 +85,11 @@ impl Executors {
         self.peers.rank(node).map_or(Height(0), |rank| self.standings[rank].height)
     }
 
+    /// The time of the newest anchor that it is known to have run.
+    pub fn time(&self, node: NodeId) -> UnixMillis {
+        self.peers.rank(node).map_or(0, |rank| self.standings[rank].time)
+    }
+
     /// Whether it says that it serves, and is not known to have run an anchor from `time` on.
     pub fn stands_before(&self, rank: usize, time: UnixMillis) -> bool {
         self.peers.is_fit(rank) && self.standings[rank].time < time

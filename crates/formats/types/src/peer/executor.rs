@@ -11,7 +11,10 @@ use crate::login::Generation;
 use crate::query::Query;
 use crate::replay::Replay;
 use crate::venue::Identity;
-use crate::{Height, Key, PublicKey, SenderId};
+use crate::{Height, Key, Micros, PublicKey, SenderId};
+
+/// How long a gateway waits for the answer to a query, a look-up or a login.
+pub const ANSWER_TIMEOUT_US: Micros = 5_000_000;
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub enum ToExecutor {
@@ -60,6 +63,8 @@ pub enum ToExecutor {
         asker: Identity,
         /// Of the key that the asker logged in with.
         generation: Generation,
+        /// Tells visitors apart, who all have one name.
+        connection: u64,
         query: Query,
     },
     /// Send every whole block from this height on, or stop.

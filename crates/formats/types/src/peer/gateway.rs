@@ -64,8 +64,10 @@ pub enum ToGateway {
     LogOut(Vec<Logout>),
     /// Keys of a look-up whose fates this node has yet to get back. Another may have them.
     FatesLacking(Vec<(SenderId, Key)>),
-    /// The numbers behind outcomes that the next `Executed` brings.
+    /// The numbers behind outcomes, ahead of those. One may come more than once.
     Details(Vec<(OrderRef, Detail)>),
+    /// From a worker, a few times a second to the gateways that use it: what the venue's clock reads.
+    Clock(UnixMillis),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -51,6 +51,8 @@ pub struct Submission {
     pub insist: bool,
     /// How long ago the copy reached the gateway. The worker takes it off its own time to make the stamp.
     pub age_us: u32,
+    /// How long it may have lain unread before that, while the gateway was paused.
+    pub unread_us: u32,
     pub entry: Entry,
     pub signatory: Option<Box<Signatory>>,
 }

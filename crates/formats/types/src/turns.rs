@@ -10,6 +10,13 @@ pub struct Turns<C, T> {
     len: usize,
 }
 
+/// With no bound.
+impl<C: Copy + Ord, T> Default for Turns<C, T> {
+    fn default() -> Self {
+        Self::new(usize::MAX)
+    }
+}
+
 impl<C: Copy + Ord, T> Turns<C, T> {
     pub fn new(most_each: usize) -> Self {
         Self { queues: BTreeMap::new(), served: Bound::Unbounded, most_each, len: 0 }
@@ -41,6 +48,11 @@ impl<C: Copy + Ord, T> Turns<C, T> {
         Some((client, items))
     }
 
+    /// The next item of the client whose turn it is.
+    pub fn pop(&mut self) -> Option<T> {
+        self.next(1)?.1.pop()
+    }
+
     /// Serves clients in turn, until `most` items are done.
     pub fn serve(&mut self, mut most: usize, mut answer: impl FnMut(C, Vec<T>)) {
         while most > 0
@@ -53,6 +65,14 @@ impl<C: Copy + Ord, T> Turns<C, T> {
 
     pub fn forget(&mut self, client: C) {
         self.len -= self.queues.remove(&client).map_or(0, |queue| queue.len());
+    }
+
+    pub fn retain(&mut self, mut keep: impl FnMut(&T) -> bool) {
+        self.queues.retain(|_, queue| {
+            queue.retain(&mut keep);
+            !queue.is_empty()
+        });
+        self.len = self.queues.values().map(VecDeque::len).sum();
     }
 
     pub fn count(&self, client: C) -> usize {

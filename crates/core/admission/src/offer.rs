@@ -1,0 +1,32 @@
+//! One copy, as admission sees it.
+
+use tidewater_types::{Class, Entry, HolderId, SenderId};
+
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub holder: HolderId,
+    pub sender: SenderId,
+    pub class: Class,
+    /// Its list price.
+    pub cost: u32,
+    /// It is what the venue has left of a throttled mass quote. Its holder did not send it as a cancel, so it may
+    /// have a share of that class, but takes nothing from the floor of those who did.
+    pub is_pull: bool,
+    /// How long the venue may have kept it waiting. Copies that come together after that were not sent so.
+    pub waited_us: u32,
+}
+
+impl Offer {
+    #[inline]
+    pub fn new(holder: HolderId, sender: SenderId, class: Class, cost: u32) -> Self {
+        Self { holder, sender, class, cost, is_pull: false, waited_us: 0 }
+    }
+
+    #[inline]
+    pub fn of(holder: HolderId, entry: &Entry, class: Class) -> Self {
+        Self {
+            is_pull: entry.action.is_pull(),
+            ..Self::new(holder, entry.sender, class, entry.action.cost())
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! Ways in which one holder's traffic, its weight or the venue's own delay could take from another's share.
+
+use tidewater_admission::Offer;
+use tidewater_types::venue::Policy;
+use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
+
+use crate::cluster::{CONTINENTAL, Cluster, Worker};
+use crate::load::*;
+
+const HOME: Worker = (ReplicaId(0), Shard(0));
+
+fn cancel(holder: u32, cost: u32) -> Offer {
+    Offer::new(HolderId(holder), SenderId(holder), Class::Cancel, cost)
+}
+
+#[test]
+fn pulls_of_throttled_quotes_take_nothing_from_the_floor_of_cancels() {
+    // The two that cancel have a floor of 450 each, and the second is one of the makers.
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new(30..40, 20_000.0, QUOTES)]);
+    let mut pulled = 0;
+    for ms in 1_000..5_000 {
+        cluster.run_until(ms);
+        for maker in (30..40).step_by(2) {
+            pulled += u32::from(cluster.admit(HOME, Offer { is_pull: true, ..cancel(maker, 1) }));
+        }
+        for holder in [20, 30].into_iter().filter(|_| ms % 5 < 2) {
+            assert!(cluster.admit(HOME, cancel(holder, 1)), "holder {holder} was throttled at {ms} ms");
+        }
+    }
+    assert!((400..4_000).contains(&pulled), "{pulled} pulls were admitted in 4 s");
+}
+
+#[test]
+fn the_largest_weights_split_the_capacity_like_small_ones() {
+    for (heavy, light) in [(2, 1), (200_000, 100_000), (1_000_000, 500_000)] {
+        let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new(2..4, 10_000.0, CANCELS)]);
+        let weights = vec![(HolderId(2), heavy), (HolderId(3), light)];
+        cluster.set_policy(Policy { capacity: 2_000, weights, ..Policy::default() });
+        cluster.run_until(6_500);
+        cluster.record.assert_promises();
+        let per_s = cluster.record.admitted_per_s(2..3, Class::Cancel, 2_000..6_000);
+        assert!((1_250.0..1_420.0).contains(&per_s), "weight {heavy} got {per_s} a second");
+    }
+}
+
+#[test]
+fn large_messages_sent_to_each_replica_in_turn_get_one_share() {
+    let mut cluster = Cluster::new(CONTINENTAL, 500, &[Load::new(2..11, 1_800.0, CANCELS)]);
+    let mut admitted = 0;
+    for second in 2..42 {
+        cluster.run_until(1_000 * second);
+        admitted += u32::from(cluster.admit((ReplicaId((second % 7) as u8), HOME.1), cancel(20, 200)));
+    }
+    assert!((8..=12).contains(&admitted), "{admitted} were admitted, where a share pays for 10");
+}
+
+#[test]
+fn copies_that_the_venue_kept_waiting_are_no_burst_and_buy_no_more_than_the_floor() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new(2..3, 4_000.0, CANCELS)]);
+    let late = |holder| Offer { waited_us: 1_500_000, ..cancel(holder, 1) };
+    for ms in (1_000..2_000).chain(3_500..5_000) {
+        cluster.run_until(ms);
+        if ms == 3_500 {
+            assert!((0..600).all(|_| cluster.admit(HOME, late(20))));
+        }
+        // It goes on at another replica, which has been told of the backlog.
+        let to = (ReplicaId(u8::from(ms > 3_500)), HOME.1);
+        assert!(ms % 5 >= 2 || cluster.admit(to, cancel(20, 1)), "throttled at {ms} ms");
+    }
+    let greedy = (0..5_000).filter(|_| cluster.admit(HOME, late(22))).count();
+    assert!(greedy < 1_000, "{greedy} were admitted at once");
+}

@@ -1,0 +1,72 @@
+//! The time that a gateway gives to clients, and how it tells the present from the past.
+
+use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::query::{Answer, Query, QueryError};
+use tidewater_types::*;
+
+use crate::rig::*;
+
+const UNAVAILABLE: Answer = Answer::Error(QueryError::Unavailable);
+const ACCOUNT: Query = Query::Account { account: AccountId(0) };
+
+fn ask(rig: &mut Rig, query: Query) -> Answer {
+    rig.send(CLIENT, Request::Query { id: 1, asker: ALICE, query });
+    let Some((_, Reply::Answer { answer, .. })) = rig.replies.pop() else { panic!("no answer") };
+    answer
+}
+
+#[test]
+fn clients_are_told_the_venues_time_while_that_is_steered_either_way() {
+    for backlog_ms in [0, 1_500] {
+        let mut rig = Rig::new();
+        rig.backlog_ms = backlog_ms;
+        // Corrections of 3 s, back and then forward, at the fastest rate.
+        for steering_us in [[-5_000; 600], [0; 600], [5_000; 600]].concat() {
+            rig.steered_us += steering_us;
+            rig.run_ms(100);
+            rig.send(CLIENT, Request::Ping { id: 0 });
+            let [Reply::Pong { time, .. }] = rig.take_replies()[..] else { panic!("no pong") };
+            assert!(time.abs_diff(rig.venue_ms()) < 50, "{time} at {}", rig.venue_ms());
+        }
+        let entry = Entry { key: Key::new(rig.venue_ms() + 1_100, 0), ..rig.cancel() };
+        rig.submit(1, &entry);
+        assert_eq!(rig.verdicts(), [(1, Verdict::Refused(Refusal::KeyInFuture))]);
+    }
+}
+
+#[test]
+fn a_gateway_with_no_blocks_gives_only_answers_that_cannot_change() {
+    let mut rig = Rig::new();
+    let (done, open) = (rig.cancel(), rig.cancel());
+    rig.fates.insert((ALICE, done.key), ran(&done));
+    rig.sealing = false;
+    rig.run_ms(1_500);
+    let missing = Query::Book { market: MarketId(9), depth: 1 };
+    for query in
+        [ACCOUNT, Query::Status, missing, Query::Header { height: None }, Query::Fate { key: open.key }]
+    {
+        assert_eq!(ask(&mut rig, query), UNAVAILABLE);
+    }
+    assert_eq!(ask(&mut rig, Query::Fate { key: done.key }), Answer::Fate(ran(&done)));
+    assert_eq!(
+        ask(&mut rig, Query::Header { height: Some(Height(1)) }),
+        Answer::Header(rig.blocks[0].header)
+    );
+    rig.sealing = true;
+    rig.run_ms(10);
+    assert!(matches!(ask(&mut rig, ACCOUNT), Answer::Account(_)));
+}
+
+#[test]
+fn a_host_that_wakes_from_a_freeze_does_not_take_its_old_blocks_for_the_present() {
+    let mut rig = Rig::new();
+    rig.now.mono_us += 15_000_000;
+    rig.backlog_ms = 15_000;
+    for _ in 0..3 {
+        assert_eq!(ask(&mut rig, ACCOUNT), UNAVAILABLE);
+        rig.run_ms(10);
+    }
+    rig.backlog_ms = 0;
+    rig.run_ms(10);
+    assert!(matches!(ask(&mut rig, ACCOUNT), Answer::Account(_)));
+}

@@ -1,0 +1,12 @@
+# Putting the hosts' clocks back by a few seconds stopped trading
+
+- **Who found it:** three independent tests, of the gateway, of storage and of clients' records, by models that had not
+  written the system.
+- **How it showed:** gateways went on telling the old time, so the oracle's and the operator's keys were rejected as
+  `KeyInFuture`, for a quarter of an hour or more.
+- **Cause:** a gateway took all time that the venue's clock did not gain for an executor's lag, and forgot that at 1
+  part in 1,000. The leader steers at 1 in 20.
+- **Fix:** workers, whose clock does not wait for execution, tell their gateways the time five times a second. A gateway
+  discounts old readings faster than the clock can be steered, by a constant that the two now share.
+- **Cost:** five small messages a second from each worker that a gateway uses.
+- **Test:** `clients_are_told_the_venues_time_while_that_is_steered_either_way` of the gateway.
