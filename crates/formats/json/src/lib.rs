@@ -48,6 +48,9 @@ pub use usage::{ClassUsage, Usage};
 pub enum Invalid {
     #[error(transparent)]
     Unit(#[from] UnitError),
+    /// Why each of the oracle's prices can't be read.
+    #[error("{}", .0.iter().map(UnitError::to_string).collect::<Vec<_>>().join("; "))]
+    Prices(Vec<UnitError>),
     #[error("{0}")]
     Shape(&'static str),
     #[error("the message is over {MAX_REQUEST_BYTES} bytes in its binary form")]

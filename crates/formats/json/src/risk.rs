@@ -109,7 +109,7 @@ pub struct MarketRisk {
 }
 
 /// A price that can't be read becomes one that the engine refuses and names, so that the others are still
-/// taken. If none can be read, the first error is the answer.
+/// taken. If none can be read, their errors are the answer.
 pub(crate) fn resolve_prices(
     prices: &BTreeMap<String, Decimal>,
     catalog: &Catalog,
@@ -124,8 +124,9 @@ pub(crate) fn resolve_prices(
         errors.extend(price.clone().err());
         resolved.push((market.unwrap_or(MarketId(u16::MAX)), price.unwrap_or(Price(0))));
     }
-    match errors.first() {
-        Some(error) if errors.len() == prices.len() => Err(error.clone().into()),
+    match &errors[..] {
+        [error] if prices.len() == 1 => Err(error.clone().into()),
+        [_, ..] if errors.len() == prices.len() => Err(crate::Invalid::Prices(errors)),
         _ => Ok(resolved),
     }
 }

@@ -211,3 +211,13 @@ fn what_people_type_is_taken_where_it_can_mean_one_thing() {
         [Some(MarketId(0)), Some(MarketId(2)), None]
     );
 }
+
+#[test]
+fn when_no_price_can_be_read_each_is_named() {
+    let error =
+        resolve(&submit(json!({ "type": "prices", "prices": { "M0": "0.1", "M1": "0.2" } }))).unwrap_err();
+    assert!(
+        error.contains("0.1 is not a multiple of M0's") && error.contains("0.2 is not a multiple of M1's"),
+        "{error}"
+    );
+}
