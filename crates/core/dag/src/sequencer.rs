@@ -142,12 +142,20 @@ impl Sequencer {
             return anchor;
         }
         anchor.rules = self.upgrade.rules();
-        // The clock goes back only at a seal that begins an epoch.
-        if anchor.time < parent.time {
+        // The clock goes back only at a seal that begins an epoch. Messages are told their block's height as they are
+        // committed, so that block must have none. If the open one has, it is sealed first, at once.
+        let ends_empty = anchor.rules >= Rules::V3 && self.start == Start::Warm;
+        if anchor.time < parent.time && ends_empty && self.is_busy {
+            anchor.time = parent.time;
+            anchor.constants =
+                Constants { shortest_block_us: 0, idle_block_us: 0, longest_block_us: 0, ..anchor.constants };
+        }
+        let goes_back = anchor.time < parent.time;
+        if goes_back {
             self.epoch = self.epoch.max(parent.height.epoch().next());
         }
         let mut furthest = parent.cut.clone();
-        if self.start == Start::Warm {
+        if self.start == Start::Warm && !(goes_back && ends_empty) {
             advance_lanes(parent, linked, choices.cancels, &mut anchor, &mut furthest);
             self.open_lanes(own, linked, &mut anchor);
         }

@@ -311,3 +311,20 @@ fn disks_are_full_once_fewer_than_four_have_room() {
         ",
     );
 }
+
+#[test]
+fn the_block_that_sets_the_clock_back_has_no_batches() {
+    check(
+        "
+        ms | 8  | 5                | 2                        | 3
+        a  | o1 | o2               | o3                       |
+        b  | o1 | o2               | o3                       |
+        c  | o1 | o2               | o3                       |
+        d  | o1 | o2               | o3                       |
+        e  |    |                  |                          |
+        f  |    |                  |                          |
+        g  |    |                  |                          |
+        => | o1 | o2 seals11 to7   | seals1000000000012 to1   | o3
+        ",
+    );
+}
