@@ -11,10 +11,10 @@ use tidewater_types::{
 };
 
 use crate::Engine;
+use crate::account::closable;
 use crate::doubtful_costs::DoubtfulCost;
 use crate::fences::Scope;
 use crate::grants::Terms;
-use crate::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
 use crate::matching::reaches;
 use crate::store::{Keyed, Slot};
 
@@ -24,10 +24,6 @@ enum Rows {
     None,
     Tombstones,
     Orders,
-}
-
-fn agent_scope(account: AccountId, agent: SenderId) -> Scope {
-    Scope { sender: Some(agent), account: Some(account), market: None }
 }
 
 impl Engine {
@@ -80,7 +76,8 @@ impl Engine {
         Ok(list)
     }
 
-    /// An order that only closes is within any limit on positions.
+    /// A reduce-only order adds nothing by itself. But the other orders on its side may have been let through because of
+    /// the position that it closes.
     #[inline(never)]
     pub(crate) fn check_grant_limits(
         &self,
@@ -98,9 +95,13 @@ impl Engine {
             most.is_none_or(|most| i128::from(lots) * market.worth() <= most.0)
         };
         let lots = i64::from(size.0);
-        let reached = order.side.sign() * position.lots + position.open_lots[order.side as usize] + lots;
+        let mut reached = order.side.sign() * position.lots + position.open_lots[order.side as usize] + lots;
+        if order.reduce_only {
+            let closing = self.reduce_only.lots(order.account, order.market, order.side) + u64::from(size.0);
+            reached -= closing.saturating_sub(closable(position.lots, order.side)) as i64;
+        }
         let is_within = fits(lots, max_order_value)
-            && (order.reduce_only || fits(reached, max_position_value))
+            && (order.reduce_only && self.rules < Rules::V3 || fits(reached, max_position_value))
             && max_distance_bps
                 .is_none_or(|bps| reaches(order.side, market.limit(order.side, bps.into()), price));
         if is_within { Ok(()) } else { Err(Rejection::GrantLimit) }
@@ -159,12 +160,12 @@ impl Engine {
         let has_expired = self.grants.is_overdue(account, agent);
         self.grants.grant(sender, account, agent, key, terms)?;
         if has_expired {
-            self.sweep_all(agent_scope(account, agent), Removal::GrantExpired);
+            self.sweep_all(Scope::of_agent(account, agent), Removal::GrantExpired);
         }
         // A grant replaces the one before, so orders in markets that it leaves out must go.
         let mut doubt = DoubtfulCost::default();
         for (market, rows) in left_out {
-            let scope = Scope { market: Some(market), ..agent_scope(account, agent) };
+            let scope = Scope { market: Some(market), ..Scope::of_agent(account, agent) };
             if rows == Rows::Orders {
                 self.sweep_all(scope, Removal::Revoked);
             } else if self.rules < Rules::V3
@@ -190,9 +191,8 @@ impl Engine {
         if self.rules < Rules::V3 {
             markets.extend(self.markets.ids().map(|market| (market, Rows::None)));
         }
-        for list in self.order_index.in_scope(agent_scope(account, agent)) {
-            let has_orders = self.rows_of(list).any(|slot| !self.orders[slot].is_tombstone());
-            let rows = if has_orders { Rows::Orders } else { Rows::Tombstones };
+        for list in self.order_index.in_scope(Scope::of_agent(account, agent)) {
+            let rows = if self.has_orders(list) { Rows::Orders } else { Rows::Tombstones };
             markets.insert(self.order_index.slab[list].market, rows);
         }
         markets.retain(|&market, _| !terms.covers(market));
@@ -207,26 +207,8 @@ impl Engine {
         agent: SenderId,
     ) -> Result<Effect, Rejection> {
         self.check_delegation(sender, account, agent)?;
+        self.fire_overdue_in(Scope::of_agent(account, agent));
         self.grants.revoke(sender, account, agent, key);
-        Ok(Effect::Swept { orders: self.sweep_all(agent_scope(account, agent), Removal::Revoked) as u32 })
-    }
-
-    /// Why the orders of this sender on this account are as good as removed, if a timer of theirs is due and
-    /// waits for its turn.
-    #[inline]
-    pub(crate) fn overdue(&self, account: AccountId, sender: SenderId) -> Option<Removal> {
-        let switch = self.senders.overdue_switch(sender).map(|_| Removal::DeadMan);
-        switch.or(self.grants.is_overdue(account, sender).then_some(Removal::GrantExpired))
-    }
-
-    pub(crate) fn expire_grants(&mut self) {
-        let mut steps = 0;
-        while steps < TIMER_STEPS_PER_BLOCK
-            && let Some((account, agent)) = self.grants.pop_expired(&mut self.totals.next_to_expire)
-        {
-            steps += 1 + self
-                .sweep_all(agent_scope(account, agent), Removal::GrantExpired)
-                .min(SMALL_SWEEP as usize);
-        }
+        Ok(Effect::Swept { orders: self.sweep_all(Scope::of_agent(account, agent), Removal::Revoked) as u32 })
     }
 }

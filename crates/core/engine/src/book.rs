@@ -4,18 +4,24 @@
 //! only when one appears or empties, or an order takes.
 //!
 //! Orders join the back of their level whatever their priority. Most are cancelled before anything trades there, so a
-//! level is put in order only when a take reaches it.
+//! level is put in order only when a take reaches it. That may read only about as many orders as have joined since. One
+//! that belongs further ahead leaves the queue, and waits in a tree of *stragglers*.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
+use std::iter;
 
 use tidewater_types::block::Record;
 use tidewater_types::{MarketId, Price, Side, Size};
 
+use crate::limits::sized;
 use crate::order::Resting;
 use crate::queue::{Queue, QueuePlace, Queues};
 use crate::store::{Keyed, Slab, Slot, Table};
 use crate::ticks::Priority;
+
+/// How many orders that were in order a sort may move back.
+const MOST_OVERTAKEN: usize = sized(64, 1);
 
 /// A market, side and price in one word, which sorts as they do.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -43,6 +49,8 @@ pub struct Level {
     newest: Priority,
     /// The least priority of an order that joined behind a greater one. Those with less are in order, at the front.
     unsorted_from: Option<Priority>,
+    /// How many have joined since the queue was last in order.
+    unsorted: u32,
     /// It is in `Books::changed`.
     changed: bool,
 }
@@ -72,6 +80,7 @@ struct Ladder {
 pub struct Books {
     pub slab: Slab<Level>,
     pub queues: Queues,
+    stragglers: BTreeMap<(LevelId, Priority), Slot>,
     ladders: Vec<[Ladder; 2]>,
     /// With the slot that each had. A level that has emptied since may be back in another.
     changed: Vec<(LevelId, Slot)>,
@@ -88,14 +97,15 @@ impl Books {
         ladder.by_rank.iter().map(move |(&key, &slot)| (Price(rank(side, key)), &self.slab[slot]))
     }
 
-    /// The best level on `side` beyond the price `after` that an order with this limit could meet, put in order.
+    /// The best level on `side` beyond the price `after` that an order with this limit could meet, put in order for
+    /// [`in_turn`](Self::in_turn).
     pub fn next_level(
         &mut self,
         orders: &mut Table<Resting>,
         (market, side): (MarketId, Side),
         after: Option<Price>,
         limit: Price,
-    ) -> Option<(Price, Queue)> {
+    ) -> Option<(Price, Slot)> {
         let ladder = &self.ladders[usize::from(market.0)][side as usize];
         let from = after.map_or(Some(0), |price| rank(side, price.0).checked_add(1))?;
         let (&key, &at) =
@@ -103,32 +113,66 @@ impl Books {
         if let Some(from) = self.slab[at].unsorted_from.take() {
             self.sort(orders, at, from);
         }
-        Some((Price(rank(side, key)), self.slab[at].orders))
+        Some((Price(rank(side, key)), at))
+    }
+
+    /// The orders of a level that has just been put in order, by priority.
+    #[inline]
+    pub fn in_turn(&self, orders: &Table<Resting>, level: Slot) -> impl Iterator<Item = Slot> {
+        let level = &self.slab[level];
+        let mut queued = self.queues.orders(level.orders).peekable();
+        let mut stragglers = self.stragglers(level).peekable();
+        iter::from_fn(move || {
+            let straggler = stragglers
+                .next_if(|&(priority, _)| queued.peek().is_none_or(|&slot| priority < orders[slot].priority));
+            straggler.map(|(_, slot)| slot).or_else(|| queued.next())
+        })
+    }
+
+    /// The level's orders, in an order that differs between replicas.
+    pub fn orders_at(&self, level: &Level) -> impl Iterator<Item = Slot> {
+        self.stragglers(level).map(|(_, slot)| slot).chain(self.queues.orders(level.orders))
+    }
+
+    #[inline]
+    fn stragglers(&self, level: &Level) -> impl Iterator<Item = (Priority, Slot)> {
+        let range = (level.id, Priority(0))..=(level.id, Priority(u64::MAX));
+        self.stragglers.range(range).map(|(&(_, priority), &slot)| (priority, slot))
     }
 
     /// Sorts the level's orders from this priority on. They are at its back.
-    fn sort(&mut self, orders: &mut Table<Resting>, level: Slot, from: Priority) {
+    fn sort(&mut self, orders: &mut Table<Resting>, at: Slot, from: Priority) {
+        let level = &mut self.slab[at];
+        let most = std::mem::take(&mut level.unsorted) as usize + MOST_OVERTAKEN;
         let (mut places, mut ranked) = (Vec::new(), Vec::new());
-        for run in self.queues.runs_backwards(self.slab[level].orders) {
+        for run in self.queues.runs_backwards(level.orders) {
             run.clone().for_each(|(_, slot)| orders.prefetch_row(slot));
             places.extend(run);
             let loaded = &places[ranked.len()..];
             let priorities = loaded.iter().map(|&(_, slot)| (orders[slot].priority, slot));
-            ranked.extend(priorities.take_while(|&(priority, _)| priority >= from));
-            if ranked.len() < places.len() {
+            let room = most + 1 - ranked.len();
+            ranked.extend(priorities.take(room).take_while(|&(priority, _)| priority >= from));
+            if ranked.len() < places.len() || ranked.len() > most {
                 break;
             }
         }
+        // The newest of those that stay where they are.
+        let unmoved = ranked.get(most).map(|&(priority, _)| priority);
+        ranked.truncate(most);
         ranked.sort_unstable_by_key(|&(priority, _)| Reverse(priority));
-        for ((place, before), (_, slot)) in places.into_iter().zip(ranked) {
-            if slot != before {
+        for ((place, before), (priority, slot)) in places.into_iter().zip(ranked) {
+            if Some(priority) < unmoved {
+                self.queues.leave(&mut level.orders, place);
+                self.stragglers.insert((level.id, priority), slot);
+                orders.derived_mut(slot).move_to(QueuePlace::APART);
+            } else if slot != before {
                 self.queues.set_place(place, slot);
                 orders.derived_mut(slot).move_to(place);
             }
         }
     }
 
-    /// The orders on `side` that one with this limit could meet, by price but only roughly by time.
+    /// Most of the orders on `side` that one with this limit could meet, by price but only roughly by time.
     #[inline]
     pub fn orders(&self, market: MarketId, side: Side, limit: Price) -> impl Iterator<Item = Slot> {
         let levels = self.ladders[usize::from(market.0)][side as usize].by_rank.iter();
@@ -153,6 +197,7 @@ impl Books {
                 level.unsorted_from =
                     Some(level.unsorted_from.map_or(order.priority, |from| from.min(order.priority)));
             }
+            level.unsorted = level.unsorted.saturating_add(level.unsorted_from.is_some().into());
             level.newest = level.newest.max(order.priority);
             (at, queues.join(&mut level.orders, slot))
         })
@@ -161,10 +206,19 @@ impl Books {
     #[inline(always)]
     pub fn remove(&mut self, order: &Resting) {
         let (at, place) = order.place();
+        if place.is_apart() {
+            return self.remove_straggler(order);
+        }
         self.change(at, |level, queues| {
             level.lots -= u64::from(order.remaining.0);
             queues.leave(&mut level.orders, place);
         });
+    }
+
+    #[cold]
+    fn remove_straggler(&mut self, order: &Resting) {
+        self.stragglers.remove(&(level_id(order.market, order.side, order.price), order.priority));
+        self.reduce(order, order.remaining);
     }
 
     pub fn reduce(&mut self, order: &Resting, by: Size) {
@@ -202,6 +256,7 @@ impl Books {
             lots: 0,
             newest: Priority::default(),
             unsorted_from: None,
+            unsorted: 0,
             changed: false,
         });
         self.set_rung(id, Some(slot));

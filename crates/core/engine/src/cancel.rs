@@ -1,18 +1,19 @@
-//! Cancels: of one order, of many, and by the dead-man switch.
+//! Cancels: of one order, of many, and of all.
 //!
 //! A plain cancel looks for its key among the sender's own orders, and then among those of its first 256
 //! agents. If that leaves agents unsearched it is `Ambiguous`, and still stops an order of that key that is
 //! on its way. The operator's plain cancel stops nobody else's. A cancel has no effect on a message that is
-//! not an order or a mass quote.
+//! not an order or a mass quote, and is told so if that message is queued.
 
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::orders::MAX_CANCELS;
+use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId};
 
 use crate::Engine;
 use crate::fences::Scope;
-use crate::limits::{MAX_AGENTS_SEARCHED, SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
+use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::operate::in_range;
 use crate::order::{Resting, order_id};
 
@@ -26,18 +27,23 @@ impl Engine {
         order: Key,
         cause: Removal,
     ) -> Result<Option<Resting>, Rejection> {
+        let is_queued = self.is_queued(sender, order);
+        if is_queued && self.rules >= Rules::V3 && self.block.is_queued_other(OrderRef { sender, key: order })
+        {
+            return Err(Rejection::UnknownOrder);
+        }
         // The operator may cancel anybody's order, so a key alone does not say which.
-        if sender == SenderId::OPERATOR && !self.is_queued(sender, order) {
+        if sender == SenderId::OPERATOR && !is_queued {
             self.check_cancellable(key, order)?;
             _ = self.cancel_early(sender, order);
             return Err(Rejection::Ambiguous);
         }
-        if self.grants.agents(sender).next().is_none() || self.is_queued(sender, order) {
+        if self.grants.agents(sender).next().is_none() || is_queued {
             self.check_cancellable(key, order)?;
             self.cancel_early(sender, order)?;
             // The order may be of an agent whose grant is on its way too.
             if self.registry.owns_any(sender) && !self.is_queued(sender, order) {
-                self.early_cancels.raise(sender, order);
+                self.bar(sender, order);
             }
             return Ok(None);
         }
@@ -52,7 +58,7 @@ impl Engine {
         }
         self.check_cancellable(key, order)?;
         let early = self.cancel_early(sender, order);
-        self.early_cancels.raise(sender, order);
+        self.bar(sender, order);
         match searched.iter().any(|&agent| matches!(self.fate(agent, order), Fate::Ran { .. })) {
             _ if first.is_some() => Ok(first),
             _ if searched.len() < agents.len() => Err(Rejection::Ambiguous),
@@ -67,13 +73,27 @@ impl Engine {
 
     /// A cancel is remembered until the order's deadline, which must not be far off.
     fn check_cancellable(&self, key: Key, order: Key) -> Result<(), Rejection> {
-        in_range(order != key && order.created().saturating_sub(KEY_FUTURE_MS) <= self.now.max(key.created()))
+        let is_near = order.created().saturating_sub(KEY_FUTURE_MS) <= self.now.max(key.created());
+        in_range(order != key && (is_near || self.is_spent(order)))
+    }
+
+    /// Whether the key is from before the clock was set back. It can no longer run, so no cancel of it is remembered.
+    #[inline]
+    fn is_spent(&self, order: Key) -> bool {
+        self.totals.times.is_spent(order) && self.rules >= Rules::V3
+    }
+
+    /// Stops any order with this key on the owner's accounts.
+    fn bar(&mut self, owner: SenderId, order: Key) {
+        if !self.is_spent(order) {
+            self.early_cancels.raise(owner, order);
+        }
     }
 
     /// Cancels an order that is queued or still on its way.
     #[inline]
     pub(crate) fn cancel_early(&mut self, sender: SenderId, order: Key) -> Result<(), Rejection> {
-        if self.keys.cancel(sender, order, self.now, self.open_height()) {
+        if !self.is_spent(order) && self.keys.cancel(sender, order, self.now, self.open_height()) {
             Ok(())
         } else {
             Err(Rejection::OrderGone)
@@ -87,6 +107,7 @@ impl Engine {
 
     fn remove_for_owner(&mut self, owner: SenderId, name: OrderRef, cause: Removal) -> Option<Resting> {
         let id = order_id(name.sender, name.key);
+        self.fire_overdue_of(id);
         let order =
             *self.orders.by_id(id).filter(|order| self.is_owner_of(owner, order.account) == Ok(true))?;
         self.remove(id, cause).then_some(order)
@@ -101,11 +122,14 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         in_range(names.len() <= MAX_CANCELS)?;
         for name in names {
-            self.senders.check(name.sender)?;
+            if self.rules < Rules::V3 {
+                self.senders.check(name.sender)?;
+            }
             self.check_cancellable(key, name.key)?;
         }
         let mut orders = 0;
         for &name in names {
+            self.fire_overdue_of(order_id(name.sender, name.key));
             let is_removed = match name.sender == sender {
                 true => self.remove(order_id(sender, name.key), Removal::Cancelled),
                 false => self.remove_for_owner(sender, name, Removal::Cancelled).is_some(),
@@ -115,7 +139,7 @@ impl Engine {
             } else if name.sender == sender || sender == SenderId::OPERATOR {
                 _ = self.cancel_early(name.sender, name.key);
             } else {
-                self.early_cancels.raise(sender, name.key);
+                self.bar(sender, name.key);
             }
         }
         Ok(Effect::Swept { orders })
@@ -140,16 +164,5 @@ impl Engine {
         let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
         self.fences.raise(scope, key);
         Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::CancelAll) as u32 })
-    }
-
-    pub(crate) fn fire_dead_men(&mut self) {
-        let mut steps = 0;
-        while steps < TIMER_STEPS_PER_BLOCK
-            && let Some((at, sender)) = self.senders.pop_dead_man(&mut self.totals.next_to_fire)
-        {
-            let scope = Scope { sender: Some(sender), account: None, market: None };
-            self.fences.raise(scope, Key::new(at, 0));
-            steps += 1 + self.sweep_all(scope, Removal::DeadMan).min(SMALL_SWEEP as usize);
-        }
     }
 }

@@ -23,9 +23,11 @@ use crate::funding::Collection;
 use crate::grants::Grants;
 use crate::idle::EvictionCursors;
 use crate::insurance::Cover;
+use crate::kept_places::KeptPlace;
 use crate::keys::{Keys, RetiredKeys};
 use crate::labels::{LabelFences, Labels};
 use crate::ledger::Ledger;
+use crate::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK, sized};
 use crate::links::Links;
 use crate::market::Markets;
 use crate::matching::Plan;
@@ -33,6 +35,7 @@ use crate::notes::Note;
 use crate::open_block::{Claim, OpenBlock, Phase};
 use crate::order::Resting;
 use crate::order_index::OrderIndex;
+use crate::overdue::Overdue;
 use crate::protection::Guards;
 use crate::reduce_only::ReduceOnlyOrders;
 use crate::registry::Registry;
@@ -45,7 +48,7 @@ use crate::ticks::Ticks;
 use crate::tombstones::Tombstones;
 
 /// About a twentieth of a millisecond's work.
-const CHANGES_PER_COMMIT: usize = 256;
+const CHANGES_PER_COMMIT: usize = sized(256, 1);
 
 /// The state that is not in any table.
 #[derive(Clone, Default, BorshSerialize, BorshDeserialize)]
@@ -65,6 +68,12 @@ pub(crate) struct Totals {
     /// Whose turn it is, among the holders with dead-man switches that are due, and with expired grants.
     pub next_to_fire: HolderId,
     pub next_to_expire: HolderId,
+}
+
+/// How much is removed at once. A test lifts these limits, to show that no outcome depends on them.
+pub(crate) struct Pace {
+    pub small_sweep: u32,
+    pub timer_steps: usize,
 }
 
 /// What an action did, and the account that it concerned.
@@ -101,10 +110,13 @@ pub struct Engine {
     pub(crate) ledger: Ledger,
     pub(crate) orders: Table<Resting>,
     pub(crate) notes: Table<Note>,
+    pub(crate) kept_places: Table<KeptPlace>,
     pub(crate) labels: Labels,
     pub(crate) label_fences: LabelFences,
     pub(crate) links: Links,
     pub(crate) sweeps: Sweeps,
+    pub(crate) overdue: Overdue,
+    pub(crate) pace: Pace,
     pub(crate) reduce_only: ReduceOnlyOrders,
     pub(crate) books: Books,
     pub(crate) order_index: OrderIndex,
@@ -160,10 +172,13 @@ impl Engine {
             ledger: Ledger::default(),
             orders: Table::default(),
             notes: Table::default(),
+            kept_places: Table::default(),
             labels: Labels::default(),
             label_fences: LabelFences::default(),
             links: Links::default(),
             sweeps: Sweeps::default(),
+            overdue: Overdue::default(),
+            pace: Pace { small_sweep: SMALL_SWEEP, timer_steps: TIMER_STEPS_PER_BLOCK },
             reduce_only: ReduceOnlyOrders::default(),
             books: Books::default(),
             order_index: OrderIndex::default(),
@@ -190,12 +205,16 @@ impl Engine {
     /// Runs all that waited, and ends the block.
     pub fn seal(&mut self, terms: Seal, notify: &mut impl FnMut(GatewayId, Notice)) -> Block {
         self.block.details.clear();
+        self.block.forget_queued();
+        if self.skipped_heights > 0 && self.rules >= Rules::V3 {
+            // After a restore or a forced start, what has run in this block was given a height that no block has.
+            self.keys.renumber(Height(self.header.height.0 + 1), self.open_height());
+        }
         let set_back = self.set_back_due();
         // No take may wait for a time that will not come.
         let terms = if set_back.is_some() { Seal { complete: UnixMillis::MAX, ..terms } } else { terms };
         self.follow_seal(&terms);
-        self.fire_dead_men();
-        self.expire_grants();
+        self.fire_timers();
         self.run_phase(Phase::Prices, notify);
         self.tend_markets();
         self.fund();
@@ -229,6 +248,7 @@ impl Engine {
         self.meter.steps = 0;
         self.doubtful_costs.seal();
         set_back.into_iter().for_each(|back| self.set_back(back));
+        self.note_overdue();
 
         let (body, body_hash) = self.block.body.finish();
         self.header = BlockHeader {
@@ -261,6 +281,9 @@ impl Engine {
     ) {
         // What the venue does by itself is nobody's cost.
         self.meter.steps = 0;
+        if self.any_overdue() {
+            self.fire_overdue_before(entry);
+        }
         let fate = self.run(entry, claim);
         notify(claim.gateway, Notice { sender: entry.sender, key: entry.key, fate });
         self.block.body.catch_up();

@@ -17,6 +17,23 @@ pub struct Scope {
 }
 
 impl Scope {
+    pub fn of_sender(sender: SenderId) -> Self {
+        Self { sender: Some(sender), account: None, market: None }
+    }
+
+    pub fn of_account(account: AccountId) -> Self {
+        Self { sender: None, account: Some(account), market: None }
+    }
+
+    pub fn of_agent(account: AccountId, agent: SenderId) -> Self {
+        Self { sender: Some(agent), account: Some(account), market: None }
+    }
+
+    /// Whether it names only a sender, or only an account.
+    pub fn is_whole(self) -> bool {
+        self.market.is_none() && self.sender.is_some() != self.account.is_some()
+    }
+
     /// Every scope that holds the orders of this sender on this account in this market.
     pub fn around(sender: SenderId, account: AccountId, market: MarketId) -> impl Iterator<Item = Self> {
         let (sender, account) = (Some(sender), Some(account));

@@ -159,7 +159,7 @@ impl Engine {
         let is_live =
             |it: &&Resting| !self.sweeps.is_dead(it) && self.overdue(it.account, it.sender).is_none();
         let mut lots = 0;
-        for order in self.books.queues.orders(level.orders).map(|slot| &self.orders[slot]).filter(is_live) {
+        for order in self.books.orders_at(level).map(|slot| &self.orders[slot]).filter(is_live) {
             lots += u64::from(order.remaining.0);
             if lots >= enough {
                 break;

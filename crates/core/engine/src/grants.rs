@@ -113,6 +113,16 @@ impl Grants {
         self.expiries.any_due() && self.listed(account, agent).is_some_and(|terms| self.has_lapsed(terms))
     }
 
+    #[inline]
+    pub fn any_due(&self) -> bool {
+        self.expiries.any_due()
+    }
+
+    /// Of a grant that has not been ended, though it may have lapsed.
+    pub fn expiry(&self, account: AccountId, agent: SenderId) -> Option<UnixMillis> {
+        self.listed(account, agent)?.expires
+    }
+
     fn listed(&self, account: AccountId, agent: SenderId) -> Option<&Terms> {
         self.table.by_id((account, agent))?.terms.as_ref()
     }
@@ -174,8 +184,14 @@ impl Grants {
     /// Ends and returns the lapsed grant whose turn it is.
     pub fn pop_expired(&mut self, turn: &mut HolderId) -> Option<(AccountId, SenderId)> {
         let (_, (account, agent)) = self.expiries.next(turn)?;
-        self.revoke(self.table.by_id((account, agent))?.owner, account, agent, Key::default());
+        self.expire(account, agent);
         Some((account, agent))
+    }
+
+    /// Ends a grant that has lapsed.
+    pub fn expire(&mut self, account: AccountId, agent: SenderId) {
+        let owner = self.table.by_id((account, agent)).expect("it has a row").owner;
+        self.revoke(owner, account, agent, Key::default());
     }
 
     /// Drops the rows of ended grants that can no longer bar anything. Call only between blocks: a

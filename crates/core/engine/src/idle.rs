@@ -5,13 +5,14 @@
 //! so stops growing when a quarter of it is idle. Which rows are kept decides nothing.
 
 use crate::Engine;
+use crate::limits::sized;
 use crate::store::Cursor;
 
 /// Nothing is dropped from a table that is smaller than this.
-const KEPT_ROWS: usize = 1 << 19;
-const LOOKS: usize = 4;
+const KEPT_ROWS: usize = sized(1 << 19, 12);
+const LOOKS: usize = sized(4, 2);
 /// The looks of this many orders are taken together, so that their cache misses overlap.
-const ORDERS_TOGETHER: usize = 16;
+const ORDERS_TOGETHER: usize = sized(16, 2);
 
 #[derive(Default)]
 pub struct EvictionCursors {

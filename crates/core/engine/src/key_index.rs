@@ -5,12 +5,13 @@
 
 use wide::u32x8;
 
+use crate::limits::sized;
 use crate::store::prefetch;
 
 /// A cell is 0, or else some bits of the hash above the row's number in its table.
 const ROW_BITS: u32 = 20;
 const MOST_ROWS: usize = 1 << ROW_BITS;
-const LEAST_ROWS: usize = 64;
+const LEAST_ROWS: usize = sized(64, 2);
 /// Of eight cells. At this load one group in fourteen overflows.
 const ROWS_PER_GROUP: usize = 5;
 /// How much larger each table is than the one before. A burst brings twenty times the usual keys, and each

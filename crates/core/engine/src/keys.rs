@@ -199,6 +199,11 @@ impl Keys {
         self.buckets[self.place_of(ticket)].rows[ticket.slot].stage() == Stage::QueuedAndCancelled
     }
 
+    pub fn is_queued_and_cancelled(&self, sender: SenderId, key: Key) -> bool {
+        let stage = |bucket: &Bucket| Some(bucket.rows[bucket.find(Name::new(sender, key)).ok()?].stage());
+        self.bucket(key).and_then(stage) == Some(Stage::QueuedAndCancelled)
+    }
+
     /// The ticket of a key that is queued with this content, and not cancelled.
     pub fn queued(&self, sender: SenderId, key: Key, content: Fingerprint) -> Option<Ticket> {
         let (bucket, name) = (self.bucket(key)?, Name::new(sender, key));
@@ -238,6 +243,20 @@ impl Keys {
         let most = near.map(|bucket| bucket.rows.len()).max().unwrap_or(0);
         self.buckets.insert(place, Bucket::new(number, height, most + most / 8));
         place
+    }
+
+    /// Moves the outcomes of one block to another height. It reads every key.
+    pub fn renumber(&mut self, from: Height, to: Height) {
+        for bucket in &mut self.buckets {
+            for slot in 0..bucket.rows.len() as u32 {
+                if let Some(Fate::Ran { outcome, .. }) = bucket.rows[slot].fate(bucket.first_height)
+                    && outcome.height == from
+                {
+                    let blocks = to.since(bucket.first_height);
+                    bucket.update(slot, |row| row.ran(blocks, outcome.effect));
+                }
+            }
+        }
     }
 
     /// Call only between blocks, when no key that is past its deadline is queued.

@@ -8,6 +8,7 @@ use foldhash::HashMap;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::MAX_CANCELS;
+use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Action, Effect, Entry, Key, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
@@ -148,6 +149,7 @@ impl Engine {
 
     /// One message can cancel all that share a label, so they are no more than a cancel-many may name.
     pub(crate) fn attach_label(&mut self, entry: &Entry, label: Label, claim: &mut Claim) {
+        self.clear_ended_labelled(entry.sender, label);
         if self.label_fences.stops(entry.sender, label, entry.key) {
             claim.veto = claim.veto.or(Some(Rejection::CancelledFirst));
             // While it is queued, an order that replaces it must find it gone.
@@ -160,6 +162,15 @@ impl Engine {
             let tag = Tag { order: name_of(entry), label };
             self.labels.index(tag);
             self.labels.table.insert(tag);
+        }
+    }
+
+    /// Orders that have ended must not hold the label.
+    fn clear_ended_labelled(&mut self, sender: SenderId, label: Label) {
+        if self.any_ended() && self.rules >= Rules::V3 && self.sweeps.clear_labels.insert((sender, label)) {
+            let slots =
+                self.labels.keys(sender, label).filter_map(|key| self.orders.find(order_id(sender, key)));
+            self.remove_ended(slots.filter(|&slot| self.is_ended(&self.orders[slot])).collect());
         }
     }
 
@@ -179,6 +190,7 @@ impl Engine {
 
     pub(crate) fn cancel_labelled(&mut self, sender: SenderId, key: Key, label: Label) -> Effect {
         self.label_fences.raise(LabelFence { key, sender, label });
+        self.clear_ended_labelled(sender, label);
         let mut orders = 0;
         for key in self.labels.keys(sender, label).collect::<Vec<_>>() {
             if self.remove(order_id(sender, key), Removal::Cancelled) {

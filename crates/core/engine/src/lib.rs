@@ -32,6 +32,7 @@ mod grants;
 mod idle;
 mod import;
 mod insurance;
+mod kept_places;
 mod key_index;
 mod key_row;
 mod keys;
@@ -54,6 +55,7 @@ mod oracle;
 mod order;
 mod order_index;
 mod orders;
+mod overdue;
 mod own_accounts;
 mod place;
 mod placement;
@@ -85,3 +87,18 @@ pub use audit::FrozenAudit;
 pub use engine::Engine;
 pub use keys::RetiredKeys;
 pub use snapshot::Snapshot;
+
+// The unit tests share the integration tests' harness, which calls this crate by its name.
+#[cfg(test)]
+extern crate self as tidewater_engine;
+#[cfg(test)]
+mod bounded_work;
+#[cfg(test)]
+#[path = "../tests/engine/generate.rs"]
+mod generate;
+#[cfg(test)]
+mod twins;
+#[cfg(test)]
+#[expect(dead_code)]
+#[path = "../tests/engine/venue.rs"]
+mod venue;

@@ -4,6 +4,11 @@
 //! so a position is worth less than 2^89 and an account's 2^10 positions less than 2^99. That leaves 28
 //! bits of an `i128` for scaling by millionths.
 
+/// A threshold of size. This crate's own unit tests have the `tiny` one, so that a small venue crosses it.
+pub(crate) const fn sized(real: usize, tiny: usize) -> usize {
+    if cfg!(test) { tiny } else { real }
+}
+
 /// The most that one tick on one lot may be worth, in millionths of the quote currency.
 pub const MAX_TICK_VALUE: u64 = 1_000_000_000_000;
 /// The most that one lot may be worth at the mark, in millionths of the quote currency.
@@ -27,10 +32,10 @@ pub const OPERATOR_HANDOVER_MS: u64 = 5_000;
 /// On all of its accounts. A grant needs no margin, and an owner can open accounts by itself.
 pub const MAX_GRANTS_PER_OWNER: u32 = 100_000;
 /// Of one account, and of one sender.
-pub const MAX_OPEN_ORDERS: u32 = 100_000;
+pub const MAX_OPEN_ORDERS: u32 = sized(100_000, 40) as u32;
 pub const MAX_ORDERS: usize = 64_000_000;
 /// The agents among whose orders an owner's cancel looks for its key.
-pub const MAX_AGENTS_SEARCHED: usize = 256;
+pub const MAX_AGENTS_SEARCHED: usize = sized(256, 3);
 pub const MAX_WEIGHT: u32 = 1_000_000;
 pub const MAX_SYMBOL_BYTES: usize = 32;
 pub const MAX_BAND_BPS: u16 = 10_000;
@@ -42,39 +47,39 @@ pub const DEFAULT_MAX_OPEN_INTEREST: i128 = 1_000_000_000_000_000;
 pub const FUND_PARTS: i128 = 4;
 
 /// The most resting orders that one incoming order may meet. Its rest is then dropped.
-pub const MAX_MATCHES: usize = 4096;
+pub const MAX_MATCHES: usize = sized(4096, 4);
 /// A message's list price covers this many steps, and each further step costs 1.
-pub const FREE_STEPS: usize = 32;
+pub const FREE_STEPS: usize = sized(32, 0);
 /// For each resting order that an order meets, and as many again if it goes on to trade.
 pub const STEPS_PER_ORDER_MET: usize = 4;
 /// A sweep of only some of a sender's or an account's orders takes a step for this many of them.
-pub const ORDERS_PER_SEARCH_STEP: usize = 256;
+pub const ORDERS_PER_SEARCH_STEP: usize = sized(256, 1);
 /// A take that has waited this long for its holder's turn is rejected.
 pub const LONGEST_TURN_WAIT_MS: u16 = 1_000;
 /// Liquidation's budget in a block, in steps: a position reviewed, or a fill. The block's messages use it up.
-pub const MAX_LIQUIDATION_STEPS: usize = 8192;
-pub const MIN_LIQUIDATION_STEPS: usize = 1024;
+pub const MAX_LIQUIDATION_STEPS: usize = sized(8192, 16);
+pub const MIN_LIQUIDATION_STEPS: usize = sized(1024, 8);
 pub const MESSAGES_PER_STEP: usize = 4;
 /// Closing costs more than was budgeted if it takes many fills. Past this many budgets, only markets that have had
 /// no turn get one, of this many fills.
 pub const LIQUIDATION_OVERRUN: usize = 2;
-pub const SHORT_TURN_FILLS: usize = 256;
+pub const SHORT_TURN_FILLS: usize = sized(256, 1);
 /// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
 /// Positions that are read to find out which markets can be settled. If that takes more, none is.
-pub const SETTLING_STEPS: usize = 65_536;
+pub const SETTLING_STEPS: usize = sized(65_536, 12);
 /// Positions that pay funding in one block.
-pub const FUNDING_STEPS_PER_BLOCK: usize = 1024;
+pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);
 /// Orders removed and positions closed in delisted markets, in one block.
-pub const SETTLEMENT_STEPS_PER_BLOCK: usize = 1024;
+pub const SETTLEMENT_STEPS_PER_BLOCK: usize = sized(1024, 3);
 /// A sweep of more orders than this kills them at once, and removes them afterwards.
-pub const SMALL_SWEEP: u32 = 256;
+pub const SMALL_SWEEP: u32 = sized(256, 2) as u32;
 /// A seal clears this many dead orders, or more if it must to clear each sweep within [`CLEARING_MS`].
-pub const CLEARED_PER_BLOCK: usize = 4096;
+pub const CLEARED_PER_BLOCK: usize = sized(4096, 1);
 pub const CLEARING_MS: u64 = 1_500;
 /// Dead-man switches fired and the orders that they remove, after which the rest wait for their
 /// turn in a later block. Expiring grants have as many.
-pub const TIMER_STEPS_PER_BLOCK: usize = 4096;
+pub const TIMER_STEPS_PER_BLOCK: usize = sized(4096, 1);
 
 /// A market with no oracle price for longer than this takes cancels only.
 pub const ORACLE_STALE_MS: u64 = 30_000;
@@ -85,7 +90,7 @@ pub const FUNDING_INTERVAL_MS: u64 = 3_600_000;
 pub const IMPACT_MARGIN: i128 = 200_000_000;
 pub const MIN_IMPACT_LOTS: u64 = 10;
 pub const IMPACT_PER_OPEN_INTEREST: u64 = 1000;
-pub const IMPACT_LEVELS: usize = 256;
+pub const IMPACT_LEVELS: usize = sized(256, 3);
 /// The least time for which a price far from the mark is pending.
 pub const FAR_PRICE_WAIT_MS: u64 = 1_000;
 /// A gap between blocks is an outage if it is longer than this, and than the seal says.
@@ -102,7 +107,7 @@ pub const KEY_GRACE_MS: u64 = 2_000;
 /// The most levels on one side of a book that is shown whole.
 pub const MAX_LEVELS_SHOWN: usize = 1 << 19;
 /// The most orders or grants in one answer.
-pub const PAGE: usize = 1000;
+pub const PAGE: usize = sized(1000, 16);
 
 /// Whether an account that has `own` of the venue's `all` resting orders may add one. Once half of the room is used,
 /// it needs to have less than an equal part of what is left, so that no group of accounts can take all of it.

@@ -82,11 +82,11 @@ impl Engine {
         for (side, limit) in [(Side::Buy, Price(0)), (Side::Sell, Price(u32::MAX))] {
             let mut price = None;
             while orders.len() < most
-                && let Some((next, queue)) =
+                && let Some((next, level)) =
                     self.books.next_level(&mut self.orders, (market, side), price, limit)
             {
                 price = Some(next);
-                let slots = self.books.queues.orders(queue).take(most - orders.len());
+                let slots = self.books.in_turn(&self.orders, level).take(most - orders.len());
                 orders.extend(slots.map(|slot| self.orders[slot].id()));
             }
         }

@@ -37,7 +37,7 @@ pub struct Taker {
 pub struct Reach {
     pub lots: u64,
     pub orders_met: usize,
-    /// Those of them that a timer has ended.
+    /// Those of them that a timer has ended. Only rules 2 count these as met.
     pub orders_overdue: usize,
     /// It ended before the book did, so the taker's rest would cross the book.
     pub stopped: bool,
@@ -56,23 +56,23 @@ pub struct Plan {
 }
 
 impl Engine {
-    /// Works out what `taker` would do to at most `most` resting orders, and clears the dead among them.
+    /// Works out what `taker` would do to at most `most` resting orders, and clears those that have ended.
     pub(crate) fn plan(&mut self, taker: &Taker, most: usize) -> Reach {
         let mut plan = mem::take(&mut self.plan);
         let Plan { steps, makers } = &mut plan;
         steps.clear();
         makers.clear();
         self.ledger.prefetch_account(taker.account);
-        let (mut reach, mut dead) = (Reach::default(), Vec::new());
+        let (mut reach, mut ended) = (Reach::default(), Vec::new());
         let (book, mut price) = ((taker.market, taker.side.opposite()), None);
         let debtors = self.debtors();
-        'levels: while let Some((next, queue)) =
+        'levels: while let Some((next, level)) =
             self.books.next_level(&mut self.orders, book, price, taker.limit)
         {
             price = Some(next);
-            for slot in self.books.queues.orders(queue) {
-                if self.sweeps.is_dead(&self.orders[slot]) {
-                    dead.push(slot);
+            for slot in self.books.in_turn(&self.orders, level) {
+                if self.is_ended(&self.orders[slot]) {
+                    ended.push(slot);
                     continue;
                 }
                 if reach.orders_met == most {
@@ -115,8 +115,8 @@ impl Engine {
             }
         }
         self.plan = plan;
-        if !dead.is_empty() {
-            self.remove_dead(&dead);
+        if !ended.is_empty() {
+            self.remove_ended(ended);
         }
         reach
     }

@@ -56,6 +56,9 @@ impl Engine {
             return tell(self.skip(routed, content));
         }
         let is_void = self.is_signed_in_vain(routed);
+        if self.any_overdue() {
+            self.fire_overdue_before(entry);
+        }
         // The cancel of an order that rests. This is the path that a burst takes, so its key's row is written once.
         if let Action::Cancel { order } = entry.action
             && !is_void

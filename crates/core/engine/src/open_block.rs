@@ -1,5 +1,6 @@
 //! The block that is being built: its records so far, and the messages that wait for its seal.
 
+use foldhash::HashMap;
 use tidewater_types::action::{Fingerprint, Operation};
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::detail::{Detail, Traded};
@@ -10,6 +11,7 @@ use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Reject
 use crate::body::Body;
 use crate::keys::Ticket;
 use crate::order::Resting;
+use crate::placement::name_of;
 use crate::prefetch::Guesses;
 use crate::store::prefetch_beyond;
 use crate::ticks::Priority;
@@ -131,6 +133,8 @@ pub struct OpenBlock {
     pub duplicates: u32,
     /// By phase.
     pub queues: [Vec<(Entry, Claim)>; 5],
+    /// The phase and place of the first so many of each queue. Few messages are looked for, so it is filled on demand.
+    places: (HashMap<OrderRef, (usize, usize)>, [usize; 5]),
     /// The priorities that later copies of queued takes would have had.
     pub retries: Vec<(OrderRef, Priority)>,
     /// Later copies of queued keys, whose gateways also want the outcome.
@@ -147,6 +151,32 @@ impl OpenBlock {
     /// Whether nothing has been committed since the last seal.
     pub fn is_empty(&self) -> bool {
         self.body.is_empty() && self.queues.iter().flatten().all(|(_, claim)| claim.has_waited)
+    }
+
+    /// Not for use during a seal, and nor is the next.
+    pub fn queued_order(&mut self, name: OrderRef) -> Option<(Order, Claim)> {
+        self.find(name).and_then(|(entry, claim)| Some((*entry.action.order()?, *claim)))
+    }
+
+    /// Whether a message with this name is queued, and is no order.
+    pub fn is_queued_other(&mut self, name: OrderRef) -> bool {
+        let others = [Phase::Prices, Phase::Deposits, Phase::Last];
+        others.iter().any(|&phase| !self.queues[phase as usize].is_empty())
+            && self.find(name).is_some_and(|(entry, _)| entry.action.order().is_none())
+    }
+
+    fn find(&mut self, name: OrderRef) -> Option<&(Entry, Claim)> {
+        let (places, counts) = &mut self.places;
+        for (phase, (queue, count)) in self.queues.iter().zip(counts).enumerate() {
+            places.extend((*count..queue.len()).map(|at| (name_of(&queue[at].0), (phase, at))));
+            *count = queue.len();
+        }
+        places.get(&name).map(|&(phase, at)| &self.queues[phase][at])
+    }
+
+    /// Call before the queues run.
+    pub fn forget_queued(&mut self) {
+        self.places = Default::default();
     }
 
     #[inline]

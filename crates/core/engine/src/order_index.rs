@@ -10,12 +10,13 @@ use std::num::NonZeroU64;
 use tidewater_types::{AccountId, Key, MarketId, SenderId};
 
 use crate::fences::Scope;
+use crate::limits::sized;
 use crate::order::{ListEnds, Resting};
 use crate::scope_index::ScopeIndex;
 use crate::store::{Keyed, NONE, Slab, Slot, Table, pair};
 
 /// The mean number of orders from one skip pointer to the next.
-const SKIP_GAP: u32 = 32;
+const SKIP_GAP: u32 = sized(32, 2) as u32;
 
 #[derive(Clone)]
 #[repr(align(64))]
@@ -160,7 +161,7 @@ impl OrderIndex {
 
     /// Every order list of the account that holds orders, and perhaps others.
     pub fn of_account(&self, account: AccountId) -> Vec<Slot> {
-        self.scopes.in_scope(Scope { sender: None, account: Some(account), market: None })
+        self.scopes.of_account(account)
     }
 }
 

@@ -24,6 +24,9 @@ impl Engine {
         self.order_index.add(&mut self.orders, slot);
         self.tombstones.count_new_order(&order);
         self.expose(&order, order.remaining.0.into());
+        if self.sweeps.any() {
+            self.sweeps.note_later(&order);
+        }
         if order.reduce_only {
             self.reduce_only.add(&order, slot);
         }

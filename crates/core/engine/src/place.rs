@@ -1,10 +1,12 @@
 //! Placing an order: its checks, in the order that they are made, and what is left to rest.
 
 use tidewater_types::block::OrderRef;
+use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, Effect, Order, Price, Rejection, SenderId, Size, TimeInForce};
 
 use crate::Engine;
 use crate::account::closable;
+use crate::kept_places::may_rest;
 use crate::limits::{
     MAX_MATCHES, MAX_OPEN_ORDERS, MAX_POSITION_LOTS, STEPS_PER_ORDER_MET, has_room_for_order,
 };
@@ -14,10 +16,6 @@ use crate::order_index::OrderList;
 use crate::prefetch::Guesses;
 use crate::store::Slot;
 use crate::ticks::Priority;
-
-fn may_rest(order: &Order) -> bool {
-    matches!(order.time_in_force, TimeInForce::GoodTillCancelled | TimeInForce::PostOnly)
-}
 
 impl Engine {
     /// The order list must be right. `inherited` is how much of its size the orders that it amends have filled.
@@ -43,7 +41,7 @@ impl Engine {
                 result => break result?,
             }
         };
-        if self.sweeps.any() && self.crosses(order, price) {
+        if self.any_ended() && self.crosses(order, price) {
             self.clear_front((market, side.opposite()), price);
         }
 
@@ -98,6 +96,10 @@ impl Engine {
         // A large sweep since it got its priority has killed only what rested then.
         if self.sweeps.any() && self.sweeps.is_dead(&{ rest }) {
             rest.priority = self.totals.ticks.rejoin(priority);
+            #[cfg(test)]
+            {
+                self.sweeps.has_put_back = true;
+            }
         }
         if reduce_only && rest.remaining.0 > 0 {
             rest.remaining = self.backed_part(&{ rest });
@@ -180,8 +182,10 @@ impl Engine {
             return Err(Rejection::TooSmall);
         }
         let open = self.tombstones.open_orders(order.account);
+        let fits =
+            |dead: usize| has_room_for_order(open, self.orders.len() - dead, self.ledger.accounts.len());
         let has_room = open.max(self.tombstones.sent_orders(sender)) < MAX_OPEN_ORDERS
-            && has_room_for_order(open, self.orders.len(), self.ledger.accounts.len());
+            && (fits(0) || self.rules >= Rules::V3 && fits(self.sweeps.dead()));
         if !has_room && may_rest(order) {
             return Err(Rejection::TooManyOrders);
         }

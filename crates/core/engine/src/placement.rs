@@ -3,11 +3,13 @@
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::detail::Detail;
 use tidewater_types::orders::Predecessor;
+use tidewater_types::seal::Rules;
 use tidewater_types::{
     AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
 };
 
 use crate::Engine;
+use crate::kept_places::may_rest;
 use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::notes::Note;
 use crate::open_block::Claim;
@@ -25,7 +27,7 @@ fn is_smaller(order: &Order, size: u32, old: &Resting) -> bool {
     size < old.remaining.0
         && (order.price, order.side, order.market, order.account)
             == (old.price, old.side, old.market, old.account)
-        && matches!(order.time_in_force, TimeInForce::GoodTillCancelled | TimeInForce::PostOnly)
+        && may_rest(order)
 }
 
 impl Engine {
@@ -53,14 +55,21 @@ impl Engine {
             }
             None => {
                 let is_queued = self.is_queued(name.sender, old.key());
-                self.cancel_absent(name, old.key(), cause).and_then(|old| {
-                    if old.is_some() || is_queued { Ok(old) } else { Err(Rejection::UnknownOrder) }
-                })
+                match self.cancel_absent(name, old.key(), cause) {
+                    Ok(None) if !is_queued => Err(Rejection::UnknownOrder),
+                    Ok(None) if self.was_stopped(OrderRef { key: old.key(), ..name }) => {
+                        Err(Rejection::OrderGone)
+                    }
+                    ended => ended,
+                }
             }
         };
         match ended {
             Ok(Some(old)) if is_smaller(order, order.size.0.saturating_sub(claim.filled.0), &old) => {
-                claim.priority = old.priority;
+                self.keep_place(entry, order, claim, old.priority);
+            }
+            Ok(None) if self.rules >= Rules::V3 && self.senders.check(name.sender).is_ok() => {
+                self.keep_queued_place(entry, order, claim, OrderRef { key: old.key(), ..name });
             }
             Ok(_) => {}
             Err(rejection) => {
@@ -69,6 +78,16 @@ impl Engine {
                 _ = self.cancel_early(name.sender, name.key);
             }
         }
+    }
+
+    /// Whether a queued order has been stopped by something that leaves no mark on its key, such as its owner's cancel.
+    fn was_stopped(&mut self, name: OrderRef) -> bool {
+        self.rules >= Rules::V3
+            && self.block.queued_order(name).is_some_and(|(Order { account, market, .. }, _)| {
+                self.senders.check(name.sender).is_ok()
+                    && self.ledger.owner(account).is_ok()
+                    && self.is_barred(name, (account, market))
+            })
     }
 
     /// What has filled of the order that the sender names by this key.
@@ -82,6 +101,7 @@ impl Engine {
     pub(crate) fn order_meant(&self, sender: SenderId, key: Key) -> Option<OrderRef> {
         let is_senders = |name: &OrderRef| {
             let order = self.orders.by_id(order_id(name.sender, key));
+            let order = order.filter(|order| self.rules < Rules::V3 || !self.is_ended(order));
             order.is_some_and(|order| name.sender == sender || self.ledger.owner(order.account) == Ok(sender))
         };
         let agents = self.grants.agents(sender).take(MAX_AGENTS_SEARCHED);
@@ -107,6 +127,11 @@ impl Engine {
     ) -> Result<Effect, Rejection> {
         if let Some(Predecessor::Amend(_)) = entry.action.predecessor() {
             claim.filled = self.notes.take(name_of(entry)).map_or(Size(0), |note| note.filled);
+        }
+        if entry.action.predecessor().is_some()
+            && let Some(kept) = self.kept_places.take(name_of(entry))
+        {
+            claim.priority = kept.priority;
         }
         let result = self.run_order(entry, order, claim, self.keys.is_cancelled(claim.ticket));
         if let Ok(Effect::Placed { filled: Size(1..), .. }) = result {
@@ -152,15 +177,26 @@ impl Engine {
     #[inline(always)]
     pub(crate) fn check_uncancelled(
         &self,
-        &Entry { sender, key, .. }: &Entry,
-        (account, market): (AccountId, MarketId),
+        entry: &Entry,
+        place: (AccountId, MarketId),
         is_cancelled: bool,
     ) -> Result<(), Rejection> {
-        let is_stopped = is_cancelled
-            || self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at)
+        if is_cancelled || self.is_barred(name_of(entry), place) {
+            Err(Rejection::CancelledFirst)
+        } else {
+            Ok(())
+        }
+    }
+
+    #[inline(always)]
+    fn is_barred(
+        &self,
+        OrderRef { sender, key }: OrderRef,
+        (account, market): (AccountId, MarketId),
+    ) -> bool {
+        self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at)
             || self.fences.stops(sender, account, market, key)
-            || self.early_cancels.stops(key, || self.ledger.accounts[account.0].owner);
-        if is_stopped { Err(Rejection::CancelledFirst) } else { Ok(()) }
+            || self.early_cancels.stops(key, || self.ledger.accounts[account.0].owner)
     }
 
     #[inline(always)]

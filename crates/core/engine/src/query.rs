@@ -121,7 +121,7 @@ impl Engine {
             equity: Money(standing.equity),
             initial_margin: Money(standing.initial - self.overstated_margin(account)),
             maintenance_margin: Money(standing.maintenance),
-            open_orders: self.tombstones.open_orders(account) - self.dead_on(account).count() as u32,
+            open_orders: self.tombstones.open_orders(account) - self.ended_on(account).count() as u32,
             positions: self.position_views(account),
             grants,
         }
@@ -130,7 +130,7 @@ impl Engine {
     /// The initial margin that the account's tombstones and dead orders still hold.
     fn overstated_margin(&self, account: AccountId) -> i128 {
         let mut exact = BTreeMap::new();
-        for order in self.overstating(account).chain(self.dead_on(account)) {
+        for order in self.overstating(account).chain(self.ended_on(account)) {
             let slot = self.order_index.slab[order.list()].position;
             let (_, position) = exact.entry(order.market).or_insert((slot, self.ledger.positions[slot]));
             position.open_lots[order.side as usize] -= i64::from(order.remaining.0);
@@ -156,7 +156,7 @@ impl Engine {
     fn open_orders(&self, account: AccountId, after: Option<OrderRef>) -> (Vec<OpenOrder>, bool) {
         let head = |from: Option<Slot>| {
             ListEnds::forwards(&self.orders, from)
-                .find(|&slot| !self.orders[slot].is_tombstone() && !self.sweeps.is_dead(&self.orders[slot]))
+                .find(|&slot| !self.orders[slot].is_tombstone() && !self.is_ended(&self.orders[slot]))
         };
         let first = |list: Slot| {
             let key =

@@ -22,6 +22,14 @@ fn some_run(run: u32) -> Option<u32> {
 pub struct QueuePlace(NonZeroU32);
 
 impl QueuePlace {
+    /// In no queue. No venue has so many orders that a run has this number.
+    pub const APART: Self = Self(NonZeroU32::new(FLAG - 1).unwrap());
+
+    #[inline(always)]
+    pub fn is_apart(self) -> bool {
+        self.0.get() % FLAG == Self::APART.0.get()
+    }
+
     #[inline(always)]
     fn new(run: u32, cell: u32) -> Self {
         Self(NonZeroU32::MIN.saturating_add(run * CELLS + cell))
@@ -125,13 +133,14 @@ impl Queues {
 
     #[inline(always)]
     pub fn prefetch_place(&self, place: QueuePlace) {
-        prefetch(&self.runs[place.run()]);
+        self.runs.prefetch(place.run());
     }
 
     #[inline(always)]
     pub fn prefetch_end(&self, queue: Queue) {
+        // A level may have only stragglers.
+        let Some(cells) = self.cells.get(queue.last) else { return };
         prefetch(&self.runs[queue.last]);
-        let cells = &self.cells[queue.last];
         prefetch(&cells[0]);
         prefetch(&cells[CELLS as usize / 2]);
     }

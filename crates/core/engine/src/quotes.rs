@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::orders::{Ladder, QuoteSlot, Quoted};
+use tidewater_types::seal::Rules;
 use tidewater_types::{Effect, Entry, Order, Rejection, Size, TimeInForce};
 
 use crate::Engine;
@@ -76,10 +77,22 @@ impl Engine {
         verdict.map(|()| Effect::Quoted { bids, asks })
     }
 
-    /// Their keys are the least, so they come first in their order list.
-    fn quotes_of(&self, list: Slot) -> BTreeMap<QuoteSlot, Resting> {
-        let rows = self.rows_of(list).map(|slot| self.orders[slot]);
-        let quotes = rows.map_while(|order| Some((QuoteSlot::of(order.key)?, order)));
-        quotes.filter(|(_, order)| !order.is_tombstone() && !self.sweeps.is_dead(order)).collect()
+    /// Their keys are the least, so they come first in their order list. The dead are cleared, or each mass quote would
+    /// pass them again.
+    fn quotes_of(&mut self, list: Slot) -> BTreeMap<QuoteSlot, Resting> {
+        let (mut quotes, mut dead) = (BTreeMap::new(), Vec::new());
+        for row in self.rows_of(list) {
+            let order = self.orders[row];
+            match QuoteSlot::of(order.key) {
+                None => break,
+                Some(_) if order.is_tombstone() => {}
+                Some(_) if self.sweeps.is_dead(&order) => dead.push(row),
+                Some(slot) => _ = quotes.insert(slot, order),
+            }
+        }
+        if self.rules >= Rules::V3 && !dead.is_empty() {
+            self.remove_dead(&dead);
+        }
+        quotes
     }
 }

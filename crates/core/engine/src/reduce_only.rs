@@ -60,6 +60,10 @@ impl ReduceOnlyOrders {
         }
     }
 
+    pub fn lots(&self, account: AccountId, market: MarketId, side: Side) -> u64 {
+        self.groups.get(&(account, market, side)).map_or(0, |closing| closing.lots)
+    }
+
     /// Call when the account has traded on this side.
     #[inline]
     pub fn note_trade(&mut self, account: AccountId, market: MarketId, side: Side) {
@@ -111,10 +115,10 @@ impl Engine {
     }
 
     /// By how much the group and `more` lots outgrow the position. If they do, none of them is dead.
-    fn excess(&mut self, group @ (account, market, side): Group, more: u64) -> u64 {
+    fn excess(&mut self, (account, market, side): Group, more: u64) -> u64 {
         let position = self.ledger.positions.by_id((account, market)).map_or(0, |position| position.lots);
         loop {
-            let lots = self.reduce_only.groups.get(&group).map_or(0, |closing| closing.lots);
+            let lots = self.reduce_only.lots(account, market, side);
             let excess = (lots + more).saturating_sub(closable(position, side));
             if excess == 0 || !self.clear_some_on(account) {
                 return excess;

@@ -23,6 +23,7 @@ use crate::fences::{Fence, Fences};
 use crate::grants::{Grant, Grants};
 use crate::keys::{FrozenBucket, Keys};
 use crate::ledger::Ledger;
+use crate::limits::sized;
 use crate::market::{Market, Markets};
 use crate::order::{Location, Resting};
 use crate::prefetch::Guesses;
@@ -37,7 +38,7 @@ const VERSION: u32 = 5;
 const VERSION_OF_RULES_2: u32 = 4;
 const BUFFER_BYTES: usize = 1 << 16;
 /// Orders are gathered in runs that fit the cache, so that their misses overlap.
-const RESTORED_AT_ONCE: usize = 1024;
+const RESTORED_AT_ONCE: usize = sized(1024, 4);
 
 /// The state after one block. It shares memory with the engine, which copies a row before changing
 /// it, so write it soon.
@@ -249,6 +250,7 @@ impl Saved {
         }
         engine.books.take_changes().for_each(drop);
         engine.restore_side_tables(self.side_tables);
+        engine.note_overdue();
         engine.restore_waiting(self.waiting).then_some(engine)
     }
 }

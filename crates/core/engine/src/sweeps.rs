@@ -9,101 +9,46 @@
 //! sender and market in it. One that shares orders with another that is still being cleared removes its own
 //! at once.
 
-use std::collections::BTreeMap;
+mod pending;
 
-use borsh::{BorshDeserialize, BorshSerialize};
-use foldhash::HashMap;
-use tidewater_types::block::{Record, Removal};
-use tidewater_types::{AccountId, MarketId, Price, SenderId, Side, orders};
+use tidewater_types::block::Removal;
+use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
+pub use self::pending::{Sweep, Sweeps};
 use crate::Engine;
 use crate::fences::Scope;
-use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, ORDERS_PER_SEARCH_STEP, SMALL_SWEEP};
+use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, ORDERS_PER_SEARCH_STEP, SMALL_SWEEP, sized};
 use crate::order::{ListEnds, Resting};
 use crate::order_index::ListId;
-use crate::store::{Keyed, Slot};
-use crate::ticks::Cut;
+use crate::store::{Keyed, Slot, note_reads};
 
 /// Order lists whose orders are loaded together.
-const WINDOW: usize = 32;
+const WINDOW: usize = sized(32, 2);
 /// The most that one gap between blocks counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
 const LONGEST_STEP_MS: u64 = 250;
-
-#[derive(Clone, BorshSerialize, BorshDeserialize)]
-pub struct Sweep {
-    scope: Scope,
-    cause: Removal,
-    cut: Cut,
-    /// Its dead orders that are still on the books. Never 0.
-    pending: u32,
-    /// The time that is left to clear them. Never 0.
-    left_ms: u64,
-}
-
-impl Sweep {
-    fn record(&self) -> Record {
-        let Self { scope: Scope { sender, account, market }, cause, pending, .. } = *self;
-        Record::Sweep(orders::Sweep { sender, account, market, cause, pending })
-    }
-}
-
-#[derive(Default)]
-pub struct Sweeps {
-    by_scope: HashMap<Scope, Sweep>,
-    /// The order lists that may still hold a sweep's dead, once it has been asked to clear some. Derived.
-    unvisited: HashMap<Scope, BTreeMap<ListId, Slot>>,
-}
-
-impl Sweeps {
-    pub fn restore(sweeps: Vec<Sweep>) -> Self {
-        Self { by_scope: sweeps.into_iter().map(|sweep| (sweep.scope, sweep)).collect(), ..Self::default() }
-    }
-
-    /// The most urgent first.
-    pub fn list(&self) -> Vec<Sweep> {
-        let mut sweeps: Vec<_> = self.by_scope.values().cloned().collect();
-        sweeps.sort_unstable_by_key(|sweep| (sweep.left_ms, sweep.scope));
-        sweeps
-    }
-
-    #[inline(always)]
-    pub fn any(&self) -> bool {
-        !self.by_scope.is_empty()
-    }
-
-    #[inline(always)]
-    pub fn is_dead(&self, order: &Resting) -> bool {
-        self.any() && self.killer(order).is_some()
-    }
-
-    #[inline(never)]
-    fn killer(&self, order: &Resting) -> Option<Scope> {
-        let mut sweeps = self.covering((order.account, order.sender, order.market));
-        sweeps.find(|sweep| sweep.cut.is_after(order.priority)).map(|sweep| sweep.scope)
-    }
-
-    fn covering(&self, (account, sender, market): ListId) -> impl Iterator<Item = &Sweep> {
-        Scope::around(sender, account, market).filter_map(|scope| self.by_scope.get(&scope))
-    }
-}
 
 impl Engine {
     /// Ends every order that rests in `scope`, and returns how many were alive.
     pub(crate) fn sweep_all(&mut self, scope: Scope, cause: Removal) -> usize {
+        if !matches!(cause, Removal::DeadMan | Removal::GrantExpired) {
+            self.fire_overdue_in(scope);
+        }
         self.meter.steps += self.search_steps(scope);
-        let orders = if self.most_in(scope) > SMALL_SWEEP { self.count(scope) } else { 0 };
-        if orders > SMALL_SWEEP && self.overlapping(scope).iter().all(|&other| other == scope) {
+        let small = self.pace.small_sweep;
+        let orders = if self.most_in(scope) > small { self.count(scope) } else { 0 };
+        if orders > small && self.overlapping(scope).iter().all(|&other| other == scope) {
             let earlier = self.sweeps.by_scope.get(&scope);
             let alive = orders - earlier.map_or(0, |sweep| sweep.pending);
             if alive == 0 {
+                self.sweeps.later.insert(scope, Default::default());
                 return 0;
             }
             if earlier.is_none_or(|sweep| sweep.cause == cause) {
                 let left_ms = earlier.map_or(CLEARING_MS, |sweep| sweep.left_ms);
                 let sweep = Sweep { scope, cause, cut: self.totals.ticks.cut(), pending: orders, left_ms };
                 self.block.record(&sweep.record());
-                self.sweeps.unvisited.remove(&scope);
-                self.sweeps.by_scope.insert(scope, sweep);
+                self.revisit_later(scope);
+                self.sweeps.insert(sweep);
                 return alive as usize;
             }
         }
@@ -113,6 +58,16 @@ impl Engine {
             slots.extend(window.iter().flat_map(|&list| self.rows_of(list)));
         }
         self.remove_rows(&slots, cause)
+    }
+
+    /// The orders that came after the scope's last sweep are dead too now, so their lists must be visited again.
+    fn revisit_later(&mut self, scope: Scope) {
+        let later = self.sweeps.later.insert(scope, Default::default());
+        if let (Some(later), Some(mut unvisited)) = (later, self.sweeps.unvisited.remove(&scope)) {
+            let lists = later.into_iter().filter_map(|id| self.orders.by_id(id)).map(Resting::list);
+            unvisited.extend(lists.map(|list| (self.order_index.slab[list].id(), list)));
+            self.sweeps.unvisited.insert(scope, unvisited);
+        }
     }
 
     /// If an order that has just left the book was dead, records that and says so.
@@ -125,8 +80,7 @@ impl Engine {
         sweep.pending -= 1;
         if sweep.pending == 0 {
             self.block.record(&sweep.record());
-            self.sweeps.by_scope.remove(&scope);
-            self.sweeps.unvisited.remove(&scope);
+            self.sweeps.remove(scope);
         }
         true
     }
@@ -150,38 +104,51 @@ impl Engine {
         }
     }
 
-    /// Clears a few of the account's dead orders. False if it has none.
+    /// Clears a few of the account's orders that have ended. False if it has none.
     pub(crate) fn clear_some_on(&mut self, account: AccountId) -> bool {
-        let sweeps = self.overlapping(Scope { sender: None, account: Some(account), market: None });
-        sweeps.into_iter().any(|scope| self.clear(scope, Some(account), SMALL_SWEEP as usize) > 0)
+        if self.fire_overdue_in(Scope::of_account(account)) {
+            return true;
+        }
+        if !self.sweeps.any() || self.sweeps.clear_accounts.contains(&account) {
+            return false;
+        }
+        let mut sweeps = self.overlapping(Scope::of_account(account)).into_iter();
+        let has_cleared = sweeps.any(|scope| self.clear(scope, Some(account), SMALL_SWEEP as usize) > 0);
+        self.sweeps.clear_accounts.extend((!has_cleared).then_some(account));
+        has_cleared
     }
 
-    /// Clears a few dead orders, of a sweep that may have killed some of the sender's. False if there is none.
+    /// Clears a few orders, of a sweep or a timer that may have ended some of the sender's. False if there is none.
     pub(crate) fn clear_some_of(&mut self, sender: SenderId) -> bool {
-        let sweeps = self.overlapping(Scope { sender: Some(sender), account: None, market: None });
-        sweeps.into_iter().any(|scope| self.clear(scope, None, SMALL_SWEEP as usize) > 0)
+        let scope = Scope::of_sender(sender);
+        self.fire_overdue_in(scope)
+            || self
+                .overlapping(scope)
+                .into_iter()
+                .any(|scope| self.clear(scope, None, SMALL_SWEEP as usize) > 0)
     }
 
-    /// Clears the dead from the front of one side of a book, as far as `limit`.
+    /// Clears the orders that have ended from the front of one side of a book, as far as `limit`.
     pub(crate) fn clear_front(&mut self, book: (MarketId, Side), limit: Price) {
-        while let Some((_, queue)) = self.books.next_level(&mut self.orders, book, None, limit) {
-            let is_dead = |&slot: &Slot| self.sweeps.is_dead(&self.orders[slot]);
-            let dead: Vec<Slot> = self.books.queues.orders(queue).take_while(is_dead).collect();
-            if dead.is_empty() {
+        while let Some((_, level)) = self.books.next_level(&mut self.orders, book, None, limit) {
+            let orders = self.books.in_turn(&self.orders, level);
+            let ended: Vec<Slot> = orders.take_while(|&slot| self.is_ended(&self.orders[slot])).collect();
+            if ended.is_empty() {
                 return;
             }
-            self.remove_dead(&dead);
+            self.remove_ended(ended);
         }
     }
 
-    /// The account's dead orders, in no order.
-    pub(crate) fn dead_on(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
-        let lists = if self.sweeps.any() { self.order_index.of_account(account) } else { Vec::new() };
-        let is_covered =
-            |&list: &Slot| self.sweeps.covering(self.order_index.slab[list].id()).next().is_some();
+    /// The account's orders that have ended, in no order.
+    pub(crate) fn ended_on(&self, account: AccountId) -> impl Iterator<Item = &Resting> {
+        let lists = if self.any_ended() { self.order_index.of_account(account) } else { Vec::new() };
+        let is_covered = move |&list: &Slot| {
+            let id @ (_, sender, _) = self.order_index.slab[list].id();
+            self.sweeps.covering(id).next().is_some() || self.is_overdue(account, sender)
+        };
         let rows = lists.into_iter().filter(is_covered).flat_map(|list| self.rows_of(list));
-        rows.map(|slot| &self.orders[slot])
-            .filter(|order| !order.is_tombstone() && self.sweeps.is_dead(order))
+        rows.map(|slot| &self.orders[slot]).filter(|order| !order.is_tombstone() && self.is_ended(order))
     }
 
     pub(crate) fn remove_dead(&mut self, slots: &[Slot]) {
@@ -230,6 +197,11 @@ impl Engine {
         ListEnds::forwards(&self.orders, self.order_index.slab[list].orders.first())
     }
 
+    /// Whether the order list holds more than tombstones. Unlike its length, that is the same on every replica.
+    pub(crate) fn has_orders(&self, list: Slot) -> bool {
+        self.rows_of(list).any(|slot| !self.orders[slot].is_tombstone())
+    }
+
     /// Returns how many were alive.
     fn remove_rows(&mut self, slots: &[Slot], cause: Removal) -> usize {
         let mut removed = 0;
@@ -247,9 +219,18 @@ impl Engine {
 
     /// The scopes of the large sweeps that share an order with `scope`, in order.
     fn overlapping(&mut self, scope: Scope) -> Vec<Scope> {
-        let mut others: Vec<Scope> = self.sweeps.by_scope.keys().copied().collect();
-        others.retain(|&other| scope.meet(other).is_some_and(|both| self.count(both) > 0));
+        let mut others: Vec<Scope> = if self.order_index.scopes.most_in(scope) < self.sweeps.by_scope.len() {
+            let lists = self.order_index.scopes.in_scope(scope).into_iter();
+            let sweeps = lists.flat_map(|list| self.sweeps.covering(self.order_index.slab[list].id()));
+            sweeps.map(|sweep| sweep.scope).collect()
+        } else {
+            self.sweeps.by_scope.keys().copied().collect()
+        };
+        note_reads(others.len());
+        others.retain(|&other| scope.meet(other).is_some());
         others.sort_unstable();
+        others.dedup();
+        others.retain(|&other| scope.meet(other).is_some_and(|both| both == other || self.count(both) > 0));
         others
     }
 
@@ -261,28 +242,33 @@ impl Engine {
 
     /// For the orders among which those in `scope` must be picked out, less any that may be dead.
     pub(crate) fn search_steps(&self, scope: Scope) -> usize {
-        if scope.market.is_none() && scope.sender.is_some() != scope.account.is_some() {
+        let most = self.most_in(scope) as usize;
+        if scope.is_whole() || most < ORDERS_PER_SEARCH_STEP {
             return 0;
         }
-        let wider = self.sweeps.by_scope.values().filter(|it| {
-            let Scope { sender, account, .. } = it.scope;
-            sender.is_some() && sender == scope.sender || account.is_some() && account == scope.account
-        });
-        self.most_in(scope).saturating_sub(wider.map(|sweep| sweep.pending).sum()) as usize
-            / ORDERS_PER_SEARCH_STEP
+        most.saturating_sub(self.sweeps.dead_near(scope) as usize) / ORDERS_PER_SEARCH_STEP
     }
 
-    /// The orders in `scope`, dead or alive. It reads none of them.
+    /// The orders in `scope`, dead or alive. It reads none of the dead.
     fn count(&mut self, scope: Scope) -> u32 {
         let most = self.most_in(scope);
-        if most == 0 || scope.market.is_none() && scope.sender.is_some() != scope.account.is_some() {
+        if most == 0 || scope.is_whole() {
             return most;
         }
-        let lists = self.order_index.scopes.in_scope(scope).into_iter();
+        if let Some(later) = self.sweeps.later.get_mut(&scope) {
+            later.retain(|&id| self.orders.find(id).is_some());
+            later.shrink_to_fit();
+            return self.sweeps.by_scope[&scope].pending + later.len() as u32;
+        }
+        let lists = self.order_index.scopes.in_scope(scope);
         let exact = |list: Slot| {
             self.reclaim_all(self.order_index.slab[list].account);
-            self.order_index.slab[list].len
+            let len = self.order_index.slab[list].len;
+            if len == 0 {
+                self.order_index.scopes.remove(&mut self.order_index.slab, list);
+            }
+            len
         };
-        lists.map(exact).sum()
+        lists.into_iter().map(exact).sum()
     }
 }

@@ -10,6 +10,7 @@ use tidewater_types::seal::Seal;
 use tidewater_types::{Class, Entry, HolderId, SenderId};
 
 use crate::Engine;
+use crate::limits::sized;
 use crate::open_block::Claim;
 
 /// An idle venue takes half of its capacity for this long at once, and a quiet holder its share for this long.
@@ -17,7 +18,7 @@ const BURST_MS: u64 = 100;
 /// The most that one gap between blocks counts for.
 const LONGEST_BLOCK_MS: u64 = 200;
 /// However low the capacity, a seal has time for this: about a millisecond's work.
-const LEAST_COST: u64 = 32_768;
+const LEAST_COST: u64 = sized(32_768, 4) as u64;
 
 /// For one seal. It counts only cost beyond list prices, since admission has bounded the rest.
 pub struct TakeTurns {

@@ -7,9 +7,7 @@
 //! switches that are due together, with three orders each, take 40 blocks.
 //!
 //! Nothing trades past its timer meanwhile. An expired grant gives no authority, a due switch stops the
-//! orders created before its time, and a resting order of either is removed when a match reaches it. Until
-//! then it shows on the book, and can turn a post-only order away. A switch that is set again before its turn
-//! does not fire.
+//! orders created before its time, and the resting orders of either [have ended](crate::overdue).
 
 use std::collections::{BTreeMap, BTreeSet};
 

@@ -14,13 +14,14 @@ use std::iter;
 use tidewater_types::{AccountId, SenderId};
 
 use crate::Engine;
+use crate::limits::sized;
 use crate::order::Resting;
 use crate::store::{NONE, Pages, Slot, some};
 
 /// Bounds the work of reclaiming or skipping all of one account's.
-const MAX_TOMBSTONES_PER_ACCOUNT: u32 = 256;
+const MAX_TOMBSTONES_PER_ACCOUNT: u32 = sized(256, 6) as u32;
 /// Rows reclaimed or accounts passed in each block, for the sake of those that place nothing more.
-const TIDY_STEPS_PER_BLOCK: usize = 16;
+const TIDY_STEPS_PER_BLOCK: usize = sized(16, 1);
 
 #[derive(Clone, Copy)]
 struct AccountOrders {

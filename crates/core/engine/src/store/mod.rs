@@ -4,6 +4,7 @@ mod bits;
 mod heap;
 mod index;
 mod pages;
+mod reads;
 mod slab;
 mod slot;
 mod table;
@@ -11,6 +12,9 @@ mod table;
 pub use bits::Bits;
 pub use heap::{Heap, Places};
 pub use pages::{Frozen, Pages};
+#[cfg(test)]
+pub use reads::READS;
+pub use reads::note_reads;
 pub use slab::{Cursor, Keyed, Sighting, Slab};
 pub use slot::{Address, NONE, Numbered, Slot, some};
 pub use table::{Extended, FrozenTable, Row, Sum, Table};

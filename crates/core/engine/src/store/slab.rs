@@ -160,6 +160,7 @@ impl<T, A: Address<T>> IndexOp<A> for Slab<T> {
 
     #[inline(always)]
     fn index(&self, at: A) -> &T {
+        super::note_reads(1);
         self.rows[at.slot().0].as_ref().expect("the slot holds a row")
     }
 }

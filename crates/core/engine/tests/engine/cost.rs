@@ -1,5 +1,6 @@
 //! What messages cost, and the turns that costly takes get.
 
+use tidewater_engine::limits::TIMER_STEPS_PER_BLOCK;
 use tidewater_types::block::Record;
 use tidewater_types::detail::Detail;
 use tidewater_types::peer::Bill;
@@ -62,7 +63,7 @@ fn neither_a_sweep_nor_its_dead_orders_cost_anything() {
 #[test]
 fn orders_that_a_timer_has_ended_cost_a_taker_nothing_while_they_wait_for_their_removal() {
     let (mut venue, [_, taker, _]) = book(0);
-    let makers: Vec<_> = (0..40).map(|_| venue.open(RICH)).collect();
+    let makers: Vec<_> = (0..80).map(|_| venue.open(RICH)).collect();
     venue.seal();
     for (maker, account) in makers {
         (0..200)
@@ -71,9 +72,13 @@ fn orders_that_a_timer_has_ended_cost_a_taker_nothing_while_they_wait_for_their_
     }
     venue.seal();
     venue.wait(20);
+    venue.seal();
     take(&mut venue, taker, 1);
+    assert!(
+        venue.engine.resting_orders() > 2 * TIMER_STEPS_PER_BLOCK,
+        "some must outlast the next seal's turns"
+    );
     assert_eq!(costs(&venue.seal()), []);
-    assert!(venue.engine.resting_orders() > 0);
 }
 
 #[test]

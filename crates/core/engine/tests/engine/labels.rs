@@ -54,3 +54,25 @@ fn a_cancel_by_label_pays_for_the_queued_orders_that_it_meets() {
     venue.send(ann, by_label());
     assert_eq!(venue.engine.extra_work_total(), MAX_CANCELS as u64 - 32);
 }
+
+#[test]
+fn dead_orders_do_not_count_towards_a_label() {
+    let (mut venue, ann, account) = open();
+    let bid = post_only(account, Side::Buy, 1, 9_900);
+    for action in [Action::Place(bid), labelled(bid)] {
+        (0..MAX_CANCELS).for_each(|_| _ = venue.send(ann, action.clone()));
+    }
+    venue.send(ann, Action::CancelAll { account: None, market: None, agent: None });
+    assert!(matches!(venue.run(ann, labelled(bid)), Effect::Placed { resting: Size(1), .. }));
+}
+
+/// Its key may come from another clock than the cancel's, and it has been acknowledged just as one that rests has.
+#[test]
+fn a_cancel_by_label_stops_a_queued_order_whatever_its_key() {
+    let (mut venue, ann, account) = open();
+    let cancel = venue.entry(ann, by_label());
+    let later = venue.send(ann, labelled(order(account, Side::Buy, 1, 9_900)));
+    venue.commit(cancel);
+    venue.seal();
+    assert_eq!(venue.effect(ann, later), Effect::Rejected(Rejection::CancelledFirst));
+}

@@ -90,3 +90,26 @@ fn the_newest_signer_of_each_name_stands() {
     assert_eq!(venue.engine.query(link, &Query::Signers), Some(Answer::Signers(listed)));
     assert_eq!(run(&mut venue, SenderId::ORACLE, set(ended)), Effect::Rejected(NotAuthorised));
 }
+
+#[test]
+fn a_label_passes_along_a_chain_of_queued_replacements() {
+    let mut venue = Venue::new();
+    let (link, account) = add_link(&mut venue);
+    let mut last = None;
+    for cents in 9_900..9_904 {
+        last = Some(venue.send(link, labelled(order(account, Side::Buy, 1, cents), last)));
+    }
+    venue.seal();
+    assert!(is_placed(venue.effect(link, last.unwrap())));
+}
+
+#[test]
+fn a_dead_order_holds_no_label() {
+    let mut venue = Venue::new();
+    let (link, account) = add_link(&mut venue);
+    let bid = Order { time_in_force: TimeInForce::PostOnly, ..order(account, Side::Buy, 1, 100) };
+    (0..300).for_each(|_| _ = venue.send(link, Action::Place(bid)));
+    venue.send(link, labelled(bid, None));
+    venue.send(link, Action::CancelAll { account: None, market: None, agent: None });
+    assert!(is_placed(run(&mut venue, link, labelled(bid, None))));
+}

@@ -135,3 +135,30 @@ fn nothing_that_was_decided_a_year_ahead_bars_what_comes_after() {
     }
     assert_eq!(venue.run(SenderId::OPERATOR, control(Control::StopTrading)), Effect::Done);
 }
+
+#[test]
+fn orders_from_before_can_be_cancelled_by_name() {
+    let (mut venue, (owner, account)) = ahead();
+    let bid = Action::Place(post_only(account, Side::Buy, 1, 9_900));
+    let name = |key| block::OrderRef { sender: owner, key };
+    let [first, second] = [(); 2].map(|()| name(venue.send(owner, bid.clone())));
+    correct(&mut venue);
+    let fresh = name(venue.send(owner, bid));
+    let stranger = block::OrderRef { sender: SenderId(99), ..fresh };
+    for (sender, orders, removed) in
+        [(owner, vec![first, stranger, fresh], 2), (SenderId::OPERATOR, vec![first, second], 1)]
+    {
+        assert_eq!(venue.run(sender, Action::CancelMany { orders }), Effect::Swept { orders: removed });
+    }
+    assert_eq!(venue.run(owner, Action::Cancel { order: first.key }), Effect::Rejected(Rejection::OrderGone));
+}
+
+#[test]
+fn a_look_up_names_the_block_that_began_an_epoch_by_its_new_height() {
+    let (mut venue, (owner, account)) = ahead();
+    let key = venue.send(owner, Action::Place(post_only(account, Side::Buy, 1, 9_900)));
+    venue.engine.enter_epoch_of(Height(0).in_epoch(Epoch(10)));
+    venue.seal();
+    let Fate::Ran { outcome, .. } = venue.engine.fate(owner, key) else { panic!("it has not run") };
+    assert_eq!(outcome.height, venue.engine.header().height);
+}

@@ -4,7 +4,7 @@ use tidewater_engine::limits::{SMALL_SWEEP, TIMER_STEPS_PER_BLOCK};
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::*;
 
-use crate::venue::{Venue, order, restored};
+use crate::venue::{Venue, open_orders, order, post_only, restored};
 
 const CAUSES: [Removal; 2] = [Removal::DeadMan, Removal::GrantExpired];
 const RICH: i128 = 1 << 60;
@@ -75,15 +75,16 @@ fn nothing_trades_past_a_timer_that_waits() {
     for (cause, rejection) in CAUSES.into_iter().zip([Rejection::CancelledFirst, Rejection::NotAuthorised]) {
         let mut venue = Venue::new();
         let (hog @ (_, account), (taker, sells), at) = (venue.open(RICH), venue.open(RICH), venue.now + 100);
-        let agent = *arm(&mut venue, hog, cause, 4 * TIMER_STEPS_PER_BLOCK, at).last().unwrap();
+        let agents = arm(&mut venue, hog, cause, 4 * TIMER_STEPS_PER_BLOCK, at);
+        let &[sender, agent] = agents.last_chunk().unwrap();
         bid(&mut venue, agent, account, 1);
         let late = [TimeInForce::PostOnly, TimeInForce::GoodTillCancelled].map(|time_in_force| {
-            venue.entry(agent, Action::Place(Order { time_in_force, ..order(account, Side::Buy, 1, 9_900) }))
+            venue.entry(sender, Action::Place(Order { time_in_force, ..order(account, Side::Buy, 1, 9_900) }))
         });
         venue.wait(200);
         let keys = late.map(|entry| venue.commit(entry));
         assert!(!removes(&venue.seal(), agent, cause), "the timer should be waiting");
-        assert_eq!(keys.map(|key| venue.effect(agent, key)), [Effect::Rejected(rejection); 2]);
+        assert_eq!(keys.map(|key| venue.effect(sender, key)), [Effect::Rejected(rejection); 2]);
 
         venue.engine = restored(&venue.engine.snapshot());
         assert_eq!(venue.engine.may_read(agent, account), cause == Removal::DeadMan);
@@ -102,4 +103,19 @@ fn a_new_grant_does_not_revive_the_orders_of_an_expired_one() {
     venue.wait(200);
     venue.send(owner, Action::Grant { account, agent, markets: Vec::new(), expires: None });
     assert!(removes(&venue.seal(), agent, Removal::GrantExpired));
+}
+
+#[test]
+fn the_orders_of_a_timer_that_waits_do_not_show_or_turn_others_away() {
+    for cause in CAUSES {
+        let mut venue = Venue::new();
+        let (hog @ (_, account), (maker, sells), at) = (venue.open(RICH), venue.open(RICH), venue.now + 100);
+        let agent = *arm(&mut venue, hog, cause, 3 * TIMER_STEPS_PER_BLOCK, at).last().unwrap();
+        bid(&mut venue, agent, account, 1);
+        venue.wait(200);
+        assert!(!removes(&venue.seal(), agent, cause), "the timer should be waiting");
+        assert_eq!(open_orders(&venue, account), []);
+        let ask = venue.run(maker, Action::Place(post_only(sells, Side::Sell, 1, 9_900)));
+        assert!(matches!(ask, Effect::Placed { resting: Size(1), .. }));
+    }
 }

@@ -89,6 +89,10 @@ pub struct Reference {
     /// By their owners, whoever sends them.
     barred: BTreeSet<OrderRef>,
     vetoes: BTreeMap<OrderRef, Rejection>,
+    /// Queued orders that take their turn by the arrival of one that rested.
+    heirs: BTreeSet<OrderRef>,
+    /// Queued orders that take their own turn, and then rest in the place of another.
+    places: BTreeMap<OrderRef, OrderRef>,
     labels: BTreeMap<OrderRef, label::Label>,
     label_cancels: Vec<(OrderRef, label::Label)>,
     waited: BTreeSet<OrderRef>,

@@ -26,6 +26,10 @@ impl Reference {
         matches!(self.fate(name), Fate::Committed { .. })
     }
 
+    fn queued(&self, target: OrderRef) -> Option<&Entry> {
+        self.exchange.queue.iter().map(|routed| &routed.entry).find(|entry| name(entry) == target)
+    }
+
     fn rules(&self, sender: SenderId, account: AccountId) -> bool {
         sender.0 == 0 || self.exchange.owner(account) == Ok(sender)
     }
@@ -50,6 +54,7 @@ impl Reference {
         if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
             return Ok(Some(self.exchange.open.remove(at)));
         }
+        ensure(self.queued(target).is_none_or(|entry| entry.action.order().is_some()), UnknownOrder)?;
         if owner == SenderId::OPERATOR && !self.is_queued(target) {
             self.check_cancellable(by.key, key)?;
             _ = self.cancel_early(target);
@@ -80,7 +85,6 @@ impl Reference {
     pub fn cancel_many(&mut self, by: OrderRef, names: &[OrderRef]) -> Result<Effect, Rejection> {
         ensure(names.len() <= 200, OutOfRange)?;
         for name in names {
-            self.exchange.check_sender(name.sender)?;
             self.check_cancellable(by.key, name.key)?;
         }
         let mut orders = 0;
@@ -104,7 +108,13 @@ impl Reference {
         let (name, order, cause) = (name(entry), order_of(entry), Removal::Replaced { by: entry.key });
         let own = OrderRef { sender: name.sender, key: after.key() };
         let was_queued = self.is_queued(own);
-        let old = match self.cancel(name, own.key, cause) {
+        let queued = self.queued(own).and_then(|entry| entry.action.order().copied());
+        let was_stopped = self.exchange.check_sender(own.sender).is_ok()
+            && queued.is_some_and(|order| self.check_uncancelled(own, order) == Err(CancelledFirst));
+        let old = match self
+            .cancel(name, own.key, cause)
+            .and_then(|old| ensure(!was_stopped, OrderGone).map(|()| old))
+        {
             Ok(old) if old.is_some() || was_queued => old,
             failed => {
                 self.vetoes.insert(name, failed.err().unwrap_or(UnknownOrder));
@@ -116,16 +126,33 @@ impl Reference {
             let filled = self.exchange.filled(old.as_ref().map_or(own, |old| old.name));
             self.exchange.filled.insert(name, filled);
         }
-        let Some(old) = old else { return };
-        if old.name == own {
-            self.exchange.note_removal(&old, cause);
-        }
         let terms = |order: Order| (order.account, order.market, order.side, order.price);
-        if terms(order) == terms(old.order)
-            && order.size.0.saturating_sub(self.exchange.filled(name)) < old.order.size.0
-            && [TimeInForce::GoodTillCancelled, TimeInForce::PostOnly].contains(&order.time_in_force)
+        let rests =
+            |it: Order| [TimeInForce::GoodTillCancelled, TimeInForce::PostOnly].contains(&it.time_in_force);
+        let size = order.size.0.saturating_sub(self.exchange.filled(name));
+        let is_smaller =
+            |old: Order, left| terms(order) == terms(old) && size < left && rests(order) && rests(old);
+        if let Some(old) = old {
+            if old.name == own {
+                self.exchange.note_removal(&old, cause);
+            }
+            if is_smaller(old.order, old.order.size.0) {
+                self.exchange.arrivals.inherit(name, old.name);
+                self.heirs.extend((order.time_in_force != TimeInForce::PostOnly).then_some(name));
+            }
+        } else if let Some(old) = queued
+            && is_smaller(old, old.size.0.saturating_sub(self.exchange.filled(own)))
+            && self.exchange.check_sender(own.sender).is_ok()
         {
-            self.exchange.arrivals.inherit(name, old.name);
+            let place = self.places.get(&own).copied().unwrap_or(own);
+            if order.time_in_force == TimeInForce::PostOnly {
+                self.exchange.arrivals.inherit(name, place);
+            } else if self.heirs.contains(&own) {
+                self.exchange.arrivals.inherit(name, own);
+                self.heirs.insert(name);
+            } else {
+                self.places.insert(name, place);
+            }
         }
     }
 
@@ -212,6 +239,9 @@ impl Reference {
 
     pub fn place(&mut self, entry: &Entry) -> Result<Effect, Rejection> {
         self.check_standing(entry)?;
+        if let Some(&place) = self.places.get(&name(entry)) {
+            self.exchange.arrivals.inherit(name(entry), place);
+        }
         self.exchange.place(name(entry), order_of(entry))
     }
 

@@ -108,7 +108,14 @@ impl Exchange {
         };
         let reached = self.open_size(account, market, side) + size - against;
         ensure(fits(size, limits.max_order_value), GrantLimit)?;
-        ensure(order.reduce_only || fits(reached, limits.max_position_value), GrantLimit)?;
+        let is_opening = |it: &&Open| {
+            (it.order.account, it.order.market, it.order.side) == (account, market, side)
+                && !it.order.reduce_only
+        };
+        let opening: i128 =
+            self.open.iter().filter(is_opening).map(|open| i128::from(open.order.size.0)).sum();
+        let reached = if order.reduce_only { reached.min(opening) } else { reached };
+        ensure(fits(reached, limits.max_position_value), GrantLimit)?;
         ensure(
             sign * (limit - mark) * 10_000 <= mark * i128::from(limits.max_distance_bps.unwrap_or(u16::MAX)),
             GrantLimit,

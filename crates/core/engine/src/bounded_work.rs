@@ -1,0 +1,118 @@
+//! A message that pays only its list price must read no more rows of a large venue than of a small one.
+
+use tidewater_types::orders::Ladder;
+use tidewater_types::*;
+
+use crate::store::READS;
+use crate::venue::{Venue, post_only};
+
+const RICH: i128 = 1 << 50;
+const ALL: Action = Action::CancelAll { account: None, market: None, agent: None };
+
+type Round = Box<dyn FnMut(&mut Venue)>;
+
+/// `set_up` makes a venue of some size, and a round of messages to repeat in one block. The first rounds may do more.
+fn assert_bounded(set_up: impl Fn(&mut Venue, usize) -> Round) {
+    let [small, large] = [10, 30].map(|size| {
+        let mut venue = Venue::new();
+        venue.list("OTHER");
+        let mut round = set_up(&mut venue, size);
+        (0..2).for_each(|_| round(&mut venue));
+        READS.set(0);
+        (0..4).for_each(|_| round(&mut venue));
+        READS.get()
+    });
+    assert!(large <= small + 20, "{small} rows were read of the small venue, and {large} of the large");
+}
+
+fn bid(account: AccountId, size: u32) -> Action {
+    Action::Place(post_only(account, Side::Buy, size, 9_900))
+}
+
+/// So many traders, each with three bids.
+fn bidders(venue: &mut Venue, traders: usize) -> Vec<(SenderId, AccountId)> {
+    let traders: Vec<_> = (0..traders).map(|_| venue.open(RICH)).collect();
+    venue.seal();
+    traders
+        .iter()
+        .cycle()
+        .take(3 * traders.len())
+        .for_each(|&(owner, account)| _ = venue.send(owner, bid(account, 1)));
+    traders
+}
+
+/// An account on which so many agents have a bid each.
+fn agents_bid(venue: &mut Venue, agents: usize) -> (SenderId, AccountId) {
+    let (owner, account) = venue.open(RICH);
+    let agents: Vec<_> = (0..agents).map(|_| venue.onboard()).collect();
+    for &agent in &agents {
+        venue.send(owner, Action::Grant { account, agent, markets: Vec::new(), expires: None });
+    }
+    venue.seal();
+    agents.into_iter().for_each(|agent| _ = venue.send(agent, bid(account, 1)));
+    (owner, account)
+}
+
+#[test]
+fn an_order_that_keeps_its_place_at_the_front_of_a_long_queue() {
+    assert_bounded(|venue, size| {
+        let [(owner, account), (sweeper, other)] = [(); 2].map(|()| venue.open(RICH));
+        venue.seal();
+        let (mut old, mut lots) = (venue.send(owner, bid(account, 100)), 100);
+        bidders(venue, size);
+        (0..3).for_each(|_| _ = venue.send(sweeper, bid(other, 1)));
+        venue.send(sweeper, ALL);
+        Box::new(move |venue| {
+            lots -= 1;
+            old =
+                venue.send(owner, Action::Replace { old, order: post_only(account, Side::Buy, lots, 9_900) });
+            venue.send(owner, Action::Place(post_only(account, Side::Sell, 1, 9_900)));
+        })
+    });
+}
+
+#[test]
+fn a_cancel_all_in_a_market_where_the_account_has_nothing() {
+    assert_bounded(|venue, size| {
+        let (owner, account) = agents_bid(venue, size);
+        let action = Action::CancelAll { account: Some(account), market: Some(MarketId(1)), agent: None };
+        Box::new(move |venue| _ = venue.send(owner, action.clone()))
+    });
+}
+
+#[test]
+fn a_cancel_all_again_and_an_order_that_clears_some_of_its_dead() {
+    assert_bounded(|venue, size| {
+        let (owner, account) = agents_bid(venue, size);
+        let action = Action::CancelAll { account: Some(account), market: Some(MarketId(0)), agent: None };
+        Box::new(move |venue| {
+            venue.send(owner, bid(account, 1));
+            venue.send(owner, action.clone());
+            venue.engine.clear_some_on(account);
+        })
+    });
+}
+
+#[test]
+fn an_order_that_fails_while_many_others_sweep() {
+    assert_bounded(|venue, size| {
+        let (owner, account) = venue.open(1);
+        bidders(venue, size).into_iter().for_each(|(sender, _)| _ = venue.send(sender, ALL));
+        Box::new(move |venue| _ = venue.send(owner, bid(account, 1)))
+    });
+}
+
+#[test]
+fn a_mass_quote_after_many_that_were_swept() {
+    assert_bounded(|venue, size| {
+        let (owner, account) = bidders(venue, 1)[0];
+        let bids = vec![(Price(9_900), Size(1))];
+        let ladder = Ladder { account, market: MarketId(0), bids, asks: Vec::new(), cancels_only: false };
+        let round = move |venue: &mut Venue| {
+            venue.send(owner, Action::Quote(ladder.clone().into()));
+            venue.send(owner, ALL);
+        };
+        (0..size).for_each(|_| round(venue));
+        Box::new(round)
+    });
+}
