@@ -26,12 +26,21 @@ pub struct Maker {
     lost: i128,
     least_free: i128,
     /// Before the plan, once a step has needed it.
-    standing: Option<Standing>,
+    first: Option<Appraisal>,
+}
+
+/// All that a plan needs of a maker's positions, so that it reads them once however many orders it meets.
+#[derive(Clone, Copy)]
+struct Appraisal {
+    standing: Standing,
+    position_margin: i128,
+    /// In the other markets.
+    in_doubt: i128,
 }
 
 impl Maker {
     pub fn new(lots: i64, least_free: i128, owed: i128) -> Self {
-        Self { lots, first_lots: lots, lost: owed, least_free, standing: None }
+        Self { lots, first_lots: lots, lost: owed, least_free, first: None }
     }
 
     /// Plans a fill of up to `wanted` lots of `order`, or says why it must be removed instead.
@@ -68,7 +77,12 @@ impl Maker {
         fee: i128,
     ) -> bool {
         let (market, lots_after) = (&markets[order.market], self.lots + order.side.sign() * lots as i64);
-        let first = *self.standing.get_or_insert_with(|| ledger.appraise(markets, order.account));
+        let Appraisal { standing: first, position_margin, in_doubt } = *self.first.get_or_insert_with(|| {
+            let standing = ledger.appraise(markets, order.account);
+            let firm = ledger.without_doubt(markets, order.account, standing, |it| it != order.market);
+            let position_margin = ledger.position_margin(markets, order.account);
+            Appraisal { standing, position_margin, in_doubt: standing.equity - firm.equity }
+        });
         let grown =
             |lots: i64, per_lot: i64| i128::from(lots.abs() - self.first_lots.abs()) * i128::from(per_lot);
         let [before, after] =
@@ -78,7 +92,7 @@ impl Maker {
                 maintenance: first.maintenance + grown(lots, market.maintenance),
             });
 
-        let firm = |standing| ledger.without_doubt(markets, order.account, standing, |it| it != order.market);
+        let firm = |standing: Standing| Standing { equity: standing.equity - in_doubt, ..standing };
         // The fee is left out, as it was when a post-only order was accepted. Profit in doubt still can't pay it.
         let can_pay = || {
             matches!(market.basis, Basis::RecentMarks(_)) || firm(after).equity >= market.doubt(lots_after)
@@ -87,7 +101,7 @@ impl Maker {
         covers(first.initial)
             || lots <= closable(self.lots, order.side)
                 && firm(before).may_lose(loss, before.maintenance - after.maintenance)
-            || covers(ledger.position_margin(markets, order.account) + grown(lots_after, market.initial))
+            || covers(position_margin + grown(lots_after, market.initial))
     }
 }
 

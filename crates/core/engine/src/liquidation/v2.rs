@@ -6,14 +6,16 @@
 
 use std::collections::BTreeSet;
 
-use tidewater_types::Side;
+use tidewater_types::{AccountId, Side};
 
 use super::Turn;
 use super::deleveraging::part_of;
 use crate::Engine;
+use crate::account::Position;
 use crate::distress::Rank;
 use crate::doubt::Basis;
-use crate::market::Market;
+use crate::limits::MAX_LOT_VALUE;
+use crate::market::{BILLION, Market, div_up};
 use crate::oracle::Range;
 use crate::store::Slot;
 
@@ -66,6 +68,27 @@ impl Engine {
                 .max_by_key(|it| it.abs());
             let basis = Basis::at(market.worth() + back.unwrap_or(0));
             self.markets.change(id, |market| market.basis = basis);
+        }
+        let distressed: Vec<Rank> = self.ledger.distressed.iter().copied().collect();
+        distressed.into_iter().for_each(|(_, account)| self.spread_old_deficit(account));
+    }
+
+    /// A deficit that no recent mark explains, such as one from release 0.1.0, was to be split by value. So the settled
+    /// values move away from the marks until they cover it, in the markets where the account is no winner.
+    fn spread_old_deficit(&mut self, account: AccountId) {
+        let positions: Vec<Position> = self.ledger.open_positions(account).map(|(_, it)| *it).collect();
+        let gains: i128 = positions.iter().map(|it| self.markets[it.market].unsettled_gain(it.lots)).sum();
+        let deficit = gains - self.standing(account).equity;
+        let bears = |it: &&Position| deficit > 0 && self.markets[it.market].winners() != it.side();
+        let value = |it: &Position| (*it, i128::from(it.lots.abs()) * self.markets[it.market].worth());
+        let bearers: Vec<_> = positions.iter().filter(bears).map(value).collect();
+        let all = bearers.iter().map(|&(_, value)| value).sum();
+        for (Position { market, lots, .. }, value) in bearers {
+            let each = div_up(part_of(deficit, value, all), lots.abs().into()).min(MAX_LOT_VALUE);
+            self.markets.change(market, |market| {
+                let away = i128::from(lots.signum()) * each - market.unsettled_move() / BILLION;
+                market.basis = Basis::at(market.worth() + away);
+            });
         }
     }
 

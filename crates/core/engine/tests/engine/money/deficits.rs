@@ -168,6 +168,23 @@ fn a_deficit_that_waited_under_rules_2_is_made_up_under_rules_3() {
     assert_eq!((fund_pays(&mut venue), venue.account(wes).equity.0), (0, 42_000 * DOLLAR));
 }
 
+#[test]
+fn an_old_deficit_that_no_move_explains_is_still_made_up() {
+    let (mut venue, [ann, wes]) = set_up(Rules::V2, 1, [20_000, 20_000]);
+    venue.trade(A, ann, wes, LOTS);
+    venue.move_marks(&[(A, 9_800)]);
+    venue.wait(5_000);
+    venue.seal();
+    venue.operate(Operation::Halt { market: A });
+    venue.wait(3_600_000);
+    venue.seal();
+    assert!(venue.account(ann).equity.0 < 0);
+    venue.engine.adopt(Rules::V3);
+    venue.operate(Operation::Resume { market: A });
+    venue.move_marks(&[(A, 9_800)]);
+    assert_eq!((fund_pays(&mut venue), venue.lots(ann, A)), (0, 0));
+}
+
 /// Two owners hold opposite sides, and so do two outsiders. Returns what a jump gives the two, and the outsider who wins.
 fn gains_from_a_jump() -> (i128, i128) {
     let (mut venue, [ann, bob, long, short]) = set_up(Rules::CURRENT, 1, [20_000, 500_000, 20_000, 20_000]);
