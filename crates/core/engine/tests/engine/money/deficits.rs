@@ -185,6 +185,51 @@ fn an_old_deficit_that_no_move_explains_is_still_made_up() {
     assert_eq!((fund_pays(&mut venue), venue.lots(ann, A)), (0, 0));
 }
 
+#[test]
+fn the_rounding_of_each_fill_s_fee_leaves_no_debt() {
+    for rules in [Rules::V2, Rules::V3] {
+        let (mut venue, [ann, wes]) = set_up(rules, 1, [0, 1_000]);
+        // Selling two lots at 98.01 loses 3.98. The fee is 196.02 millionths, which is 197 at once and 198 in two fills.
+        venue.operate(Operation::Deposit { account: ann.1, amount: Money(4 * DOLLAR) });
+        venue.trade(A, ann, wes, 2);
+        venue
+            .operate(terms(A, Terms { max_leverage: Some(200), taker_fee_ppm: Some(1), ..Terms::default() }));
+        venue.run(ann.0, Action::Withdraw { account: ann.1, amount: Money(20_000 - 197) });
+        (0..2).for_each(|_| _ = place(&mut venue, wes, A, Buy, 1, 9_801));
+        place(&mut venue, ann, A, Sell, 2, 9_801);
+        assert_eq!(fund_pays(&mut venue) > 0, rules < Rules::V3);
+    }
+}
+
+#[test]
+fn a_maker_s_fee_cannot_be_paid_with_profit_in_doubt() {
+    let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [2, 4, 1_000]);
+    venue.trade(A, ann, tom, 1);
+    let fees = Terms { maker_fee_ppm: Some(50_000), ..Terms::default() };
+    venue.operate(terms(B, fees));
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 7_000)]);
+    // Tom has 34, of which 30 is in doubt. He needs 31.4 of margin there and 2 here, and the fee is 5.
+    assert!(matches!(place(&mut venue, tom, B, Buy, 1, 10_000), Effect::Placed { .. }));
+    place(&mut venue, wes, B, Sell, 1, 10_000);
+    assert_eq!((venue.lots(tom, B), venue.account(tom).open_orders), (0, 0));
+}
+
+#[test]
+fn liquidation_hands_no_profit_in_doubt_to_a_maker() {
+    let (mut venue, [ann, tom, wes, weak, maker]) = set_up(Rules::CURRENT, 3, [2, 22, 1_000, 22, 1_000]);
+    venue.trade(A, ann, tom, 1);
+    venue.trade(B, tom, wes, 9);
+    venue.trade(B, tom, weak, 1);
+    venue.trade(MarketId(2), weak, wes, 10);
+    place(&mut venue, maker, B, Sell, 1, 9_710);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 7_000), (B, 9_700), (MarketId(2), 9_820)]);
+    let view = venue.account(weak);
+    assert!(view.equity < view.maintenance_margin && holds_back(&venue, B));
+    assert_eq!((venue.lots(weak, B), venue.lots(maker, B)), (-1, 0));
+}
+
 /// Two owners hold opposite sides, and so do two outsiders. Returns what a jump gives the two, and the outsider who wins.
 fn gains_from_a_jump() -> (i128, i128) {
     let (mut venue, [ann, bob, long, short]) = set_up(Rules::CURRENT, 1, [20_000, 500_000, 20_000, 20_000]);

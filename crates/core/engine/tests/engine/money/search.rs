@@ -35,6 +35,8 @@ struct Search {
     saver: Trader,
     /// Whether the outsider also trades in the markets that move, where the gang can win from it fairly.
     is_exposed: bool,
+    /// Whether it also quotes them in every block, so that liquidation finds a book.
+    is_quoting: bool,
     halvings: u32,
     /// What the oracle says of each market, and whether it is silent.
     prices: Vec<(u32, bool)>,
@@ -67,8 +69,9 @@ impl Search {
         let halvings = if rules < Rules::V3 { 0 } else { *[0, 0, 9, 11, 13].choose(&mut rng).unwrap() };
         venue.engine.halve_budgets(halvings);
         let (watch, is_exposed) = (Watch::new(&venue.engine), rng.random_ratio(1, 3));
+        let is_quoting = is_exposed && rng.random();
         let taken = -STAKE * gang.len() as i128;
-        Self { venue, rng, watch, gang, outsider, saver, is_exposed, halvings, prices, taken }
+        Self { venue, rng, watch, gang, outsider, saver, is_exposed, is_quoting, halvings, prices, taken }
     }
 
     fn pick<T: Copy>(&mut self, values: &[T]) -> T {
@@ -77,6 +80,9 @@ impl Search {
 
     fn block(&mut self, after_ms: u64) -> Verdict {
         self.venue.wait(after_ms);
+        if self.is_quoting {
+            self.quote();
+        }
         let spoken = (0..).zip(&self.prices).filter(|(_, (_, is_silent))| !is_silent);
         let prices = spoken.map(|(market, &(price, _))| (MarketId(market), Price(price))).collect();
         self.venue.send(SenderId::ORACLE, Action::Prices(prices));
@@ -103,10 +109,19 @@ impl Search {
         self.venue.send(trader.0, Action::Place(Order { market, time_in_force: kind, reduce_only, ..plain }));
     }
 
-    /// `trader` buys `lots` of `other`, at this many thousandths worse than the mark. What is left may rest.
+    fn quote(&mut self) {
+        self.cancel_all(self.outsider);
+        for market in 0..MOVING {
+            let (price, lots) = (self.prices[usize::from(market)].0, self.pick(&[10, 1_000, 100_000]));
+            self.place(self.outsider, MarketId(market), lots, price - price / 500 - 1, PostOnly);
+            self.place(self.outsider, MarketId(market), -lots, price + price / 500 + 1, PostOnly);
+        }
+    }
+
+    /// `trader` buys `lots` of `other`, at this many ticks worse than the mark. What is left may rest.
     fn cross(&mut self, market: MarketId, [trader, other]: [Trader; 2], lots: i64, worse: i64) -> Verdict {
         let worse = if other == self.outsider { 0 } else { worse * lots.signum() };
-        let price = (i64::from(self.watch.mark(market).0) * (1000 + worse) / 1000) as u32;
+        let price = (i64::from(self.watch.mark(market).0) + worse).max(1) as u32;
         let mut sides = [(trader, lots), (other, -lots)];
         sides.shuffle(&mut self.rng);
         let ([(maker, made), (taker, taken)], pieces) = (sides, self.pick(&[1, 1, 1, 7]));
@@ -138,6 +153,16 @@ impl Search {
         self.cross(market, pair, sign * (most * percent / 100).max(1) as i64, worse)
     }
 
+    /// Closes a position, at a price that may cost its account all that it seems to have.
+    fn close(&mut self, market: MarketId, pair: [Trader; 2]) -> Verdict {
+        let lots = -self.watch.lots(pair[0].1, market) / self.pick(&[1, 1, 2]);
+        let all =
+            (self.venue.account(pair[0]).equity.0 / (i128::from(lots.abs().max(1)) * TICK_VALUE)) as i64;
+        let usual = i64::from(self.watch.mark(market).0) * self.pick(&[0, 0, 0, 5, 19, 90, -9, -90]) / 1000;
+        let worse = self.pick(&[usual, all]);
+        self.cross(market, pair, lots, worse)
+    }
+
     /// The market of one of the account's positions, if it has any that moves.
     fn held_by(&mut self, account: AccountId) -> Option<MarketId> {
         (0..MOVING).map(MarketId).filter(|&it| self.watch.lots(account, it) != 0).choose(&mut self.rng)
@@ -161,14 +186,38 @@ impl Search {
         }
     }
 
-    /// Sets the next funding rate with an order beyond the mark.
-    fn bid_up(&mut self, market: MarketId, trader: Trader) -> Verdict {
-        let (mark, sign) = (i64::from(self.watch.mark(market).0), self.pick(&[1, -1]));
+    /// Sets the next funding rate with an order beyond the mark, against the first of the pair.
+    fn bid_up(&mut self, market: MarketId, [payer, trader]: [Trader; 2]) -> Verdict {
+        let mark = i64::from(self.watch.mark(market).0);
+        let sign = if self.watch.lots(payer.1, market) < 0 { -1 } else { 1 };
         let lots = (300 * DOLLAR / self.venue.risk(market).initial_margin.0).max(20) as i64;
         self.place(trader, market, sign * lots, (mark + sign * mark / 20) as u32, PostOnly);
-        (0..self.pick(&[3, 3, 30])).try_for_each(|_| self.block(5_000))?;
+        (0..self.pick(&[3, 30, 100])).try_for_each(|_| self.block(5_000))?;
         self.cancel_all(trader);
         Ok(())
+    }
+
+    /// Funding falls due, maybe at a high rate and with a jump, and the trader tries to leave before it is booked.
+    fn end_hour(&mut self, market: MarketId, pair: [Trader; 2]) -> Verdict {
+        if self.rng.random() {
+            self.bid_up(market, pair)?;
+        }
+        match self.rng.random_range(0..4) {
+            0 => self.jump(),
+            1 => self.move_to_the_edge(pair[0].1),
+            _ => {}
+        }
+        // The pause that follows stale prices is over by the hour, which is also when new prices act.
+        let prices = self.prices.clone();
+        let end = self.venue.now - self.venue.now % HOUR_MS + HOUR_MS;
+        if end > self.venue.now + 10_000 {
+            (0..=MOVING).for_each(|it| self.prices[usize::from(it)].0 = self.watch.mark(MarketId(it)).0);
+            self.block(end - 5_000 - self.venue.now)?;
+        }
+        self.prices = prices;
+        self.block(20)?;
+        self.block(end - self.venue.now)?;
+        self.close(market, pair)
     }
 
     fn control(&mut self, control: Control) {
@@ -204,18 +253,11 @@ impl Search {
         if self.is_exposed && self.rng.random_ratio(1, 3) {
             other = self.outsider;
         }
-        let percent = self.pick(&[99, 99, 50, 10]);
+        let (held, percent) = (self.held_by(trader.1).unwrap_or(market), self.pick(&[99, 99, 50, 10]));
         match self.rng.random_range(0..32) {
             0..5 => return self.open(market, [trader, other], percent),
             5 => return self.open(CALM, [trader, self.outsider], percent / 50),
-            6..12 => {
-                let market = self.held_by(trader.1).unwrap_or(market);
-                let lots = -self.watch.lots(trader.1, market) / self.pick(&[1, 1, 2]);
-                let share = self.watch.equity(trader.1) * 1000
-                    / (i128::from(lots.abs().max(1)) * i128::from(self.watch.mark(market).0) * TICK_VALUE);
-                let worse = self.pick(&[0, 0, 0, 5, 19, 90, -9, -90, share.clamp(0, 99) as i64]);
-                return self.cross(market, [trader, other], lots, worse);
-            }
+            6..12 => return self.close(held, [trader, other]),
             12..16 => self.jump(),
             16 => self.move_to_the_edge(trader.1),
             17..22 => {
@@ -233,8 +275,8 @@ impl Search {
                 self.venue.send(trader.0, Action::Transfer(Transfer { from, to, amount }.into()));
             }
             25 => self.venue.operate(Operation::Deposit { account: trader.1, amount: Money(STAKE) }),
-            26 => return self.bid_up(market, trader),
-            27 => return self.block(HOUR_MS - self.venue.now % HOUR_MS),
+            26 => return self.bid_up(held, [trader, other]),
+            27 => return self.end_hour(held, [trader, other]),
             _ => {
                 self.block(20)?;
                 self.disturb(market);
