@@ -164,3 +164,69 @@ async fn the_operator_sees_and_stops_a_customers_orders() {
     ok("operator restrict alice --off");
     ok("place buy 0.1 BTC-PERP 49000");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trace_finds_every_take_of_the_order_that_a_message_names() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let take = || ok("place sell 0.01 BTC-PERP 49990 --as bob --account 1");
+    let quoted = ok("quote BTC-PERP --bids 0.1@49991");
+    let orders: Value = serde_json::from_str(&ok("orders --json")).unwrap();
+    let quote = orders["orders"][0]["order"]["key"].as_str().unwrap();
+    let of_quote = take();
+    let cancelled = ok(&format!("cancel {quote}"));
+    let placed = ok("place buy 0.1 BTC-PERP 49990");
+    let of_order = take();
+    tokio::time::sleep(std::time::Duration::from_millis(1_200)).await;
+    let amended = ok(&format!("replace {} buy 0.2 BTC-PERP 49980", key_of(&placed)));
+
+    for (asked, order, taken) in [(&cancelled, &quoted, &of_quote), (&amended, &placed, &of_order)] {
+        let trace = ok(&format!("operator trace {}", key_of(asked)));
+        [order, taken].into_iter().for_each(|said| assert_says(&trace, key_of(said)));
+        assert!(!trace.contains("never_ran"), "{trace}");
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn names_and_weights_are_not_guessed() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    ok("keygen 2");
+    ok("operator onboard 2");
+    assert_says(run(venue.path(), "operator open-account 2 --deposit 5", 2), "write +2 for the one");
+    assert_says(ok("operator sender +2"), &hex::encode(keys::public(&venue.key("alice")).0));
+
+    let (key, path) = (hex::encode(keys::public(&keys::generate()).0), venue.path().join("customers.csv"));
+    for (weight, code, said) in
+        [("3", 0, "1 enrolled,"), ("10", 1, "its weight is 3"), ("", 0, "1 enrolled before")]
+    {
+        fs::write(&path, format!("public_key,weight\n{key},{weight}")).unwrap();
+        assert_says(run(venue.path(), &format!("operator enrol {}", path.display()), code), said);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_key_that_an_interrupted_replacement_left_behind_is_judged_by_the_venue() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let file = |name: &str| venue.path().join(format!("secrets/{name}.key"));
+    let held = |name: &str| fs::read_to_string(file(name)).unwrap();
+    let first = held("alice");
+
+    // It is the key in use, and then one that has ended.
+    for _ in 0..2 {
+        let before = held("alice");
+        fs::write(file("alice.next"), &first).unwrap();
+        ok("operator replace-key alice");
+        assert!(![&first, &before].contains(&&held("alice")));
+        ok("account");
+    }
+
+    // The operator's own replacement ran, and its file was not moved.
+    ok("keygen operator.next");
+    let next = held("operator.next");
+    ok("operator replace-key operator operator.next");
+    eventually("the old key is logged out", async || venue.operator.policy().await.is_err()).await;
+    assert_says(ok("operator replace-key operator"), "Finishing that");
+    assert_eq!((held("operator"), file("operator.next").exists()), (next, false));
+}

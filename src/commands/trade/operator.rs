@@ -1,8 +1,10 @@
 //! The messages that only the operator's or the oracle's key may send.
 
+mod amounts;
 mod customers;
 mod enrol;
 mod keys;
+mod order_trail;
 pub mod past;
 mod sheet;
 mod trace;

@@ -1,6 +1,6 @@
 //! Finds the venue and the user's key, logs in, and sends one message.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -81,6 +81,11 @@ impl VenueDir {
     }
 }
 
+/// Where the key that is to replace the one at `path` waits until it works.
+pub fn next_key_file(path: &Path) -> PathBuf {
+    path.with_extension("next.key")
+}
+
 impl Venue {
     /// What is public can be read by somebody who has no key.
     pub async fn visit(self, is_public: bool) -> anyhow::Result<Session> {
@@ -95,9 +100,21 @@ impl Venue {
     pub async fn login(self, default_signer: &str) -> anyhow::Result<Session> {
         let signer = self.signer.as_deref().unwrap_or(default_signer);
         let (cluster, options) = self.options(signer)?;
-        let key = keys::read(&self.dir.key_file(signer))?;
+        let path = self.dir.key_file(signer);
+        let (mut key, client) = (keys::read(&path)?, Client::connect(options).await?);
+        let sender = match (client.login(key.clone()).await, next_key_file(&path)) {
+            (Err(refusal @ Error::Login(_)), next) if next.exists() => {
+                key = keys::read(&next)?;
+                let sender = client.login(key.clone()).await.map_err(|_| refusal)?;
+                remark(format_args!(
+                    "Signing with {}, which `operator replace-key` has yet to put in place.",
+                    next.display()
+                ));
+                sender
+            }
+            (login, _) => login?,
+        };
         let public_key = keys::public(&key);
-        let sender = Client::connect(options).await?.login(key).await?;
         Ok(Session { venue: self, cluster, sender, public_key })
     }
 
@@ -130,9 +147,17 @@ impl Venue {
 impl Session {
     /// A sender's number, given as such or as the name of its key file. The operator may also give a public key.
     pub async fn sender_number(&self, text: &str) -> anyhow::Result<u32> {
-        if let Ok(number) = text.parse() {
-            return Ok(number);
-        }
+        let Ok(number) = text.parse() else { return self.sender_with_key(text).await };
+        let path = self.venue.dir.key_file(text);
+        ensure!(
+            !path.exists() || self.sender_with_key(text).await.is_ok_and(|named| named == number),
+            "{text} is both a sender's number and a key file's name: write +{number} for the one, or {} for the other",
+            path.display()
+        );
+        Ok(number)
+    }
+
+    async fn sender_with_key(&self, text: &str) -> anyhow::Result<u32> {
         if self.sender.id().reads_all() {
             let view = self.key_owner(PublicKey(self.venue.dir.public_key(text)?.0)).await?;
             return Ok(view

@@ -24,7 +24,8 @@ pub enum Command {
         /// public_key is 64 hex digits, and a file of keys alone needs no header. By default the deposit is 0,
         /// the weight of the holder's share is 1, and the deposit's reference is the public key.
         ///
-        /// A deposit may have a decimal point or comma. One that could mean two amounts, such as 1,234, is refused.
+        /// Amounts have decimal points, or else decimal commas. One that could mean two amounts, such as 1,234 or
+        /// 25.000, is refused unless another shows which the file has. So is a file with a key that would be passed over.
         ///
         /// The file is UTF-8, or UTF-16 with a byte-order mark, separated by commas, semicolons or tabs. Other
         /// columns are ignored if there is a deposit column.

@@ -11,6 +11,7 @@ use serde::Serialize;
 use tidewater_client::Failure;
 use tidewater_types::action::Operation;
 use tidewater_types::admin::{Admin, AdminAnswer, AdminQuery};
+use tidewater_types::venue::Policy;
 use tidewater_types::{AccountId, Action, Effect, Outcome, Rejection, SenderId};
 
 use super::sheet::{self, Customer};
@@ -33,12 +34,14 @@ struct Row {
 pub async fn run(session: &Session, path: &Path) -> Result<ExitCode> {
     let customers = sheet::read(path).with_context(|| format!("{}: nothing was sent", path.display()))?;
     let actions = customers.iter().cloned().map(|Customer { public_key, weight, deposit, reference }| {
+        let weight = weight.unwrap_or(1);
         Action::Operate(Box::new(Operation::Admin(Admin::Enrol { public_key, weight, deposit, reference })))
     });
     let fates =
         session.sender.execute_all(actions.progress_with(ProgressBar::new(customers.len() as u64))).await;
-    let rows =
-        stream::iter(customers.iter().zip(fates)).map(|(customer, fate)| look_up(session, customer, fate));
+    let policy = session.sender.policy().await.context("it is safe to run this again")?;
+    let rows = stream::iter(customers.iter().zip(fates))
+        .map(|(customer, fate)| look_up(session, &policy, customer, fate));
     let rows: Vec<Row> =
         rows.buffered(LOOK_UPS_AT_ONCE).try_collect().await.context("it is safe to run this again")?;
 
@@ -56,8 +59,15 @@ pub async fn run(session: &Session, path: &Path) -> Result<ExitCode> {
     Ok(if failed == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE })
 }
 
-async fn look_up(session: &Session, customer: &Customer, fate: Result<Outcome, Failure>) -> Result<Row> {
+async fn look_up(
+    session: &Session,
+    policy: &Policy,
+    customer: &Customer,
+    fate: Result<Outcome, Failure>,
+) -> Result<Row> {
     let owner = session.key_owner(customer.public_key).await?;
+    let weight = owner.as_ref().map(|owner| policy.weight(owner.identity.holder));
+    let other_weight = weight.filter(|&weight| customer.weight.is_some_and(|wanted| wanted != weight));
     let (account, result) = match fate.map(|outcome| outcome.effect) {
         Ok(Effect::Opened { account }) => (Some(account), NEW.to_owned()),
         Ok(Effect::Rejected(Rejection::AlreadyExists)) => {
@@ -66,8 +76,13 @@ async fn look_up(session: &Session, customer: &Customer, fate: Result<Outcome, F
                 Some(AdminAnswer::Payment(paid)) if paid.account.is_some_and(|it| accounts.contains(&it)) => {
                     let result = match paid.reversed {
                         Some(_) => format!("{REPEATED}, and its deposit was reversed"),
-                        None if paid.amount == customer.deposit => REPEATED.to_owned(),
-                        None => format!("{REPEATED}, but with a deposit of {}", paid.amount.to_decimal()),
+                        None if paid.amount != customer.deposit => {
+                            format!("{REPEATED}, but with a deposit of {}", paid.amount.to_decimal())
+                        }
+                        None if let Some(weight) = other_weight => {
+                            format!("{REPEATED}, but its weight is {weight}")
+                        }
+                        None => REPEATED.to_owned(),
                     };
                     (paid.account, result)
                 }

@@ -1,6 +1,7 @@
 //! Replaces a key so that a crash at any point leaves a working one on disk.
 
 use std::fs::{self, File};
+use std::path::Path;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -11,7 +12,7 @@ use tidewater_json::{Action, Admin, Hex};
 use tidewater_types::{Key, PublicKey, SenderId};
 
 use crate::commands::table::{announce, remark};
-use crate::commands::trade::session::{Session, UNKNOWN_FATE};
+use crate::commands::trade::session::{Session, UNKNOWN_FATE, next_key_file};
 
 pub async fn replace(
     session: &Session,
@@ -35,10 +36,10 @@ pub async fn replace(
 
     let path = dir.key_file(who);
     ensure!(path.exists() || who == "reader", "{} does not exist, so name the new key", path.display());
-    let next_path = path.with_extension("next.key");
+    let next_path = next_key_file(&path);
+    let is_done = take_up_earlier_run(session, sender, &path, &next_path).await?;
     let next = keys::read_or_generate(&next_path)?;
     let public_key = keys::public(&next);
-    let is_done = session.key_owner(public_key).await?.is_some_and(|view| view.identity.sender == sender);
     if !is_done {
         remark(format_args!(
             "The new key is in {}, and takes the old one's place once it works.",
@@ -55,6 +56,30 @@ pub async fn replace(
     File::open(path.canonicalize()?.parent().context("a file is in a folder")?)?.sync_all()?;
     remark(format_args!("{} now holds the new key. Back it up.", path.display()));
     Ok(ExitCode::SUCCESS)
+}
+
+/// Whether a run that was interrupted has replaced the key, and has only the file left to move. Its key is kept if the
+/// venue has not seen it, since its message may still run. One that has been in use is no new key, and is removed.
+async fn take_up_earlier_run(
+    session: &Session,
+    sender: SenderId,
+    path: &Path,
+    next_path: &Path,
+) -> Result<bool> {
+    if !next_path.exists() {
+        return Ok(false);
+    }
+    let next = keys::public(&keys::read(next_path)?);
+    let Some(owner) = session.key_owner(next).await? else { return Ok(false) };
+    let number = owner.identity.sender;
+    ensure!(number == sender, "{} holds a key of sender {number}: move it away", next_path.display());
+    let is_in_place = keys::read(path).is_ok_and(|key| keys::public(&key) == next);
+    if owner.public_key == next && !is_in_place {
+        remark("An earlier run replaced the key, and was interrupted. Finishing that.");
+        return Ok(true);
+    }
+    fs::remove_file(next_path).with_context(|| format!("cannot remove {}", next_path.display()))?;
+    Ok(false)
 }
 
 /// `own` is the new key, if it takes the place of the one that signs. The gateway may then close the connection

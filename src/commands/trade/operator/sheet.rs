@@ -10,6 +10,8 @@ use tidewater_config::keys;
 use tidewater_types::admin::MAX_REFERENCE_BYTES;
 use tidewater_types::{Money, PublicKey};
 
+use super::amounts::Convention;
+
 const MAX_FILE_BYTES: u64 = 256 << 20;
 /// A title and notes may take up this many rows above the header.
 const MAX_ROWS_ABOVE: usize = 20;
@@ -18,7 +20,7 @@ const COLUMNS: [&str; 4] = ["public_key", "deposit", "weight", "reference"];
 #[derive(Clone, Debug, PartialEq)]
 pub struct Customer {
     pub public_key: PublicKey,
-    pub weight: u32,
+    pub weight: Option<u32>,
     pub deposit: Money,
     /// The public key in hex, unless the file gives one.
     pub reference: String,
@@ -73,12 +75,20 @@ fn parse(text: &str) -> Result<Vec<Customer>> {
         );
     }
 
+    let rows: Vec<StringRecord> = rows(text, delimiter).skip(above).collect::<csv::Result<_>>()?;
+    let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line);
+    for row in &rows {
+        check_shape(row, &header, columns).with_context(|| format!("line {}", line(row)))?;
+    }
+    let numbers = rows
+        .iter()
+        .flat_map(|row| [columns[1], columns[2]].map(|place| Some((cell(row, place)?, line(row)))));
+    let convention = Convention::of(numbers.flatten())?;
+
     let (mut customers, mut keys, mut references) = (Vec::new(), HashMap::new(), HashMap::new());
-    for row in rows(text, delimiter).skip(above) {
-        let row = row?;
-        let line = row.position().map_or(0, csv::Position::line);
-        let customer =
-            customer(&row, header.len(), columns, delimiter).with_context(|| format!("line {line}"))?;
+    for row in &rows {
+        let line = line(row);
+        let customer = customer(row, columns, convention).with_context(|| format!("line {line}"))?;
         if let Some(first) = keys.insert(customer.public_key, line) {
             bail!("lines {first} and {line} have the same public key");
         }
@@ -87,22 +97,53 @@ fn parse(text: &str) -> Result<Vec<Customer>> {
         }
         customers.push(customer);
     }
+    check_every_key_is_used(text, keys)?;
     ensure!(!customers.is_empty(), "it lists no customers");
     Ok(customers)
 }
 
-fn customer(
-    row: &StringRecord,
-    width: usize,
-    columns: [Option<usize>; 4],
-    delimiter: u8,
-) -> Result<Customer> {
-    ensure!(
-        row.iter().skip(width).all(str::is_empty),
-        "it has more cells than the header: is a comma in a number?"
-    );
-    let [key, deposit, weight, reference] =
-        columns.map(|place| row.get(place?).filter(|cell| !cell.is_empty()));
+/// A row above the header, or within a quote that was never meant as one, would be passed over.
+fn check_every_key_is_used(text: &str, mut unseen: HashMap<PublicKey, u64>) -> Result<()> {
+    let lines = text.lines().flat_map(|line| line.split('\r'));
+    for (number, line) in (1..).zip(lines) {
+        let mut keys = line.split(|it: char| !it.is_ascii_hexdigit()).filter(|it| it.len() == 64).peekable();
+        let is_customers =
+            |key| hex::FromHex::from_hex(key).is_ok_and(|key| unseen.remove(&PublicKey(key)).is_some());
+        ensure!(
+            keys.peek().is_none() || keys.any(is_customers),
+            "line {number} has a key that would be passed over: is it above the header, or after a stray quote?"
+        );
+    }
+    Ok(())
+}
+
+/// Fails if an amount may have slipped out of its column.
+fn check_shape(row: &StringRecord, header: &StringRecord, columns: [Option<usize>; 4]) -> Result<()> {
+    let deposit = columns[1];
+    for (place, text) in
+        row.iter().enumerate().filter(|&(place, text)| !text.is_empty() && !columns.contains(&Some(place)))
+    {
+        let title =
+            header.get(place).context("it has more cells than the header: is a comma in a number?")?;
+        // One to the left of the deposits may be the rows' numbers, as some programs save them.
+        ensure!(
+            !title.is_empty() || deposit.is_some_and(|deposit| place < deposit),
+            "{text:.80?} is in a column with no title: is it an amount, or is a comma in a number?"
+        );
+        ensure!(
+            deposit.is_none_or(|deposit| deposit < row.len()),
+            "it ends before the column `deposit`, and {text:.80?} would be ignored: is a cell missing?"
+        );
+    }
+    Ok(())
+}
+
+fn cell(row: &StringRecord, place: Option<usize>) -> Option<&str> {
+    row.get(place?).filter(|cell| !cell.is_empty())
+}
+
+fn customer(row: &StringRecord, columns: [Option<usize>; 4], convention: Convention) -> Result<Customer> {
+    let [key, deposit, weight, reference] = columns.map(|place| cell(row, place));
     let public_key = public_key(key.unwrap_or_default())?;
     let reference = reference.map_or_else(|| hex::encode(public_key.0), str::to_owned);
     ensure!(
@@ -113,51 +154,20 @@ fn customer(
         !reference.contains(char::REPLACEMENT_CHARACTER),
         "the reference is not UTF-8: save the file as CSV UTF-8"
     );
-    let weight = weight.map_or(Ok(1), |text| {
-        let whole = amount(text, delimiter).ok().filter(|it| it.0 > 0 && it.0 % 1_000_000 == 0);
+    let weight = weight.map(|text| {
+        let whole = convention.read(text).ok().filter(|it| it.0 > 0 && it.0 % 1_000_000 == 0);
         whole
             .and_then(|it| u32::try_from(it.0 / 1_000_000).ok())
             .with_context(|| format!("the weight {text:?} is not a whole number above 0"))
-    })?;
-    let deposit = deposit.map_or(Ok(Money(0)), |text| amount(text, delimiter))?;
+    });
+    let weight = weight.transpose()?;
+    let deposit = deposit.map_or(Ok(Money(0)), |text| convention.read(text))?;
     Ok(Customer { public_key, weight, deposit, reference })
 }
 
 fn public_key(text: &str) -> Result<PublicKey> {
     keys::parse_public(text.trim_start_matches("0x"))
         .map_err(|problem| anyhow::anyhow!("{text:.80?}: {problem}"))
-}
-
-/// Takes a decimal point or comma, and separators between thousands, wherever they can mean only one thing.
-/// In a file separated by commas, a point is always a decimal point.
-fn amount(text: &str, delimiter: u8) -> Result<Money> {
-    let is_grouped = |whole: &str, separator: char| {
-        let mut groups = whole.split(separator);
-        groups.next().is_some_and(|first| (1..=3).contains(&first.len()) && !first.starts_with('0'))
-            && groups.all(|group| group.len() == 3)
-    };
-    let read = |point: char, separators: &[char]| {
-        let (whole, fraction) = text.split_once(point).unwrap_or((text, "0"));
-        let separator = separators.iter().copied().find(|&it| whole.contains(it) && is_grouped(whole, it));
-        let whole = separator.map_or(whole.to_owned(), |it| whole.replace(it, ""));
-        Money::from_decimal(&format!("{whole}.{fraction}")).ok().filter(|money| money.0 >= 0)
-    };
-    let with_point = read('.', &[',', ' ', '\u{a0}', '\u{202f}', '\'']);
-    let with_comma =
-        read(',', &['.', ' ', '\u{a0}', '\u{202f}']).filter(|_| delimiter != b',' || text.contains(','));
-    match (with_point, with_comma) {
-        (Some(one), Some(other)) if one != other => {
-            bail!(
-                "{text:?} could be {} or {}: write it with no separator between thousands and with 2 or 6 decimals",
-                one.to_decimal(),
-                other.to_decimal()
-            )
-        }
-        (Some(money), _) | (_, Some(money)) => Ok(money),
-        (None, None) => {
-            bail!("{text:.80?} is not an amount such as 2500.50, with at most 6 decimals and no exponent")
-        }
-    }
 }
 
 #[cfg(test)]
@@ -193,6 +203,21 @@ mod tests {
     }
 
     #[test]
+    fn one_amount_shows_how_to_read_the_others() {
+        assert_eq!(
+            deposits("public_key,deposit\n<a>,\"2.500,50\"\n<b>,25.000").unwrap(),
+            ["2500.5", "25000"]
+        );
+        assert_eq!(deposits("public_key,deposit\n<a>,2500.50\n<b>,25.000").unwrap(), ["2500.5", "25"]);
+    }
+
+    #[test]
+    fn row_numbers_notes_and_hashes_may_stand_beside_the_customers() {
+        let text = ",public_key,deposit,reference,note\n0,<a>,1,<b>,\"two\nlines\"\n1,<b>,2,,<a>\n";
+        assert_eq!(deposits(text).unwrap(), ["1", "2"]);
+    }
+
+    #[test]
     fn a_doubtful_file_is_refused_with_the_cause() {
         for (text, cause) in [
             ("public_key;deposit\n<a>;1.234", "line 2: \"1.234\" could be 1.234 or 1234"),
@@ -206,6 +231,20 @@ mod tests {
             ("public_key,weight\n<a>,0", "not a whole number above 0"),
             ("public_key\n<a>\nabc", "line 3: \"abc\": a public key is 64 hex digits"),
             ("", "header row"),
+            ("public_key,deposit\n<a>,25.000", "line 2: \"25.000\" could be 25 or 25000"),
+            (
+                "public_key,deposit\n<a>,1.5\n<b>,\"1,5\"",
+                "line 2 has \"1.5\", as with a decimal point, but line 3",
+            ),
+            ("<a>,1\npublic_key,deposit\n<b>,2", "line 1 has a key that would be passed over"),
+            (
+                "public_key\tdeposit\tnote\n<a>\t1\t\"VIP\n<b>\t2\t",
+                "line 3 has a key that would be passed over",
+            ),
+            ("public_key,deposit,note\n<a>,1,\"\n<b>,2,\"\n", "line 3 has a key that would be passed over"),
+            ("public_key,\n<a>,500", "line 2: \"500\" is in a column with no title"),
+            ("public_key,deposit,,\n<a>,2,500.00,", "\"500.00\" is in a column with no title"),
+            ("public_key,name,deposit\n<a>,500", "line 2: it ends before the column `deposit`"),
         ] {
             let error = deposits(text).unwrap_err();
             assert!(error.contains(cause), "{text}: {error}");

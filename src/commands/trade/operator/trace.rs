@@ -1,10 +1,9 @@
 //! Answers "my cancel was sent before that fill": lays the cancel, its order and the takes side by side.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::Result;
-use futures_util::TryStreamExt;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_client::Error;
@@ -12,27 +11,27 @@ use tidewater_cluster::status;
 use tidewater_json::{self as json, KeyCertificate};
 use tidewater_node::ThrottleQuery;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
-use tidewater_types::block::{Block, Record};
+use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::Catalog;
-use tidewater_types::{Action, Class, HolderId, Key, Outcome, SenderId};
+use tidewater_types::{Class, Fate, HolderId, Key, Outcome, SenderId};
 
+use super::order_trail;
 use super::past::{self, Ran};
 use crate::commands::table::{facts, print};
 use crate::commands::trade::history::utc;
 use crate::commands::trade::session::{Session, explain};
 
-/// Fills are looked for from this long before a cancel was made.
-const FILLS_BEFORE_MS: u64 = 1_000;
 const PATIENCE: Duration = Duration::from_secs(2);
-const MOST_MESSAGES: usize = 32;
 
 #[derive(Serialize)]
 struct Story {
     key: json::Key,
-    /// By the sender's clock. All other times are the venue's.
-    made: String,
+    /// By the sender's clock. All other times are the venue's. A quote's key has no time.
+    made: Option<String>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    notes: Vec<String>,
     #[serde(flatten)]
     end: End,
 }
@@ -57,43 +56,73 @@ enum End {
 }
 
 pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
-    let (catalog, mut wanted, mut stories) =
-        (session.catalog().await?, VecDeque::from(keys), Vec::<Story>::new());
-    while let Some(key) = wanted.pop_front().filter(|_| stories.len() < MOST_MESSAGES) {
-        if stories.iter().any(|story| story.key.0 == key) {
-            continue;
+    let mut tracer = Tracer { session, catalog: session.catalog().await?, stories: Vec::new() };
+    for key in keys {
+        let Some(ran) = tracer.tell(key, None).await? else { continue };
+        for order in order_trail::named_orders(&ran.entry.action) {
+            tracer.follow(order, &ran).await?;
         }
-        let end = match past::find(session, key).await? {
-            Ok(ran) => {
-                if let Action::Cancel { order } | Action::Replace { old: order, .. } = ran.entry.action {
-                    wanted.push_back(order);
-                    wanted.extend(takers(session, order, &ran).await?);
-                }
-                describe(session, &ran, &catalog).await?
-            }
-            Err(fate) => End::NotFound { fate: json::Fate::describe(fate, &catalog)? },
-        };
-        stories.push(Story { key: json::Key(key), made: utc(key.created()), end });
     }
-    if session.venue.json { Ok(print(json!(stories))?) } else { stories.iter().try_for_each(show) }
+    if session.venue.json {
+        Ok(print(json!(tracer.stories))?)
+    } else {
+        tracer.stories.iter().try_for_each(show)
+    }
 }
 
-/// The keys that filled `order` while `cancel` was on its way.
-async fn takers(session: &Session, order: Key, cancel: &Ran) -> Result<Vec<Key>> {
-    let last = cancel.header.height;
-    let first =
-        past::first_from(session, cancel.entry.key.created().saturating_sub(FILLS_BEFORE_MS), last).await?;
-    let (mut blocks, mut keys) = (Box::pin(past::blocks(session, first..=last.number(), last)), Vec::new());
-    while let Some(block) = blocks.try_next().await? {
-        for record in block.iter().flat_map(Block::records) {
-            if let Record::Fill(fill) = record?
-                && fill.maker.order.is_some_and(|maker| maker.key == order)
-            {
-                keys.extend(fill.taker.order.map(|taker| taker.key));
+struct Tracer<'a> {
+    session: &'a Session,
+    catalog: Catalog,
+    stories: Vec<Story>,
+}
+
+impl Tracer<'_> {
+    /// Adds the story of `key`, unless it has been told. A quote is found only by way of a `cancel` that names it.
+    async fn tell(&mut self, key: Key, cancel: Option<&Ran>) -> Result<Option<Ran>> {
+        let mut notes = Vec::new();
+        let found = match (QuoteSlot::of(key), cancel) {
+            (None, _) => past::find(self.session, key).await?,
+            (Some(_), None) => Err(Fate::TooOld),
+            (Some(_), Some(cancel)) => {
+                order_trail::mass_quote(self.session, key, cancel).await?.ok_or(Fate::TooOld)
             }
+        };
+        if QuoteSlot::of(key).is_some() {
+            notes.push(match &found {
+                Ok(ran) => format!("It is an order of the mass quote {}.", ran.entry.key),
+                Err(_) => {
+                    "It names an order of a mass quote, which was not found. Trace that message's own key."
+                        .into()
+                }
+            });
         }
+        let end = match &found {
+            Ok(ran) => describe(self.session, ran, &self.catalog).await?,
+            Err(fate) => End::NotFound { fate: json::Fate::describe(*fate, &self.catalog)? },
+        };
+        let made = found.as_ref().map_or(key, |ran| ran.entry.key).created();
+        if !self.stories.iter().any(|story| story.key.0 == key) {
+            self.stories.push(Story { key: json::Key(key), made: (made > 0).then(|| utc(made)), notes, end });
+        }
+        Ok(found.ok())
     }
-    Ok(keys)
+
+    /// Adds the stories of an order that `cancel` names, and of all that filled it until then.
+    async fn follow(&mut self, order: Key, cancel: &Ran) -> Result<()> {
+        let Some(placed) = self.tell(order, Some(cancel)).await? else { return Ok(()) };
+        let takes = order_trail::takes(self.session, order, &placed, cancel.header.height).await?;
+        let story = self.stories.iter_mut().find(|story| story.key.0 == order).expect("it has been told");
+        story
+            .notes
+            .extend(takes.liquidations.iter().map(|it| format!("A liquidation filled it in block {it}.")));
+        story.notes.extend(
+            takes.incomplete.then(|| "Some blocks are not kept, so takes may be missing.".to_owned()),
+        );
+        for key in takes.keys {
+            self.tell(key, None).await?;
+        }
+        Ok(())
+    }
 }
 
 async fn describe(session: &Session, Ran { entry, effect, header }: &Ran, catalog: &Catalog) -> Result<End> {
@@ -141,8 +170,9 @@ fn throttled(session: &Session, query: ThrottleQuery) -> Option<Vec<(Class, u32)
     (complete || !refused.is_empty()).then(|| refused.into_iter().collect())
 }
 
-fn show(Story { key, made, end }: &Story) -> Result<()> {
-    let (key, made) = (key.0, format!("{made}, by its sender's clock"));
+fn show(Story { key, made, notes, end }: &Story) -> Result<()> {
+    let (key, made) =
+        (key.0, made.as_ref().map_or("not known".into(), |made| format!("{made}, by its sender's clock")));
     match end {
         End::Ran { sender, holder, action, arrival, sealed, throttled, outcome } => facts(&[
             ("key", &key),
@@ -184,5 +214,6 @@ fn show(Story { key, made, end }: &Story) -> Result<()> {
         ]),
         End::NotFound { fate } => facts(&[("key", &key), ("made", &made), ("fate", &json!(fate)["type"])]),
     }?;
+    notes.iter().try_for_each(print)?;
     Ok(print("")?)
 }
