@@ -62,6 +62,14 @@ tests:
       - { eval_time: 8m, expr: 'count(ALERTS{alertname="QuorumAtRisk", alertstate="firing"})', exp_samples: [value: 1] }
   - interval: 1m
     input_series:
+      - { series: 'tidewater_serving{node="executor-0"}', values: 7x10 }
+      - { series: 'tidewater_worker_up{shard="0"}', values: 7x10 }
+      - { series: 'tidewater_worker_up{shard="1"}', values: 5x5 4x5 }
+    promql_expr_test:
+      - { eval_time: 5m, expr: 'count(ALERTS{alertname="QuorumAtRisk", alertstate="firing"})' }
+      - { eval_time: 8m, expr: 'count(ALERTS{alertname="QuorumAtRisk", alertstate="firing"})', exp_samples: [value: 1] }
+  - interval: 1m
+    input_series:
       - { series: 'up{job="tidewater"}', values: 1x5 0x5 }
     promql_expr_test:
       - { eval_time: 5m, expr: 'count(ALERTS{alertname="NodeDown", alertstate="firing"})' }

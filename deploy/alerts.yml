@@ -9,8 +9,9 @@ groups:
       - record: tidewater:obstacle
         labels: { cause: no_quorum }
         expr: >
-          vector(1) unless on () tidewater_taking_traders == 1
-          unless on () (sum(tidewater_serving{node=~"executor-.*"}) >= 4 and sum(tidewater_ready{node=~"primary-.*"}) >= 4)
+          (vector(1) unless on () tidewater_taking_traders == 1
+          unless on () (sum(tidewater_serving{node=~"executor-.*"}) >= 4 and sum(tidewater_ready{node=~"primary-.*"}) >= 4))
+          or (vector(1) and on () (sum by (shard) (tidewater_worker_up) < 4 and count by (shard) (tidewater_worker_up) >= 4))
 
       - record: tidewater:obstacle
         labels: { cause: no_gateway }
@@ -97,11 +98,13 @@ groups:
   - name: tidewater-nodes
     rules:
       - alert: QuorumAtRisk
-        expr: (sum(tidewater_serving{node=~"executor-.*"}) or vector(0)) <= 4
+        expr: >
+          (sum(tidewater_serving{node=~"executor-.*"}) or vector(0)) <= 4
+          or min(sum by (shard) (tidewater_worker_up)) <= 4
         for: 30s
         labels: { severity: page }
         annotations:
-          summary: "Only {{ $value }} replicas serve, and the venue needs four."
+          summary: "Only {{ $value }} replicas serve, or have a worker of some shard. The venue needs four."
 
       - alert: NodeDown
         expr: up{job="tidewater"} == 0

@@ -224,9 +224,11 @@ async fn a_key_that_an_interrupted_replacement_left_behind_is_judged_by_the_venu
 
     // The operator's own replacement ran, and its file was not moved.
     ok("keygen operator.next");
-    let next = held("operator.next");
+    let (next, old) = (held("operator.next"), keys::public(&venue.key("operator")));
     ok("operator replace-key operator operator.next");
     eventually("the old key is logged out", async || venue.operator.policy().await.is_err()).await;
+    assert_says(run(venue.path(), "operator sender 0", 2), "interrupted: run that again");
     assert_says(ok("operator replace-key operator"), "Finishing that");
     assert_eq!((held("operator"), file("operator.next").exists()), (next, false));
+    assert_eq!(keys::public(&venue.key(&format!("operator.old-{:.16}", hex::encode(old.0)))), old);
 }

@@ -79,6 +79,9 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     assert!(status.unwrap().stdout.starts_with(stale.as_bytes()));
     browser.screenshot("stale");
 
+    ok("operator delist ETH-PERP --price 50000");
+    browser.await_text("#closed", "Halted: BTC-PERP. Delisted: ETH-PERP");
+
     for gateway in (0..7).map(GatewayId) {
         venue.cluster.pause(Target::Node(NodeId::Gateway(gateway))).unwrap();
     }
@@ -89,4 +92,32 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
     browser.await_text("#verdict.bad", "there is no quorum");
     browser.await_text("#totals", "3 of 3 hashes agree · down: 0, 1, 2, 3");
     browser.screenshot("no-quorum");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_page_lists_old_trades_and_follows_its_cluster_file() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    ok("place buy 0.3 BTC-PERP 49990");
+    ok("place sell 0.1 BTC-PERP 49990 --as bob --account 1");
+    ok("operator delist BTC-PERP --price 50001");
+
+    // The page's own copy of the cluster file lacks a gateway at first.
+    let (own, whole) = (tempfile::tempdir().unwrap(), venue.cluster.file());
+    for name in ["ca.pem", "secrets"] {
+        std::os::unix::fs::symlink(venue.path().join(name), own.path().join(name)).unwrap();
+    }
+    let (folder, mut short) = (tidewater_config::Folder::new(own.path()), whole.clone());
+    short.gateways.pop();
+    short.save(&folder).unwrap();
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let server = Server::start(command.arg("dashboard").env("TIDEWATER_DIR", own.path()), "is at ");
+    let browser = Browser::start();
+    browser.open(&server.said);
+    browser.await_text("#trades", "sells\t49990\t0.1");
+    browser.await_text("#trades", "(settled)\t50001");
+    browser.await_text("body", "have other members");
+    whole.save(&folder).unwrap();
+    crate::eventually("the new file is read", async || !browser.text("body").contains("have other members"))
+        .await;
 }

@@ -2,6 +2,7 @@
 
 mod actions;
 mod history;
+mod key_files;
 mod link;
 mod market;
 mod operator;

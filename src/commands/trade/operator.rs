@@ -149,7 +149,8 @@ impl From<NewTerms> for Terms {
     }
 }
 
-pub async fn run(command: Command, Sending { key, venue }: Sending) -> anyhow::Result<ExitCode> {
+pub async fn run(command: Command, Sending { key, mut venue }: Sending) -> anyhow::Result<ExitCode> {
+    venue.replaces_a_key = matches!(command, Command::Customers(customers::Command::ReplaceKey { .. }));
     let session =
         venue.login(if matches!(command, Command::Price { .. }) { "oracle" } else { "operator" }).await?;
     let action = match command {

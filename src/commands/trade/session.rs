@@ -1,6 +1,6 @@
 //! Finds the venue and the user's key, logs in, and sends one message.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::Duration;
 
@@ -16,6 +16,7 @@ use tidewater_types::query::QueryError;
 use tidewater_types::units::Catalog;
 use tidewater_types::{Effect, Key, Outcome, PublicKey};
 
+use super::key_files;
 use super::show::detail_lines;
 use crate::commands::table::{announce, remark};
 
@@ -56,6 +57,9 @@ pub struct Venue {
     /// Print JSON, in the forms of the JSON API
     #[arg(long, global = true)]
     pub json: bool,
+    /// The command may have to finish its own signer's replacement.
+    #[arg(skip)]
+    pub replaces_a_key: bool,
 }
 
 pub struct Session {
@@ -81,11 +85,6 @@ impl VenueDir {
     }
 }
 
-/// Where the key that is to replace the one at `path` waits until it works.
-pub fn next_key_file(path: &Path) -> PathBuf {
-    path.with_extension("next.key")
-}
-
 impl Venue {
     /// What is public can be read by somebody who has no key.
     pub async fn visit(self, is_public: bool) -> anyhow::Result<Session> {
@@ -101,18 +100,14 @@ impl Venue {
         let signer = self.signer.as_deref().unwrap_or(default_signer);
         let (cluster, options) = self.options(signer)?;
         let path = self.dir.key_file(signer);
-        let (mut key, client) = (keys::read(&path)?, Client::connect(options).await?);
-        let sender = match (client.login(key.clone()).await, next_key_file(&path)) {
-            (Err(refusal @ Error::Login(_)), next) if next.exists() => {
-                key = keys::read(&next)?;
-                let sender = client.login(key.clone()).await.map_err(|_| refusal)?;
-                remark(format_args!(
-                    "Signing with {}, which `operator replace-key` has yet to put in place.",
-                    next.display()
-                ));
-                sender
+        let (key, client) = (keys::read(&path)?, Client::connect(options).await?);
+        let (key, sender) = match client.login(key.clone()).await {
+            Err(refusal @ Error::Login(_)) => {
+                key_files::log_in_with_spare(&client, &path, self.replaces_a_key)
+                    .await
+                    .ok_or_else(|| key_files::explain(refusal, &path))?
             }
-            (login, _) => login?,
+            login => (key, login?),
         };
         let public_key = keys::public(&key);
         Ok(Session { venue: self, cluster, sender, public_key })

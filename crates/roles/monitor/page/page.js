@@ -118,10 +118,15 @@ function showMarket(market) {
   if (choice.length !== market.symbols.length) {
     choice.replaceChildren(...market.symbols.map((symbol) => new Option(symbol, symbol, false, symbol === market.symbol)));
   }
-  byId("closed").textContent = named("Halted", market.halted) + named("Stale price", market.stale);
+  byId("closed").textContent = named("Halted", market.halted) + named("Stale price", market.stale) + named("Delisted", market.delisted);
   byId("mark").textContent = `mark ${market.mark}`;
-  byId("traded").textContent = market.symbol;
-  fill("trades", market.trades.map((it) => [it.height, judged(it.taker_buys ? "buys" : "sells", it.taker_buys), it.price, it.size]));
+  byId("traded").textContent = market.symbol + (market.trades ? "" : ": cannot be listed just now");
+  fill("trades", (market.trades ?? []).map((it) => [
+    it.height,
+    judged((it.taker_buys ? "buys" : "sells") + (it.forced ? ` (${it.forced})` : ""), it.taker_buys),
+    it.price,
+    it.size,
+  ]));
   fill("book", Array.from({ length: Math.max(market.bids.length, market.asks.length) }, (_, depth) => {
     const [bid, ask] = [market.bids[depth] ?? [], market.asks[depth] ?? []];
     return [bid[1], judged(bid[0], true), judged(ask[0], false), ask[1]];

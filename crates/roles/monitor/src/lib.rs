@@ -8,7 +8,6 @@ mod overview;
 mod page;
 mod reader;
 mod sample;
-mod tape;
 mod verdict;
 
 pub use finances::Finances;

@@ -3,12 +3,13 @@
 use anyhow::{Context, Result};
 use serde::Serialize;
 use tidewater_client::Sender;
-use tidewater_types::query::MarketView;
-use tidewater_types::{Height, Price, Side};
-
-use crate::tape::Tapes;
+use tidewater_types::balance::FillKind;
+use tidewater_types::query::market::Trade;
+use tidewater_types::query::past::{Row, Span};
+use tidewater_types::{Height, MarketId, Price, Side};
 
 const DEPTH: u16 = 8;
+const TRADES: u16 = 8;
 const BLOCKS: u64 = 8;
 
 #[derive(Serialize)]
@@ -16,13 +17,14 @@ pub(crate) struct MarketPanel {
     symbols: Vec<String>,
     halted: Vec<String>,
     stale: Vec<String>,
+    delisted: Vec<String>,
     symbol: String,
     mark: String,
     /// Price and size, from the best outwards.
     bids: Vec<[String; 2]>,
     asks: Vec<[String; 2]>,
-    /// The newest first, as are the blocks.
-    trades: Vec<TradeRow>,
+    /// The newest first, as are the blocks. `None` while the venue cannot list them.
+    trades: Option<Vec<TradeRow>>,
     blocks: Vec<BlockRow>,
 }
 
@@ -30,6 +32,8 @@ pub(crate) struct MarketPanel {
 struct TradeRow {
     height: Height,
     taker_buys: bool,
+    /// Why the venue made it, if no order did.
+    forced: Option<&'static str>,
     price: String,
     size: String,
 }
@@ -44,7 +48,7 @@ struct BlockRow {
 }
 
 /// For the market `symbol`, or the first if that is empty.
-pub(crate) async fn read(reader: &Sender, tapes: &Tapes, symbol: &str) -> Result<MarketPanel> {
+pub(crate) async fn read(reader: &Sender, symbol: &str) -> Result<MarketPanel> {
     let markets = reader.markets().await?;
     let market = markets
         .iter()
@@ -68,21 +72,34 @@ pub(crate) async fn read(reader: &Sender, tapes: &Tapes, symbol: &str) -> Result
             state: header.state.to_string(),
         });
     }
-    let symbols = |wanted: fn(&MarketView) -> bool| {
-        markets.iter().filter(|it| wanted(it)).map(|it| it.spec.symbol.clone()).collect()
+    let status = reader.status().await?;
+    let symbols = |wanted: &dyn Fn(MarketId) -> bool| {
+        markets.iter().filter(|it| wanted(it.id)).map(|it| it.spec.symbol.clone()).collect()
     };
-    let trades =
-        tapes.read(reader, market.id, book.height).into_iter().map(|(height, side, price, size)| TradeRow {
-            height,
-            taker_buys: side == Side::Buy,
-            price: spec.format_price(price),
-            size: spec.format_lots(size.0),
-        });
+    let delisted: Vec<_> = reader.risk().await?.iter().filter(|it| it.delisted).map(|it| it.market).collect();
+    let newest =
+        reader.trades(market.id, Span { newest_first: true, limit: TRADES, ..Span::default() }).await;
+    let trades = newest.ok().map(|page| {
+        let describe = |Row { cursor, item, .. }: Row<Trade>| TradeRow {
+            height: cursor.height,
+            taker_buys: item.side == Side::Buy,
+            forced: match item.kind {
+                FillKind::Trade => None,
+                FillKind::Liquidation => Some("liquidated"),
+                FillKind::Deleveraging => Some("deleveraged"),
+                FillKind::Settlement => Some("settled"),
+            },
+            price: spec.format_price(item.price),
+            size: spec.format_lots(item.size.0),
+        };
+        page.rows.into_iter().map(describe).collect()
+    });
     Ok(MarketPanel {
-        symbols: symbols(|_| true),
-        halted: symbols(|market| market.halted),
-        stale: symbols(|market| market.stale && !market.halted),
-        trades: trades.collect(),
+        symbols: symbols(&|_| true),
+        halted: symbols(&|id| status.halted.contains(&id)),
+        stale: symbols(&|id| status.stale.contains(&id) && !status.halted.contains(&id)),
+        delisted: symbols(&|id| delisted.contains(&id)),
+        trades,
         symbol: spec.symbol.clone(),
         mark: spec.format_price(market.mark),
         bids: levels(&book.bids),

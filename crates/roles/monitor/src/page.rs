@@ -23,7 +23,6 @@ use tidewater_types::query::{self, Answer, QueryError};
 use tokio::net::TcpListener;
 use tokio::sync::Mutex;
 
-use crate::tape::Tapes;
 use crate::{Overview, Sample, market, reader};
 
 /// However many pages are open, nodes are asked no more often than this.
@@ -44,10 +43,22 @@ pub struct Dashboard {
 }
 
 struct Venue {
-    cluster: ClusterFile,
-    reader: Mutex<Option<Sender>>,
-    tapes: Tapes,
+    files: Mutex<Files>,
+    reader: Mutex<Option<(Sender, Files)>>,
     latest: Mutex<Option<(Sample, Overview)>>,
+}
+
+/// What says where the nodes are, and whom to trust. Both change while the venue runs.
+#[derive(Clone, PartialEq)]
+struct Files {
+    cluster: ClusterFile,
+    authority: Option<Vec<u8>>,
+}
+
+impl Files {
+    fn with(cluster: ClusterFile) -> Self {
+        Self { authority: fs::read(cluster.folder.ca_certificate()).ok(), cluster }
+    }
 }
 
 #[derive(Deserialize)]
@@ -80,8 +91,11 @@ impl Dashboard {
             // A folder that can't be written only costs the steady address.
             fs::write(memo, listener.local_addr()?.port().to_string()).ok();
         }
-        let venue =
-            Venue { cluster, reader: Mutex::default(), tapes: Tapes::default(), latest: Mutex::default() };
+        let venue = Venue {
+            files: Mutex::new(Files::with(cluster)),
+            reader: Mutex::default(),
+            latest: Mutex::default(),
+        };
         Ok(Self { listener, venue: Arc::new(venue) })
     }
 
@@ -124,17 +138,17 @@ async fn overview(State(venue): State<Arc<Venue>>) -> Json<Overview> {
     {
         return Json(overview.clone());
     }
-    let asking = venue.clone();
-    let now = tokio::task::spawn_blocking(move || Sample::take(&asking.cluster, PATIENCE)).await;
+    let cluster = venue.files().await.cluster;
+    let asked = cluster.clone();
+    let now = tokio::task::spawn_blocking(move || Sample::take(&asked, PATIENCE)).await;
     let now = now.expect("sampling does not panic");
-    let overview = Overview::new(&venue.cluster, latest.as_ref().map_or(&now, |(before, _)| before), &now);
+    let overview = Overview::new(&cluster, latest.as_ref().map_or(&now, |(before, _)| before), &now);
     *latest = Some((now, overview.clone()));
     Json(overview)
 }
 
 async fn market(State(venue): State<Arc<Venue>>, Query(choice): Query<Choice>) -> Response {
-    let (tapes, symbol) = (&venue.tapes, &choice.symbol);
-    venue.read(|reader| async move { market::read(&reader, tapes, symbol).await }).await
+    venue.read(|reader| async move { market::read(&reader, &choice.symbol).await }).await
 }
 
 async fn certificate(State(venue): State<Arc<Venue>>, Query(message): Query<Message>) -> Response {
@@ -150,15 +164,24 @@ async fn certificate(State(venue): State<Arc<Venue>>, Query(message): Query<Mess
 }
 
 impl Venue {
+    /// As they are now, or as they last were whole.
+    async fn files(&self) -> Files {
+        let mut files = self.files.lock().await;
+        if let Ok(cluster) = ClusterFile::load(&files.cluster.folder.cluster_file()) {
+            *files = Files::with(cluster);
+        }
+        files.clone()
+    }
+
     async fn read<T: Serialize, F: Future<Output = Result<T>>>(
         &self,
         read: impl FnOnce(Sender) -> F,
     ) -> Response {
         let reading = async {
-            let mut session = self.reader.lock().await;
-            let reader = match session.clone() {
-                Some(reader) => reader,
-                None => session.insert(reader::log_in(&self.cluster).await?).clone(),
+            let (files, mut session) = (self.files().await, self.reader.lock().await);
+            let reader = match &*session {
+                Some((reader, used)) if *used == files => reader.clone(),
+                _ => session.insert((reader::log_in(&files.cluster).await?, files)).0.clone(),
             };
             drop(session);
             read(reader).await

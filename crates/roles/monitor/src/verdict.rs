@@ -1,10 +1,13 @@
 //! Can an order run now, and if not, why? The alert `OrdersCannotRun` in `deploy/alerts.yml` has the same
 //! rule over the same metrics, and a test holds the two together.
 
+use std::collections::BTreeMap;
+
 use serde::Serialize;
 use tidewater_types::{NodeId, QUORUM};
 
 use crate::Sample;
+use crate::sample::label;
 
 /// The first that holds is the one that is shown.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -46,17 +49,27 @@ impl Verdict {
         let replicas =
             serving.iter().filter(|node| matches!(node, NodeId::Executor(_))).count().min(voting.count());
 
-        // A gateway is ready only while it sees new blocks.
+        let short_of_workers = short_of_workers(now);
+
+        // A gateway is ready only while it sees new blocks, which go on without a shard.
         let (cause, why) = if !now.metrics("taking_traders", &[]).any(|(_, it)| it.value > 0.0) {
             match replicas {
                 ..QUORUM => (
                     Cause::NoQuorum,
                     format!("there is no quorum. {replicas} replicas serve, and it takes {QUORUM}"),
                 ),
+                _ if short_of_workers.is_some() => (Cause::NoQuorum, "there is no quorum of workers".into()),
                 _ => (Cause::NoGateway, "no gateway for traders is ready".into()),
             }
         } else if serving.is_empty() {
             return unknown("a gateway is ready, but no replica answers");
+        } else if let Some((shard, workers)) = short_of_workers {
+            (
+                Cause::NoQuorum,
+                format!(
+                    "there is no quorum in shard {shard}. {workers} of its workers run, and it takes {QUORUM}"
+                ),
+            )
         } else if most("trading_disks_full") > 0.0 {
             (Cause::DisksFull, "the disks are nearly full. Cancels still run".into())
         } else if most("trading_stopped") > 0.0 {
@@ -82,4 +95,18 @@ impl Verdict {
         };
         Self { can_run: Some(false), cause: Some(cause), text: format!("Orders cannot run: {why}") }
     }
+}
+
+/// The first shard whose holders can neither order nor cancel, and how many of its workers their primaries hear.
+fn short_of_workers(now: &Sample) -> Option<(&str, usize)> {
+    let mut shards = BTreeMap::<&str, (usize, usize)>::new();
+    for (_, metric) in now.metrics("worker_up", &[]) {
+        let (primaries, workers) = shards.entry(label(metric, "shard")?).or_default();
+        (*primaries, *workers) = (*primaries + 1, *workers + usize::from(metric.value > 0.0));
+    }
+    // Fewer primaries say nothing of the rest, which may only be out of this machine's reach.
+    shards
+        .into_iter()
+        .find(|&(_, (primaries, workers))| primaries >= QUORUM && workers < QUORUM)
+        .map(|(shard, (_, workers))| (shard, workers))
 }

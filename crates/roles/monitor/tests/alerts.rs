@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 use tidewater_cluster::Report;
 use tidewater_config::NodeName;
 use tidewater_monitor::{Sample, Verdict};
+use tidewater_types::NodeId;
 use tidewater_types::machine::Status;
 
 const DEPLOY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../deploy");
@@ -59,12 +60,27 @@ fn venue(replicas: u8, gateway_is_ready: bool, metrics: &[(&str, f64)]) -> Sampl
     Sample { taken: Instant::now(), unix_s: 0.0, reports, silent: BTreeMap::new() }
 }
 
+/// Of shard 1, only the first `workers` run.
+fn with_workers(mut sample: Sample, workers: u8) -> Sample {
+    for (node, report) in &mut sample.reports {
+        if let NodeId::Primary(replica) = node {
+            report.status.add("worker_up", &[("shard", "0")], 1.0);
+            report.status.add("worker_up", &[("shard", "1")], (replica.0 < workers).into());
+        }
+    }
+    sample
+}
+
 #[test]
 fn the_alert_gives_the_same_cause_as_status_and_the_page() {
     let (open, none) = (("markets_open", 3.0), ("markets_open", 0.0));
     let cases = [
         (venue(4, true, &[open, ("markets_stale", 1.0)]), Value::Null),
         (venue(3, false, &[open]), json!("no_quorum")),
+        (with_workers(venue(7, true, &[open]), 4), Value::Null),
+        (with_workers(venue(7, true, &[open]), 3), json!("no_quorum")),
+        (with_workers(venue(7, true, &[none, ("markets_stale", 2.0)]), 0), json!("no_quorum")),
+        (with_workers(venue(7, false, &[open]), 3), json!("no_quorum")),
         (venue(7, false, &[none]), json!("no_gateway")),
         (venue(6, true, &[open, ("trading_disks_full", 1.0), ("trading_stopped", 1.0)]), json!("disks_full")),
         (venue(6, true, &[none, ("trading_stopped", 1.0)]), json!("stopped")),
@@ -77,9 +93,10 @@ fn the_alert_gives_the_same_cause_as_status_and_the_page() {
         assert_eq!((json!(verdict.cause), verdict.can_run), (cause.clone(), Some(cause.is_null())));
         let mut series = Vec::new();
         for (node, Report { status, .. }) in &sample.reports {
-            let metrics = status.metrics.iter().map(|metric| (metric.name.as_str(), metric.value));
-            for (name, value) in metrics.chain([("ready", status.waiting_for.is_none().into())]) {
-                series.push(json!({ "series": format!("tidewater_{name}{{node='{node}'}}"), "values": format!("{value}x5") }));
+            let metrics = status.metrics.iter().map(|metric| (metric.name.as_str(), &metric.labels[..], metric.value));
+            for (name, labels, value) in metrics.chain([("ready", &[][..], status.waiting_for.is_none().into())]) {
+                let labels: String = labels.iter().map(|(key, value)| format!(",{key}='{value}'")).collect();
+                series.push(json!({ "series": format!("tidewater_{name}{{node='{node}'{labels}}}"), "values": format!("{value}x5") }));
             }
         }
         let firing = cause.as_str().map(|cause| json!({ "labels": format!("{{cause='{cause}'}}"), "value": 1 }));

@@ -12,7 +12,8 @@ use tidewater_json::{Action, Admin, Hex};
 use tidewater_types::{Key, PublicKey, SenderId};
 
 use crate::commands::table::{announce, remark};
-use crate::commands::trade::session::{Session, UNKNOWN_FATE, next_key_file};
+use crate::commands::trade::key_files;
+use crate::commands::trade::session::{Session, UNKNOWN_FATE};
 
 pub async fn replace(
     session: &Session,
@@ -36,7 +37,7 @@ pub async fn replace(
 
     let path = dir.key_file(who);
     ensure!(path.exists() || who == "reader", "{} does not exist, so name the new key", path.display());
-    let next_path = next_key_file(&path);
+    let next_path = key_files::next(&path);
     let is_done = take_up_earlier_run(session, sender, &path, &next_path).await?;
     let next = keys::read_or_generate(&next_path)?;
     let public_key = keys::public(&next);
@@ -51,11 +52,28 @@ pub async fn replace(
             return Ok(code);
         }
     }
+    if sender == SenderId::OPERATOR {
+        keep_for_restores(&path)?;
+    }
     fs::rename(&next_path, &path)
         .with_context(|| format!("cannot move the new key to {}", path.display()))?;
     File::open(path.canonicalize()?.parent().context("a file is in a folder")?)?.sync_all()?;
     remark(format_args!("{} now holds the new key. Back it up.", path.display()));
     Ok(ExitCode::SUCCESS)
+}
+
+/// A restore of an earlier backup brings the operator's old key back, and nobody else could replace it.
+fn keep_for_restores(path: &Path) -> Result<()> {
+    let old = keys::read(path)?;
+    let kept = key_files::old(path, &old);
+    if !kept.exists() {
+        keys::write(&kept, &old)?;
+    }
+    remark(format_args!(
+        "The old key is in {}. Keep it for as long as any backup from before now.",
+        kept.display()
+    ));
+    Ok(())
 }
 
 /// Whether a run that was interrupted has replaced the key, and has only the file left to move. Its key is kept if the

@@ -213,7 +213,7 @@ mod tests {
 
     #[test]
     fn row_numbers_notes_and_hashes_may_stand_beside_the_customers() {
-        let text = ",public_key,deposit,reference,note\n0,<a>,1,<b>,\"two\nlines\"\n1,<b>,2,,<a>\n";
+        let text = ",public_key,deposit,reference,note\n0,<a>,1,<b>,\"two\nlines\"\n1,<b>,2,x,<a>\n";
         assert_eq!(deposits(text).unwrap(), ["1", "2"]);
     }
 

@@ -12,14 +12,16 @@ import sys
 import tempfile
 import time
 import tomllib
+from collections.abc import Awaitable, Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 from audit.client.keys import OPERATOR, Signer, new_key
 from audit.client.wire import Value, decode, encode, variant
 
 ALICE, BOB, AGENT = 2, 3, 5
 HOUR_MS = 3_600_000
+V = TypeVar("V", bound="Venue")
 
 
 class Venue:
@@ -34,11 +36,17 @@ class Venue:
         self.logins: asyncio.Queue[Value] = asyncio.Queue()
         self.published = 0
 
-    async def start(self) -> None:
+    async def start(self, *flags: str, env: dict[str, str] | None = None) -> None:
         # On few cores the pace is slow, which keeps the logs small.
-        up = ["taskset", "-c", "0-3", self.binary, "up", "--followers", "1", "--dir", str(self.folder)]
-        self.up = subprocess.Popen(up, stdout=subprocess.PIPE, text=True)
+        up = ["taskset", "-c", "0-3", self.binary, "up", "--followers", "1", "--dir", str(self.folder), *flags]
+        self.up = subprocess.Popen(up, stdout=subprocess.PIPE, text=True, env=env)
         assert self.up.stdout and any("Ctrl-C" in line for line in self.up.stdout)
+        await self.connect()
+
+    async def greet(self) -> None:
+        """Release 0.1.0 needs nothing before a login."""
+
+    async def connect(self) -> None:
         cluster = tomllib.loads((self.folder / "cluster.toml").read_text())
         host, port = cluster["gateway"][0]["clients"].split(":")
         trust = ssl.create_default_context(cafile=self.folder / "ca.pem")
@@ -46,6 +54,7 @@ class Venue:
         self.reader, self.writer = await asyncio.open_connection(host, int(port), ssl=trust)
         self.challenge = decode("Reply", await self.read()).challenge
         self.listener = asyncio.create_task(self.listen())
+        await self.greet()
         for name in ("operator", "alice", "bob", "agent"):
             await self.login(Signer(bytes.fromhex((self.folder / f"secrets/{name}.key").read_text())))
         await self.call("Subscribe", asker=OPERATOR, topic=variant("Headers"), **{"from": None})
@@ -178,11 +187,11 @@ async def load(venue: Venue, traders: list[tuple[int, int]], per_s: int, seconds
         await asyncio.sleep(0.005)
 
 
-async def record(venue: Venue) -> None:
+async def record(venue: Venue, prefix: str = "") -> None:
     await venue.start()
     await set_up(venue)
     await last_words(venue)
-    await venue.save("stopped")
+    await venue.save(f"{prefix}stopped")
 
     cluster = venue.folder / "cluster.toml"
     cluster.write_text(cluster.read_text().replace("snapshot_every_ms = 20000", "snapshot_every_ms = 4000"))
@@ -204,12 +213,17 @@ async def record(venue: Venue) -> None:
         height = (await venue.send(BOB, variant("Cancel", order=new_key()))).verdict.outcome.height
     venue.kill("")
     burst.cancel()
-    await venue.save("killed")
+    await venue.save(f"{prefix}killed")
 
 
-with tempfile.TemporaryDirectory() as scratch:
-    released = Venue(sys.argv[1], Path(scratch))
-    try:
-        asyncio.run(asyncio.wait_for(record(released), 180))
-    finally:
-        released.up.kill()
+def run(kind: type[V], play: Callable[[V], Awaitable[None]]) -> None:
+    with tempfile.TemporaryDirectory() as scratch:
+        venue = kind(sys.argv[1], Path(scratch))
+        try:
+            asyncio.run(asyncio.wait_for(play(venue), 180))
+        finally:
+            venue.up.kill()
+
+
+if __name__ == "__main__":
+    run(Venue, record)

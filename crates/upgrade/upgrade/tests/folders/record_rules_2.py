@@ -1,0 +1,82 @@
+"""Makes the `rules-2-` folders beside this file with the binary of commit 4d97630. See README.md."""
+
+import asyncio
+import os
+import subprocess
+import time
+from pathlib import Path
+from typing import Any
+
+import audit
+from audit.client.keys import OPERATOR, ORACLE, Signer, new_key
+from audit.client.wire import Value, variant
+from record import ALICE, BOB, Venue, place, record, run
+
+AHEAD_S, DEPTH = 60, 4_000
+
+
+class RulesTwo(Venue):
+    async def start(self, *flags: str, env: dict[str, str] | None = None) -> None:
+        await super().start("--still", *flags, env=env)
+        await self.control("Reopen", in_ms=0)
+
+    async def greet(self) -> None:
+        self.write(variant("Extend"))
+
+    async def control(self, kind: str, **fields: Any) -> None:
+        await self.do(OPERATOR, variant("Operate", variant("Control", variant(kind, **fields))))
+
+
+class Fast(RulesTwo):
+    """Its clock is ahead, and so are its keys."""
+
+    ahead_ms = AHEAD_S * 1000
+
+    def send(self, sender: int, action: Value, key: bytes | None = None) -> asyncio.Future[Value]:
+        return super().send(sender, action, key or new_key(-self.ahead_ms))
+
+
+async def strand_takes(venue: Fast) -> None:
+    """Sets the clock back while costly takes wait for their turn, which crashes every replica for good."""
+    shim, source = venue.folder / "clock.so", Path(audit.__path__[0]) / "rig/clock.c"
+    subprocess.run(["cc", "-shared", "-fPIC", source, "-o", shim, "-ldl"], check=True)
+    await venue.start(env=os.environ | {"LD_PRELOAD": str(shim), "AUDIT_CLOCK_SHIFT_S": str(AHEAD_S)})
+    for account in (0, 1):
+        await venue.operate("Deposit", account=account, amount=10**15)
+    for _ in range(DEPTH // 100):
+        asks = [place(1, 3, "Sell", 10_001 + n, 1, "PostOnly") for n in range(100)]
+        await asyncio.gather(*(venue.do(BOB, ask) for ask in asks))
+    venue.up.terminate()
+    venue.up.wait()
+    await asyncio.gather(venue.listener, return_exceptions=True)
+    shim.unlink()
+
+    # On true clocks it starts from its last block's time, and `up` would wait for the clocks to agree.
+    names = [it.stem for it in (venue.folder / "certs").glob("*.pem") if "executor" not in it.name]
+    command = [venue.binary, "node", "--dir", str(venue.folder)]
+    nodes = {name: subprocess.Popen([*command, name], stderr=subprocess.DEVNULL) for name in names}
+    try:
+        await asyncio.sleep(10)
+        await venue.connect()
+        await venue.login(Signer(bytes.fromhex((venue.folder / "secrets/oracle.key").read_text())))
+        newest = await venue.call("Query", asker=OPERATOR, query=variant("Header", height=None))
+        venue.ahead_ms = newest.answer.value.time - int(time.time() * 1000)
+        await venue.do(ORACLE, variant("Prices", [(3, 10_000)]))
+        await venue.control("Reopen", in_ms=0)
+        await asyncio.sleep(2)
+        venue.given.clear()
+        for _ in range(400):
+            venue.send(ALICE, place(0, 3, "Buy", 10_200, 2 * DEPTH, "FillOrKill"))
+        venue.send(OPERATOR, variant("Operate", variant("Control", variant("SetClock"))))
+        await asyncio.sleep(5)
+        assert all(node.poll() == -6 for name, node in nodes.items() if name.startswith("primary"))
+    finally:
+        for node in nodes.values():
+            node.kill()
+            node.wait()
+    await venue.save("rules-2-crashed")
+
+
+if __name__ == "__main__":
+    run(Fast, strand_takes)
+    run(RulesTwo, lambda venue: record(venue, "rules-2-"))

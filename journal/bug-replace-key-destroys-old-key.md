@@ -1,0 +1,15 @@
+# `replace-key operator` destroyed the key that every earlier backup needs
+
+**Found by** an independent test of the operator's tools, by a model that had not written them.
+
+**How it showed.** After the operator's key was replaced, a restore of an earlier backup gave a venue whose operator had
+a key that was no longer on any disk.
+
+**Cause.** The new file was renamed over the old one, and the command asked for the backup to be renewed too.
+
+**Fix.** The old key is first written beside it, under a name with its public key, and the command says how long to keep
+it.
+A command whose key is refused tries those kept beside it.
+
+**Tests.** The end of `a_key_that_an_interrupted_replacement_left_behind_is_judged_by_the_venue`, in
+`tests/clients/customers.rs`.

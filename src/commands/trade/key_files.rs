@@ -1,0 +1,56 @@
+//! The files that `operator replace-key` leaves beside a key's own.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use tidewater_client::{Client, Error, Sender, SigningKey};
+use tidewater_config::keys;
+
+use crate::commands::table::remark;
+
+/// Where the key that is to replace the one at `path` waits until it works.
+pub fn next(path: &Path) -> PathBuf {
+    path.with_extension("next.key")
+}
+
+/// Where `key` is kept once it has been replaced at `path`.
+pub fn old(path: &Path, key: &SigningKey) -> PathBuf {
+    path.with_extension(format!("old-{:.16}.key", hex::encode(keys::public(key).0)))
+}
+
+/// Adds the likely cause to the venue's refusal of the key at `path`.
+pub fn explain(refusal: Error, path: &Path) -> anyhow::Error {
+    let (error, next) = (anyhow::Error::from(refusal), next(path));
+    match next.exists() {
+        true => error.context(format!(
+            "{} is left from a `replace-key` that was interrupted: run that again",
+            next.display()
+        )),
+        false => error,
+    }
+}
+
+/// For when the venue refuses the key at `path`, since a restore has undone its replacement. Only the command that
+/// will put the [`next`] key in place `may_use_next`.
+pub async fn log_in_with_spare(
+    client: &Client,
+    path: &Path,
+    may_use_next: bool,
+) -> Option<(SigningKey, Sender)> {
+    let path = std::path::absolute(path).ok()?;
+    for spare in fs::read_dir(path.parent()?).ok()?.filter_map(|entry| Some(entry.ok()?.path())) {
+        if spare.extension() == path.extension()
+            && let Ok(key) = keys::read(&spare)
+            && (spare == old(&path, &key) || may_use_next && spare == next(&path))
+            && let Ok(sender) = client.login(key.clone()).await
+        {
+            remark(format_args!(
+                "The venue refuses {}, and takes {}. `operator replace-key` puts that right.",
+                path.display(),
+                spare.display()
+            ));
+            return Some((key, sender));
+        }
+    }
+    None
+}
