@@ -90,8 +90,8 @@ impl Engine {
             if self.markets[id].prices.is_borne_out(now) {
                 self.markets.change(id, |market| market.follow_pending(now));
             }
-            if self.markets[id].old_leverage.is_some_and(|(_, until)| now >= until) {
-                self.markets.change(id, |market| market.old_leverage = None);
+            if self.markets[id].old_leverages.any_ends(now) {
+                self.markets.change(id, |market| market.old_leverages.end(now));
             }
             let market = &self.markets[id];
             if market.was_closed && (market.delisted || market.check_trading(now).is_ok()) {

@@ -39,7 +39,7 @@ impl Engine {
         }
         self.decide(Setting::Terms(id), key)?;
         self.markets.change(id, |market| {
-            market.set_spec(spec, self.now);
+            market.set_spec(spec, self.now, self.rules);
             market.max_open_interest =
                 terms.max_open_interest.map_or(market.max_open_interest, |most| most.0);
         });

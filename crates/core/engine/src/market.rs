@@ -1,12 +1,16 @@
 //! Markets: their terms, and what one lot is worth and needs as margin.
 
+mod old_leverages;
+
 use std::ops::Index;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::risk::Terms;
+use tidewater_types::seal::Rules;
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Price, Rejection, Side, UnixMillis};
 
+use self::old_leverages::OldLeverages;
 use crate::doubt::Basis;
 use crate::funding::Funding;
 use crate::limits::*;
@@ -40,8 +44,7 @@ pub struct Market {
     pub halted: bool,
     pub delisted: bool,
     pub max_open_interest: i128,
-    /// A higher leverage than the terms', which sets maintenance margin until this time.
-    pub old_leverage: Option<(u16, UnixMillis)>,
+    pub old_leverages: OldLeverages,
     /// It has been halted or stale since the last seal that found it open.
     pub was_closed: bool,
     pub liquidates_from: UnixMillis,
@@ -77,7 +80,7 @@ impl Market {
             halted: false,
             delisted: false,
             max_open_interest: DEFAULT_MAX_OPEN_INTEREST,
-            old_leverage: None,
+            old_leverages: OldLeverages::default(),
             was_closed: false,
             liquidates_from: 0,
             is_unsettled: false,
@@ -148,7 +151,7 @@ impl Market {
     }
 
     pub fn maintenance_leverage(&self) -> u16 {
-        self.old_leverage.map_or(self.spec.max_leverage, |(leverage, _)| leverage)
+        self.old_leverages.highest().unwrap_or(self.spec.max_leverage)
     }
 
     /// Initial margin also holds back what a lot may be about to lose: the way to a price that is not yet
@@ -181,11 +184,9 @@ impl Market {
     }
 
     /// A lower leverage binds new orders at once, and open positions only after notice.
-    pub fn set_spec(&mut self, spec: MarketSpec, now: UnixMillis) {
+    pub fn set_spec(&mut self, spec: MarketSpec, now: UnixMillis, rules: Rules) {
         if spec.max_leverage != self.spec.max_leverage {
-            let leverage = self.maintenance_leverage();
-            self.old_leverage =
-                (spec.max_leverage < leverage).then_some((leverage, now.saturating_add(MARGIN_NOTICE_MS)));
+            self.old_leverages.replace(self.spec.max_leverage, spec.max_leverage, now, rules);
         }
         self.spec = spec;
     }

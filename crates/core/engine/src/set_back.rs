@@ -126,8 +126,7 @@ impl Engine {
                 market.prices.set_back(back);
                 market.funding.at = market.funding.at.min(back.to);
                 market.liquidates_from = back.time(market.liquidates_from);
-                market.old_leverage =
-                    market.old_leverage.map(|(leverage, until)| (leverage, back.time(until)));
+                market.old_leverages.set_back(back);
             });
         }
     }

@@ -347,6 +347,25 @@ fn a_cut_in_leverage_binds_orders_at_once_and_positions_after_an_hour() {
 }
 
 #[test]
+fn a_later_change_of_leverage_does_not_put_off_a_cut() {
+    let cases = [(Rules::V2, 2, [5, 25]), (Rules::V3, 2, [10, 25]), (Rules::V3, 8, [6, 6])];
+    for (rules, second, dollars) in cases {
+        let mut venue = Venue::under(rules);
+        for max_leverage in [5, second].map(Some) {
+            venue.operate(terms(A, Terms { max_leverage, ..Terms::default() }));
+            venue.seal();
+            venue.wait(1_800_000);
+        }
+        for dollars in dollars {
+            venue.seal();
+            venue.engine = restored(&venue.engine.snapshot());
+            assert_eq!(venue.risk(A).maintenance_margin.0 / DOLLAR, dollars);
+            venue.wait(1_800_000);
+        }
+    }
+}
+
+#[test]
 fn a_delisted_market_is_cleared_over_blocks_and_its_deficit_stays_in_it() {
     let (mut venue, ann, bob) = pair(850);
     venue.trade(A, ann, bob, 84);

@@ -29,9 +29,10 @@ pub struct Market {
     pub halted: bool,
     pub delisted: bool,
     pause: Pause,
-    /// The leverage that sets maintenance margin, until the terms' takes over.
+    /// The leverage that sets maintenance margin: the highest of the last hour.
     pub leverage: i128,
-    notice_ends: u64,
+    /// Each earlier leverage, and when it was replaced.
+    replaced: Vec<(i128, u64)>,
     pub max_open_interest: i128,
     pub cover: i128,
     premiums: Vec<i128>,
@@ -80,7 +81,7 @@ impl Market {
             delisted: false,
             pause: Pause::default(),
             leverage: spec.max_leverage.into(),
-            notice_ends: 0,
+            replaced: vec![],
             max_open_interest: 10i128.pow(15),
             cover: 0,
             premiums: vec![],
@@ -214,7 +215,7 @@ impl Exchange {
                 self.decide(format!("terms {id}"), key)?;
                 if new.spec.max_leverage != self.market(id).spec.max_leverage {
                     new.leverage = new.leverage.max(new.spec.max_leverage.into());
-                    new.notice_ends = now.saturating_add(3_600_000);
+                    new.replaced.push((self.market(id).spec.max_leverage.into(), now));
                 }
                 *self.market_mut(id) = new;
             }
@@ -290,9 +291,9 @@ impl Exchange {
                 market.set_mark(nearer.unwrap(), now);
                 market.hear(latest, now);
             }
-            if now >= market.notice_ends {
-                market.leverage = market.spec.max_leverage.into();
-            }
+            market.replaced.retain(|&(_, at)| now < at.saturating_add(3_600_000));
+            market.leverage =
+                market.replaced.iter().map(|it| it.0).fold(market.spec.max_leverage.into(), i128::max);
             market.pause.follow(market.delisted || !market.halted && !market.is_stale(now), now);
         }
     }
