@@ -1,14 +1,14 @@
-# A cancel that named a queued withdrawal succeeded, and the withdrawal ran
+# A cancel was told that a key would never run, and the key withdrew money
 
-**Found by** a reading of the engine, by a model that had not written it.
+**Found by** a reading of the engine and an independent test of the core, by models that had not written it.
 
-**How it showed.** The cancel's outcome was `Cancelled`, with a size of 0. A grant or a transfer did the same.
+**How it showed.** A cancel that overtook a withdrawal, or named a queued one, got `Cancelled` with a size of 0. The
+withdrawal then ran. A grant or a transfer did the same.
 
-**Cause.** Any queued key was taken for an order's.
+**Cause.** Only orders and mass quotes looked for a cancel of their key.
 
-**Fix.** Under rules 3 such a cancel is rejected with `UnknownOrder`. One that overtakes the withdrawal can't know what the
-key will be, and promises only that no order runs under it.
+**Fix.** Under rules 3 any message whose key was cancelled first is rejected with `CancelledFirst`.
 
-**Cost.** A look-up for a cancel of a queued key, in a block that has queued something other than orders.
+**Cost.** One more read of its key's row for each message that is neither an order nor the cancel of one that rests.
 
-**Test.** "A cancel is not told that it stopped a withdrawal" in the engine's `examples.md`.
+**Test.** "A cancel that succeeds stops its key" in the engine's `examples.md`, and the reference model.

@@ -74,10 +74,11 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
             }
             _ = &mut stop => break,
             _ = rounds.tick() => {
-                // A cancel-all covers smaller keys only, so it spares the quotes behind it even if it lands last.
+                // A cancel-all removes any quote that overtakes it, so the quotes wait for its outcome.
                 let guards = [Action::DeadMan { at: Some(client.now() + DEAD_MAN_MS) }, cancel_all.clone()];
+                sender.execute_all(guards).await;
                 let quotes = quotes(account, &sender.tickers(Some(market)).await?[0], spec.min_size, position);
-                sender.execute_all(guards.into_iter().chain(quotes)).await;
+                sender.execute_all(quotes).await;
             }
         }
     }

@@ -2,14 +2,15 @@
 //!
 //! A plain cancel looks for its key among the sender's own orders, and then among those of its first 256
 //! agents. If that leaves agents unsearched it is `Ambiguous`, and still stops an order of that key that is
-//! on its way. The operator's plain cancel stops nobody else's. A cancel has no effect on a message that is
-//! not an order or a mass quote, and is told so if that message is queued.
+//! on its way. The operator's plain cancel stops nobody else's. A sender's own key is stopped whatever its
+//! message turns out to be, except under rules 2.
 
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::seal::Rules;
-use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId};
+use tidewater_types::stamp::TICK_MS;
+use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId, UnixMillis};
 
 use crate::Engine;
 use crate::fences::Scope;
@@ -28,10 +29,6 @@ impl Engine {
         cause: Removal,
     ) -> Result<Option<Resting>, Rejection> {
         let is_queued = self.is_queued(sender, order);
-        if is_queued && self.rules >= Rules::V3 && self.block.is_queued_other(OrderRef { sender, key: order })
-        {
-            return Err(Rejection::UnknownOrder);
-        }
         // The operator may cancel anybody's order, so a key alone does not say which.
         if sender == SenderId::OPERATOR && !is_queued {
             self.check_cancellable(key, order)?;
@@ -145,12 +142,12 @@ impl Engine {
         Ok(Effect::Swept { orders })
     }
 
-    /// Its key decides only what is still on its way. Keys come from clients' clocks, so they can't tell
-    /// whether an order that rests was answered before this was sent.
+    /// Of the orders that have not run, it stops those with smaller keys and those that arrived before it. Keys come from
+    /// clients' clocks, so they can't tell whether an order was acknowledged before this was sent.
     pub(crate) fn cancel_all(
         &mut self,
         sender: SenderId,
-        key: Key,
+        (key, arrived): (Key, UnixMillis),
         account: Option<AccountId>,
         market: Option<MarketId>,
         agent: Option<SenderId>,
@@ -163,6 +160,9 @@ impl Engine {
         market.map(|market| self.markets.get(market)).transpose()?;
         let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
         self.fences.raise(scope, key);
+        if self.rules >= Rules::V3 {
+            self.arrival_fences.raise(scope, Key::new(arrived.min(self.now / TICK_MS * TICK_MS), 0));
+        }
         Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::CancelAll) as u32 })
     }
 }

@@ -6,6 +6,7 @@ use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::orders::LimitedGrant;
 use tidewater_types::peer::Notice;
 use tidewater_types::quick::fingerprint_all;
+use tidewater_types::seal::Rules;
 use tidewater_types::{
     AccountId, Action, Class, Effect, Entry, Fate, GatewayId, Outcome, Rejection, SenderId, Size,
 };
@@ -82,6 +83,9 @@ impl Engine {
             self.note_activity();
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
+        if self.rules >= Rules::V3 {
+            claim.arrived = stamp.time(self.now);
+        }
         if is_void {
             return tell(self.judge(entry, claim, (None, Err(Rejection::NotAuthorised))));
         }
@@ -183,6 +187,13 @@ impl Engine {
                 (Some(it.placement.order.account), self.run_queued(entry, &it.placement.order, claim))
             }
             _ if let Some(rejection) = claim.veto => (None, Err(rejection)),
+            // Its cancel was told that it would never run. A mass quote still pulls the old quotes.
+            _ if self.rules >= Rules::V3
+                && self.keys.is_cancelled(claim.ticket)
+                && !matches!(action, Action::Quote(_)) =>
+            {
+                (None, Err(Rejection::CancelledFirst))
+            }
             _ if self.totals.controls.disks_full
                 && matches!(Phase::of(action), Some(Phase::Deposits | Phase::Last)) =>
             {
@@ -214,7 +225,7 @@ impl Engine {
             }
             Action::CancelAll { account, market, agent } => (
                 account.filter(|&account| self.may_read(sender, account)),
-                self.cancel_all(sender, key, account, market, agent),
+                self.cancel_all(sender, (key, claim.arrived), account, market, agent),
             ),
             Action::DeadMan { at } => (None, done(self.senders.set_dead_man(sender, key, at))),
             Action::Grant { account, agent, ref markets, expires } => {

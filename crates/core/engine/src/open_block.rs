@@ -6,7 +6,9 @@ use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::detail::{Detail, Traded};
 use tidewater_types::quick::RAN_TAG;
 use tidewater_types::risk::Control;
-use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, Size, TimeInForce};
+use tidewater_types::{
+    AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, Size, TimeInForce, UnixMillis,
+};
 
 use crate::body::Body;
 use crate::keys::Ticket;
@@ -93,6 +95,8 @@ pub struct Claim {
     pub gateway: GatewayId,
     pub content: Fingerprint,
     pub ticket: Ticket,
+    /// The tick of its stamp. Always 0 under rules 2.
+    pub arrived: UnixMillis,
     /// Of an order.
     pub priority: Priority,
     /// What the orders that it amends have filled.
@@ -115,6 +119,7 @@ impl Claim {
             gateway,
             content,
             ticket,
+            arrived: 0,
             priority: Priority::default(),
             filled: Size(0),
             guesses: Guesses::NONE,
@@ -153,25 +158,15 @@ impl OpenBlock {
         self.body.is_empty() && self.queues.iter().flatten().all(|(_, claim)| claim.has_waited)
     }
 
-    /// Not for use during a seal, and nor is the next.
+    /// Not for use during a seal.
     pub fn queued_order(&mut self, name: OrderRef) -> Option<(Order, Claim)> {
-        self.find(name).and_then(|(entry, claim)| Some((*entry.action.order()?, *claim)))
-    }
-
-    /// Whether a message with this name is queued, and is no order.
-    pub fn is_queued_other(&mut self, name: OrderRef) -> bool {
-        let others = [Phase::Prices, Phase::Deposits, Phase::Last];
-        others.iter().any(|&phase| !self.queues[phase as usize].is_empty())
-            && self.find(name).is_some_and(|(entry, _)| entry.action.order().is_none())
-    }
-
-    fn find(&mut self, name: OrderRef) -> Option<&(Entry, Claim)> {
         let (places, counts) = &mut self.places;
         for (phase, (queue, count)) in self.queues.iter().zip(counts).enumerate() {
             places.extend((*count..queue.len()).map(|at| (name_of(&queue[at].0), (phase, at))));
             *count = queue.len();
         }
-        places.get(&name).map(|&(phase, at)| &self.queues[phase][at])
+        let (entry, claim) = places.get(&name).map(|&(phase, at)| &self.queues[phase][at])?;
+        Some((*entry.action.order()?, *claim))
     }
 
     /// Call before the queues run.

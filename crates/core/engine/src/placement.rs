@@ -5,7 +5,7 @@ use tidewater_types::detail::Detail;
 use tidewater_types::orders::Predecessor;
 use tidewater_types::seal::Rules;
 use tidewater_types::{
-    AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
+    AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce, UnixMillis,
 };
 
 use crate::Engine;
@@ -83,10 +83,10 @@ impl Engine {
     /// Whether a queued order has been stopped by something that leaves no mark on its key, such as its owner's cancel.
     fn was_stopped(&mut self, name: OrderRef) -> bool {
         self.rules >= Rules::V3
-            && self.block.queued_order(name).is_some_and(|(Order { account, market, .. }, _)| {
+            && self.block.queued_order(name).is_some_and(|(Order { account, market, .. }, claim)| {
                 self.senders.check(name.sender).is_ok()
                     && self.ledger.owner(account).is_ok()
-                    && self.is_barred(name, (account, market))
+                    && self.is_barred(name, claim.arrived, (account, market))
             })
     }
 
@@ -163,7 +163,7 @@ impl Engine {
     ) -> Result<Slot, Rejection> {
         let list = self.authorise(entry.sender, order.account, order.market, claim.guesses.list)?;
         claim.veto.map_or(Ok(()), Err)?;
-        self.check_uncancelled(entry, (order.account, order.market), is_cancelled)?;
+        self.check_uncancelled(entry, claim.arrived, (order.account, order.market), is_cancelled)?;
         if order.time_in_force == TimeInForce::PostOnly {
             self.check_unprotected(entry.sender)?;
         }
@@ -178,10 +178,11 @@ impl Engine {
     pub(crate) fn check_uncancelled(
         &self,
         entry: &Entry,
+        arrived: UnixMillis,
         place: (AccountId, MarketId),
         is_cancelled: bool,
     ) -> Result<(), Rejection> {
-        if is_cancelled || self.is_barred(name_of(entry), place) {
+        if is_cancelled || self.is_barred(name_of(entry), arrived, place) {
             Err(Rejection::CancelledFirst)
         } else {
             Ok(())
@@ -192,10 +193,12 @@ impl Engine {
     fn is_barred(
         &self,
         OrderRef { sender, key }: OrderRef,
+        arrived: UnixMillis,
         (account, market): (AccountId, MarketId),
     ) -> bool {
         self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at)
             || self.fences.stops(sender, account, market, key)
+            || self.arrival_fences.stops(sender, account, market, Key::new(arrived, 0))
             || self.early_cancels.stops(key, || self.ledger.accounts[account.0].owner)
     }
 

@@ -35,7 +35,12 @@ impl Engine {
             ladder.quotes().map(|(slot, price, size)| (slot, (price, size))).collect();
         let verdict = match ladder.cancels_only {
             true => Err(Rejection::CancelsOnly),
-            false => self.check_uncancelled(entry, (account, market), self.keys.is_cancelled(claim.ticket)),
+            false => self.check_uncancelled(
+                entry,
+                claim.arrived,
+                (account, market),
+                self.keys.is_cancelled(claim.ticket),
+            ),
         };
         let verdict =
             verdict.and_then(|()| if wanted.is_empty() { Ok(()) } else { self.check_unprotected(sender) });

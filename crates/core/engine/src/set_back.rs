@@ -115,7 +115,8 @@ impl Engine {
         self.totals.ticks.follow(back.to);
         self.totals.controls.set_back(back);
         self.keys.set_back(back.to, self.totals.times.set_backs);
-        (self.fences, self.ladders, self.early_cancels, self.label_fences) = Default::default();
+        (self.fences, self.arrival_fences, self.ladders, self.early_cancels, self.label_fences) =
+            Default::default();
         self.guards.set_back(back);
         self.senders.set_back(back);
         self.grants.set_back(back);

@@ -81,7 +81,7 @@ fn traded_under(rules: Rules) -> Venue {
 fn the_state_hash_is_pinned() {
     let hash = |rules| traded_under(rules).engine.header().state.to_string();
     assert_eq!(hash(Rules::V2), "ee6d50f0a5bfce9603a4c6f2e8bfca53773ba44819df2f2ab84ceae2ff2c6800");
-    assert_eq!(hash(Rules::V3), "36635f7018f8ca12deccfa5bc65a1e09c5c6c4803b44ae27f07811a604e1424f");
+    assert_eq!(hash(Rules::V3), "e7f384ed4d659368daf884ab68e635c3c135e8cf057bf80a36ada21ad8e87d40");
 }
 
 #[test]

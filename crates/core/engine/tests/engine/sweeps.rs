@@ -6,6 +6,7 @@ use tidewater_engine::limits::{CLEARED_PER_BLOCK, MAX_OPEN_ORDERS, SMALL_SWEEP};
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::Seal;
 use tidewater_types::*;
 
 use crate::venue::{DOLLAR, Venue, fills, open_orders, order, post_only, restored};
@@ -239,4 +240,28 @@ fn nobody_can_tell_a_dead_order_from_one_that_has_gone() {
         blocks_with_dead += usize::from(pair.seal(block % 2 == 0));
     }
     assert!(blocks_with_dead >= 5, "only {blocks_with_dead} blocks ended with dead orders");
+}
+
+#[test]
+fn a_cancel_all_stops_the_orders_that_arrived_before_it_whatever_their_keys() {
+    let (mut venue, owner, account, agent) = bidding(0);
+    let (arrived, bid) = (venue.now, Action::Place(order(account, Side::Buy, 1, 9900)));
+    let [waiting, queued, overtaken, later] =
+        [1, 2, 3, 4].map(|n| Entry { sender: agent, key: Key::new(arrived + 900, n), action: bid.clone() });
+    let waiting = venue.commit(waiting);
+    venue.seal_on(Seal { complete: arrived - 10, ..Venue::SEAL });
+    venue.engine = restored(&venue.engine.snapshot());
+    let queued = venue.commit(queued);
+    venue.wait(2);
+    venue.send(owner, Action::CancelAll { account: Some(account), market: None, agent: None });
+    let later = venue.commit(later);
+    venue.wait(10_500);
+    venue.seal();
+    venue.engine = restored(&venue.engine.snapshot());
+    let overtaken = venue.commit_from(GatewayId(0), arrived, overtaken);
+    venue.seal();
+    for key in [waiting, queued, overtaken] {
+        assert_eq!(venue.effect(agent, key), Effect::Rejected(Rejection::CancelledFirst));
+    }
+    assert!(matches!(venue.effect(agent, later), Effect::Placed { resting: Size(1), .. }));
 }

@@ -125,6 +125,8 @@ impl Exchange {
                 agent.map_or(Ok(()), |agent| self.check_sender(agent))?;
                 market.map_or(Ok(()), |market| self.check_market(market))?;
                 self.cancel_alls.push((whose, account, market, key));
+                let arrived = self.stamps[&super::name(entry)].min(self.now / 2 * 2);
+                self.cancel_all_arrivals.push(((whose, account, market, Key([255; 16])), arrived));
                 return Ok(self.sweep(Removal::CancelAll, |open| {
                     open.is_under(&(whose, account, market, Key([255; 16])))
                 }));

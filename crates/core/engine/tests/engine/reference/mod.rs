@@ -59,6 +59,10 @@ struct Exchange {
     latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
     dead_men: BTreeMap<SenderId, (Key, Option<u64>)>,
     cancel_alls: Vec<CancelAll>,
+    /// The same without their keys, and when they arrived.
+    cancel_all_arrivals: Vec<(CancelAll, u64)>,
+    /// When each message's first copy arrived.
+    stamps: BTreeMap<OrderRef, u64>,
     limits: BTreeMap<(AccountId, SenderId), Limits>,
     guards: BTreeMap<SenderId, Guard>,
     /// By each order, and by those that it amends.
@@ -162,6 +166,9 @@ impl Reference {
         let mut notices = Vec::new();
         for routed @ Routed { gateway, entry, .. } in batch {
             let name @ OrderRef { sender, key } = name(entry);
+            if self.fate(name) == Fate::Unseen {
+                self.exchange.stamps.insert(name, routed.stamp.time(self.exchange.now));
+            }
             match self.fate(name) {
                 Fate::NeverRan | Fate::TooOld => self.exchange.records.push(Record::Expired { sender, key }),
                 Fate::Ran { .. } => self.exchange.records.push(Record::Duplicate { sender, key }),
@@ -245,6 +252,12 @@ impl Reference {
         let name = name(entry);
         let mut account = None;
         let result = self.exchange.check_sender(entry.sender).and_then(|()| match entry.action {
+            _ if self.cancelled_early.contains(&name)
+                && entry.action.order().is_none()
+                && !matches!(entry.action, Action::Quote(_)) =>
+            {
+                Err(Rejection::CancelledFirst)
+            }
             Action::Cancel { order } => self.cancel(name, order, Removal::Cancelled).map(|open| {
                 account = open.as_ref().map(|open| open.order.account);
                 let market = open.as_ref().map(|open| open.order.market);

@@ -54,7 +54,6 @@ impl Reference {
         if let Some(at) = self.exchange.open.iter().position(|open| open.name == target) {
             return Ok(Some(self.exchange.open.remove(at)));
         }
-        ensure(self.queued(target).is_none_or(|entry| entry.action.order().is_some()), UnknownOrder)?;
         if owner == SenderId::OPERATOR && !self.is_queued(target) {
             self.check_cancellable(by.key, key)?;
             _ = self.cancel_early(target);
@@ -212,6 +211,13 @@ impl Reference {
 
     fn check_uncancelled(&self, name: OrderRef, order: Order) -> Result<(), Rejection> {
         let is_swept = self.exchange.cancel_alls.iter().any(|all| Open { name, order }.is_under(all));
+        let arrived = self.exchange.stamps[&name];
+        let is_swept = is_swept
+            || self
+                .exchange
+                .cancel_all_arrivals
+                .iter()
+                .any(|&(all, at)| arrived < at && Open { name, order }.is_under(&all));
         let switch = self.exchange.dead_men.get(&name.sender).and_then(|&(_, at)| at);
         let is_switched_off = switch.is_some_and(|at| at < self.exchange.now && name.key.created() < at);
         let is_barred =
