@@ -12,6 +12,7 @@ const SEGMENT_BYTES: u64 = 64 << 10;
 const TOTAL_BYTES: u64 = 1 << 40;
 /// A torn write keeps any subset of its pieces of this size.
 const TEAR_BYTES: usize = 512;
+const HEADER_BYTES: usize = 44;
 
 enum Request {
     Write { offset: usize, bytes: Vec<u8> },
@@ -123,6 +124,28 @@ impl FakeDisk {
                 }
             }
         }
+    }
+
+    /// Picks one file or a few at random. Each gets a flipped bit in its header, or is lost, emptied, zeroed or cut short.
+    pub fn damage_files(&self, seed: u64) {
+        let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
+        let files = &mut self.folder().files;
+        let (chosen, others) = (random.random_range(0..files.len().max(1)), [0.0, 0.1, 0.3][random.random_range(0..3)]);
+        let mut places = 0..;
+        files.retain(|_, bytes| {
+            if places.next() != Some(chosen) && !random.random_bool(others) || bytes.is_empty() {
+                return true;
+            }
+            let length = bytes.len();
+            match random.random_range(0..5) {
+                0 => return false,
+                1 => bytes.clear(),
+                2 => bytes.fill(0),
+                3 => bytes.truncate(random.random_range(0..length)),
+                _ => bytes[random.random_range(0..length.min(HEADER_BYTES))] ^= 1 << random.random_range(0..8),
+            }
+            true
+        });
     }
 
     /// Fails every request from now until the next crash, as a full or dying disk does.

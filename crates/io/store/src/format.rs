@@ -10,9 +10,11 @@
 //!
 //! | where | content |
 //! |---|---|
-//! | First 4,096 bytes | One record: the version, the segment's number, the number of the one before and where that ends |
+//! | First 4,096 bytes | One record: the version, the segment's number, the number of the one before and where that ends, and the number of the oldest that is needed |
 //! | A primary's records | Its promised term, the newest committed index, and sometimes an anchor that it votes for, with the lanes that the vote took on trust; or, after an upgrade, batches that go back to the workers |
 //! | A worker's records | A batch, or each lane's tip below which batches have been dropped |
+
+use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::codec;
@@ -20,11 +22,13 @@ use tidewater_types::disk::SECTOR_BYTES;
 use tidewater_types::planted::Bug;
 
 /// Also raised with each change to what primaries and workers put in records, such as an action's encoding.
-pub const VERSION: u32 = 4;
+pub const VERSION: u32 = 5;
+/// Its header ends before `oldest`. All else is as it is today.
+const VERSION_WITHOUT_OLDEST: u32 = 4;
 pub const FILE_PREFIX: &str = "log-";
 pub const FRAME_BYTES: usize = 8;
 
-#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, Debug, BorshSerialize)]
 pub struct Header {
     pub version: u32,
     /// From 1.
@@ -32,6 +36,22 @@ pub struct Header {
     /// The segment before, or 0, and where its records end.
     pub previous: u64,
     pub previous_end: u64,
+    /// The log begins with this segment, so a lost file is not taken for a trimmed one. 0 if that is not known.
+    pub oldest: u64,
+}
+
+impl Header {
+    /// The version of the log that a header's `content` belongs to.
+    pub(crate) fn version_of(mut content: &[u8]) -> io::Result<u32> {
+        u32::deserialize(&mut content).map(|it| if it == VERSION_WITHOUT_OLDEST { VERSION } else { it })
+    }
+
+    pub(crate) fn parse(mut content: &[u8]) -> io::Result<Self> {
+        let version = Self::version_of(content)?;
+        let (written, number, previous, previous_end) = <(u32, _, _, _)>::deserialize(&mut content)?;
+        let oldest = if written > VERSION_WITHOUT_OLDEST { borsh::from_slice(content)? } else { 0 };
+        Ok(Self { version, number, previous, previous_end, oldest })
+    }
 }
 
 fn checksum(segment: u64, offset: u64, content: &[u8]) -> u32 {

@@ -21,6 +21,8 @@ const BUSY_GROUP_BYTES: usize = 24 << 10;
 const MAX_RESERVED_BYTES: usize = 256 << 10;
 /// Files kept for reuse after a busy spell.
 const MAX_SPARE_FILES: usize = 128;
+/// Trimmed files that wait for the next segment's header.
+const MAX_TRIMMED_FILES: usize = 2;
 
 /// Where a record lies. Later records have greater positions.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,7 +38,10 @@ pub struct Log {
     chores: Box<dyn Disk>,
     /// Each live segment's file, by number. The last is being written.
     segments: BTreeMap<u64, u64>,
-    /// Blank ones first, and then the oldest, so that reuse takes from the start of the run of segments that a restart reads.
+    /// Trimmed files, each with the first segment whose header says that the log begins after it. They are left
+    /// alone until that header is on the disk.
+    trimmed_files: VecDeque<(u64, u64)>,
+    /// Blank ones first, and then the oldest.
     spare_files: VecDeque<u64>,
     /// Those of them that have no header.
     blank_files: BTreeSet<u64>,
@@ -76,6 +81,7 @@ impl Log {
             chores: disk.second_queue(),
             disk,
             segments: found.segments,
+            trimmed_files: VecDeque::new(),
             spare_files: found.spare_files.into(),
             blank_files: BTreeSet::new(),
             preparing: None,
@@ -150,13 +156,8 @@ impl Log {
     /// Lets go of the records before `keep`, and of none that is not yet followed by a durable one.
     pub fn trim(&mut self, keep: Position) {
         let kept = self.segments.split_off(&keep.min(self.durable).segment);
-        for file in std::mem::replace(&mut self.segments, kept).into_values() {
-            if self.short_files.remove(&file) {
-                self.chores.remove(&file_name(file));
-            } else {
-                self.spare_files.push_back(file);
-            }
-        }
+        let (trimmed, next) = (std::mem::replace(&mut self.segments, kept), self.last_segment().0 + 1);
+        self.trimmed_files.extend(trimmed.into_values().map(|file| (file, next)));
     }
 
     /// The position of the newest record.
@@ -165,7 +166,8 @@ impl Log {
     }
 
     pub fn disk_bytes(&self) -> u64 {
-        (self.segments.len() + self.spare_files.len()) as u64 * self.disk.segment_bytes()
+        let files = self.segments.len() + self.trimmed_files.len() + self.spare_files.len();
+        files as u64 * self.disk.segment_bytes()
     }
 
     fn last_segment(&self) -> (u64, u64) {
@@ -178,8 +180,11 @@ impl Log {
         let guess = (2 * self.typical_group_bytes as u64).min(segment_bytes / 4).max(length);
         let full =
             (if is_first { self.group_offset + guess } else { self.group.len() as u64 }) > segment_bytes;
-        if full || is_first && self.growing && self.spare_files.len() > 1 {
-            self.short_files.extend((!full).then_some(self.last_segment().1));
+        let unannounced = self.trimmed_files.iter().rev().take_while(|it| it.1 > self.last_segment().0);
+        // A quiet log could take days to fill a segment, and must not keep what a busy spell has left for that long.
+        let is_hoarding = is_first && unannounced.count() > MAX_TRIMMED_FILES;
+        if full || is_hoarding || is_first && self.growing && self.spare_files.len() > 1 {
+            self.short_files.extend((!full && self.growing).then_some(self.last_segment().1));
             self.write_group();
             self.start_segment(self.last_segment().0 + 1);
         }
@@ -208,8 +213,8 @@ impl Log {
             file
         });
         let is_blank = self.growing || self.blank_files.remove(&file);
-        let header =
-            Header { version: VERSION, number, previous: self.last_segment().0, previous_end: self.end };
+        let (previous, oldest) = (self.last_segment().0, self.segments.keys().next().map_or(number, |&it| it));
+        let header = Header { version: VERSION, number, previous, previous_end: self.end, oldest };
         format::append_record(&mut self.group, 0, 0, &header);
         format::pad(&mut self.group);
         self.segments.insert(number, file);
@@ -235,6 +240,13 @@ impl Log {
 
     fn tend_spares(&mut self) -> io::Result<()> {
         let completed = self.chores.completed()?;
+        while let Some((file, _)) = self.trimmed_files.pop_front_if(|(_, by)| *by <= self.durable.segment) {
+            if self.short_files.remove(&file) {
+                self.chores.remove(&file_name(file));
+            } else {
+                self.spare_files.push_back(file);
+            }
+        }
         if let Some((_, file)) = self.preparing.take_if(|(ticket, _)| *ticket <= completed) {
             self.spare_files.push_front(file);
             self.blank_files.insert(file);

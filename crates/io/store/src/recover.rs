@@ -3,7 +3,6 @@
 use std::collections::BTreeMap;
 use std::io;
 
-use borsh::BorshDeserialize;
 use tidewater_types::disk::{Disk, SECTOR_BYTES};
 
 use crate::Position;
@@ -13,7 +12,8 @@ use crate::format::{self, FILE_PREFIX, FRAME_BYTES, Header, VERSION};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Condition {
     Empty,
-    /// A record that had been synced is unreadable. Only the records before it were returned.
+    /// Something that had been synced is gone. What was returned is one unbroken run: it ends before the first
+    /// unreadable record, and begins after the last lost segment.
     Damaged,
     Whole,
 }
@@ -69,9 +69,16 @@ pub fn recover(
     // Each header says where the segment before it ends, so walk back from the newest.
     let mut chain = Vec::new();
     let (mut number, mut known_end) = (newest, None);
-    while let Some(&(header, file, length)) = headers.get(&number) {
+    let oldest = headers.get(&newest).map_or(0, |(header, ..)| header.oldest);
+    while let Some(&(header, file, length)) = headers.get(&number).filter(|_| number >= oldest) {
         chain.push((number, file, length, known_end));
         (number, known_end) = (header.previous, Some(header.previous_end));
+    }
+
+    let mut has_lost_a_segment = oldest > 0 && number >= oldest;
+    for &file in &unreadable_files {
+        // A spare's header is zeros, and a header is too short to be torn. This may have been the newest segment.
+        has_lost_a_segment |= disk.read(&file_name(file), 0, FRAME_BYTES)?.iter().any(|&byte| byte != 0);
     }
 
     let (mut segments, mut end, mut condition) = (BTreeMap::new(), 0, Condition::Empty);
@@ -91,7 +98,7 @@ pub fn recover(
     let unused = headers.iter().filter(|(number, _)| !segments.contains_key(number));
     let spare_files = unused.map(|(_, &(_, file, _))| file).collect();
     Ok(Recovered {
-        condition,
+        condition: if has_lost_a_segment { Condition::Damaged } else { condition },
         segments,
         end,
         spare_files,
@@ -104,8 +111,8 @@ pub fn recover(
 fn read_header(disk: &dyn Disk, name: &str, versions: &[u32]) -> io::Result<Option<Header>> {
     let sector = disk.read(name, 0, SECTOR_BYTES)?;
     let Some(content) = format::parse_record(&sector, 0, 0) else { return Ok(None) };
-    match u32::deserialize(&mut &content[..])? {
-        found if versions.contains(&found) => borsh::from_slice(content).map(Some),
+    match Header::version_of(content)? {
+        found if versions.contains(&found) => Header::parse(content).map(Some),
         found => Err(io::Error::other(format!("{name} has version {found}; this build reads {VERSION}"))),
     }
 }

@@ -2,8 +2,9 @@ use std::sync::Arc;
 
 use rand::{Rng, SeedableRng};
 use rand_xoshiro::Xoshiro256PlusPlus;
-use tidewater_store::{Condition, FakeDisk, Log, Position, RealDisk};
-use tidewater_types::disk::Disk;
+use tidewater_store::format::{VERSION, append_record};
+use tidewater_store::{Condition, FakeDisk, Log, Position, RealDisk, file_name, segment_headers};
+use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
 
 type Record = (u64, Vec<u8>);
 
@@ -114,7 +115,7 @@ fn a_log_of_another_version_is_refused_and_kept() {
     files.write("log-000000", 0, [borsh::to_vec(&(header.len() as u32, checksum)).unwrap(), header].concat());
     disk.settle();
     let error = Log::open(disk.handle(), |_, _: Record| {}).err().unwrap();
-    assert_eq!(error.to_string(), "log-000000 has version 1; this build reads 4");
+    assert_eq!(error.to_string(), "log-000000 has version 1; this build reads 5");
     disk.settle();
     assert_eq!(files.list().unwrap().len(), 1);
 }
@@ -133,4 +134,67 @@ fn real_files_reopen_across_segments() {
     drop(log);
     let (_, condition, found) = open(disk());
     assert_eq!((condition, found.len()), (Condition::Whole, 4000));
+}
+
+/// A log that has been trimmed and still has several segments, with the numbers of its files from oldest to newest.
+fn trimmed_log() -> (FakeDisk, Vec<u64>) {
+    let disk = FakeDisk::default();
+    let (mut log, ..) = open(disk.handle());
+    let mut positions = Vec::new();
+    for number in 1..200 {
+        positions.push(log.append(&record(number)));
+        log.sync();
+        disk.settle();
+        log.poll().unwrap();
+        log.trim(positions[positions.len().saturating_sub(50)]);
+    }
+    disk.settle();
+    let headers = segment_headers(&*disk.handle(), &[VERSION]).unwrap();
+    let mut headers = Vec::from_iter(headers.into_iter().filter_map(|(file, header)| Some((header?, file))));
+    headers.sort_by_key(|(header, _)| header.number);
+    let oldest = headers.last().unwrap().0.oldest;
+    (disk, headers.iter().filter(|(header, _)| header.number >= oldest).map(|&(_, file)| file).collect())
+}
+
+#[test]
+fn a_lost_segment_is_not_taken_for_a_trimmed_one() {
+    let (whole, files) = trimmed_log();
+    let (_, condition, found) = open(whole.copy().handle());
+    assert!(condition == Condition::Whole && (2..=150).contains(&found[0].0) && files.len() > 3);
+    let damages: [fn(&mut dyn Disk, &str) -> Ticket; 4] = [
+        |disk, file| disk.write(file, 20, vec![0xff]),
+        |disk, file| disk.remove(file),
+        |disk, file| disk.prepare(file, 0),
+        |disk, file| disk.prepare(file, 64 << 10),
+    ];
+    for (kind, damage) in damages.into_iter().enumerate() {
+        // A log that has lost its newest file without a trace looks like an old one.
+        for &file in &files[..files.len() - usize::from(kind > 0)] {
+            let disk = whole.copy();
+            damage(&mut *disk.handle(), &file_name(file));
+            disk.settle();
+            assert_eq!(open(disk.handle()).1, Condition::Damaged, "damage {kind} to file {file}");
+        }
+    }
+}
+
+#[test]
+fn a_log_of_version_4_opens_whole() {
+    let (disk, files) = trimmed_log();
+    let (_, _, written) = open(disk.copy().handle());
+    let mut handle = disk.handle();
+    for (file, header) in segment_headers(&*handle, &[VERSION]).unwrap() {
+        let mut sector = Vec::new();
+        if let Some(it) = header.filter(|_| files.contains(&file)) {
+            append_record(&mut sector, 0, 0, &(4u32, it.number, it.previous, it.previous_end));
+        }
+        sector.resize(SECTOR_BYTES, 0);
+        handle.write(&file_name(file), 0, sector);
+    }
+    disk.settle();
+    for _ in 0..2 {
+        let (_log, condition, found) = open(disk.handle());
+        assert_eq!((condition, &found), (Condition::Whole, &written));
+        disk.settle();
+    }
 }

@@ -72,7 +72,7 @@ pub fn rewrite_chain(folder: &mut Folder) -> io::Result<()> {
 }
 
 fn segments(folder: &Folder) -> io::Result<Vec<Vec<u8>>> {
-    let header = Header { version: VERSION, number: 1, previous: 0, previous_end: 0 };
+    let header = Header { version: VERSION, number: 1, previous: 0, previous_end: 0, oldest: 1 };
     let mut segment = first_sector(header);
     let condition = read_log(folder.disk, RELEASED_VERSION, |content| {
         let (record, offset) = (Record::from(StoredRecord::try_from_slice(content)?), segment.len() as u64);
