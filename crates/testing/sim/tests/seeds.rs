@@ -20,6 +20,8 @@ fn three_hundred_seeds_keep_every_promise_and_reach_every_kind_of_fault() {
         "disks rolled back",
         "disks wiped",
         "full disks",
+        "holes in logs",
+        "late workers",
         "limps",
         "one-way cuts",
         "power cuts",
@@ -53,6 +55,21 @@ fn a_venue_whose_links_or_disks_all_slow_down_keeps_its_leader_and_every_promise
     assert_all_pass(0..24, |seed| {
         run_ambush(if seed < 12 { Ambush::SlowTheLinks } else { Ambush::SlowTheDisks }, seed)
     });
+}
+
+#[test]
+fn a_hole_in_one_log_costs_no_other_replica_its_batches() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::HoleALogWithWorkersDown, seed));
+}
+
+#[test]
+fn a_hole_in_one_log_does_not_stop_a_cold_start() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::HoleALogWithARegionDown, seed));
+}
+
+#[test]
+fn a_cold_start_by_six_waits_for_no_seal() {
+    assert_all_pass(0..24, |seed| run_ambush(Ambush::StartSixWithLateWorkers, seed));
 }
 
 #[test]

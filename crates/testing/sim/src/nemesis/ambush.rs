@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use tidewater_check::history::Fault;
-use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId, Shard};
+use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, ReplicaId, Shard};
 
 use super::storm::{replicas, set_clocks};
 use super::{Disk, Nemesis, Target};
@@ -19,6 +19,8 @@ pub enum Ambush {
     DamageThreeDisks,
     ForgetTheOverlap,
     HideTheOnlyGoodDisk,
+    HoleALogWithARegionDown,
+    HoleALogWithWorkersDown,
     HuntLeaders,
     LagAHome,
     LoseWhatNoSnapshotCovers,
@@ -32,6 +34,7 @@ pub enum Ambush {
     SlowTheLinks,
     SlowTheLinksIntoLumps,
     SplitOffTheLeader,
+    StartSixWithLateWorkers,
     StartTheGoodDisksLast,
     StrandACancel,
     StrandAnAnchor,
@@ -49,6 +52,8 @@ impl Ambush {
         Self::ForgetTheOverlap,
         Self::ForgetTheOverlap,
         Self::HideTheOnlyGoodDisk,
+        Self::HoleALogWithARegionDown,
+        Self::HoleALogWithWorkersDown,
         Self::HuntLeaders,
         Self::HuntLeaders,
         Self::LeaveOneWitness,
@@ -59,6 +64,7 @@ impl Ambush {
         Self::LoseWhatNoSnapshotCovers,
         Self::MisleadTheClock,
         Self::SplitOffTheLeader,
+        Self::StartSixWithLateWorkers,
         Self::StrandAnAnchor,
     ];
     /// These may follow one of those, once all seven have caught up.
@@ -87,6 +93,8 @@ impl Nemesis {
             Ambush::DamageThreeDisks => self.damage_three_disks(world, &cast)?,
             Ambush::ForgetTheOverlap => self.forget_the_overlap(world, &cast)?,
             Ambush::HideTheOnlyGoodDisk => self.hide_the_only_good_disk(world, &cast)?,
+            Ambush::HoleALogWithARegionDown => self.hole_a_log_with_a_region_down(world, &order)?,
+            Ambush::HoleALogWithWorkersDown => self.hole_a_log_with_workers_down(world, &order)?,
             Ambush::HuntLeaders => self.hunt_leaders(world)?,
             Ambush::LagAHome => return Ok(vec![self.lag_a_home(world)?]),
             Ambush::LeaveOneWitness => self.leave_one_witness(world, order)?,
@@ -103,9 +111,14 @@ impl Nemesis {
             }
             Ambush::SlowTheLinksIntoLumps => self.slow_primaries_into_lumps(world)?,
             Ambush::SplitOffTheLeader => self.split_off_the_leader(world, order),
+            Ambush::StartSixWithLateWorkers => self.start_six_with_late_workers(world, &order)?,
             Ambush::StartTheGoodDisksLast => self.start_the_good_disks_last(world, &order)?,
             Ambush::StrandACancel => self.strand_a_cancel(world)?,
             Ambush::StrandAnAnchor => self.strand_an_anchor(world, &order)?,
+        }
+        let is_cold = world.nodes[..REPLICAS].iter().filter(|it| it.program.is_some()).count() < QUORUM;
+        if is_cold && world.random.random_ratio(1, 3) {
+            self.delay_workers(world, &Target::of(world, "everything".into(), |_| true));
         }
         self.wait_until_clear(world).map(|()| Vec::new())
     }

@@ -31,6 +31,24 @@ impl Nemesis {
         Ok(())
     }
 
+    /// A primary is lost for good, and its workers live. Four replicas go on and prune, and then lose power. Those
+    /// that are behind can run every block from that replica's workers, before their own come up and lack batches.
+    pub(super) fn start_six_with_late_workers(
+        &mut self,
+        world: &mut World,
+        order: &[ReplicaId],
+    ) -> Result<(), Failure> {
+        self.kill(world, &Target::primaries(world, &order[6..]), Disk::Destroyed, false, 0);
+        let (alone_us, absence_us) = (beats(world, 0.5, 2.0), 600 * MS + beats(world, 2.0, 4.0));
+        world.run_for(alone_us)?;
+        self.kill(world, &Target::replicas(world, &order[4..6]), Disk::Kept, true, absence_us);
+        world.run_for(absence_us - 1)?;
+        self.kill(world, &Target::replicas(world, &order[..4]), Disk::Kept, true, 0);
+        self.kill(world, &Target::replicas(world, &order[3..4]), Disk::Old, true, 0);
+        self.delay_workers(world, &Target::replicas(world, &order[3..6]));
+        Ok(())
+    }
+
     /// As [`Self::strand_an_anchor`], but it waits until both have voted for cancels that nobody else holds.
     /// Orders will not do, since they are certified before they are proposed.
     pub(super) fn strand_a_cancel(&mut self, world: &mut World) -> Result<(), Failure> {

@@ -3,6 +3,7 @@
 
 mod ambush;
 mod cold_start;
+mod holes;
 mod hub;
 mod mild;
 mod sick;
@@ -22,6 +23,7 @@ pub use self::ambush::Ambush;
 pub use self::takeover::Blow;
 use crate::MS;
 use crate::node::{Index, Node};
+use crate::scenario::pick;
 use crate::world::{Failure, World};
 
 /// What becomes of a killed node's disk.
@@ -221,13 +223,33 @@ impl Nemesis {
         let end_us = self.begin(world, kind, &what, span_us);
         for &index in &target.nodes {
             world.stop(index, silent);
+            let node = &mut world.nodes[index];
             match disk {
-                Disk::Empty => world.nodes[index].disk = FakeDisk::default(),
-                Disk::Old => world.nodes[index].disk = self.backups[index].copy(),
-                Disk::Damaged => world.nodes[index].disk.damage(world.random.random()),
+                Disk::Empty => node.disk = FakeDisk::default(),
+                Disk::Old => node.disk = self.backups[index].copy(),
+                Disk::Damaged if world.random.random() => node.disk.damage(world.random.random()),
+                Disk::Damaged => node.disk.damage_files(world.random.random()),
                 Disk::Kept | Disk::Destroyed => {}
             }
-            if !self.has_destroyed(world.nodes[index].id) {
+            if !self.has_destroyed(node.id) {
+                world.start_at(end_us, index);
+            }
+        }
+    }
+
+    /// For a cold start: some of the workers that are down come up only well after the last fault has ended.
+    fn delay_workers(&mut self, world: &mut World, target: &Target) {
+        let share = pick(&mut world.random, &[0.3, 0.6, 1.0]);
+        let from_us = self.clear_us.max(world.now_us());
+        for &index in &target.nodes {
+            let node = &world.nodes[index];
+            let (id, is_due) = (node.id, node.program.is_none() && !self.has_destroyed(node.id));
+            if matches!(id, NodeId::Worker(..)) && is_due && world.random.random_bool(share) {
+                let late_us = world.random.random_range(0..1000 * MS + 4 * world.scenario.beat_us());
+                let what = format!("keep {id} down");
+                let end_us = self.begin(world, "late workers", &what, from_us + late_us - world.now_us());
+                // Stopping it again cancels its start.
+                world.stop(index, true);
                 world.start_at(end_us, index);
             }
         }

@@ -81,7 +81,11 @@ impl Nemesis {
                 self.kill(world, &Target::replicas(world, &replica), Disk::Destroyed, coin, 0);
             }
             Kind::Blackout => {
-                self.kill(world, &Target::of(world, "everything".into(), |_| true), Disk::Kept, true, span_us)
+                let everything = Target::of(world, "everything".into(), |_| true);
+                self.kill(world, &everything, Disk::Kept, true, span_us);
+                if coin {
+                    self.delay_workers(world, &everything);
+                }
             }
             Kind::Pause => self.pause(world, &target, span_us),
             Kind::Cut => match world.random.random_range(0..4) {
