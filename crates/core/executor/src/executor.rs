@@ -215,7 +215,7 @@ impl Executor {
         let entries = u64::from(header.executed) + u64::from(header.duplicates);
         self.surge.note_block(entries);
         self.load.note_block(entries, header.time, now_us);
-        if self.snapshots.is_due_after(entries, header.time, self.feed.is_caught_up(), now_us)
+        if self.snapshots.is_due_after(entries, &self.runner.anchor, self.feed.is_caught_up(), now_us)
             && !self.surge.is_surging()
             && !self.runner.is_upgrading()
         {
@@ -230,7 +230,7 @@ impl Executor {
     }
 
     /// Jumps to a snapshot from a peer. The primary hears of it as a snapshot only once it is on disk, and
-    /// of the gap that it leaves in the archive.
+    /// of the gap that it leaves in the archive. One that this node has already run past is only stored.
     fn install(&mut self, file: Downloaded, from: NodeId, now_us: Micros, out: &mut Outbox) {
         match self.snapshots.origin.load(|| Ok(file.clone())) {
             Ok(runner) if runner.anchor.height > self.runner.anchor.height => {
@@ -242,6 +242,11 @@ impl Executor {
                 self.snapshots
                     .store(&mut *self.disk, &self.runner.anchor, now_us, |output| file.write_to(output));
                 self.feed.restart(&self.runner, &mut Context { now_us, links: &self.links, out });
+            }
+            Ok(runner) if self.snapshots.would_be_newest(runner.anchor.id.index) => {
+                tracing::info!(%from, height = runner.anchor.height.0, "storing a peer's snapshot");
+                self.history.flush(&mut *self.disk);
+                self.snapshots.store(&mut *self.disk, &runner.anchor, now_us, |output| file.write_to(output));
             }
             Ok(_) => {}
             Err(error) => tracing::warn!(%from, %error, "discarding a downloaded snapshot"),
@@ -288,7 +293,8 @@ impl Executor {
         );
         self.feed.set_disk_low(self.space.is_low);
         let feed_us = self.feed.poll(&mut self.runner, snapshot, context).min(repairs_us);
-        let Some(covering) = self.feed.needs_snapshot() else {
+        let uncovered = self.snapshots.needed_from_a_peer(now_us);
+        let Some(covering) = self.feed.needs_snapshot().or(uncovered) else {
             self.download = None;
             if headroom != Headroom::Full || self.space.is_low {
                 return Ok(feed_us);

@@ -1,5 +1,6 @@
 //! Fetching the anchors that a primary has missed, and serving them to others.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
@@ -24,6 +25,8 @@ pub struct CatchUp {
     asked: Option<(ReplicaId, Micros)>,
     /// How often that replica has been asked again without answering.
     repeats: u32,
+    /// The oldest anchor of each replica that could not supply those before it, when too few snapshots covered them.
+    bases: BTreeMap<ReplicaId, u64>,
 }
 
 impl CatchUp {
@@ -40,16 +43,23 @@ impl CatchUp {
     /// A request on a link that has changed will get no answer.
     pub fn note_link(&mut self, replica: ReplicaId) {
         self.asked.take_if(|(source, _)| *source == replica);
+        self.bases.remove(&replica);
     }
 
-    /// Asks the leader for what is missing or, with the leader out of reach, whoever is furthest ahead.
-    pub fn ask(&mut self, now_us: Micros, view: &View, out: &mut Outbox) {
+    /// The anchor that a snapshot must cover, for this replica to go on from one of those. Else 0.
+    pub fn awaited(&self, chain: &Chain) -> u64 {
+        self.bases.values().copied().filter(|&base| base > chain.matched()).min().unwrap_or(0)
+    }
+
+    /// Asks the leader for what is missing or, if it is out of reach or lacks that too, whoever is furthest ahead.
+    pub fn ask(&mut self, now_us: Micros, view: &View, skippable: u64, out: &mut Outbox) {
         let patience_us = 4 * view.timers.silence_us;
         if self.asked.is_some_and(|(_, asked_us)| now_us < asked_us + patience_us) {
             return;
         }
         let (term, after) = (view.chain.term(), view.chain.matched());
-        let peers = view.peers.heard(now_us).filter(|it| it.term == term);
+        let is_of_use = |replica| self.bases.get(&replica).is_none_or(|&base| base <= after.max(skippable));
+        let peers = view.peers.heard(now_us).filter(|it| it.term == term && is_of_use(it.author));
         let source = match peers.clone().find(|it| it.author == term.leader) {
             Some(leader) => {
                 let leading = leader.vote.term == term && leader.incarnation == term.incarnation;
@@ -73,12 +83,13 @@ impl CatchUp {
     }
 
     /// Takes an answer from a replica that keeps the `committed` anchors. It starts with the one asked after,
-    /// or else with the first of those.
+    /// or else with the first of those. The chain starts again from there only if that is `skippable`, or it is empty.
     pub fn receive(
         &mut self,
         chain: &mut Chain,
-        term: Term,
+        (source, term): (ReplicaId, Term),
         committed: RangeInclusive<u64>,
+        skippable: u64,
         anchors: Vec<Arc<Anchor>>,
     ) -> Result<(), Halt> {
         if term != chain.term() {
@@ -90,6 +101,11 @@ impl CatchUp {
                 // A new term may have dropped what led up to the request. Skipping would then give up
                 // batches that no snapshot covers.
                 if anchor.id.index != *committed.start() {
+                    break;
+                }
+                // The sender may have lost what came before, while others still have it.
+                if anchor.id.index > skippable && chain.accepted().id.index > 0 {
+                    self.bases.insert(source, anchor.id.index);
                     break;
                 }
                 chain.restart_from(anchor);

@@ -76,7 +76,8 @@ impl Feed {
             self.sent = None;
             return Some(ToExecutor::NeedSnapshot { base });
         }
-        if self.snapshot.index < floor && self.told_base < floor {
+        // What was asked for may cease to be needed.
+        if self.snapshot.index < floor.max(self.told_base) && self.told_base != floor {
             self.told_base = floor;
             return Some(ToExecutor::StoreSnapshot { base: floor });
         }

@@ -111,6 +111,10 @@ impl Holdings {
         self.pruned = self.pruned.max(index);
     }
 
+    pub fn pruned(&self) -> u64 {
+        self.pruned
+    }
+
     /// The anchor that a stored snapshot must cover, for this replica's disks to replay all that follows.
     /// After a start from an old disk, a worker may have dropped more than the chain has.
     pub fn replay_floor(&self, chain: &Chain) -> u64 {
@@ -219,13 +223,13 @@ impl Holdings {
         self.searched = committed;
     }
 
-    /// Every lane that an anchor of the chain lists.
-    pub fn lanes(&self, chain: &Chain, peers: &Peers) -> BTreeMap<LaneId, LaneProgress> {
+    /// Every lane that an anchor of the chain lists. Workers drop the batches up to `floor`.
+    pub fn lanes(&self, chain: &Chain, floor: Option<&Anchor>, peers: &Peers) -> BTreeMap<LaneId, LaneProgress> {
         let mut lanes = BTreeMap::new();
         let mut note = |lane: LaneId, tip: Tip, committed: bool| {
             let progress = lanes.entry(lane).or_insert_with(|| LaneProgress {
                 lane,
-                floor: chain.base().cut.tip(lane).unwrap_or_default(),
+                floor: floor.and_then(|anchor| anchor.cut.tip(lane)).unwrap_or_default(),
                 committed: committed.then_some(tip.seq),
                 proposed: 0,
                 held: std::array::from_fn(|replica| {

@@ -26,7 +26,7 @@ use crate::election::Election;
 use crate::feed::Feed;
 use crate::leader::Leader;
 use crate::peers::Heard;
-use crate::pruning::PruningGrace;
+use crate::pruning::Pruning;
 use crate::speaker::Speaker;
 use crate::stranded;
 use crate::view::View;
@@ -51,8 +51,8 @@ pub struct Primary {
     /// The leader's is the venue's clock, less a little. Every other follows the leader's.
     pub(crate) stamp_clock: FollowedClock,
     pub(crate) divergence: Divergence,
-    pub(crate) pruning_grace: PruningGrace,
-    catch_up: CatchUp,
+    pub(crate) pruning: Pruning,
+    pub(crate) catch_up: CatchUp,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
     /// When the seal of each block came, from the newest committed one on. A new term can drop the rest.
@@ -92,7 +92,7 @@ impl Primary {
             clock: Clock::default(),
             stamp_clock: FollowedClock::default(),
             divergence: Divergence::new(me),
-            pruning_grace: PruningGrace::default(),
+            pruning: Pruning::default(),
             catch_up: CatchUp::default(),
             joined: None,
             sealed_us: BTreeMap::new(),
@@ -136,7 +136,8 @@ impl Primary {
                 let trading = self.is_trading() && self.waited_us(now_us) < self.view.timers.silence_us;
                 out.send(from, catch_up::answer(&self.view.chain, whole, trading, after));
             }
-            (NodeId::Primary(_), ToPrimary::Anchors { term, base, committed, mut anchors }) => {
+            (NodeId::Primary(source), ToPrimary::Anchors { term, base, committed, mut anchors }) => {
+                let skippable = self.skippable(now_us);
                 let chain = &mut self.view.chain;
                 let is_own = term.leader == self.view.me;
                 let rest = anchors.extract_if(.., |it| is_own && it.id.index > committed).collect();
@@ -144,7 +145,7 @@ impl Primary {
                 if adoption.is_some() {
                     chain.adopt(Vec::new())?;
                 }
-                self.catch_up.receive(chain, term, base..=committed, anchors)?;
+                self.catch_up.receive(chain, (source, term), base..=committed, skippable, anchors)?;
                 adoption.map_or(Ok(()), |adoption| adoption.receive(chain, rest))?;
             }
             (
@@ -353,10 +354,11 @@ impl Primary {
 
     fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
         let view = &self.view;
-        let lanes = view.holdings.lanes(&view.chain, &view.peers);
+        let base = self.is_base_covered().then(|| &**view.chain.base());
+        let lanes = view.holdings.lanes(&view.chain, base, &view.peers);
         for shard in (0..view.layout.shards).map(Shard) {
             let progress = Progress {
-                base: view.chain.base().id.index,
+                base: base.map_or(0, |base| base.id.index),
                 committed: view.chain.committed().id.index,
                 time: view.chain.committed().time,
                 stamp_clock_us: self.stamp_clock.read(now_us),
@@ -420,7 +422,7 @@ impl Machine for Primary {
         self.view.chain.collect_syncs()?;
         self.vote_and_commit(now_us);
         self.rejoin()?;
-        let floor = self.view.holdings.replay_floor(&self.view.chain);
+        let floor = self.snapshot_needed();
         let trading = self.is_trading();
         while let Some(message) = self.feed.next(now_us, &self.view.chain, floor, trading) {
             out.send(NodeId::Executor(self.view.me), message);
@@ -434,7 +436,7 @@ impl Machine for Primary {
             adoption.ask(now_us, &self.view, out);
         }
         match &self.role {
-            Role::Following => self.catch_up.ask(now_us, &self.view, out),
+            Role::Following => self.catch_up.ask(now_us, &self.view, self.skippable(now_us), out),
             Role::Leading(leader) => wake_us = wake_us.min(leader.wake_us(now_us, &self.view)),
             Role::HandingOver(_) => {}
         }

@@ -5,8 +5,12 @@
 //! archives. An archive with a hole does not count. One that has jumped by a peer's snapshot votes at once,
 //! and counts toward the four once it has fetched that input. While a replica that is caught up and in reach
 //! has no such snapshot, it keeps them for another 200 ms and eight of the longest round trips at least, and
-//! twice that at most, since that replica may be fetching them. A replica that lacks what others have dropped
-//! skips to a peer's oldest anchor, and fetches or takes a snapshot that covers it.
+//! twice that at most, since that replica may be fetching them.
+//!
+//! A replica that lacks what another has dropped must skip it. That something is gone from one disk proves nothing,
+//! so it skips only as far as its own snapshot reaches, or those of three others. Short of that it keeps all that it
+//! has, and its executor takes or fetches a snapshot first. Its own log gets no more trust than a peer's: the workers
+//! are told where the chain begins only once snapshots are known to reach there.
 
 use tidewater_dag::quorum_reaches;
 use tidewater_types::Micros;
@@ -16,27 +20,68 @@ use tidewater_types::timers::Timers;
 use crate::primary::Primary;
 use crate::view::View;
 
+#[derive(Default)]
+pub struct Pruning {
+    grace: PruningGrace,
+    /// Snapshots have allowed batches to go up to this anchor.
+    allowed: u64,
+    /// The workers lack batches that a peer has dropped up to this anchor, and too few snapshots cover it. Else 0.
+    awaited: u64,
+}
+
 impl Primary {
-    /// Anchors and batches go only once four replicas have archived them, and hold snapshots that cover
-    /// them. This one waits for its own snapshot as well, unless its workers lack batches that others have already let go.
     pub(crate) fn prune(&mut self, now_us: Micros) {
-        let own = self.feed.snapshot();
+        let (own, skippable) = (self.feed.snapshot(), self.skippable(now_us));
         let own_archived = (!self.feed.has_archive_gap(&self.view.chain)).then_some(own);
         let View { chain, peers, holdings, timers, .. } = &mut self.view;
+        let Pruning { grace, allowed, awaited } = &mut self.pruning;
         // Replicas that are catching up count too: in a cold start they are all there is.
         let others = peers.heard(now_us).map(|it| &it.gossip);
         let archived = others.clone().filter(|it| !it.has_archive_gap).map(|it| it.snapshot);
         let covered = quorum_reaches(archived.chain(own_archived)).unwrap_or(0);
         let running = peers.active(now_us).map(|it| it.gossip.snapshot);
-        let covered = self.pruning_grace.limit(now_us, covered, running, timers).min(own);
+        // A log that has just been opened reaches further back than its workers do.
+        let covered = grace.limit(now_us, covered, running, timers).max(holdings.pruned()).min(own);
         let covered = if Bug::PruneWithoutSnapshots.is_planted() { self.feed.executed() } else { covered };
-        let gone = others.map(|it| it.base).max().unwrap_or(0).min(chain.committed().id.index);
-        let lacking = chain.get(gone).is_some_and(|anchor| holdings.missing(anchor) > 0);
-        chain.prune(if lacking { gone } else { covered });
+        chain.prune(covered);
         holdings.follow(chain);
-        if lacking {
+        *allowed = covered.max(holdings.pruned()).max(*allowed);
+
+        let gone = others.map(|it| it.base).fold(holdings.replay_floor(chain), u64::max);
+        let gone = gone.min(chain.committed().id.index);
+        let lacks = |index| chain.get(index).is_some_and(|anchor| holdings.missing(anchor) > 0);
+        let (is_lacking, skip) = (lacks(gone), gone.min(skippable));
+        *awaited = if is_lacking && skip < gone { gone } else { 0 };
+        if is_lacking && lacks(skip) {
+            chain.prune(skip);
+            holdings.follow(chain);
+            *allowed = skip.max(*allowed);
+        }
+        if is_lacking {
             self.election.note_skip(now_us, &self.view);
         }
+    }
+
+    /// How far this replica may skip what another has dropped. Three peers and it will make four with a snapshot.
+    pub(crate) fn skippable(&self, now_us: Micros) -> u64 {
+        let others = self.view.peers.heard(now_us).map(|it| it.gossip.snapshot);
+        quorum_reaches(others.chain([u64::MAX])).unwrap_or(0).max(self.feed.snapshot())
+    }
+
+    /// Whether the workers may drop all that comes before the chain's oldest anchor.
+    pub(crate) fn is_base_covered(&self) -> bool {
+        self.view.chain.base().id.index <= self.pruning.allowed
+    }
+
+    /// The anchor up to which this replica's workers have dropped batches, or are being told to.
+    pub(crate) fn dropped(&self) -> u64 {
+        self.view.holdings.replay_floor(&self.view.chain).min(self.pruning.allowed)
+    }
+
+    /// The anchor that the executor's snapshot must cover, for this replica to restart or to skip.
+    pub(crate) fn snapshot_needed(&self) -> u64 {
+        let chain = &self.view.chain;
+        self.view.holdings.replay_floor(chain).max(self.pruning.awaited).max(self.catch_up.awaited(chain))
     }
 }
 
@@ -45,7 +90,7 @@ impl Primary {
 /// Four snapshots can cover a batch before a far replica has noticed that it never came. Dropping it then
 /// would cost that replica seconds and a whole snapshot, where a fetch takes a few round trips.
 #[derive(Default)]
-pub struct PruningGrace {
+struct PruningGrace {
     /// Up to this anchor, nobody is waited for any longer.
     expired: u64,
     /// The anchor for which that is next so, and when.

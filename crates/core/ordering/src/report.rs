@@ -75,9 +75,9 @@ impl Primary {
                 count(Standing::Blank),
             ));
         }
-        let lacks_snapshot = self.feed.snapshot() < view.holdings.replay_floor(chain);
+        let lacks_snapshot = self.feed.snapshot() < self.snapshot_needed();
         if view.standing == Standing::Active {
-            return lacks_snapshot.then(|| "a snapshot that covers what its workers have dropped".into());
+            return lacks_snapshot.then(|| "a snapshot that covers what its workers or its peers have dropped".into());
         }
         let newest = others.map(|it| it.gossip.committed).max().unwrap_or(0);
         Some(format!(

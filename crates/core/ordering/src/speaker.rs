@@ -171,7 +171,7 @@ impl Primary {
             stamp_clock_us: self.stamp_clock.read(now_us),
             snapshot: self.feed.snapshot(),
             has_archive_gap: self.feed.has_archive_gap(&view.chain),
-            base: view.holdings.replay_floor(&view.chain),
+            base: self.dropped(),
             pressure: view.load.pressure(now_us),
             checkpoint: self.divergence.checkpoint(),
             successor: news.successor,

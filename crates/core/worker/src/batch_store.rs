@@ -157,7 +157,7 @@ impl BatchStore {
     }
 
     /// The first batches of `from..=to`.
-    pub fn read(&self, id: LaneId, from: u64, to: u64) -> Result<Vec<Batch>, Halt> {
+    pub fn read(&self, id: LaneId, from: u64, to: u64) -> io::Result<Vec<Batch>> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let Some(lane) = self.lanes.get(&id) else { return Ok(batches) };
         for slot in (from..=to).map_while(|seq| lane.slot(seq)).take(READ_BATCHES) {
@@ -166,9 +166,8 @@ impl BatchStore {
                 Err(_) => match self.log.read(slot.position)? {
                     Some(Record::BatchV1(batch)) => batch,
                     _ => {
-                        return Err(Halt::Unsafe(
-                            "a stored batch is damaged; a restart repairs it from peers".into(),
-                        ));
+                        let cause = "a stored batch is damaged; a restart repairs it from peers";
+                        return Err(io::Error::new(io::ErrorKind::InvalidData, cause));
                     }
                 },
             };

@@ -190,6 +190,10 @@ impl Feed for ReplicaFeed {
         match (from, message) {
             (NodeId::Primary(_), ToExecutor::Committed { anchors, newest, active }) => {
                 (self.newest, self.active) = (newest, active);
+                // A forced start may take back anchors whose batches nobody has.
+                while self.anchors.pop_back_if(|last| last.id.index > newest).is_some() {
+                    (self.impassable, self.blocked_us) = (0, None);
+                }
                 for anchor in anchors {
                     // Anchors that answer an earlier `Follow` may still be on their way.
                     if anchor.id.index == self.received() + 1 {

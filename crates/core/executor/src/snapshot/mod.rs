@@ -100,7 +100,9 @@ pub struct Snapshots {
     sealed_us: Option<Micros>,
     /// Another node waits for a fresh one.
     wanted: bool,
+    /// The anchor that the primary needs a snapshot to cover, and since when none has.
     cover: u64,
+    uncovered_us: Option<Micros>,
 }
 
 impl Snapshots {
@@ -125,6 +127,7 @@ impl Snapshots {
             sealed_us: None,
             wanted: false,
             cover: 0,
+            uncovered_us: None,
         };
         while let Some((name, _)) = snapshots.newest() {
             let file = name.file();
@@ -176,23 +179,37 @@ impl Snapshots {
         self.sealed_us.is_none_or(|sealed_us| now_us >= sealed_us + STALLED_US)
     }
 
-    /// Asks for snapshots until one covers the anchor `index`.
+    /// Asks for a snapshot that covers the anchor `index`, in place of any that was asked for before.
     pub fn cover(&mut self, index: u64) {
         self.cover = index;
     }
 
-    /// Notes a block of `entries`, and says whether to take a snapshot now. The schedule waits until this
+    /// Whether a snapshot at the anchor `index` would be the newest, once those that are being written are stored.
+    pub fn would_be_newest(&self, index: u64) -> bool {
+        let writing = self.writing.iter().map(|writing| writing.name);
+        writing.chain(self.newest().map(|(name, _)| name)).all(|name| name.index < index)
+    }
+
+    /// The anchor to cover with a peer's snapshot, since no seal comes at which this node could take its own. A cold
+    /// start seals nothing until four replicas have the snapshots that they need.
+    pub fn needed_from_a_peer(&mut self, now_us: Micros) -> Option<u64> {
+        let is_uncovered = self.cover > 0 && self.would_be_newest(self.cover);
+        self.uncovered_us = is_uncovered.then(|| self.uncovered_us.unwrap_or(now_us));
+        (now_us >= self.uncovered_us? + STALLED_US && self.is_stalled(now_us)).then_some(self.cover)
+    }
+
+    /// Notes a block of `entries` that `anchor` sealed, and says whether to take a snapshot now. The schedule waits until this
     /// node has `caught_up`, since a snapshot would slow a replay that the venue may be waiting for.
-    pub fn is_due_after(&mut self, entries: u64, time: UnixMillis, caught_up: bool, now_us: Micros) -> bool {
+    pub fn is_due_after(&mut self, entries: u64, anchor: &Anchor, caught_up: bool, now_us: Micros) -> bool {
         self.entries += entries;
         self.sealed_us = Some(now_us);
         // The venue's clock can stand still, and peers prune nothing until snapshots are taken.
         let overdue = now_us - *self.taken_us.get_or_insert(now_us) >= self.schedule.every_ms * 1_500;
         self.writing.is_empty()
             && (self.wanted
-                || self.newest().is_some_and(|(name, _)| name.index < self.cover)
+                || (anchor.id.index >= self.cover && self.would_be_newest(self.cover))
                 || overdue
-                || (caught_up && self.schedule.slot(time) != self.slot)
+                || (caught_up && self.schedule.slot(anchor.time) != self.slot)
                 || self.entries >= MOST_ENTRIES)
     }
 
