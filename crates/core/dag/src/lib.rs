@@ -21,7 +21,7 @@ mod seal;
 mod sequencer;
 mod verify;
 
-pub use certificate::{Certificate, Certificates};
+pub use certificate::{Certificate, Certificates, certificates_of_block};
 pub use cut::{Linked, batches, certified, moved, quorum_reaches, receipt};
 pub use history::{History, HistoryReader, HistoryWriter};
 pub use seal::needed_watermark;

@@ -120,17 +120,21 @@ impl CatchUp {
 pub fn offer_the_tail(now_us: Micros, view: &View, out: &mut Outbox) {
     let (base, tip) = (view.chain.base().id, view.chain.tip().id);
     for peer in view.peers.active(now_us).filter(|it| it.vote < tip && it.gossip.committed >= base.index) {
-        out.send(NodeId::Primary(peer.author), answer(&view.chain, true, true, peer.gossip.committed));
+        out.send(
+            NodeId::Primary(peer.author),
+            answer(&view.chain, true, true, peer.gossip.committed..=tip.index),
+        );
     }
 }
 
 /// Answers a request. Uncommitted anchors go only from a leader, or to a candidate: those get the `whole` chain.
-pub fn answer(chain: &Chain, whole: bool, trading: bool, after: u64) -> ToPrimary {
+pub fn answer(chain: &Chain, whole: bool, trading: bool, asked: RangeInclusive<u64>) -> ToPrimary {
+    let (after, last) = asked.into_inner();
     let committed = chain.committed().id.index;
+    let last = if whole { last } else { last.min(committed) };
     let mut bytes = if trading { ANSWER_BYTES } else { STOPPED_ANSWER_BYTES };
     let mut anchors = Vec::new();
-    let offered =
-        chain.from(after.max(chain.base().id.index)).take_while(|it| whole || it.id.index <= committed);
+    let offered = chain.from(after.max(chain.base().id.index)).take_while(|it| it.id.index <= last);
     for anchor in offered {
         anchors.push(anchor.clone());
         bytes = bytes.saturating_sub(borsh::object_length(anchor).expect("an anchor fits in memory"));

@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_store::{Condition, Log, Position};
+use tidewater_store::{Condition, Log, Position, format, read_log};
 use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};
@@ -54,11 +54,7 @@ impl Chain {
     /// Returns the chain on `disk`, and whether the disk looks whole. `recall` gets any batches that an
     /// upgrade left.
     pub fn open(disk: Box<dyn Disk>, shards: u8, mut recall: impl FnMut(Batch)) -> io::Result<(Self, bool)> {
-        let genesis = || {
-            let anchor = Arc::new(Anchor::genesis(shards));
-            VecDeque::from([Accepted { anchor, position: Position::default(), on_trust: Vec::new() }])
-        };
-        let (mut accepted, mut term, mut committed) = (genesis(), Term::default(), 0);
+        let (mut accepted, mut term, mut committed) = (genesis(shards), Term::default(), 0);
         let (log, condition) = Log::open(disk, |position, record| match record {
             Record::V1 { term: promised, committed: known, anchor, on_trust } => {
                 (term, committed) = (promised, known);
@@ -76,7 +72,7 @@ impl Chain {
         // Only damage leaves a chain that lacks the newest anchor known to be committed.
         let rooted = accepted.iter().any(|it| it.anchor.id.index == committed);
         if !rooted {
-            (accepted, committed) = (genesis(), 0);
+            (accepted, committed) = (genesis(shards), 0);
         }
         let synced = (term, name(&accepted[accepted.len() - 1].anchor));
         let (offered, unsynced) = Default::default();
@@ -230,10 +226,12 @@ impl Chain {
         self.committed = self.committed.max(index);
     }
 
-    /// Takes back the votes for the anchors from `index` on. The incarnation that cast them must end.
+    /// Takes back the votes for the anchors from `index` on. The incarnation that cast them must end. Only a forced
+    /// start or a restore may do this to committed ones.
     pub fn retract(&mut self, index: u64) {
-        assert!(index > self.committed, "committed anchors are never given up");
         self.offered.clear();
+        self.committed = self.committed.min(index - 1);
+        self.synced_committed = self.synced_committed.min(self.committed);
         self.matched = self.committed;
         let kept = &self.accepted[(index - 1 - self.base().id.index) as usize];
         self.write(Some(kept.anchor.clone()), kept.on_trust.clone());
@@ -252,6 +250,16 @@ impl Chain {
 
     pub fn sync(&mut self) {
         self.log.sync();
+    }
+
+    /// Calls `wait` until all that has been written is synced.
+    pub fn wait_for_the_disk(&mut self, mut wait: impl FnMut()) -> io::Result<()> {
+        while !self.unsynced.is_empty() {
+            self.sync();
+            wait();
+            self.collect_syncs()?;
+        }
+        Ok(())
     }
 
     pub fn time_syncs(&mut self, now_us: Micros, woke_us: Micros) -> Micros {
@@ -280,6 +288,23 @@ impl Chain {
         }
         self.unsynced.push_back((position, self.term, name(self.accepted()), self.committed));
     }
+}
+
+/// The anchors in the log on `disk`. It changes nothing.
+pub fn read(disk: &dyn Disk, shards: u8) -> io::Result<Vec<Arc<Anchor>>> {
+    let mut accepted = genesis(shards);
+    read_log(disk, format::VERSION, |content| {
+        if let Record::V1 { anchor: Some(anchor), on_trust, .. } = borsh::from_slice(content)? {
+            splice(&mut accepted, Accepted { anchor, position: Position::default(), on_trust });
+        }
+        Ok(())
+    })?;
+    Ok(accepted.into_iter().map(|it| it.anchor).collect())
+}
+
+fn genesis(shards: u8) -> VecDeque<Accepted> {
+    let anchor = Arc::new(Anchor::genesis(shards));
+    VecDeque::from([Accepted { anchor, position: Position::default(), on_trust: Vec::new() }])
 }
 
 fn name(anchor: &Anchor) -> (AnchorId, Link) {

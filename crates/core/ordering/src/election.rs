@@ -65,6 +65,10 @@ impl Election {
         self.forced = true;
     }
 
+    pub fn is_forced(&self) -> bool {
+        self.forced
+    }
+
     pub fn note_term(&mut self, now_us: Micros, term: Term) {
         self.adopting.take_if(|(own, _)| *own != term);
         self.suspicion.note_term(now_us, term.number);
@@ -208,7 +212,7 @@ impl Election {
         if own.is_none() || others.clone().count() + 1 < QUORUM {
             return Vec::new();
         }
-        let may_lead = view.history.may_lead(&view.chain);
+        let may_lead = view.may_lead();
         let own_offer = own.filter(|_| may_lead).map(|own| (view.me, own, self.cost_us(now_us, view)));
         let offers = others.clone().map(|it| (it.author, it.ballot(), it.gossip.cost)).chain(own_offer);
         let order = view.chain.committed().successors;
@@ -263,7 +267,7 @@ impl Election {
             && others.all(|replica| view.peers.has_spoken_since(replica, self.promised.1));
         let candidate = Candidate { settle_for_six, ..self.candidate(own.vote, view) };
         elects(&promises, &view.chain.accepted().members, candidate)
-            .filter(|_| view.history.may_lead(&view.chain))
+            .filter(|_| view.may_lead())
             // One that has restarted takes the venue's time from four wall clocks.
             .filter(|_| own.standing == Standing::Active || view.peers.live(now_us).count() + 1 >= QUORUM)
     }

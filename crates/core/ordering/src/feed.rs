@@ -7,6 +7,7 @@ use tidewater_types::peer::{Stored, ToExecutor};
 use tidewater_types::seal::Rules;
 
 use crate::chain::Chain;
+use crate::view::View;
 
 /// Anchors sent and not yet reported as executed.
 const WINDOW: u64 = 4_096;
@@ -18,8 +19,11 @@ pub struct Feed {
     sent: Option<u64>,
     told_active: bool,
     told_base: u64,
+    /// The executor has been told where the chain ends, since it last said where to start.
+    told_newest: bool,
     executed: u64,
     snapshot: Stored,
+    has_reported: bool,
     disk_low: bool,
     /// When each run of anchors that the executor has yet to finish was committed.
     unexecuted: VecDeque<(u64, Micros)>,
@@ -28,6 +32,7 @@ pub struct Feed {
 impl Feed {
     pub fn follow(&mut self, after: u64) {
         (self.sent, self.executed, self.told_base) = (Some(after), after, 0);
+        self.told_newest = false;
     }
 
     pub fn stop(&mut self) {
@@ -36,7 +41,12 @@ impl Feed {
 
     pub fn record(&mut self, index: u64, snapshot: Stored, disk_low: bool) {
         (self.executed, self.snapshot, self.disk_low) = (index, snapshot, disk_low);
+        self.has_reported = true;
         while self.unexecuted.pop_front_if(|(last, _)| *last <= index).is_some() {}
+    }
+
+    pub fn has_reported(&self) -> bool {
+        self.has_reported
     }
 
     pub fn is_disk_low(&self) -> bool {
@@ -65,13 +75,19 @@ impl Feed {
     }
 
     /// The next message for the executor, if there is anything new. Its snapshot must cover `floor`.
-    pub fn next(&mut self, now_us: Micros, chain: &Chain, floor: u64, active: bool) -> Option<ToExecutor> {
-        let (base, committed) = (chain.base().id.index, chain.committed());
+    pub fn next(&mut self, now_us: Micros, view: &View, floor: u64, active: bool) -> Option<ToExecutor> {
+        let (chain, base) = (&view.chain, view.chain.base().id.index);
+        let newest = chain.committed().id.index.min(view.last_held());
+        while self.unexecuted.pop_back_if(|(last, _)| *last > newest).is_some() {}
         let known = self.unexecuted.back().map_or(self.executed, |&(last, _)| last);
-        if committed.id.index > known && self.unexecuted.len() < MAX_UNEXECUTED_RUNS {
-            self.unexecuted.push_back((committed.id.index, now_us));
+        if newest > known && self.unexecuted.len() < MAX_UNEXECUTED_RUNS {
+            self.unexecuted.push_back((newest, now_us));
         }
-        let (sent, newest) = (self.sent?, committed.id.index);
+        let sent = self.sent?;
+        if sent > view.last_held() {
+            self.sent = Some(view.last_held());
+            return Some(ToExecutor::Committed { anchors: Vec::new(), newest, active });
+        }
         if sent < base {
             self.sent = None;
             return Some(ToExecutor::NeedSnapshot { base });
@@ -82,10 +98,10 @@ impl Feed {
             return Some(ToExecutor::StoreSnapshot { base: floor });
         }
         let count = newest.min(self.executed + WINDOW).saturating_sub(sent);
-        if count == 0 && active == self.told_active {
+        if count == 0 && active == self.told_active && (self.told_newest || sent <= newest) {
             return None;
         }
-        (self.sent, self.told_active) = (Some(sent + count), active);
+        (self.sent, self.told_active, self.told_newest) = (Some(sent + count), active, true);
         let anchors = chain.from(sent + 1).take(count as usize).cloned().collect();
         Some(ToExecutor::Committed { anchors, newest, active })
     }

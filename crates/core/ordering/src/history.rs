@@ -27,6 +27,11 @@ impl History {
         self.epoch.max(if start == Start::Forced { reached.next() } else { reached })
     }
 
+    /// Whether this chain has yet to reach the epoch that the replica is in, as after a restore.
+    pub(crate) fn is_ahead_of(self, chain: &Chain) -> bool {
+        self.epoch > chain.tip().height.epoch()
+    }
+
     /// Whether a replica with this chain may stand for leader.
     pub(crate) fn may_lead(self, chain: &Chain) -> bool {
         !(self.born && chain.is_unborn())
@@ -35,22 +40,11 @@ impl History {
 
 impl Primary {
     /// Writes a chain that begins at `anchor` to an empty disk, and calls `wait` until it is synced.
-    pub fn seed(
-        disk: Box<dyn Disk>,
-        shards: u8,
-        anchor: Arc<Anchor>,
-        mut wait: impl FnMut(),
-    ) -> io::Result<()> {
+    pub fn seed(disk: Box<dyn Disk>, shards: u8, anchor: Arc<Anchor>, wait: impl FnMut()) -> io::Result<()> {
         let (mut chain, _) = Chain::open(disk, shards, drop)?;
-        let id = anchor.id;
-        chain.promise(id.term);
+        chain.promise(anchor.id.term);
         chain.restart_from(anchor);
-        while chain.synced().1 != id {
-            chain.sync();
-            wait();
-            chain.collect_syncs()?;
-        }
-        Ok(())
+        chain.wait_for_the_disk(wait)
     }
 
     /// The venue has traded, and is in `epoch` or a later one.

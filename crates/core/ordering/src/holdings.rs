@@ -214,8 +214,8 @@ impl Holdings {
     /// Keeps the list of ended lanes in step with the chain.
     pub fn follow(&mut self, chain: &Chain) {
         let (base, committed) = (chain.base().id.index, chain.committed().id.index);
-        self.ended.retain(|&(index, ..)| index >= base);
-        let from = self.searched.max(base);
+        self.ended.retain(|(index, ..)| (base..committed).contains(index));
+        let from = self.searched.clamp(base, committed);
         for (before, anchor) in chain.from(from).zip(chain.from(from + 1)).take((committed - from) as usize) {
             let ended = before.cut.lanes().filter(|&(lane, _)| anchor.cut.tip(lane).is_none());
             self.ended.extend(ended.map(|(lane, tip)| (before.id.index, lane, tip)));
@@ -224,7 +224,12 @@ impl Holdings {
     }
 
     /// Every lane that an anchor of the chain lists. Workers drop the batches up to `floor`.
-    pub fn lanes(&self, chain: &Chain, floor: Option<&Anchor>, peers: &Peers) -> BTreeMap<LaneId, LaneProgress> {
+    pub fn lanes(
+        &self,
+        chain: &Chain,
+        floor: Option<&Anchor>,
+        peers: &Peers,
+    ) -> BTreeMap<LaneId, LaneProgress> {
         let mut lanes = BTreeMap::new();
         let mut note = |lane: LaneId, tip: Tip, committed: bool| {
             let progress = lanes.entry(lane).or_insert_with(|| LaneProgress {

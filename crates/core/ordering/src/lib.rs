@@ -57,6 +57,7 @@ mod primary;
 mod pruning;
 pub mod quorum;
 mod report;
+mod salvage;
 mod speaker;
 mod stalls;
 mod stranded;

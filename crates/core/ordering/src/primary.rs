@@ -27,6 +27,7 @@ use crate::feed::Feed;
 use crate::leader::Leader;
 use crate::peers::Heard;
 use crate::pruning::Pruning;
+use crate::salvage::Salvage;
 use crate::speaker::Speaker;
 use crate::stranded;
 use crate::view::View;
@@ -53,6 +54,7 @@ pub struct Primary {
     pub(crate) divergence: Divergence,
     pub(crate) pruning: Pruning,
     pub(crate) catch_up: CatchUp,
+    pub(crate) salvage: Salvage,
     /// The first committed anchor known to name this incarnation.
     pub(crate) joined: Option<Arc<Anchor>>,
     /// When the seal of each block came, from the newest committed one on. A new term can drop the rest.
@@ -94,6 +96,7 @@ impl Primary {
             divergence: Divergence::new(me),
             pruning: Pruning::default(),
             catch_up: CatchUp::default(),
+            salvage: Salvage::default(),
             joined: None,
             sealed_us: BTreeMap::new(),
             recalled,
@@ -134,7 +137,11 @@ impl Primary {
             (NodeId::Primary(asker), ToPrimary::NeedAnchors { after }) => {
                 let whole = !matches!(self.role, Role::Following) || asker == self.view.chain.term().leader;
                 let trading = self.is_trading() && self.waited_us(now_us) < self.view.timers.silence_us;
-                out.send(from, catch_up::answer(&self.view.chain, whole, trading, after));
+                let last = self.view.last_held();
+                // An answer with nothing new would only bring the same request back at once.
+                if after < last {
+                    out.send(from, catch_up::answer(&self.view.chain, whole, trading, after..=last));
+                }
             }
             (NodeId::Primary(source), ToPrimary::Anchors { term, base, committed, mut anchors }) => {
                 let skippable = self.skippable(now_us);
@@ -181,6 +188,7 @@ impl Primary {
             {
                 self.view.load.note_worker(shard, backlog_ms, is_throttling);
             }
+            (NodeId::Executor(_), ToPrimary::Ahead(anchor)) => self.salvage.note_snapshot(anchor),
             (NodeId::Executor(_), ToPrimary::Follow { after }) => self.feed.follow(after),
             (
                 NodeId::Executor(_),
@@ -238,7 +246,7 @@ impl Primary {
         self.view.standing == Standing::Active && self.view.chain.committed().start == Start::Warm
     }
 
-    fn promise(&mut self, now_us: Micros, term: Term) {
+    pub(crate) fn promise(&mut self, now_us: Micros, term: Term) {
         self.view.chain.promise(term);
         self.role = Role::Following;
         self.election.note_term(now_us, term);
@@ -296,13 +304,13 @@ impl Primary {
     }
 
     /// Carries on as if restarted on a damaged disk that ends before the anchor at `index`.
-    fn retract(&mut self, index: u64) {
-        tracing::warn!(
-            index,
-            "a worker has lost batches that no other holds; taking back the votes for them"
-        );
+    pub(crate) fn retract(&mut self, index: u64) {
         let view = &mut self.view;
+        if index <= view.chain.committed().id.index {
+            view.commits = Commits::default();
+        }
         view.chain.retract(index);
+        view.holdings.follow(&view.chain);
         // The first was drawn at random, so no other run has had the next one either.
         view.incarnation = Incarnation(view.incarnation.0.wrapping_add(1).max(1));
         view.peers.reincarnate(view.incarnation);
@@ -317,6 +325,10 @@ impl Primary {
             if let Some(index) =
                 stranded::first(now_us, &self.view).filter(|_| !Bug::KeepStrandedVotes.is_planted())
             {
+                tracing::warn!(
+                    index,
+                    "a worker has lost batches that no other holds; taking back the votes for them"
+                );
                 self.retract(index);
             }
         }
@@ -422,9 +434,10 @@ impl Machine for Primary {
         self.view.chain.collect_syncs()?;
         self.vote_and_commit(now_us);
         self.rejoin()?;
+        self.salvage(now_us);
         let floor = self.snapshot_needed();
         let trading = self.is_trading();
-        while let Some(message) = self.feed.next(now_us, &self.view.chain, floor, trading) {
+        while let Some(message) = self.feed.next(now_us, &self.view, floor, trading) {
             out.send(NodeId::Executor(self.view.me), message);
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.

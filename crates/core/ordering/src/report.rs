@@ -56,6 +56,12 @@ impl Primary {
     fn waiting_for(&self, now_us: Micros) -> Option<String> {
         let (view, chain) = (&self.view, &self.view.chain);
         let others = view.peers.heard(now_us);
+        if let Some(index) = view.unheld {
+            return Some(format!(
+                "batches of anchor {index}, which no replica in reach is known to hold. The forced start gives them up \
+                 once four replicas are in reach, and every worker and executor of those in reach runs"
+            ));
+        }
         if self.election.suspects(now_us, view) {
             let standings = others.map(|it| it.standing).chain([view.standing]);
             let count = |standing| standings.clone().filter(|&other| other == standing).count();
@@ -77,7 +83,8 @@ impl Primary {
         }
         let lacks_snapshot = self.feed.snapshot() < self.snapshot_needed();
         if view.standing == Standing::Active {
-            return lacks_snapshot.then(|| "a snapshot that covers what its workers or its peers have dropped".into());
+            return lacks_snapshot
+                .then(|| "a snapshot that covers what its workers or its peers have dropped".into());
         }
         let newest = others.map(|it| it.gossip.committed).max().unwrap_or(0);
         Some(format!(

@@ -35,6 +35,10 @@ pub struct View {
     pub sync_us: Micros,
     pub chain: Chain,
     pub(crate) history: History,
+    /// In a forced start: the first anchor of the chain with batches that nobody in reach is known to hold.
+    pub unheld: Option<u64>,
+    /// In a forced start or a restore: a snapshot in reach may be of an anchor that the chain lacks.
+    pub may_trail_a_snapshot: bool,
     pub peers: Peers,
     pub trail: Trail,
     pub holdings: Holdings,
@@ -66,6 +70,8 @@ impl View {
             holdings: Holdings::new(layout.shards),
             load: Load::new(layout.shards),
             history: History::default(),
+            unheld: None,
+            may_trail_a_snapshot: false,
             layout,
             chain,
         }
@@ -76,6 +82,15 @@ impl View {
         let unsynced = (self.chain.term(), self.chain.accepted().id);
         let (term, vote) = if Bug::VoteBeforeSync.is_planted() { unsynced } else { self.chain.synced() };
         Ballot { incarnation: self.incarnation, standing: self.standing, term, vote }
+    }
+
+    /// No anchor after this may be run or passed on.
+    pub fn last_held(&self) -> u64 {
+        self.unheld.map_or(u64::MAX, |index| index - 1)
+    }
+
+    pub fn may_lead(&self) -> bool {
+        self.history.may_lead(&self.chain) && self.unheld.is_none() && !self.may_trail_a_snapshot
     }
 
     pub fn quorum_pressure(&self, now_us: Micros) -> Pressure {

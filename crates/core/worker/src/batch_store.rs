@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_store::{Log, Position};
+use tidewater_store::{Log, Position, format, read_log};
 use tidewater_types::batch::{Batch, LaneId, Tip};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::Halt;
@@ -71,13 +71,18 @@ pub struct BatchStore {
     pruned: u64,
 }
 
-impl BatchStore {
-    pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
-        let mut found: BTreeMap<LaneId, (Lane, BTreeMap<u64, Slot>)> = BTreeMap::new();
-        let mut pruned = 0;
-        let (log, _) = Log::open(disk, |position, record| match record {
+/// What a log's records have said so far.
+#[derive(Default)]
+struct Found {
+    lanes: BTreeMap<LaneId, (Lane, BTreeMap<u64, Slot>)>,
+    pruned: u64,
+}
+
+impl Found {
+    fn add(&mut self, position: Position, record: Record) {
+        match record {
             Record::BatchV1(batch) => {
-                let (lane, slots) = found.entry(batch.lane).or_default();
+                let (lane, slots) = self.lanes.entry(batch.lane).or_default();
                 lane.since = batch.since;
                 // A run that found a gap wrote the lane again from there. Trimming relies on what lay beyond
                 // being given up, since it takes a lane's first batch for its oldest record.
@@ -89,17 +94,36 @@ impl BatchStore {
                     Slot { position, digest: batch.tip.digest, watermark: batch.watermark },
                 );
             }
-            Record::FloorsV1 { pruned: index, floors } => {
-                pruned = index;
-                floors.into_iter().for_each(|(id, floor)| found.entry(id).or_default().0.floor = floor);
+            Record::FloorsV1 { pruned, floors } => {
+                self.pruned = pruned;
+                floors.into_iter().for_each(|(id, floor)| self.lanes.entry(id).or_default().0.floor = floor);
             }
-        })?;
-        let mut lanes = BTreeMap::new();
-        for (id, (mut lane, slots)) in found {
+        }
+    }
+
+    fn into_lanes(self) -> impl Iterator<Item = (LaneId, Lane)> {
+        self.lanes.into_iter().map(|(id, (mut lane, slots))| {
             lane.slots = (lane.floor.seq + 1..).map_while(|seq| slots.get(&seq).copied()).collect();
             lane.synced = (lane.tip(), lane.slots.back().and_then(|slot| slot.watermark));
-            lanes.insert(id, lane);
-        }
+            (id, lane)
+        })
+    }
+}
+
+/// The number of the last batch of each lane that the worker's log on `disk` has without a gap. It changes nothing.
+pub fn held_batches(disk: &dyn Disk) -> io::Result<BTreeMap<LaneId, u64>> {
+    let mut found = Found::default();
+    let add =
+        |content: &[u8]| borsh::from_slice(content).map(|record| found.add(Position::default(), record));
+    read_log(disk, format::VERSION, add)?;
+    Ok(found.into_lanes().map(|(id, lane)| (id, lane.tip().seq)).collect())
+}
+
+impl BatchStore {
+    pub fn open(disk: Box<dyn Disk>) -> io::Result<Self> {
+        let mut found = Found::default();
+        let (log, _) = Log::open(disk, |position, record| found.add(position, record))?;
+        let (pruned, lanes) = (found.pruned, found.into_lanes().collect());
         Ok(Self {
             log,
             lanes,

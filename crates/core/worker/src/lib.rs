@@ -15,4 +15,5 @@ mod repair;
 mod watermark;
 mod worker;
 
+pub use batch_store::held_batches;
 pub use worker::Worker;

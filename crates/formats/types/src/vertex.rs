@@ -120,6 +120,12 @@ pub struct Gossip {
     pub has_archive_gap: bool,
     /// Up to this anchor, the author or one of its workers has pruned. Snapshots and archives on a quorum cover it.
     pub base: u64,
+    /// The operator has told the author to force a start, and it has not caught up yet.
+    pub is_forced: bool,
+    /// Its executor has said which snapshot it has.
+    pub has_executor: bool,
+    /// All its workers run.
+    pub has_workers: bool,
     pub pressure: Pressure,
     /// A recent block and the hash of its header.
     pub checkpoint: (Height, Digest),

@@ -130,7 +130,8 @@ impl FakeDisk {
     pub fn damage_files(&self, seed: u64) {
         let mut random = Xoshiro256PlusPlus::seed_from_u64(seed);
         let files = &mut self.folder().files;
-        let (chosen, others) = (random.random_range(0..files.len().max(1)), [0.0, 0.1, 0.3][random.random_range(0..3)]);
+        let (chosen, others) =
+            (random.random_range(0..files.len().max(1)), [0.0, 0.1, 0.3][random.random_range(0..3)]);
         let mut places = 0..;
         files.retain(|_, bytes| {
             if places.next() != Some(chosen) && !random.random_bool(others) || bytes.is_empty() {
@@ -142,7 +143,9 @@ impl FakeDisk {
                 1 => bytes.clear(),
                 2 => bytes.fill(0),
                 3 => bytes.truncate(random.random_range(0..length)),
-                _ => bytes[random.random_range(0..length.min(HEADER_BYTES))] ^= 1 << random.random_range(0..8),
+                _ => {
+                    bytes[random.random_range(0..length.min(HEADER_BYTES))] ^= 1 << random.random_range(0..8)
+                }
             }
             true
         });

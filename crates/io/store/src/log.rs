@@ -213,7 +213,8 @@ impl Log {
             file
         });
         let is_blank = self.growing || self.blank_files.remove(&file);
-        let (previous, oldest) = (self.last_segment().0, self.segments.keys().next().map_or(number, |&it| it));
+        let (previous, oldest) =
+            (self.last_segment().0, self.segments.keys().next().map_or(number, |&it| it));
         let header = Header { version: VERSION, number, previous, previous_end: self.end, oldest };
         format::append_record(&mut self.group, 0, 0, &header);
         format::pad(&mut self.group);

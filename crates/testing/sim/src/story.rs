@@ -54,7 +54,11 @@ pub fn run_ambush(ambush: Ambush, seed: u64) -> Outcome {
 
 fn tell(seed: u64, profile: Profile, ambush: Option<Ambush>) -> Outcome {
     let mut random = Random::seed_from_u64(seed);
-    let scenario = Scenario::draw(seed, profile, &mut random);
+    let mut scenario = Scenario::draw(seed, profile, &mut random);
+    // A hole does most harm where no snapshot comes after it, and the workers that are down leave no replica whole.
+    if matches!(ambush, Some(Ambush::HoleALogWithARegionDown | Ambush::HoleALogWithWorkersDown)) {
+        (scenario.layout.shards, scenario.retention.snapshot_every_ms) = (2, 20_000);
+    }
     let world = World::new(&scenario, random);
     let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
     let failure = story.play(ambush).err();

@@ -45,7 +45,13 @@ fn restores_forced_starts_and_duplicate_replicas_leave_one_history() {
         true
     });
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
-    for reached in ["restores", "forced starts", "duplicate replicas", "disks set aside"] {
+    for reached in [
+        "restores",
+        "forced starts",
+        "forced starts that give up batches",
+        "duplicate replicas",
+        "disks set aside",
+    ] {
         assert!(coverage.0.get(reached).is_some_and(|&count| count > 0), "no {reached} in {coverage:?}");
     }
 }

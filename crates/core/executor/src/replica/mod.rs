@@ -190,6 +190,9 @@ impl Feed for ReplicaFeed {
         match (from, message) {
             (NodeId::Primary(_), ToExecutor::Committed { anchors, newest, active }) => {
                 (self.newest, self.active) = (newest, active);
+                if newest < self.taken.id.index {
+                    context.out.send(from, ToPrimary::Ahead(self.taken.clone()));
+                }
                 // A forced start may take back anchors whose batches nobody has.
                 while self.anchors.pop_back_if(|last| last.id.index > newest).is_some() {
                     (self.impassable, self.blocked_us) = (0, None);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use tidewater_dag::{Certificates, HistoryReader};
+use tidewater_dag::{HistoryReader, certificates_of_block};
 use tidewater_past::Blocks;
 use tidewater_types::batch::Routed;
 use tidewater_types::dag::Anchor;
@@ -15,46 +15,38 @@ use tidewater_types::{Fate, Height, Key, REPLICAS, SenderId, codec};
 
 use crate::history::View;
 
-/// A cancel's fourth receipt comes a round trip after its anchor, and so within far fewer blocks.
-const MOST_BLOCKS_TO_A_RECEIPT: u64 = 64;
-
 /// One for each anchor of the block. `None` if it was ordered without a DAG, as before an upgrade.
 pub fn histories(replay: &Replay) -> Option<Vec<Bytes>> {
     let histories: Vec<Bytes> = borsh::from_slice(&replay.dag).ok()?;
     (!histories.is_empty() && histories.iter().all(|history| !history.is_empty())).then_some(histories)
 }
 
-/// In the order that the block's batches ran. `Busy` until a sealed block holds the last receipt.
-pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
+/// In the order that the block's batches ran. Each is `Busy` until a sealed block holds its fourth receipt.
+fn each_of_block(
+    view: &View,
+    height: Height,
+) -> Result<Vec<(Certificate, Result<(), QueryError>)>, QueryError> {
     let (first, newest) = (view.replay(height)?, view.newest().height.number());
     let (height, number) = (first.header.height, height.number());
-    let mut parent = match number {
+    let parent = match number {
         1 => Arc::new(Anchor::genesis((first.anchor.cut.0.len() / REPLICAS) as u8)),
         _ => view.replay(Height(number - 1))?.anchor.clone(),
     };
-    let (mut reader, mut waiting, mut found) =
-        (HistoryReader::default(), Certificates::default(), Vec::new());
-    let is_of_block = |anchor: u64| anchor <= first.anchor.id.index;
-    for next in number..number + MOST_BLOCKS_TO_A_RECEIPT {
-        let replay = match next {
-            _ if next == number => first.clone(),
-            _ if next <= newest => view.replay(Height(next))?,
-            _ => return Err(QueryError::Busy),
-        };
-        for history in histories(&replay).ok_or(QueryError::NotFound)? {
-            let history = reader.read(&history).map_err(|_| QueryError::NotFound)?;
-            waiting.push(&parent, &history);
-            parent = Arc::new(history.anchor);
-        }
-        let complete = std::iter::from_fn(|| waiting.pop()).filter(|it| is_of_block(it.anchor.index));
-        found.extend(complete.map(|tidewater_dag::Certificate { lane, first, tip, anchor, replicas }| {
-            Certificate { lane, first, tip, anchor: anchor.index, height, replicas }
-        }));
-        if waiting.waiting().is_none_or(|it| !is_of_block(it.anchor.index)) {
-            return Ok(found);
-        }
-    }
-    Err(QueryError::NotFound)
+    let read = |number| {
+        let mut reader = HistoryReader::default();
+        let histories = histories(&*view.replay(Height(number))?).ok_or(QueryError::NotFound)?;
+        histories.iter().map(|history| reader.read(history).map_err(|_| QueryError::NotFound)).collect()
+    };
+    let found = certificates_of_block(&parent, number..=newest, read)?.into_iter().map(|found| {
+        let is_ready = if found.is_complete() { Ok(()) } else { Err(QueryError::Busy) };
+        let tidewater_dag::Certificate { lane, first, tip, anchor, replicas } = found;
+        (Certificate { lane, first, tip, anchor: anchor.index, height, replicas }, is_ready)
+    });
+    Ok(found.collect())
+}
+
+pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
+    each_of_block(view, height)?.into_iter().map(|(it, is_ready)| is_ready.map(|()| it)).collect()
 }
 
 /// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait.
@@ -81,10 +73,11 @@ pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<Key
         if let Some((place, Routed { gateway, stamp, .. })) =
             bodies.enumerate().find_map(|(place, body)| Some((place, find(body)?)))
         {
-            let certificates = of_block(view, height)?;
+            let certificates = each_of_block(view, height)?;
             let mut batches =
-                certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
-            let (certificate, batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
+                certificates.iter().flat_map(|it| (it.0.first..=it.0.tip.seq).map(move |batch| (it, batch)));
+            let ((certificate, is_ready), batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
+            (*is_ready)?;
             let stamp = stamp.time(replay.header.time);
             return Ok(KeyCertificate { certificate: certificate.clone(), batch, gateway, stamp });
         }

@@ -169,3 +169,28 @@ fn batches_that_nobody_has_are_got_past_by_a_snapshot() {
     world.trade_ms(1_000, 1);
     world.assert_agreed();
 }
+
+#[test]
+fn a_snapshot_that_is_needed_while_nothing_is_sealed_comes_from_a_peer() {
+    let mut world = World::with_venue(2, frequent());
+    world.kill(executor(0));
+    world.trade_ms(1_500, 3);
+    world.active = false;
+    world.start_replica(0, Retention::default(), FakeDisk::default());
+    world.junk(0, 1);
+    world.commit(false);
+    world.wait_ms(100);
+    let (base, newest) = (world.node(executor(1)).reported_snapshot, world.chain.len() as u64 - 1);
+    assert!(
+        world.node(executor(0)).reported_index == newest && world.node(executor(0)).reported_snapshot < base
+    );
+    world.send(executor(0), ToExecutor::StoreSnapshot { base });
+    world.wait_ms(1_000);
+    assert_eq!(
+        (world.node(executor(0)).reported_index, world.node(executor(0)).reported_snapshot),
+        (newest, base)
+    );
+    world.active = true;
+    world.trade_ms(100, 3);
+    world.assert_agreed();
+}

@@ -24,6 +24,6 @@ fn anchors_are_skipped_only_if_the_sender_has_dropped_them() {
 
 #[test]
 fn anchors_are_given_up_only_if_snapshots_cover_them() {
-    assert_eq!(base_after(1, 5..=6, 5), 5);
-    assert_eq!(base_after(1, 5..=6, 4), 1);
+    assert_eq!(base_after(2, 5..=6, 5), 5);
+    assert_eq!(base_after(2, 5..=6, 4), 2);
 }

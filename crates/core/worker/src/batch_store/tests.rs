@@ -1,9 +1,11 @@
-use tidewater_store::{FakeDisk, Log};
+use tidewater_store::{FakeDisk, Log, file_name};
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Tip};
+use tidewater_types::disk::SECTOR_BYTES;
+use tidewater_types::machine::Halt;
 use tidewater_types::peer::{LaneProgress, Progress};
 use tidewater_types::{Incarnation, ReplicaId, Shard};
 
-use super::{BatchStore, Record};
+use super::{BatchStore, Record, held_batches};
 
 fn progress(base: u64) -> Progress {
     let lane = LaneId {
@@ -57,4 +59,20 @@ fn batches_that_a_gap_cut_off_do_not_rejoin_a_lane_that_was_written_again() {
     disk.settle();
     disk.crash(0);
     assert_eq!(BatchStore::open(disk.handle()).unwrap().tip(lane), 2);
+}
+
+#[test]
+fn a_damaged_batch_is_a_failure_of_the_disk_which_a_restart_mends() {
+    let (lane, disk) = (progress(0).lanes[0].lane, FakeDisk::default());
+    let mut batch_store = BatchStore::open(disk.handle()).unwrap();
+    batch_store.store(&Batch::new(lane, 0, Tip::default(), None, Default::default())).unwrap();
+    batch_store.sync(0, 0);
+    disk.settle();
+    batch_store.take_receipts().unwrap();
+    assert_eq!(held_batches(&*disk.handle()).unwrap()[&lane], 1);
+    disk.handle().write(&file_name(0), SECTOR_BYTES as u64 + 10, vec![0xff]);
+    disk.settle();
+    assert!(matches!(batch_store.read(lane, 1, 1).map_err(Halt::from), Err(Halt::Disk(_))));
+    disk.crash(0);
+    assert_eq!(BatchStore::open(disk.handle()).unwrap().tip(lane), 0);
 }

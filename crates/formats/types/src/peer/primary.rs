@@ -53,6 +53,8 @@ pub enum ToPrimary {
     },
     /// From the executor, once it is caught up.
     SetClock(ClockOrder),
+    /// From the executor, when it hears that the chain ends before its snapshot: the anchor of that snapshot.
+    Ahead(Arc<Anchor>),
 }
 
 /// All that an executor has run since it started.

@@ -23,9 +23,10 @@ pub fn run(seed: u64) -> Outcome {
     let mut story = Story { nemesis: Nemesis::new(&world), world, measured: 0..1, faults: Vec::new() };
     let mut order: Vec<ReplicaId> = ReplicaId::all().collect();
     order.shuffle(&mut story.world.random);
-    let played = story.found().and_then(|()| match seed % 3 {
-        0 => story.restore(&order),
+    let played = story.found().and_then(|()| match seed % 6 {
+        0 | 3 => story.restore(&order),
         1 => story.force_a_start(&order),
+        4 => story.force_a_start_from_a_few(&order),
         _ => story.duplicate(order[0]),
     });
     story.judge(played.err())
@@ -116,6 +117,47 @@ impl Story<'_> {
         self.await_epoch(Epoch(1))?;
         self.start(&missing);
         self.settle_in(Epoch(1))
+    }
+
+    /// Up to three replicas survive, and their workers died first, so their chains name batches that are gone. Empty
+    /// replicas join them. Half the time that is before the operator forces the start, and the chains have spread.
+    fn force_a_start_from_a_few(&mut self, order: &[ReplicaId]) -> Result<(), Failure> {
+        self.start_trading();
+        self.run_beats(3)?;
+        let (kept, beat_us) = (self.world.witness.newest, self.world.scenario.beat_us());
+        self.world.run_for(2 * beat_us)?;
+        let count = self.world.random.random_range(1..QUORUM);
+        for replica in &order[..count] {
+            self.stop(&self.nodes_of(&[*replica])[2..]);
+            self.run_beats(1)?;
+        }
+        self.stop(&self.nodes_of(order));
+        self.stop_trading();
+        self.world.note(format_args!("only replicas {:?} survive", &order[..count]));
+        self.world.coverage.count("forced starts that give up batches");
+        self.world.witness.go_back_to(kept, self.world.scenario.layout.shards);
+        for index in self.nodes_of(&order[count..]) {
+            (self.world.nodes[index].disk, self.world.nodes[index].lineage) = Default::default();
+        }
+        let (survivors, replacements) =
+            (self.nodes_of(&order[..count]), self.nodes_of(&order[count..QUORUM]));
+        if self.world.random.random() {
+            self.start(&[&survivors[..], &replacements[..]].concat());
+            self.world.run_for(4 * beat_us)?;
+            self.stop(&survivors);
+        } else {
+            self.start(&replacements);
+        }
+        survivors.iter().for_each(|&index| self.world.nodes[index].is_forced = true);
+        // The operator starts the survivors together.
+        survivors.iter().for_each(|&index| self.world.start_at(self.world.now_us(), index));
+        self.wait_for("a block of a new epoch", |world, _| world.witness.newest.height.epoch() > Epoch(0))?;
+        let height = self.world.witness.newest.height;
+        if height.number() <= kept.height.number() {
+            return Err(format!("block {height} undoes block {}, which the survivors held", kept.height));
+        }
+        self.start(&self.nodes_of(&order[QUORUM..]));
+        self.settle_in(height.epoch())
     }
 
     fn await_epoch(&mut self, epoch: Epoch) -> Result<(), Failure> {

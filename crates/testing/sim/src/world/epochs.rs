@@ -49,13 +49,16 @@ impl World<'_> {
         self.process_of(index).into_iter().for_each(|near| self.nodes[near].lineage = lineage);
         for near in self.process_of(index).into_iter().filter(|_| epoch > before.epoch) {
             for far in 0..self.nodes.len() {
-                let are_primaries =
-                    [near, far].iter().all(|&it| matches!(self.nodes[it].id, NodeId::Primary(_)));
-                if !are_primaries && !self.nodes[far].lineage.is_with(lineage) {
+                if !self.may_stay_linked(near, far) {
                     self.reset(near, far);
                 }
             }
         }
+    }
+
+    pub(super) fn may_stay_linked(&self, a: Index, b: Index) -> bool {
+        [a, b].iter().all(|&it| matches!(self.nodes[it].id, NodeId::Primary(_)))
+            || self.nodes[a].lineage.is_with(self.nodes[b].lineage)
     }
 
     fn process_of(&self, index: Index) -> Vec<Index> {

@@ -76,7 +76,9 @@ impl World<'_> {
 
     pub(super) fn send(&mut self, from: Index, to: NodeId, message: Message) {
         if to == witness::ID {
-            let is_discarded = self.witness.has_gone_back && self.nodes[from].lineage.epoch.0 == 0;
+            let is_discarded = self.witness.has_gone_back
+                && self.nodes[from].lineage.epoch.0 == 0
+                && self.nodes.iter().any(|node| node.lineage.backup != 0);
             if !is_discarded && let Some(reply) = self.witness.receive(message) {
                 self.give(from, |machine, now, out| machine.handle_message(now, witness::ID, reply, out));
             }
@@ -105,6 +107,8 @@ impl World<'_> {
     }
 
     pub(super) fn receive(&mut self, from: Index, to: Index, session: Session, packet: Packet) {
+        // An end may have entered another epoch during the handshake.
+        let is_welcome = self.may_stay_linked(from, to);
         let (sender, path) = (self.nodes[from].id, self.network.path(to, from));
         let current = path.session == Some(session);
         match packet {
@@ -116,7 +120,7 @@ impl World<'_> {
                 let wait_us = self.random.random_range(REDIAL_US) / 4;
                 self.connect_after(wait_us, to, from);
             }
-            Packet::Up { boot } if boot == self.nodes[to].boot && session > path.newest => {
+            Packet::Up { boot } if boot == self.nodes[to].boot && session > path.newest && is_welcome => {
                 path.newest = session;
                 if path.session.is_some() {
                     self.set_link(to, from, None);
