@@ -36,7 +36,7 @@ pub fn lose_what_no_worker_had_synced(folder: &Path) -> Vec<Entry> {
     for (replica, shard) in (0..6).flat_map(|replica| [(replica, 0), (replica, 1)]) {
         let (worker, mut segment) = (folder.join(format!("data/worker-{replica}-{shard}")), Vec::new());
         // With no segment before it, this one is the whole log.
-        let header = Header { version: VERSION, number: 1_000, previous: 0, previous_end: 0 };
+        let header = Header { version: VERSION, number: 1_000, previous: 0, previous_end: 0, oldest: 0 };
         format::append_record(&mut segment, 0, 0, &header);
         format::pad(&mut segment);
         for record in records(&worker).into_iter().filter(|record| !is_lost(record)) {

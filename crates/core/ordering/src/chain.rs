@@ -11,7 +11,7 @@ use std::io;
 use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_store::{Condition, Log, Position, format, read_log};
+use tidewater_store::{Condition, Log, Position};
 use tidewater_types::Micros;
 use tidewater_types::batch::{Batch, LaneId};
 use tidewater_types::dag::{Anchor, AnchorId, Link, Start, Term};
@@ -288,18 +288,6 @@ impl Chain {
         }
         self.unsynced.push_back((position, self.term, name(self.accepted()), self.committed));
     }
-}
-
-/// The anchors in the log on `disk`. It changes nothing.
-pub fn read(disk: &dyn Disk, shards: u8) -> io::Result<Vec<Arc<Anchor>>> {
-    let mut accepted = genesis(shards);
-    read_log(disk, format::VERSION, |content| {
-        if let Record::V1 { anchor: Some(anchor), on_trust, .. } = borsh::from_slice(content)? {
-            splice(&mut accepted, Accepted { anchor, position: Position::default(), on_trust });
-        }
-        Ok(())
-    })?;
-    Ok(accepted.into_iter().map(|it| it.anchor).collect())
 }
 
 fn genesis(shards: u8) -> VecDeque<Accepted> {

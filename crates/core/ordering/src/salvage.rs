@@ -11,7 +11,6 @@
 //! An executor runs commits that its primary has yet to sync, so a snapshot can also reach further than any chain that
 //! survives. A primary then takes its own snapshot's anchor as committed, and none stands whose chain lacks one.
 
-use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -20,7 +19,7 @@ use tidewater_types::dag::{Anchor, Standing};
 use tidewater_types::disk::Disk;
 use tidewater_types::{Micros, QUORUM};
 
-use crate::chain::{self, Chain};
+use crate::chain::Chain;
 use crate::primary::{Primary, Role};
 
 #[derive(Default)]
@@ -118,19 +117,6 @@ impl Primary {
         let unheld = first_unheld(view.chain.from(after).map(|it| &**it), is_held);
         self.salvage.held = unheld.map_or(view.chain.tip().id.index, |index| index - 1);
         unheld
-    }
-
-    /// The index of the first anchor in the log on `disk`, after the one at `covered`, that adds a batch beyond those
-    /// `held`. It changes nothing.
-    pub fn first_unheld(
-        disk: &dyn Disk,
-        shards: u8,
-        covered: u64,
-        held: &BTreeMap<LaneId, u64>,
-    ) -> io::Result<Option<u64>> {
-        let anchors = chain::read(disk, shards)?;
-        let after = anchors.iter().map(|it| &**it).skip_while(|it| it.id.index < covered);
-        Ok(first_unheld(after, |lane, tip| held.get(&lane).is_some_and(|&seq| seq >= tip.seq)))
     }
 
     /// Takes the anchors from `index` on out of the log on `disk`, and calls `wait` until that is synced.

@@ -110,13 +110,14 @@ impl Found {
     }
 }
 
-/// The number of the last batch of each lane that the worker's log on `disk` has without a gap. It changes nothing.
-pub fn held_batches(disk: &dyn Disk) -> io::Result<BTreeMap<LaneId, u64>> {
+/// Reads the worker's log on `disk`, and changes nothing. Returns the anchor up to which batches have been dropped, and
+/// the number of the last batch of each lane that it has without a gap.
+pub fn held_batches(disk: &dyn Disk) -> io::Result<(u64, BTreeMap<LaneId, u64>)> {
     let mut found = Found::default();
     let add =
         |content: &[u8]| borsh::from_slice(content).map(|record| found.add(Position::default(), record));
     read_log(disk, format::VERSION, add)?;
-    Ok(found.into_lanes().map(|(id, lane)| (id, lane.tip().seq)).collect())
+    Ok((found.pruned, found.into_lanes().map(|(id, lane)| (id, lane.tip().seq)).collect()))
 }
 
 impl BatchStore {

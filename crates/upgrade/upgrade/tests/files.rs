@@ -125,7 +125,7 @@ fn a_log_that_no_release_wrote_stops_the_upgrade_with_nothing_changed() {
             &mut sector,
             0,
             0,
-            &Header { version: 2, number: 99, previous: 0, previous_end: 0 },
+            &Header { version: 2, number: 99, previous: 0, previous_end: 0, oldest: 0 },
         );
         log.push(("log-000099".into(), sector));
         let disk = disk_with(log);

@@ -69,7 +69,7 @@ fn a_damaged_batch_is_a_failure_of_the_disk_which_a_restart_mends() {
     batch_store.sync(0, 0);
     disk.settle();
     batch_store.take_receipts().unwrap();
-    assert_eq!(held_batches(&*disk.handle()).unwrap()[&lane], 1);
+    assert_eq!(held_batches(&*disk.handle()).unwrap().1[&lane], 1);
     disk.handle().write(&file_name(0), SECTOR_BYTES as u64 + 10, vec![0xff]);
     disk.settle();
     assert!(matches!(batch_store.read(lane, 1, 1).map_err(Halt::from), Err(Halt::Disk(_))));
