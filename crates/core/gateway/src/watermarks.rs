@@ -25,6 +25,8 @@ const CROWD: usize = 32;
 pub struct Watermarks {
     transit_us: Micros,
     released: Height,
+    /// The newest block, until its header is at hand for the clients that follow headers.
+    headless: Option<Height>,
     /// The newest block that clients have not been sent word of yet.
     unannounced: Option<Height>,
     /// Announced blocks, and when each may be marked.
@@ -53,7 +55,13 @@ impl Watermarks {
     }
 
     pub fn published(&mut self, height: Height) {
-        self.unannounced = Some(height);
+        self.unannounced = self.headless.replace(height).or(self.unannounced);
+    }
+
+    /// Clients count from the newest header that they have, and after a change of executor that may have to be
+    /// fetched. Its watermark waits for that, until the next block at most.
+    pub fn await_header(&mut self, is_owed: impl FnOnce(Height) -> bool) {
+        self.unannounced = self.headless.take_if(|height| !is_owed(*height)).or(self.unannounced);
     }
 
     /// The replies so far have gone out, so what was published is on its way to the clients.
@@ -76,5 +84,26 @@ impl Watermarks {
 
     pub fn due_us(&self) -> Option<Micros> {
         self.waiting.front().map(|&(_, at_us)| at_us + if self.unread_input { UNREAD_US } else { 0 })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_watermark_waits_for_a_header_that_clients_are_owed_but_not_beyond_the_next_block() {
+        let mut watermarks = Watermarks::new(1_000);
+        let mut turn = |now_us, published: Option<u64>, is_owed| {
+            published.inspect(|&height| watermarks.published(Height(height)));
+            watermarks.await_header(|_| is_owed);
+            watermarks.release(now_us);
+            watermarks.release(now_us + IN_TRANSIT_US).0
+        };
+        assert_eq!(turn(0, Some(1), false), 1);
+        assert_eq!(turn(10_000, Some(2), true), 1);
+        assert_eq!(turn(20_000, None, false), 2);
+        assert_eq!(turn(30_000, Some(3), true), 2);
+        assert_eq!(turn(40_000, Some(4), true), 3);
     }
 }

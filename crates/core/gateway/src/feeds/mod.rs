@@ -280,6 +280,11 @@ impl Feeds {
         self.swept = cx.venue.published();
     }
 
+    /// Whether a client waits for the header of the block at `height`, and it has yet to be fetched.
+    pub fn owes_header(&self, height: Height) -> bool {
+        self.waiting.contains_key(&(height, Need::Header)) && self.cache.get(height, Need::Header).is_none()
+    }
+
     /// Those who follow the present, newest first. They come before the readers of history.
     fn serve_waiting(&mut self, cx: &mut Context) {
         let published = self.waiting.range(..=(cx.venue.published(), Need::Index));

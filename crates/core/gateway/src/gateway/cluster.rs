@@ -245,6 +245,7 @@ impl Machine for Gateway {
         self.review_routes(now, out);
         self.sessions.dismiss_silent(now_us);
 
+        self.watermarks.await_header(|height| self.feeds.owes_header(height));
         let watermark = self.watermarks.release(now_us);
         let (copies, mut cx) = self.copies(now);
         let copies_us = copies.poll(watermark, &mut cx, out);
