@@ -11,7 +11,7 @@ use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::peer::{Replay, Step};
 use tidewater_types::query::QueryError;
 use tidewater_types::query::certificate::{Certificate, KeyCertificate};
-use tidewater_types::{Fate, Height, Key, REPLICAS, SenderId, codec};
+use tidewater_types::{Fate, Height, Key, QUORUM, REPLICAS, SenderId, codec};
 
 use crate::history::View;
 
@@ -21,11 +21,8 @@ pub fn histories(replay: &Replay) -> Option<Vec<Bytes>> {
     (!histories.is_empty() && histories.iter().all(|history| !history.is_empty())).then_some(histories)
 }
 
-/// In the order that the block's batches ran. Each is `Busy` until a sealed block holds its fourth receipt.
-fn each_of_block(
-    view: &View,
-    height: Height,
-) -> Result<Vec<(Certificate, Result<(), QueryError>)>, QueryError> {
+/// In the order that the block's batches ran. Some may still lack receipts.
+fn each_of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
     let (first, newest) = (view.replay(height)?, view.newest().height.number());
     let (height, number) = (first.header.height, height.number());
     let parent = match number {
@@ -38,15 +35,19 @@ fn each_of_block(
         histories.iter().map(|history| reader.read(history).map_err(|_| QueryError::NotFound)).collect()
     };
     let found = certificates_of_block(&parent, number..=newest, read)?.into_iter().map(|found| {
-        let is_ready = if found.is_complete() { Ok(()) } else { Err(QueryError::Busy) };
         let tidewater_dag::Certificate { lane, first, tip, anchor, replicas } = found;
-        (Certificate { lane, first, tip, anchor: anchor.index, height, replicas }, is_ready)
+        Certificate { lane, first, tip, anchor: anchor.index, height, replicas }
     });
     Ok(found.collect())
 }
 
+/// `Busy` until a sealed block holds the fourth receipt.
+fn complete(certificate: Certificate) -> Result<Certificate, QueryError> {
+    if certificate.replicas.len() == QUORUM { Ok(certificate) } else { Err(QueryError::Busy) }
+}
+
 pub fn of_block(view: &View, height: Height) -> Result<Vec<Certificate>, QueryError> {
-    each_of_block(view, height)?.into_iter().map(|(it, is_ready)| is_ready.map(|()| it)).collect()
+    each_of_block(view, height)?.into_iter().map(complete).collect()
 }
 
 /// `fate` is the key's. Its batch is in the block of its outcome, or before it if the message had to wait.
@@ -75,11 +76,10 @@ pub fn of_key(view: &View, sender: SenderId, key: Key, fate: Fate) -> Result<Key
         {
             let certificates = each_of_block(view, height)?;
             let mut batches =
-                certificates.iter().flat_map(|it| (it.0.first..=it.0.tip.seq).map(move |batch| (it, batch)));
-            let ((certificate, is_ready), batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
-            (*is_ready)?;
+                certificates.iter().flat_map(|it| (it.first..=it.tip.seq).map(move |batch| (it, batch)));
+            let (certificate, batch) = batches.nth(place).ok_or(QueryError::NotFound)?;
             let stamp = stamp.time(replay.header.time);
-            return Ok(KeyCertificate { certificate: certificate.clone(), batch, gateway, stamp });
+            return Ok(KeyCertificate { certificate: complete(certificate.clone())?, batch, gateway, stamp });
         }
         if replay.header.time + KEY_FUTURE_MS < key.created() {
             break;
