@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use tidewater_bucket::{Bucket, Credentials, StoredFolder};
+use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 use tidewater_config::Store;
 use tidewater_store::Folder;
 use tidewater_types::Height;
@@ -40,5 +40,6 @@ pub fn open(source: &str) -> anyhow::Result<Arc<dyn Files>> {
         return Ok(Arc::new(Folder(source.into())));
     }
     let Store { url, endpoint, region } = Store::from_env(source.to_owned()).map_err(anyhow::Error::msg)?;
-    Ok(Arc::new(StoredFolder::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?))
+    let stored = StoredEpochs::find(Bucket::open(&url, &endpoint, &region, Credentials::from_env()?)?)?;
+    Ok(tidewater_executor::join_epochs(&stored.folders, stored.is_named)?)
 }

@@ -1,20 +1,24 @@
 //! `tidewater backup` and `tidewater restore`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::process::ExitCode;
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, ensure};
+use tidewater_bucket::{Bucket, Credentials};
 use tidewater_cluster::status::{fetch, metric};
-use tidewater_config::{ClusterFile, Folder, MAX_SHARDS, NodeName};
-use tidewater_node::backup::{self, Restored};
-use tidewater_types::NodeId;
+use tidewater_config::{ClusterFile, Folder, MAX_SHARDS, NodeName, Store};
+use tidewater_executor::{VerifyError, check_span};
+use tidewater_node::backup::{self, Manifest, Restored};
+use tidewater_types::{Epoch, NodeId, ReplicaId};
 
 use super::table::{print, remark};
 
 /// A node that runs no block for this long will store no snapshot.
 const PATIENCE: Duration = Duration::from_secs(15);
+const PEER_PATIENCE: Duration = Duration::from_secs(3);
 
 #[derive(clap::Args)]
 pub struct BackupArgs {
@@ -49,9 +53,10 @@ pub struct RestoreArgs {
 pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
     if let Some(from) = from {
+        Manifest::check_finished(Path::new(&from))?;
         let manifest = backup::back_up_archive(&cluster, &*super::archive::open(&from)?, &to)?;
         print(format_args!("{} holds the history in {from} up to block {}.", to.display(), manifest.height))?;
-        return Ok(ExitCode::SUCCESS);
+        return Ok(report_gaps(&to));
     }
     let node = backup::source_node(&cluster, node.map(|name| name.0))?;
     let is_running = backup::is_running(&cluster, node);
@@ -64,10 +69,30 @@ pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCod
     if !is_running && !manifest.has_logs() && node.replica().is_some() {
         remark("Its logs are left out, since not all of its workers are here and stopped.");
     }
-    Ok(ExitCode::SUCCESS)
+    Ok(report_gaps(&to))
 }
 
-/// Waits until a running node has stored all that it has answered so far, and has fetched all that came before.
+/// A backup with a gap is kept, since there may be no better one.
+fn report_gaps(backup: &Path) -> ExitCode {
+    match check_span(Arc::new(tidewater_store::Folder(backup.to_owned()))) {
+        Ok(()) | Err(VerifyError::Empty) => ExitCode::SUCCESS,
+        Err(gap) => {
+            remark(format_args!(
+                "But it is not whole: {gap}. Take another, from a source that has all blocks."
+            ));
+            ExitCode::FAILURE
+        }
+    }
+}
+
+/// The newest block that any replica in reach knows of.
+fn venue_height(cluster: &ClusterFile) -> u64 {
+    let primaries: Vec<NodeId> = ReplicaId::all().map(NodeId::Primary).collect();
+    let reports = fetch(cluster, &primaries, PEER_PATIENCE).into_iter().flatten().flatten();
+    reports.filter_map(|report| metric(&report, "committed_height")).fold(0.0, f64::max) as u64
+}
+
+/// Waits until a running node has stored all that the venue has answered so far, and has fetched all that came before.
 fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     let advice = "Back up another node, or stop this one's processes and back up what they hold";
     let heights = || -> Result<[u64; 4]> {
@@ -81,7 +106,8 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
         let names = ["height", "snapshot_height", "archive_awaits_input", "archive_fetched_pieces_total"];
         Ok(names.map(|name| metric(report, name).unwrap_or(0.0) as u64))
     };
-    let [sealed, ..] = heights()?;
+    // This node may lag, and others have answered from later blocks.
+    let sealed = heights()?[0].max(venue_height(cluster));
     remark(format_args!("Waiting for {node}'s next snapshot."));
     let mut progress = (None, Instant::now());
     loop {
@@ -102,13 +128,28 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     }
 }
 
+/// A saved cluster file knows nothing of the restores since, and the store does.
+fn newest_stored_epoch(cluster: &ClusterFile) -> std::io::Result<Epoch> {
+    let Some(Store { url, endpoint, region }) =
+        cluster.store.as_ref().filter(|_| backup::plans_here(cluster))
+    else {
+        return Ok(Epoch(0));
+    };
+    Bucket::open(url, endpoint, region, Credentials::from_env()?)?.of_venue(&cluster.genesis()).newest_epoch()
+}
+
 pub fn restore(RestoreArgs { backup, dir, archive_only, shards }: RestoreArgs) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
-    let Restored { epoch, height, planned, nodes, discarded } =
-        backup::restore(&cluster, &backup, archive_only, shards)?;
-    print(format_args!(
-        "Epoch {epoch} begins from this backup, whose newest snapshot is of block {height}."
-    ))?;
+    let used = newest_stored_epoch(&cluster).unwrap_or_else(|error| {
+        remark(format_args!("The store cannot say which epochs are taken: {error}"));
+        Epoch(0)
+    });
+    let Restored { epoch, height, is_cut, planned, nodes, discarded } =
+        backup::restore(&cluster, &backup, archive_only, shards, used)?;
+    print(format_args!("Epoch {epoch} begins from this backup, which reaches block {height}."))?;
+    if is_cut {
+        print("Its logs hold no more than that in full, so later commits are left out.")?;
+    }
     discarded
         .iter()
         .try_for_each(|folder| print(format_args!("What it replaces is kept in {}", folder.display())))?;

@@ -6,7 +6,7 @@ use std::process::ExitCode;
 use anyhow::Context;
 use indicatif::ProgressBar;
 use tidewater_executor::{Verified, VerifyError, verify};
-use tidewater_node::backup::Manifest;
+use tidewater_node::backup;
 
 use super::archive::Blocks;
 use super::table::print;
@@ -19,12 +19,13 @@ pub struct Args {
 
 pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
     let folder = Path::new(&blocks.source);
-    if let Some(manifest) = Manifest::load(folder)? {
-        if let Err(error) = manifest.check(folder) {
-            print(format_args!("MISMATCH: {error:#}"))?;
+    match backup::check(folder)? {
+        Ok(Some(files)) => print(format_args!("all {files} files of the backup are as they were written"))?,
+        Ok(None) => {}
+        Err(flaw) => {
+            print(format_args!("MISMATCH: {flaw:#}"))?;
             return Ok(ExitCode::FAILURE);
         }
-        print(format_args!("all {} files of the backup are as they were written", manifest.files.len()))?;
     }
     let bar = ProgressBar::no_length();
     let failure = || format!("cannot verify {}", blocks.source);
@@ -33,7 +34,7 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
         bar.set_position(so_far.last.height.number());
     });
     bar.finish_and_clear();
-    if let Err(VerifyError::Mismatch(reason)) = result {
+    if let Err(reason @ (VerifyError::Mismatch(_) | VerifyError::Missing(_))) = &result {
         print(format_args!("MISMATCH: {reason}"))?;
         return Ok(ExitCode::FAILURE);
     }

@@ -11,7 +11,7 @@ use tidewater_types::{Epoch, GatewayId, Height, NodeId, ReplicaId, Shard};
 
 use crate::deployment::{Deployment, host, in_replicas, init};
 use crate::support::{
-    Running, all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed,
+    Running, all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed, verifies_up_to,
 };
 
 const MANUAL: &str = include_str!("../../docs/recovery.md");
@@ -140,7 +140,7 @@ fn the_manuals_restore_holds_against_a_host_that_was_out_of_reach() {
     succeed(host.path(), "backup undone --from data/executor-0/discarded-epoch-0");
     assert!(succeed(host.path(), "verify undone").contains("blocks 1 to "));
     eventually("the whole history on the replica that came back", || {
-        succeed(venue.folder_of(primary(6)).path(), "verify data/executor-6").contains("blocks 1 to 10000")
+        verifies_up_to(venue.folder_of(primary(6)).path(), "data/executor-6", "10000")
     });
 }
 

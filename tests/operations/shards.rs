@@ -6,13 +6,15 @@ use tidewater_config::ClusterFile;
 use tidewater_types::{NodeId, ReplicaId};
 
 use crate::deployment::{Deployment, in_replicas};
-use crate::support::{all_agree, await_status, eventually, fail, one_venue_at_a_time, succeed};
+use crate::support::{
+    all_agree, await_status, eventually, fail, one_venue_at_a_time, succeed, verifies_up_to,
+};
 
 const FIRST: NodeId = NodeId::Primary(ReplicaId(0));
 const LAST: NodeId = NodeId::Primary(ReplicaId(6));
 
-/// Takes the steps of `docs/recovery.md`.
-fn change_shards(venue: &mut Deployment, shards: u8) {
+/// Takes the steps of `docs/recovery.md`. The host of an `absent` node gets only its new folder.
+fn change_shards(venue: &mut Deployment, shards: u8, absent: Option<NodeId>) {
     let dir = venue.dir.path().to_owned();
     let backup = dir.join(format!("before-{shards}")).display().to_string();
     venue.stop(|node| matches!(node, NodeId::Gateway(_)));
@@ -29,7 +31,10 @@ fn change_shards(venue: &mut Deployment, shards: u8) {
     assert_eq!(venue.cluster.shards, shards);
 
     for host in venue.cluster.nodes_by_host().into_keys() {
-        succeed(venue.cluster.folder.host(host).path(), &format!("restore {backup}"));
+        let folder = venue.cluster.folder.host(host);
+        if absent.is_none_or(|node| venue.folder_of(node).path() != folder.path()) {
+            succeed(folder.path(), &format!("restore {backup}"));
+        }
     }
     venue.start(|_| true, "");
     await_status(&dir, all_agree);
@@ -40,12 +45,12 @@ fn a_venue_gains_and_loses_workers_with_its_money_and_its_whole_record() {
     let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     venue.deposit(20);
-    change_shards(&mut venue, 4);
+    change_shards(&mut venue, 4, Some(NodeId::Primary(ReplicaId(5))));
     // Ann is not among the first two holders, so this passes through new workers.
     succeed(&dir, "withdraw 5 --as ann --account 0");
     assert_eq!(venue.account().0, "115");
 
-    change_shards(&mut venue, 3);
+    change_shards(&mut venue, 3, None);
     venue.stop(in_replicas(&[6]));
     fs::remove_dir_all(venue.folder_of(LAST).path().join("data")).unwrap();
     venue.start(in_replicas(&[6]), "");
@@ -56,7 +61,7 @@ fn a_venue_gains_and_loses_workers_with_its_money_and_its_whole_record() {
     let verified = succeed(venue.folder_of(FIRST).path(), "verify afterwards");
     assert!(verified.contains("blocks 1 to 2000"), "{verified}");
     eventually("the whole history on the replica that was wiped", || {
-        succeed(venue.folder_of(LAST).path(), "verify data/executor-6").contains("blocks 1 to 2000")
+        verifies_up_to(venue.folder_of(LAST).path(), "data/executor-6", "2000")
     });
 
     venue.stop(|_| true);

@@ -28,6 +28,14 @@ pub fn succeed(dir: &Path, words: &str) -> String {
     String::from_utf8(stdout).unwrap()
 }
 
+/// Whether the archive in `folder` verifies from the first block to one whose height begins so. One that is still being
+/// fetched has a gap.
+pub fn verifies_up_to(dir: &Path, folder: &str, height: &str) -> bool {
+    let output = command(dir, &format!("verify {folder}")).output().unwrap();
+    output.status.success()
+        && String::from_utf8(output.stdout).unwrap().contains(&format!("blocks 1 to {height}"))
+}
+
 /// Runs a command that must fail, and returns its complaint.
 pub fn fail(dir: &Path, words: &str) -> String {
     let output = command(dir, words).output().unwrap();

@@ -4,6 +4,7 @@
 mod folders;
 mod given;
 mod power_cut;
+mod restored;
 mod venue;
 
 use std::fs;

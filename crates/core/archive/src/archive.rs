@@ -68,6 +68,11 @@ impl Archive {
         self.read(Kind::Fates, place, |table, _| fates::find(table, sender, key))
     }
 
+    /// The newest block in which a key of that piece of fates ran.
+    pub fn last_block_in(&self, fates: Piece) -> Result<Height, ReadError> {
+        self.read(Kind::Fates, fates.start, |table, _| fates::last_block(table))
+    }
+
     pub fn input_bytes(&self, height: Height) -> Result<InputBytes, ReadError> {
         self.read(Kind::Input, height.number(), input::stored_bytes)
     }

@@ -100,22 +100,49 @@ pub fn encode(
     buckets.into_iter().map(|mut it| pause().and_then(|()| it.rows.compress(&mut compressor))).collect()
 }
 
-pub fn find(table: &Table, sender: SenderId, key: Key) -> io::Result<Filed> {
-    let (number, bits) = hash(sender, key, table.count as usize);
-    let (mut last, mut pointer, mut whole) = (0u64, None, None);
-    columns::each_row(&table.part(number as u64)?, |row| {
+enum Row {
+    Pointer(u16, Height),
+    Whole(Notice),
+}
+
+fn each_row(table: &Table, bucket: u64, mut visit: impl FnMut(Row)) -> io::Result<()> {
+    let mut last = 0u64;
+    columns::each_row(&table.part(bucket)?, |row| {
         if let [low, high, step] = *row {
             last = last.wrapping_add_signed(i64::from(step >> 1) ^ -i64::from(step & 1));
-            pointer = pointer.or((bits == u16::from_le_bytes([low, high])).then_some(Height(last)));
+            visit(Row::Pointer(u16::from_le_bytes([low, high]), Height(last)));
         } else if let Ok(height) = row.try_into() {
             last = u64::from_le_bytes(height);
         } else {
-            let notice: Notice = borsh::from_slice(row)?;
-            whole = whole.or(((notice.sender, notice.key) == (sender, key)).then_some(notice.fate));
+            visit(Row::Whole(borsh::from_slice(row)?));
         }
         Ok(())
+    })
+}
+
+pub fn find(table: &Table, sender: SenderId, key: Key) -> io::Result<Filed> {
+    let (number, bits) = hash(sender, key, table.count as usize);
+    let (mut pointer, mut whole) = (None, None);
+    each_row(table, number as u64, |row| match row {
+        Row::Pointer(its, height) => pointer = pointer.or((its == bits).then_some(height)),
+        Row::Whole(it) => whole = whole.or(((it.sender, it.key) == (sender, key)).then_some(it.fate)),
     })?;
     Ok(whole.map(Filed::Whole).or(pointer.map(Filed::In)).unwrap_or(Filed::Whole(Fate::NeverRan)))
+}
+
+/// The newest block in which one of the piece's keys ran.
+pub fn last_block(table: &Table) -> io::Result<Height> {
+    let mut last = Height(0);
+    for bucket in 0..table.count {
+        each_row(table, bucket.into(), |row| match row {
+            Row::Pointer(_, height)
+            | Row::Whole(Notice { fate: Fate::Ran { outcome: Outcome { height, .. }, .. }, .. }) => {
+                last = last.max(height)
+            }
+            Row::Whole(_) => {}
+        })?;
+    }
+    Ok(last)
 }
 
 /// The fate of a key that is [`Filed::In`] `height`, whose block this is.

@@ -2,14 +2,15 @@
 
 use std::io::{self, ErrorKind};
 
-/// What a device answers for a sector that it cannot read.
-const EIO: i32 = 5;
+/// Too many open files, in the system and in the process.
+const ENFILE: i32 = 23;
+const EMFILE: i32 = 24;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     /// Its bytes were read, and are not those that were written.
     Damaged,
-    /// It is gone, or its device cannot read it. Another copy is needed, though this one may yet come back.
+    /// It is gone, or the system cannot read it. Another copy is needed, though this one may yet come back.
     Lost,
     /// Another release wrote it.
     OtherVersion,
@@ -22,8 +23,18 @@ impl Fault {
         match (error.kind(), error.raw_os_error()) {
             (ErrorKind::InvalidData | ErrorKind::UnexpectedEof, None) => Self::Damaged,
             (ErrorKind::Unsupported, None) => Self::OtherVersion,
-            (ErrorKind::NotFound, _) | (_, Some(EIO)) => Self::Lost,
-            _ => Self::Passing,
+            (ErrorKind::NotFound, _) => Self::Lost,
+            (
+                ErrorKind::PermissionDenied
+                | ErrorKind::OutOfMemory
+                | ErrorKind::StorageFull
+                | ErrorKind::QuotaExceeded
+                | ErrorKind::ReadOnlyFilesystem,
+                _,
+            )
+            | (_, None | Some(ENFILE | EMFILE)) => Self::Passing,
+            // Such as a bad sector, or a damaged offset that no file can have.
+            _ => Self::Lost,
         }
     }
 

@@ -23,6 +23,8 @@ pub enum Kind {
 
 impl Kind {
     pub const ALL: [Self; 3] = [Self::Input, Self::Records, Self::Fates];
+    /// Copies are made in this order too, so that whoever has a block's records has the rest.
+    pub const IN_ORDER_OF_WRITING: [Self; 3] = [Self::Input, Self::Fates, Self::Records];
 
     pub fn name(self) -> &'static str {
         ["input", "records", "fates"][self as usize]

@@ -4,6 +4,12 @@ use std::io::{self, Read};
 
 use tidewater_types::epoch::Epoch;
 
+/// Two histories can have one epoch, as after an upgrade that was undone. The later one's files then lie in the same
+/// folder under this prefix, and so on. The first attempt, 0, has none.
+pub fn attempt_prefix(attempt: u32) -> String {
+    if attempt == 0 { String::new() } else { format!("attempt-{attempt}-") }
+}
+
 /// Holds a folder of pieces and snapshots for each epoch. Every call blocks.
 pub trait Store: Send + Sync {
     /// The names that begin with `prefix` and sort after `after`, in order and with their lengths.

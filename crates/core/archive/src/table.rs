@@ -15,7 +15,7 @@ use std::io::{self, ErrorKind, Write};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::disk::Files;
 
-use crate::Piece;
+use crate::{Kind, Piece};
 
 const MAGIC: [u8; 8] = *b"TWPIECE\x01";
 const VERSION_AT: usize = 7;
@@ -107,15 +107,25 @@ pub fn check(piece: Piece, file: &[u8]) -> io::Result<()> {
     (0..table.count).try_for_each(|number| table.part(number.into()).map(drop))
 }
 
-/// One file in memory, under any name.
-struct Whole<'a>(&'a [u8]);
+/// The file of a piece that holds the blocks of `piece` up to, but without, `end`. Fates cannot be cut.
+pub fn cut(files: &dyn Files, piece: Piece, end: u64) -> io::Result<(Piece, Vec<u8>)> {
+    assert!(piece.kind != Kind::Fates && (piece.start + 1..piece.end).contains(&end), "{piece} at {end}");
+    let (table, shorter, mut file) = (Table::open(files, piece)?, Piece { end, ..piece }, Vec::new());
+    let count = u64::from(table.count) / (piece.end - piece.start) * (end - piece.start);
+    let parts: Vec<_> = (0..count).map(|number| table.part(number)).collect::<io::Result<_>>()?;
+    write(&mut file, shorter, &parts)?;
+    Ok((shorter, file))
+}
 
-impl Files for Whole<'_> {
+/// One file in memory, under any name.
+pub struct Whole<T>(pub T);
+
+impl<T: AsRef<[u8]> + Send + Sync> Files for Whole<T> {
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
         Ok(Vec::new())
     }
 
     fn read(&self, _name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {
-        Ok(tidewater_types::disk::slice(self.0, offset, length))
+        Ok(tidewater_types::disk::slice(self.0.as_ref(), offset, length))
     }
 }

@@ -17,6 +17,7 @@ use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::Retention;
+use crate::epochs::{Reclaim, SetAside};
 use crate::feed::{Context, Feed, Links};
 use crate::follower::FollowerFeed;
 use crate::given_hashes::GivenHashes;
@@ -57,6 +58,7 @@ pub struct Executor {
     runner: Runner,
     history: History,
     given: GivenHashes,
+    reclaim: Reclaim,
     repairs: Repairs,
     kept: KeptSnapshots,
     space: SpaceWatch,
@@ -117,6 +119,7 @@ impl Executor {
                 retention.discard_beyond_mb.filter(|_| !retention.everything),
             ),
             given: GivenHashes::open(&*disk),
+            reclaim: Reclaim::default(),
             repairs: Repairs::new(feed.source_peers()),
             space: SpaceWatch::new(retention.reserve_mb),
             archive_reader: ArchiveReader::new(
@@ -157,6 +160,12 @@ impl Executor {
         self
     }
 
+    /// Takes back from `folder` whatever the archive lacks and no epoch has undone.
+    pub fn with_set_aside(mut self, folder: Box<dyn SetAside>) -> Self {
+        self.reclaim.add(folder);
+        self
+    }
+
     pub fn with_backlog(mut self, backlog: Backlog) -> Self {
         self.history.writer.backlog = backlog;
         self
@@ -194,10 +203,14 @@ impl Executor {
     }
 
     fn seal(&mut self, now_us: Micros) -> Result<BlockHeader, Halt> {
+        let (parent, retired_until) = (self.runner.anchor.height, self.runner.engine.retired_until());
         let (block, replay) =
             self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
         let header = block.header;
         self.given.check(header, &self.history)?;
+        if header.height.epoch() > parent.epoch() {
+            self.history.begin_epoch(&mut *self.disk, header.height, retired_until)?;
+        }
         self.executed += u64::from(header.executed);
         self.duplicates += u64::from(header.duplicates);
         if header.height.0.is_multiple_of(SHOWN_EVERY_BLOCKS) {
@@ -282,13 +295,16 @@ impl Executor {
             false if self.download.is_none() && self.snapshots.is_stalled(now_us) => Headroom::ForInput,
             false => Headroom::None,
         };
+        let is_reclaiming = headroom != Headroom::None
+            && self.history.writer.is_background_idle()
+            && self.reclaim.poll(&mut self.history, &mut self.snapshots, &self.runner.engine);
         let height = self.runner.anchor.height;
         let repairs_us = self.repairs.poll(
             &mut self.history,
             &self.snapshots,
             height,
             headroom,
-            !self.space.is_low,
+            !self.space.is_low && !is_reclaiming,
             context,
         );
         self.feed.set_disk_low(self.space.is_low);

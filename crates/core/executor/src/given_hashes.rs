@@ -97,7 +97,7 @@ impl GivenHashes {
 fn archived(height: Height, history: &History) -> Option<BlockHeader> {
     let holds = |kind| history.catalog().held(kind).contains(&height.number());
     let archive = (holds(Kind::Records) || holds(Kind::Input)).then(|| history.archive())?;
-    archive.header(height).or_else(|_| archive.replay(height).map(|replay| replay.header)).ok()
+    archive.any_header(height.number()).ok()?
 }
 
 fn encode(slots: &[Slot]) -> Vec<u8> {

@@ -11,10 +11,12 @@
 //! | `history` | the newest blocks in memory, and all of them in the archive |
 //! | `given_hashes` | stops a replay that makes another block than this node gave out |
 //! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
+//! | `epochs` | keeps what lies before the fork when a new epoch begins |
 //! | `snapshot` | takes, stores, lends and downloads snapshots |
 //! | `space` | says when the disk is nearly full |
 //! | `verify` | runs archived blocks again, offline |
 
+mod epochs;
 mod executor;
 mod feed;
 mod follower;
@@ -38,10 +40,11 @@ mod trading_metrics;
 mod upstreams;
 mod verify;
 
+pub use epochs::{SetAside, join_epochs};
 pub use executor::{Executor, Role};
 pub use history::{Backlog, Sealed};
 pub use ledgers::Ledgers;
 pub use replayer::{ReplayError, Replayer};
-pub use roll_forward::{newest_snapshot, roll_forward};
+pub use roll_forward::{RolledForward, check_file, newest_snapshot};
 pub use tidewater_types::retention::Retention;
-pub use verify::{Verified, VerifyError, verify};
+pub use verify::{Verified, VerifyError, check_span, verify};

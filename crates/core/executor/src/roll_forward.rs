@@ -5,54 +5,126 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Kind};
+use tidewater_archive::{Archive, Fault, Kind, NewPiece, Piece, check, cut};
 use tidewater_types::Height;
 use tidewater_types::dag::Anchor;
 use tidewater_types::disk::Files;
-use tidewater_types::key::{KEY_LIFETIME_MS, shift};
 use tidewater_types::venue::Genesis;
 
 use crate::Replayer;
-use crate::snapshot::{self, Name};
+use crate::runner::Runner;
+use crate::snapshot::{self, LoadError, Name};
 
 /// The height of the newest snapshot among the files of these names.
 pub fn newest_snapshot<'a>(names: impl IntoIterator<Item = &'a String>) -> Option<Height> {
     names.into_iter().filter_map(|name| Name::parse(name)).map(|name| name.height).max()
 }
 
-/// Runs all the input that follows the newest snapshot in `folder`, whose `files` these are, and stores a
-/// snapshot at its end. It removes what speaks of later blocks, and returns the last block's anchor.
-pub fn roll_forward(folder: &Path, files: Arc<dyn Files>, genesis: &Genesis) -> io::Result<Arc<Anchor>> {
-    let newest = files.list()?.iter().filter_map(|(name, _)| Name::parse(name)).max();
-    let newest = newest.ok_or_else(|| io::Error::other("it holds no snapshot"))?;
-    let (found, runner) = snapshot::load(|| files.open(&newest.file()))
-        .map_err(|error| io::Error::other(format!("{}: {error}", newest.file())))?;
-    if found != *genesis {
-        return Err(io::Error::other("it is of another venue"));
+/// Checks every byte of the file, if it is a piece or a snapshot.
+pub fn check_file(files: &dyn Files, name: &str) -> io::Result<()> {
+    match (Piece::parse(name), Name::parse(name)) {
+        (Some(piece), _) => check(piece, &files.read(name, 0, usize::MAX)?),
+        (_, Some(_)) => snapshot::check(files.open(name)?),
+        _ => Ok(()),
     }
-    let (mut replayer, archive) = (Replayer { runner }, Archive::open(files)?);
-    while archive.catalog.covering(Kind::Input, replayer.next().number()).is_some() {
-        let replay = archive.replay(replayer.next()).map_err(io::Error::other)?;
-        replayer.run(replay).map_err(io::Error::other)?;
+}
+
+/// The state at the end of an archive's input.
+pub struct RolledForward {
+    runner: Runner,
+    genesis: Genesis,
+    archive: Archive,
+    /// The snapshot that it began from, and the damaged ones after that.
+    start: Name,
+    damaged: Vec<Name>,
+}
+
+impl RolledForward {
+    /// Runs the input that follows the newest sound snapshot, up to the block of the number `last` at most. It
+    /// changes nothing.
+    pub fn run(files: Arc<dyn Files>, genesis: &Genesis, last: u64) -> io::Result<Self> {
+        let mut names: Vec<Name> = files.list()?.iter().filter_map(|(name, _)| Name::parse(name)).collect();
+        names.sort_unstable();
+        let mut damaged = Vec::new();
+        let (start, (found, runner)) = loop {
+            let name = names.pop().ok_or_else(|| io::Error::other("it holds no sound snapshot"))?;
+            match snapshot::load(|| files.open(&name.file())) {
+                Ok(loaded) => break (name, loaded),
+                Err(LoadError::Damaged(_)) => damaged.push(name),
+                Err(error) => return Err(io::Error::other(format!("{}: {error}", name.file()))),
+            }
+        };
+        if found != *genesis {
+            return Err(io::Error::other("it is of another venue"));
+        }
+        let (mut replayer, archive) = (Replayer { runner }, Archive::open(files)?);
+        let input = archive.catalog.held(Kind::Input);
+        while replayer.next().number() <= last && input.contains(&replayer.next().number()) {
+            let replay = archive.replay(replayer.next()).map_err(io::Error::other)?;
+            replayer.run(replay).map_err(io::Error::other)?;
+        }
+        if let Some(name) = damaged.first().filter(|name| name.height >= replayer.next()) {
+            return Err(io::Error::other(format!("{} is damaged, and no input leads to it", name.file())));
+        }
+        Ok(Self { runner: replayer.runner, genesis: found, archive, start, damaged })
     }
-    let anchor = replayer.runner.anchor.clone();
-    if anchor.height == Height(0) {
-        return Err(io::Error::other("it holds no block"));
+
+    /// Of the last block.
+    pub fn anchor(&self) -> &Arc<Anchor> {
+        &self.runner.anchor
     }
-    let (end, name) = (anchor.height.number() + 1, Name::of(&anchor));
-    if let Some((piece, _)) = archive.catalog.pieces(Kind::Input).find(|(piece, _)| piece.end > end) {
-        return Err(io::Error::other(format!("it lacks the input of block {end}, so {piece} cannot be run")));
+
+    /// Fails unless a chain can begin here with no logs, and with all the input that there is.
+    pub fn check_complete(&self) -> io::Result<()> {
+        let end = self.anchor().height.number() + 1;
+        match self.archive.catalog.pieces(Kind::Input).find(|(piece, _)| piece.end > end) {
+            Some((piece, _)) => {
+                Err(io::Error::other(format!("it lacks the input of block {end}, so {piece} cannot be run")))
+            }
+            None if end == 1 => Err(io::Error::other("it holds no block")),
+            None => Ok(()),
+        }
     }
-    if name != newest {
-        let mut file = File::create(folder.join(name.file()))?;
-        snapshot::write(&mut file, genesis, &anchor, replayer.runner.engine.snapshot())?;
-        file.sync_all()?;
+
+    /// Stores the state as a snapshot in `folder`, where the archive is, and removes what speaks of later blocks.
+    pub fn store(mut self, folder: &Path) -> io::Result<()> {
+        let (anchor, genesis) = (self.anchor().clone(), &self.genesis);
+        let (name, end) = (Name::of(&anchor), anchor.height.number() + 1);
+        let create = |name: String, write: &mut dyn FnMut(&mut File) -> io::Result<u64>| {
+            let mut file = File::create(folder.join(name))?;
+            write(&mut file).and_then(|_| file.sync_all())
+        };
+        let released = self.runner.released.as_mut().map(|released| released.take_retired());
+        let retired_until =
+            released.as_ref().map_or(self.runner.engine.retired_until(), |(times, _)| times.end);
+        // Also those that lie within another, which a catalog leaves out.
+        for piece in self.archive.files.list()?.iter().filter_map(|(name, _)| Piece::parse(name)) {
+            if piece.end <= if piece.kind == Kind::Fates { retired_until } else { end } {
+                continue;
+            } else if piece.kind != Kind::Fates && piece.start < end {
+                match cut(&*self.archive.files, piece, end) {
+                    Ok((shorter, bytes)) => {
+                        create(shorter.name(), &mut |file| io::copy(&mut &bytes[..], file))?
+                    }
+                    // A replay makes them again.
+                    Err(error) if Fault::of(&error) == Fault::Damaged && piece.kind == Kind::Records => {}
+                    Err(error) => return Err(error),
+                }
+            }
+            fs::remove_file(folder.join(piece.name()))?;
+        }
+        self.damaged.iter().try_for_each(|name| fs::remove_file(folder.join(name.file())))?;
+        if let Some((times, ran)) = released.filter(|(times, _)| !times.is_empty()) {
+            create(Piece::new(Kind::Fates, times.clone()).name(), &mut |file| {
+                NewPiece::fates_alone(times.clone(), ran.clone()).write(file)
+            })?;
+        }
+        if name != self.start {
+            create(name.file(), &mut |file| match &self.runner.released {
+                Some(released) => snapshot::write_released(file, genesis, &anchor, released),
+                None => snapshot::write(file, genesis, &anchor, self.runner.engine.snapshot()),
+            })?;
+        }
+        File::open(folder)?.sync_all()
     }
-    // A replay makes again what is lost with these.
-    let records = archive.catalog.pieces(Kind::Records).filter(|(piece, _)| piece.end > end);
-    let settled = shift(replayer.engine().set_backs()) + anchor.time;
-    let fates =
-        archive.catalog.pieces(Kind::Fates).filter(|(piece, _)| piece.end + KEY_LIFETIME_MS > settled);
-    records.chain(fates).try_for_each(|(piece, _)| fs::remove_file(folder.join(piece.name())))?;
-    Ok(anchor)
 }

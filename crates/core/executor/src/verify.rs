@@ -1,21 +1,28 @@
 //! Checks an archive: runs its blocks again from a snapshot, and confirms every hash and every balance.
 
 mod ordered;
+mod span;
 
 use std::io;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, InputBytes, Kind, Piece, ReadError, check};
+use tidewater_archive::{Archive, Fault, InputBytes, Kind, Piece, Ranges, ReadError};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::Files;
 use tidewater_types::{Digest, Height};
 
 use self::ordered::OrderCheck;
+use self::span::Span;
+pub use self::span::check_span;
 use crate::history::Sealed;
 use crate::ledgers::Ledgers;
 use crate::replayer::{ReplayError, Replayer};
-use crate::snapshot::Name;
+use crate::roll_forward::check_file;
+use crate::snapshot::{LoadError, Name};
+
+/// A running node may discard its oldest files just as they are read. It then begins again.
+const MOST_TRIES: usize = 5;
 
 #[derive(Debug, thiserror::Error)]
 pub enum VerifyError {
@@ -36,14 +43,25 @@ pub enum VerifyError {
 
 impl From<ReplayError> for VerifyError {
     fn from(error: ReplayError) -> Self {
-        match error {
-            ReplayError::Read(ReadError::Missing(_, number)) => Self::Missing(Height(number)),
-            ReplayError::Read(ReadError::Damaged(..)) | ReplayError::Mismatch(_) => {
-                Self::Mismatch(error.to_string())
+        match &error {
+            ReplayError::Read(ReadError::Missing(_, number)) => Self::Missing(Height(*number)),
+            ReplayError::Read(ReadError::Damaged(_, cause))
+            | ReplayError::Snapshot(_, LoadError::Unreadable(cause))
+                if !is_damage(cause) =>
+            {
+                Self::Unusable(error)
             }
-            ReplayError::Snapshot(..) | ReplayError::OtherRules(..) => Self::Unusable(error),
+            ReplayError::Snapshot(_, LoadError::Unusable(_)) | ReplayError::OtherRules(..) => {
+                Self::Unusable(error)
+            }
+            _ => Self::Mismatch(error.to_string()),
         }
     }
+}
+
+/// A running node may remove a file that was listed.
+fn is_damage(error: &io::Error) -> bool {
+    Fault::of(error).needs_another_copy() && error.kind() != io::ErrorKind::NotFound
 }
 
 impl From<ReadError> for VerifyError {
@@ -86,18 +104,29 @@ pub fn verify(
     to: Option<Height>,
     mut progress: impl FnMut(&Verified),
 ) -> Result<Verified, VerifyError> {
-    let listing = files.list().map_err(VerifyError::Folder)?;
-    let snapshots: Vec<Name> = listing.iter().filter_map(|(file, _)| Name::parse(file)).collect();
-    let archive = Archive { files, catalog: tidewater_archive::Catalog::of(&listing) };
-    let held = archive.catalog.held(Kind::Input) | archive.catalog.held(Kind::Records);
-    let to = to.unwrap_or(Height(held.last().ok_or(VerifyError::Empty)?.end - 1));
-    let run = held.get(&to.number()).ok_or(VerifyError::Missing(to))?;
-    let from = from.map_or_else(|| archive.first_to_read(&held, to.number()).map(Height), Ok)?;
-    if from.number() > to.number() || from.number() == 0 {
-        return Err(VerifyError::EmptyRange(from, to));
-    } else if from.number() < run.start {
-        return Err(VerifyError::Missing(Height(run.start - 1)));
+    for _ in 1..MOST_TRIES {
+        match verify_listed(files.clone(), from, to, &mut progress) {
+            Err(VerifyError::Unusable(error)) if is_gone(&error) => {}
+            result => return result,
+        }
     }
+    verify_listed(files, from, to, &mut progress)
+}
+
+fn is_gone(error: &ReplayError) -> bool {
+    matches!(error, ReplayError::Read(ReadError::Damaged(_, cause)) | ReplayError::Snapshot(_, LoadError::Unreadable(cause))
+        if cause.kind() == io::ErrorKind::NotFound)
+}
+
+fn verify_listed(
+    files: Arc<dyn Files>,
+    from: Option<Height>,
+    to: Option<Height>,
+    progress: &mut dyn FnMut(&Verified),
+) -> Result<Verified, VerifyError> {
+    let is_whole = from.is_none() && to.is_none();
+    let Span { archive, names, snapshots, numbers } = Span::find(files, from, to)?;
+    let (from, to) = (Height(*numbers.start()), Height(*numbers.end()));
     let leads_to_from = |first: &u64| {
         *first <= from.number() && archive.catalog.covers(Piece::new(Kind::Input, *first..from.number() + 1))
     };
@@ -105,20 +134,29 @@ pub fn verify(
         snapshots.iter().map(|name| name.height.number() + 1).rfind(leads_to_from).unwrap_or(from.number());
 
     let verified = Verified { goal: to.number(), ..Verified::default() };
-    let mut checker = Checker { archive: &archive, replaying: None, verified };
-    for number in first..=to.number() {
-        if checker.replaying.is_none()
-            && let Some(name) = snapshots.iter().find(|name| name.height.number() + 1 == number)
-        {
-            let replayer = Replayer::load(&*archive.files, &name.file())?;
-            checker.replaying =
-                Some((Ledgers::open(replayer.engine()), OrderCheck::new(&replayer.runner.anchor), replayer));
+    let mut checker = Checker { archive: &archive, replaying: None, verified, retired: Ranges::new() };
+    for number in first..=to.number() + 1 {
+        if let Ok(at) = snapshots.binary_search_by_key(&(number - 1), |name| name.height.number()) {
+            checker.meet_snapshot(snapshots[at])?;
         }
-        checker.check(Height(number))?;
-        progress(&checker.verified);
+        if number <= to.number() {
+            checker.check(Height(number))?;
+            progress(&checker.verified);
+        }
     }
     checker.stop_replaying()?;
-    checker.check_fates(first)?;
+    checker.check_fates(from.number() == 1)?;
+    let is_wanted =
+        |name: &&String| is_whole || Piece::parse(name).is_some_and(|piece| checker.is_near(piece));
+    names.iter().filter(is_wanted).try_for_each(|name| match check_file(&*archive.files, name) {
+        Err(error) if is_damage(&error) => {
+            Err(VerifyError::Mismatch(format!("{name} cannot be read: {error}")))
+        }
+        Err(error) if error.kind() != io::ErrorKind::NotFound => {
+            Err(VerifyError::Folder(io::Error::other(format!("{name}: {error}"))))
+        }
+        _ => Ok(()),
+    })?;
     Ok(checker.verified)
 }
 
@@ -126,9 +164,30 @@ struct Checker<'a> {
     archive: &'a Archive,
     replaying: Option<(Ledgers, OrderCheck, Replayer)>,
     verified: Verified,
+    /// The creation times of the keys whose fates should be here.
+    retired: Ranges,
 }
 
 impl Checker<'_> {
+    /// Compares it with the block before, and replays from it if nothing is being replayed.
+    fn meet_snapshot(&mut self, name: Name) -> Result<(), VerifyError> {
+        let replayer = match Replayer::load(&*self.archive.files, &name.file()) {
+            Err(error) if is_gone(&error) && self.replaying.is_some() => return Ok(()),
+            loaded => loaded?,
+        };
+        let is_first = self.verified.first == Height(0);
+        if Name::of(&replayer.runner.anchor) != name
+            || !is_first && replayer.runner.header() != self.verified.last
+        {
+            return Err(VerifyError::Mismatch(format!("{} is not the state after its block", name.file())));
+        }
+        if self.replaying.is_none() {
+            self.replaying =
+                Some((Ledgers::open(replayer.engine()), OrderCheck::new(&replayer.runner.anchor), replayer));
+        }
+        Ok(())
+    }
+
     fn check(&mut self, at: Height) -> Result<(), VerifyError> {
         let stored = match self.archive.block(at) {
             Err(ReadError::Missing(Kind::Records, _)) => None,
@@ -164,7 +223,7 @@ impl Checker<'_> {
     /// The block as its input makes it, if it can be run.
     fn replay(&mut self, at: Height) -> Result<Option<Block>, VerifyError> {
         let Some((ledgers, order, replayer)) = &mut self.replaying else { return Ok(None) };
-        let Sealed { replay, block, .. } =
+        let Sealed { replay, block, retired } =
             match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
                 Err(ReplayError::Read(ReadError::Missing(..)) | ReplayError::OtherRules(..)) => {
                     return self.stop_replaying().map(|()| None);
@@ -172,6 +231,14 @@ impl Checker<'_> {
                 sealed => sealed?,
             };
         order.check(&replay).map_err(|cause| VerifyError::Mismatch(format!("block {at}: {cause}")))?;
+        // Fates are stored before records. A copy that was made meanwhile may have the last records alone.
+        let records = &self.archive.catalog;
+        if records
+            .covering(Kind::Records, at.number())
+            .is_some_and(|piece| records.held(Kind::Records).contains(&piece.end))
+        {
+            self.retired.extend(retired.iter().map(|keys| keys.created()).filter(|times| !times.is_empty()));
+        }
         ledgers.add(&block).map_err(VerifyError::Mismatch)?;
         self.verified.messages += u64::from(block.header.executed) + u64::from(block.header.duplicates);
         self.verified.input += self.archive.input_bytes(at)?;
@@ -186,14 +253,23 @@ impl Checker<'_> {
         Ok(())
     }
 
-    /// Checks the pieces that hold the fates of keys made during these blocks.
-    fn check_fates(&self, first: u64) -> Result<(), VerifyError> {
-        let since = self.archive.header(Height(first)).map_or(0, |header| header.time);
-        let times = Piece::new(Kind::Fates, since.min(self.verified.last.time)..self.verified.last.time + 1);
-        for (piece, _) in self.archive.catalog.reaching_into(times) {
-            let file = self.archive.files.read(&piece.name(), 0, usize::MAX);
-            file.and_then(|file| check(piece, &file)).map_err(|error| ReadError::Damaged(piece, error))?;
+    /// The oldest fates may have been discarded, unless the archive `has_first_block`.
+    fn check_fates(&self, has_first_block: bool) -> Result<(), VerifyError> {
+        let held = self.archive.catalog.held(Kind::Fates);
+        let oldest = held.first().filter(|_| !has_first_block).map_or(0, |first| first.start);
+        match self.retired.iter().flat_map(|times| held.gaps(times)).find(|gap| gap.end > oldest) {
+            Some(gap) => Err(VerifyError::Mismatch(format!("{} is missing", Piece::new(Kind::Fates, gap)))),
+            None => Ok(()),
         }
-        Ok(())
+    }
+
+    /// Whether it holds some of the blocks that were checked, or keys that they retired.
+    fn is_near(&self, piece: Piece) -> bool {
+        match piece.kind {
+            Kind::Fates => self.retired.overlaps(&piece.range()),
+            _ => {
+                piece.start <= self.verified.last.height.number() && self.verified.first.number() < piece.end
+            }
+        }
     }
 }

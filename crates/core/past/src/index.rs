@@ -48,6 +48,10 @@ pub struct Index {
     pub(crate) progress: Progress,
     /// `Progress::last` as the store has it. `None` until that has been read.
     flushed: Option<u64>,
+    /// That number as it was read, until the block has been found to be still on the chain. Then 0.
+    unconfirmed: u64,
+    /// Where in the holes to look next.
+    retry_from: u64,
     /// The size of the next write.
     flush_bytes: usize,
     /// The accounts that have placed an order in the block that is being filed.
@@ -61,6 +65,8 @@ impl Index {
             lists: Lists::new(store),
             progress: Progress::default(),
             flushed: None,
+            unconfirmed: 0,
+            retry_from: 0,
             flush_bytes: FLUSH_BYTES,
             placers: Default::default(),
         }
@@ -83,11 +89,12 @@ impl Index {
         self.unless_damaged(result).unwrap_or(false)
     }
 
-    /// An index that fails is made again.
+    /// An index that fails goes on from what its store has, or is made again if that is damaged.
     pub(crate) fn unless_damaged<T>(&mut self, result: io::Result<T>) -> Result<T, QueryError> {
         result.map_err(|error| {
-            tracing::warn!(%error, "the index of the past has failed, and will be made again");
-            let _ = self.start_over();
+            tracing::warn!(%error, "the index of the past has failed");
+            (self.progress, self.flushed) = (Progress::default(), None);
+            let _ = self.lists.recover(&error);
             QueryError::Unavailable
         })
     }
@@ -100,12 +107,10 @@ impl Index {
     fn try_advance(&mut self, blocks: &dyn Blocks, mut budget_bytes: usize) -> io::Result<bool> {
         if self.flushed.is_none() {
             self.lists.each(List::Progress, |progress| self.progress = progress)?;
-            self.flushed = Some(self.progress.last);
+            (self.flushed, self.unconfirmed) = (Some(self.progress.last), self.progress.last);
         }
         self.lists.settle()?;
-        let has_turned_up =
-            |&(start, end): &(u64, u64)| blocks.first_from(start).is_some_and(|first| first < end);
-        if self.progress.holes.iter().any(has_turned_up) {
+        if self.has_undone_blocks(blocks)? || self.has_turned_up(blocks) {
             return self.start_over().map(|()| true);
         }
         while self.progress.last < blocks.newest().height.number() {
@@ -119,9 +124,12 @@ impl Index {
                     self.file(&block);
                     self.progress.last = next;
                 }
-                (Err(QueryError::TooOld), Some(held)) if held > next => {
-                    self.progress.holes.push((next, held));
-                    self.progress.last = held - 1;
+                // A block that is held may rest on input that is gone.
+                (Err(QueryError::TooOld), Some(held)) => {
+                    let hole = self.progress.holes.pop_if(|(_, end)| *end == next);
+                    self.progress.last = next.max(held - 1);
+                    self.progress.holes.push((hole.map_or(next, |(start, _)| start), self.progress.last + 1));
+                    budget_bytes = budget_bytes.saturating_sub(BLOCK_COST_BYTES);
                 }
                 _ => break,
             }
@@ -133,6 +141,34 @@ impl Index {
             }
         }
         Ok(false)
+    }
+
+    /// Whether a block that was passed over can now be read. It tries one in each call, in long strides.
+    fn has_turned_up(&mut self, blocks: &dyn Blocks) -> bool {
+        let held_from = |from: u64| {
+            let held = |&(start, end): &(u64, u64)| {
+                Some((blocks.first_from(start.max(from)).filter(|&it| it < end)?, end))
+            };
+            self.progress.holes.iter().filter(|(_, end)| from < *end).find_map(held)
+        };
+        let Some((number, end)) = held_from(self.retry_from).or_else(|| held_from(0)) else { return false };
+        self.retry_from = number + 1 + (end - number) / 4;
+        blocks.block(number).is_ok()
+    }
+
+    /// Whether a forced start has undone a block that was filed before this node restarted.
+    fn has_undone_blocks(&mut self, blocks: &dyn Blocks) -> io::Result<bool> {
+        let number = self.unconfirmed.min(blocks.newest().height.number());
+        if number == 0 {
+            return Ok(false);
+        }
+        let filed: Option<Row<()>> =
+            self.lists.rows(List::Clock, &((number, 0)..(number + 1, 0)), false, 1)?.pop();
+        let block = blocks.block(number).map(|block| block.header.height);
+        if number == self.unconfirmed && matches!(block, Ok(_) | Err(QueryError::TooOld)) {
+            self.unconfirmed = 0;
+        }
+        Ok(filed.zip(block.ok()).is_some_and(|(filed, height)| filed.cursor.height != height))
     }
 
     fn file(&mut self, block: &Block) {

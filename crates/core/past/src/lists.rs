@@ -142,6 +142,11 @@ impl Lists {
         Ok(())
     }
 
+    pub fn recover(&mut self, from: &io::Error) -> io::Result<()> {
+        (self.writing, self.open) = (None, Batch::default());
+        self.store.recover(from)
+    }
+
     pub fn clear(&mut self) -> io::Result<()> {
         (self.writing, self.open) = (None, Batch::default());
         self.store.clear()

@@ -6,7 +6,9 @@ use std::ops::Range;
 use borsh::BorshDeserialize;
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::block::{Fill, Party};
-use tidewater_types::query::past::{Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span};
+use tidewater_types::query::past::{
+    Lines, MOST_ROWS, OrderStatus, Page, PastAnswer, PastFill, PastQuery, Row, Span,
+};
 use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::{AccountId, Height, UnixMillis};
 
@@ -202,7 +204,13 @@ impl Index {
         let numbers = orders::blocks_to_read(&self.lists, account, &reach.spots, reach.newest_first)?;
         let (placings, more) =
             orders::read(blocks, numbers, account, &reach.spots, reach.newest_first, reach.limit)?;
-        Ok(Page { more, ..self.page(&reach, orders::bring_up_to_date(&self.lists, account, placings)?)? })
+        let page = self.page(&reach, orders::bring_up_to_date(&self.lists, account, placings)?)?;
+        // An order may have ended in blocks that were passed over.
+        let holes_end = self.progress.holes.last().map_or(0, |&(_, end)| end);
+        let may_have_ended = |row: &Row<orders::LabelledOrder>| {
+            row.item.0.status == OrderStatus::Open && row.cursor.height.number() < holes_end
+        };
+        Ok(Page { more, incomplete: page.incomplete || page.rows.iter().any(may_have_ended), ..page })
     }
 
     fn ledger(

@@ -28,6 +28,11 @@ pub trait Store: Send {
 
     /// Forgets everything, also if it is damaged.
     fn clear(&mut self) -> io::Result<()>;
+
+    /// Gets over a failure. It keeps its whole writes, unless it is damaged.
+    fn recover(&mut self, _from: &io::Error) -> io::Result<()> {
+        self.clear()
+    }
 }
 
 /// For a node without a real disk.

@@ -1,12 +1,14 @@
-//! One epoch's folder in a store, read as if it were a node's.
+//! The epochs' folders in a store, each read as if it were a node's.
 
 use std::collections::VecDeque;
 use std::io;
-use std::sync::Mutex;
+use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use object_store::ObjectStore;
 use object_store::path::Path;
+use tidewater_archive::{Kind, attempt_prefix};
+use tidewater_types::Epoch;
 use tidewater_types::disk::Files;
 
 use crate::Bucket;
@@ -14,26 +16,69 @@ use crate::Bucket;
 /// A reader goes through input and records side by side, in many small reads.
 const CACHED_FILES: usize = 4;
 
-pub struct StoredFolder {
-    bucket: Bucket,
+struct StoredFolder {
+    bucket: Arc<Bucket>,
     folder: Path,
+    /// Of the attempt.
+    prefix: String,
     cache: Mutex<VecDeque<(String, Bytes)>>,
 }
 
-impl StoredFolder {
-    /// Goes down from the bucket's prefix to its only venue, and then to that venue's newest epoch.
+/// The folders of one venue.
+pub struct StoredEpochs {
+    /// Newest first. An epoch comes once for each history that it has had.
+    pub folders: Vec<(Epoch, Arc<dyn Files>)>,
+    /// Whether the path named the first of them.
+    pub is_named: bool,
+}
+
+fn epoch_of(folder: &Path) -> Option<Epoch> {
+    folder.filename()?.strip_prefix("epoch-")?.parse().ok().map(Epoch)
+}
+
+impl Bucket {
+    /// The highest that has a folder right below the prefix, or 0.
+    pub fn newest_epoch(&self) -> io::Result<Epoch> {
+        Ok(self.folders_in(&self.root)?.iter().filter_map(epoch_of).max().unwrap_or_default())
+    }
+
+    fn folders_in(&self, path: &Path) -> io::Result<Vec<Path>> {
+        Ok(self.runtime.block_on(self.client.list_with_delimiter(Some(path)))?.common_prefixes)
+    }
+}
+
+impl StoredEpochs {
+    /// Goes down from the bucket's prefix to its only venue. A prefix that ends in an epoch leaves later ones out.
     pub fn find(bucket: Bucket) -> io::Result<Self> {
-        let mut folder = bucket.root.clone();
-        let is_a = |kind, path: &Path| path.filename().is_some_and(|name| name.starts_with(kind));
-        while !is_a("epoch-", &folder) {
-            let inside =
-                bucket.runtime.block_on(bucket.client.list_with_delimiter(Some(&folder)))?.common_prefixes;
-            let venues: Vec<&Path> = inside.iter().filter(|path| is_a("venue-", path)).collect();
-            folder = match (inside.iter().filter(|path| is_a("epoch-", path)).max(), &venues[..]) {
-                (Some(next), _) | (None, &[next]) => next.clone(),
-                (None, []) => return Err(io::Error::other("it holds no archive")),
-                (None, _) => {
-                    let names: Vec<&str> = venues.iter().filter_map(|path| path.filename()).collect();
+        let (named, bucket) = (epoch_of(&bucket.root), Arc::new(bucket));
+        let parts: Vec<_> = bucket.root.parts().collect();
+        let mut venue: Path = parts[..parts.len() - usize::from(named.is_some())].iter().cloned().collect();
+        loop {
+            let inside = bucket.folders_in(&venue)?;
+            let is_wanted = |epoch: &Epoch| named.is_none_or(|named| *epoch <= named);
+            let mut epochs: Vec<_> =
+                inside.iter().filter_map(|it| Some((epoch_of(it).filter(is_wanted)?, it))).collect();
+            epochs.sort_unstable();
+            if epochs.last().is_some_and(|(newest, _)| named.is_none_or(|named| named == *newest)) {
+                let mut folders: Vec<(Epoch, Arc<dyn Files>)> = Vec::new();
+                for (epoch, folder) in epochs {
+                    for prefix in (0..).map(attempt_prefix) {
+                        if !prefix.is_empty() && bucket.list_in(folder, &prefix, None)?.is_empty() {
+                            break;
+                        }
+                        let (bucket, folder, cache) = (bucket.clone(), folder.clone(), Mutex::default());
+                        folders.push((epoch, Arc::new(StoredFolder { bucket, folder, prefix, cache })));
+                    }
+                }
+                folders.reverse();
+                return Ok(Self { folders, is_named: named.is_some() });
+            }
+            let venues =
+                inside.iter().filter_map(|path| path.filename()).filter(|name| name.starts_with("venue-"));
+            venue = match venues.collect::<Vec<_>>()[..] {
+                [] => return Err(io::Error::other("it holds no archive")),
+                [only] => venue.join(only),
+                ref names => {
                     return Err(io::Error::other(format!(
                         "add one of these to its path: {}",
                         names.join(", ")
@@ -41,15 +86,16 @@ impl StoredFolder {
                 }
             };
         }
-        Ok(Self { bucket, folder, cache: Mutex::default() })
     }
+}
 
+impl StoredFolder {
     fn whole(&self, name: &str) -> io::Result<Bytes> {
         let mut cache = self.cache.lock().expect("no reader has panicked");
         let file =
             match cache.iter().position(|(cached, _)| cached == name).and_then(|place| cache.remove(place)) {
                 Some((_, file)) => file,
-                None => self.bucket.get_at(&self.folder.clone().join(name))?,
+                None => self.bucket.get_at(&self.folder.clone().join(format!("{}{name}", self.prefix)))?,
             };
         cache.push_front((name.to_owned(), file.clone()));
         cache.truncate(CACHED_FILES);
@@ -58,8 +104,19 @@ impl StoredFolder {
 }
 
 impl Files for StoredFolder {
+    /// The pages of a listing are of different moments. So each kind of file is listed before those that it rests on.
     fn list(&self) -> io::Result<Vec<(String, u64)>> {
-        self.bucket.list_in(&self.folder, "", None)
+        let mut files = Vec::new();
+        for kind in
+            ["snapshot"].into_iter().chain(Kind::IN_ORDER_OF_WRITING.map(Kind::name).into_iter().rev())
+        {
+            let listing = self.bucket.list_in(&self.folder, &format!("{}{kind}", self.prefix), None)?;
+            files.extend(
+                listing.into_iter().map(|(mut name, length)| (name.split_off(self.prefix.len()), length)),
+            );
+        }
+        files.sort();
+        Ok(files)
     }
 
     fn read(&self, name: &str, offset: u64, length: usize) -> io::Result<Vec<u8>> {

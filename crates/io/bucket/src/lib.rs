@@ -18,7 +18,7 @@ use tidewater_types::venue::Genesis;
 use tidewater_types::{Digest, codec};
 use tokio::runtime::Runtime;
 
-pub use self::folder::StoredFolder;
+pub use self::folder::StoredEpochs;
 
 /// A larger file goes up in parts of this size.
 const PART_BYTES: u64 = 16 << 20;

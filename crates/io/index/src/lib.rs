@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::thread::JoinHandle;
 use std::{fs, io, iter};
 
+use tidewater_archive::Fault;
 use tidewater_past::{Batch, Entries, Store, StoreKey};
 
 use self::eras::Era;
@@ -81,6 +82,11 @@ impl OnDisk {
         Ok(())
     }
 
+    fn close(&mut self) {
+        self.wait_for_threads();
+        (self.tree, self.era) = (OnceCell::new(), None);
+    }
+
     fn wait_for_threads(&mut self) {
         let _ = (self.writing.take().map(join), self.merging.take().map(join));
     }
@@ -119,9 +125,14 @@ impl Store for OnDisk {
             .unwrap_or_else(|error| Box::new(iter::once(Err(error))))
     }
 
+    /// It may be alone in listing what the archive has discarded, so a full disk or a limit must not end it.
+    fn recover(&mut self, from: &io::Error) -> io::Result<()> {
+        self.close();
+        if from.raw_os_error().is_some() && Fault::of(from) == Fault::Passing { Ok(()) } else { self.clear() }
+    }
+
     fn clear(&mut self) -> io::Result<()> {
-        self.wait_for_threads();
-        (self.tree, self.era) = (OnceCell::new(), None);
+        self.close();
         if self.folder.exists() { fs::remove_dir_all(&self.folder) } else { Ok(()) }
     }
 }

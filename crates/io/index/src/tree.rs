@@ -41,7 +41,7 @@ impl Tree {
             .index_block_pinning_policy(PinningPolicy::all(false))
             .filter_policy(FilterPolicy::disabled())
             .open()
-            .map_err(io::Error::other)?;
+            .map_err(failure)?;
         // The greater number wins among the values of one key.
         version.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
         Ok(Self { tree, version })
@@ -54,7 +54,7 @@ impl Tree {
             fill(&mut run)?;
             run.finish()
         };
-        write().map_err(io::Error::other)
+        write().map_err(failure)
     }
 
     pub fn values(
@@ -62,7 +62,7 @@ impl Tree {
         keys: RangeInclusive<Vec<u8>>,
     ) -> impl DoubleEndedIterator<Item = io::Result<Vec<u8>>> + use<> {
         let entries = self.tree.range(keys, SeqNo::MAX, None);
-        entries.map(|entry| entry.value().map(|value| value.to_vec()).map_err(io::Error::other))
+        entries.map(|entry| entry.value().map(|value| value.to_vec()).map_err(failure))
     }
 
     /// Each call of the library moves a few files, so it is called until it has no more to do.
@@ -71,10 +71,15 @@ impl Tree {
             Leveled::default().with_table_target_size(FILE_BYTES).with_l0_threshold(LEAST_TO_MERGE);
         let (strategy, mut seen) = (Arc::new(strategy), None);
         while seen.replace(self.version.get()) != Some(self.version.get()) {
-            self.tree.compact(strategy.clone(), SeqNo::MAX).map_err(io::Error::other)?;
+            self.tree.compact(strategy.clone(), SeqNo::MAX).map_err(failure)?;
         }
         Ok(())
     }
+}
+
+/// Keeps the system's own error, which tells a full disk from damage.
+fn failure(error: lsm_tree::Error) -> io::Error {
+    if let lsm_tree::Error::Io(error) = error { error } else { io::Error::other(error) }
 }
 
 /// The library stores a checksum of its list of files, and never compares it. It would take a damaged list for one

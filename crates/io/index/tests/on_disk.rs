@@ -7,11 +7,11 @@ use std::path::Path;
 
 use support::{BLOCK_MS, MadeUp, START_MS};
 use tidewater_index::OnDisk;
-use tidewater_past::{Blocks, Index, Memory};
-use tidewater_types::AccountId;
+use tidewater_past::{Blocks, Index, Memory, Store};
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::QueryError;
-use tidewater_types::query::past::{OrderStatus, PastAnswer, PastQuery, Span};
+use tidewater_types::query::past::{OrderStatus, Page, PastAnswer, PastFill, PastQuery, Span};
+use tidewater_types::{AccountId, Epoch};
 
 const BLOCKS: MadeUp = MadeUp { newest: 7_000, accounts: 200, orders: 10 };
 /// Enough writes for three merges and four eras.
@@ -157,4 +157,81 @@ fn no_damage_to_any_file_gives_a_wrong_page() {
             assert!(page(&mut open(copy.path())) == expected, "{}", file.display());
         }
     }
+}
+
+/// `BLOCKS`, as this function changes them.
+struct Changed(fn(Block) -> Result<Block, QueryError>);
+
+impl Blocks for Changed {
+    fn newest(&self) -> BlockHeader {
+        self.block(BLOCKS.newest).unwrap().header
+    }
+
+    fn block(&self, number: u64) -> Result<Block, QueryError> {
+        self.0(BLOCKS.block(number)?)
+    }
+
+    fn first_from(&self, number: u64) -> Option<u64> {
+        BLOCKS.first_from(number)
+    }
+}
+
+fn oldest_fills(index: &mut Index, blocks: &dyn Blocks) -> Page<PastFill> {
+    while index.advance(blocks, usize::MAX) {}
+    let query = PastQuery::Fills { account: AccountId(0), span: Span { limit: 1_000, ..Span::default() } };
+    let Ok(PastAnswer::Fills(page)) = index.answer(blocks, query) else { panic!("no page") };
+    page
+}
+
+#[test]
+fn a_block_that_is_held_and_cannot_be_read_is_a_hole_until_it_can() {
+    let mut index = Index::new(Box::new(Memory::default()));
+    let blocks =
+        Changed(|block| if block.header.height.0 == 9 { Err(QueryError::TooOld) } else { Ok(block) });
+    assert!(oldest_fills(&mut index, &blocks).incomplete);
+    assert_eq!(index.last(), BLOCKS.newest);
+    assert!(!oldest_fills(&mut index, &BLOCKS).incomplete);
+}
+
+#[test]
+fn it_forgets_the_blocks_that_were_undone_while_it_was_closed() {
+    let folder = tempfile::tempdir().unwrap();
+    oldest_fills(&mut open(folder.path()), &BLOCKS);
+    let forked = Changed(|mut block| {
+        block.header.height = block.header.height.in_epoch(Epoch(u16::from(block.header.height.0 > 5)));
+        Ok(block)
+    });
+    let page = oldest_fills(&mut open(folder.path()), &forked);
+    assert!(page.rows.len() > 100 && page.rows.iter().all(|row| row.cursor.height.epoch() == Epoch(1)));
+}
+
+#[test]
+fn a_full_disk_does_not_cost_it_what_it_has_stored() {
+    const ENOSPC: i32 = 28;
+    let folder = tempfile::tempdir().unwrap();
+    oldest_fills(&mut open(folder.path()), &BLOCKS);
+    let mut store = OnDisk::new(folder.path().join("index"));
+    store.recover(&std::io::Error::from_raw_os_error(ENOSPC)).unwrap();
+    let mut index = Index::new(Box::new(store));
+    index.advance(&BLOCKS, 0);
+    assert!(index.last() > 6_000);
+}
+
+#[test]
+fn an_order_that_may_have_ended_in_a_hole_is_on_an_incomplete_page() {
+    let mut index = Index::new(Box::new(Memory::default()));
+    let blocks = Changed(|block| {
+        if (200..6_000).contains(&block.header.height.0) { Err(QueryError::TooOld) } else { Ok(block) }
+    });
+    while index.advance(&blocks, usize::MAX) {}
+    let span = Span { until: Some(START_MS + 195 * BLOCK_MS), limit: 1_000, ..Span::default() };
+    let pages = (0..200)
+        .map(|account| index.answer(&blocks, PastQuery::Orders { account: AccountId(account), span }));
+    let is_incomplete = pages.filter_map(|page| match page.unwrap() {
+        PastAnswer::Orders(page) => {
+            page.rows.iter().any(|row| row.item.status == OrderStatus::Open).then_some(page.incomplete)
+        }
+        _ => panic!("no page"),
+    });
+    assert_eq!(is_incomplete.min(), Some(true));
 }

@@ -2,7 +2,7 @@
 
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufWriter, Read, Seek, Write};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, OnceLock};
@@ -97,7 +97,7 @@ impl RealDisk {
     fn start(folder: PathBuf, wake: Wake) -> Self {
         let (sender, requests) = crossbeam_channel::unbounded();
         let progress = Arc::<Progress>::default();
-        let writer = Writer { folder: folder.clone(), open: None };
+        let writer = Writer { folder: folder.clone(), identity: identity(&folder).ok(), open: None };
         let (shared, notify) = (progress.clone(), wake.clone());
         let thread = thread::Builder::new()
             .name("disk".into())
@@ -187,8 +187,14 @@ impl Disk for RealDisk {
     }
 }
 
+/// The device and the inode.
+fn identity(folder: &Path) -> io::Result<(u64, u64)> {
+    fs::metadata(folder).map(|folder| (folder.dev(), folder.ino()))
+}
+
 struct Writer {
     folder: PathBuf,
+    identity: Option<(u64, u64)>,
     open: Option<(PathBuf, File)>,
 }
 
@@ -212,6 +218,13 @@ impl Writer {
 
     fn perform(&mut self, path: &Path, request: Request, rests: bool, progress: &Progress) -> io::Result<()> {
         let open = self.open.take().filter(|(open, _)| open == path);
+        // Files are opened by path. A volume that was mounted meanwhile has others of the same names.
+        if open.is_none()
+            && !matches!(request, Request::Run(_))
+            && Some(identity(&self.folder)?) != self.identity
+        {
+            return Err(io::Error::other("another folder has taken its folder's place"));
+        }
         match request {
             Request::Write { offset, bytes } => {
                 let (path, file) = match open {
@@ -248,8 +261,10 @@ impl Writer {
     }
 
     fn remove(&self, path: &Path) -> io::Result<()> {
-        let mut length = fs::metadata(path)?.len();
-        if length <= SEGMENT_BYTES {
+        let file = fs::metadata(path)?;
+        let mut length = file.len();
+        // A file with another name is not freed, and must stay whole.
+        if length <= SEGMENT_BYTES || file.nlink() > 1 {
             return fs::remove_file(path);
         }
         // Renamed first, so that a crash leaves no part of the file under its name.

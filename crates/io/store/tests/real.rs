@@ -29,3 +29,26 @@ fn a_hold_that_is_never_lifted_ends_by_itself() {
     wakes.recv().unwrap();
     assert_eq!((disk.completed().unwrap(), disk.read("piece", 0, 9).unwrap()), (ticket, b"written".to_vec()));
 }
+
+#[test]
+fn nothing_is_written_to_a_folder_that_has_taken_its_place() {
+    let (parent, (woken, wakes)) = (tempfile::tempdir().unwrap(), std::sync::mpsc::channel());
+    let folder = parent.path().join("data");
+    let mut disk = RealDisk::open(&folder, Arc::new(move || _ = woken.send(()))).unwrap();
+    std::fs::rename(&folder, parent.path().join("hidden")).unwrap();
+    std::fs::create_dir(&folder).unwrap();
+    disk.prepare("log", 4_096);
+    wakes.recv().unwrap();
+    disk.completed().unwrap_err();
+    assert_eq!(folder.read_dir().unwrap().count(), 0);
+}
+
+#[test]
+fn removing_one_name_of_a_large_file_leaves_the_other_whole() {
+    let folder = tempfile::tempdir().unwrap();
+    let [kept, removed] = ["kept", "removed"].map(|name| folder.path().join(name));
+    std::fs::File::create(&kept).unwrap().set_len(9 << 20).unwrap();
+    std::fs::hard_link(&kept, &removed).unwrap();
+    RealDisk::open(folder.path(), Arc::new(|| {})).unwrap().remove("removed");
+    assert_eq!((removed.exists(), kept.metadata().unwrap().len()), (false, 9 << 20));
+}

@@ -30,7 +30,7 @@ pub struct Overview {
     pub connections: f64,
     pub nodes: usize,
     pub ready_nodes: usize,
-    /// Why each of the other nodes is not ready.
+    /// Why each of the other nodes is not ready, and which nodes do not have the whole archive yet.
     pub problems: Vec<(NodeName, String)>,
 }
 
@@ -62,11 +62,6 @@ impl Overview {
     /// Rates are those between the two samples.
     pub fn new(cluster: &ClusterFile, before: &Sample, now: &Sample) -> Self {
         let hashes = Hashes::compare(now);
-        let silent =
-            now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
-        let waiting = now.reports.values().filter_map(|report| {
-            Some((report.node, format!("is waiting for: {}", report.status.waiting_for.as_ref()?)))
-        });
         Self {
             orders: Verdict::of(now),
             venue: cluster.venue_id().to_string(),
@@ -86,13 +81,27 @@ impl Overview {
             connections: now.metrics("gateway_connections", &[]).fold(0.0, |sum, (_, it)| sum + it.value),
             nodes: cluster.nodes().count(),
             ready_nodes: now.reports.values().filter(|report| report.status.waiting_for.is_none()).count(),
-            problems: silent.chain(waiting).collect(),
+            problems: problems(now),
         }
     }
 
     pub fn is_healthy(&self) -> bool {
         self.problems.is_empty() && self.diverged.is_empty()
     }
+}
+
+fn problems(now: &Sample) -> Vec<(NodeName, String)> {
+    let silent =
+        now.silent.iter().map(|(&node, error)| (NodeName(node), format!("does not answer: {error}")));
+    let waiting = now.reports.values().filter_map(|report| {
+        Some((report.node, format!("is waiting for: {}", report.status.waiting_for.as_ref()?)))
+    });
+    // Another machine may be the last to hold what it lacks, so none must be given up yet.
+    let fetching = now.reports.values().filter(|report| {
+        report.status.waiting_for.is_none() && now.gauge(report.node.0, "archive_fetching") > Some(0.0)
+    });
+    let fetching = fetching.map(|report| (report.node, "is still fetching old blocks".to_owned()));
+    silent.chain(waiting).chain(fetching).collect()
 }
 
 fn warnings(cluster: &ClusterFile, now: &Sample) -> Vec<String> {
@@ -182,5 +191,34 @@ impl ReplicaView {
             cpu_cores: now.per_second(before, cpu_s),
             rss_bytes,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use tidewater_cluster::Report;
+    use tidewater_types::machine::Status;
+
+    use super::*;
+
+    #[test]
+    fn a_node_that_is_still_fetching_old_blocks_is_a_problem() {
+        let report = |(replica, awaits): (u8, f64)| {
+            let (node, mut status) = (NodeName(NodeId::Executor(ReplicaId(replica))), Status::default());
+            status.add("archive_fetching", &[], awaits);
+            (
+                node.0,
+                Report { node, venue: String::new(), responsive: true, status, usage: Default::default() },
+            )
+        };
+        let reports = [(0, 0.0), (1, 1.0)].map(report).into();
+        let found =
+            problems(&Sample { taken: Instant::now(), unix_s: 0.0, reports, silent: Default::default() });
+        assert_eq!(
+            found.iter().map(|(node, _)| node.0).collect::<Vec<_>>(),
+            [NodeId::Executor(ReplicaId(1))]
+        );
     }
 }

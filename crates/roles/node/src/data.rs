@@ -14,7 +14,7 @@ use tidewater_types::{Epoch, NodeId};
 
 const OWNER_PREFIX: &str = "owner-";
 const EPOCH_PREFIX: &str = "epoch-";
-const DISCARDED_PREFIX: &str = "discarded-epoch-";
+pub(crate) const DISCARDED_PREFIX: &str = "discarded-epoch-";
 /// Files gather here on their way to a `discarded-epoch-` folder, so that a crash splits nothing.
 const DISCARDING: &str = "discarding";
 

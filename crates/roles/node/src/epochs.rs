@@ -3,12 +3,13 @@
 //! A primary enters the epoch of its own commits. Any other node enters one on its peers' word, as
 //! [`Lineage::after_hearing`] says, and then starts afresh: nothing that it remembers may outlive its epoch.
 
+pub(crate) mod set_aside;
 pub(crate) mod store;
 
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
-use std::thread;
 use std::time::Duration;
+use std::{io, thread};
 
 use anyhow::Result;
 use tidewater_config::ClusterFile;
@@ -16,6 +17,7 @@ use tidewater_ordering::Primary;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::{Epoch, NodeId};
 
+use crate::backup;
 use crate::data::{self, Data};
 use crate::driver::Driver;
 use crate::marks::Marks;
@@ -60,6 +62,21 @@ impl Epochs {
                 shared: shared.clone(),
             })
             .collect())
+    }
+
+    /// How to stop after a primary's log failed to open. If it is of another number of workers and the cluster file
+    /// names a later restore, this host missed that, and starts afresh in its epoch.
+    pub(crate) fn after_failed_open(&self, cluster: &ClusterFile, error: io::Error) -> anyhow::Error {
+        if backup::shards_of(&cluster.folder.data(self.node)).is_none_or(|shards| shards == cluster.shards) {
+            return error.into();
+        }
+        let restored = cluster.restore.as_ref().filter(|restore| restore.epoch > self.lineage.epoch);
+        let Some(lineage) = restored.and_then(backup::lineage_of) else {
+            let advice = "Give this host the cluster file that it ran with, or change the number with `tidewater restore`";
+            return Stop::ForGood(format!("{error}. {advice}")).into();
+        };
+        let marked = self.marks.set_stored(1).and_then(|()| self.marks.set_lineage(lineage));
+        marked.err().unwrap_or_else(|| Stop::Restart(lineage.epoch).into())
     }
 
     /// Takes in a peer's greeting. Fails with [`Stop::Restart`] if the process must start afresh.
@@ -118,7 +135,7 @@ pub(crate) fn run_primary(mut driver: Driver, mut primary: Draining<Primary>, fo
     if primary.machine.note_stored(marked) {
         driver.hint = Some(
             "This replica's data is older than what it once stored, so it counts as damaged. If its volume is \
-             not mounted, mount it. To put a backup back, use `tidewater restore`"
+             not mounted, stop its nodes and mount it. To put a backup back, use `tidewater restore`"
                 .to_owned(),
         );
     }

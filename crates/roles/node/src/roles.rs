@@ -13,6 +13,7 @@ use tidewater_types::{Epoch, NodeId};
 use tidewater_worker::Worker;
 
 use crate::driver::Driver;
+use crate::epochs::set_aside::Discarded;
 use crate::epochs::store::StoreFrom;
 use crate::shutdown::Shutdown;
 use crate::{Options, epochs, gateway, incarnation};
@@ -33,7 +34,8 @@ pub(crate) fn run(
     };
     match node {
         NodeId::Primary(replica) => {
-            let mut primary = Primary::open(replica, layout, incarnation(), disk()?)?;
+            let mut primary = Primary::open(replica, layout, incarnation(), disk()?)
+                .map_err(|error| driver.epochs.after_failed_open(cluster, error))?;
             if cluster.certify_first {
                 primary.certify_first();
             }
@@ -78,7 +80,8 @@ fn executor(
     disk: Box<RealDisk>,
 ) -> Result<Executor> {
     let rank = if let Role::Replica(replica) = role { replica.index() } else { 0 };
-    let index = tidewater_index::OnDisk::new(cluster.folder.data(node).join("index"));
-    Ok(Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?
-        .with_index(Box::new(index), rank))
+    let folder = cluster.folder.data(node);
+    let executor = Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?
+        .with_index(Box::new(tidewater_index::OnDisk::new(folder.join("index"))), rank);
+    Ok(Discarded::all_in(node, &folder)?.fold(executor, |executor, it| executor.with_set_aside(Box::new(it))))
 }

@@ -1,10 +1,10 @@
 //! An anchor as the release stored it, in its logs, snapshots and replays.
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::dag::{Anchor, AnchorId, Cut, Start, Term};
 use tidewater_types::{Height, Incarnation, REPLICAS, UnixMillis};
 
-#[derive(BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 pub struct StoredAnchor {
     id: AnchorId,
     parent: Term,
@@ -23,5 +23,12 @@ impl From<StoredAnchor> for Anchor {
             return genesis;
         }
         Self { id, parent, time, height, members, start, cut, rules: crate::RULES, ..genesis }
+    }
+}
+
+impl From<&Anchor> for StoredAnchor {
+    fn from(anchor: &Anchor) -> Self {
+        let Anchor { id, parent, time, height, members, start, .. } = *anchor;
+        Self { id, parent, time, height, members, start, cut: anchor.cut.clone() }
     }
 }

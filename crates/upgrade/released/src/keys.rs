@@ -1,11 +1,16 @@
 //! What became of every recent key, in buckets of 32 ms by creation time.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
+use std::mem;
+use std::ops::Range;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::action::Fingerprint;
-use tidewater_types::{AccountId, Effect, Height, Key, MarketId, Outcome, SenderId, Size, UnixMillis, codec};
+use tidewater_types::peer::Notice;
+use tidewater_types::{
+    AccountId, Effect, Fate, Height, Key, MarketId, Outcome, SenderId, Size, UnixMillis, codec,
+};
 
 use crate::table::{Row, Table, hash};
 
@@ -95,7 +100,7 @@ impl Row for Packed {
     }
 }
 
-#[derive(BorshDeserialize)]
+#[derive(BorshSerialize, BorshDeserialize)]
 struct Bucket {
     /// The block that was open when the bucket was made.
     first_height: Height,
@@ -130,6 +135,17 @@ impl Keys {
                 }
             })
         })
+    }
+
+    /// Takes out the keys that had retired once a block was sealed at `now`. Returns the span of their creation
+    /// times, and those that ran.
+    pub(crate) fn take_retired(&mut self, now: UnixMillis) -> (Range<UnixMillis>, Vec<Notice>) {
+        let (times, kept) = (self.oldest..horizon(now), self.buckets.split_off(&(horizon(now) / BUCKET_MS)));
+        let retired = mem::replace(self, Self { buckets: kept, oldest: times.end });
+        let ran = retired.iter().filter_map(|KeyRow { sender, key, ran, .. }| {
+            ran.map(|(content, outcome)| Notice { sender, key, fate: Fate::Ran { content, outcome } })
+        });
+        (times, ran.collect())
     }
 
     fn row(&self, sender: SenderId, key: Key) -> Option<&Packed> {
@@ -177,6 +193,12 @@ impl Keys {
     pub(crate) fn sum(&self, now: UnixMillis) -> u128 {
         let kept = self.buckets.range(horizon(now) / BUCKET_MS..);
         kept.map(|(number, it)| hash(&(number, it.first_height, it.rows.sum))).fold(0, u128::wrapping_add)
+    }
+}
+
+impl BorshSerialize for Keys {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.buckets.serialize(writer)
     }
 }
 

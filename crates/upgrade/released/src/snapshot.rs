@@ -1,12 +1,14 @@
 //! The state between two blocks, its hash, and the snapshot file of version 1 that holds it.
 
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
+use std::ops::Range;
 
-use borsh::BorshDeserialize;
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::BlockHeader;
 use tidewater_types::dag::Anchor;
+use tidewater_types::peer::Notice;
 use tidewater_types::venue::{Budgets, Policy};
-use tidewater_types::{AccountId, Digest, MarketId, PublicKey, codec};
+use tidewater_types::{AccountId, Digest, MarketId, PublicKey, UnixMillis, codec};
 
 use crate::table::hash;
 use crate::{
@@ -16,7 +18,7 @@ use crate::{
 pub const SNAPSHOT_MAGIC: [u8; 8] = *b"TWSTATE\x01";
 const STATE_MAGIC: ([u8; 4], u32) = (*b"TWSN", 3);
 
-#[derive(Default, BorshDeserialize)]
+#[derive(Default, BorshSerialize, BorshDeserialize)]
 pub struct State {
     pub header: BlockHeader,
     pub totals: Totals,
@@ -61,6 +63,18 @@ impl Engine {
         }
         engine.state.header.state = engine.state.hash();
         engine
+    }
+
+    /// The keys that have retired since this engine began, which a snapshot leaves to the archive: the span of their
+    /// creation times, and those that ran.
+    pub fn take_retired(&mut self) -> (Range<UnixMillis>, Vec<Notice>) {
+        self.state.keys.take_retired(self.state.header.time)
+    }
+
+    /// Writes a snapshot up to its checksum. Call it after a seal and [`Self::take_retired`].
+    pub fn write(&self, genesis: [PublicKey; 2], anchor: &Anchor, file: &mut impl Write) -> io::Result<()> {
+        (SNAPSHOT_MAGIC, genesis, StoredAnchor::from(anchor), STATE_MAGIC).serialize(file)?;
+        (&self.state, self.state.header.digest()).serialize(file)
     }
 
     /// Reads what follows [`SNAPSHOT_MAGIC`]. Also returns the keys of the genesis, and the sealing anchor.

@@ -1,7 +1,7 @@
 //! Rows in order of id, with the sum of their hashes.
 
 use std::collections::BTreeMap;
-use std::io::{self, Read};
+use std::io::{self, Read, Write};
 use std::ops::Deref;
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -63,6 +63,12 @@ impl<T: Row> Table<T> {
     pub(crate) fn remove_if(&mut self, is_over: impl Fn(&T) -> bool) {
         let over = self.rows.extract_if(.., |_, row| is_over(row));
         self.sum = over.fold(self.sum, |sum, (_, row)| sum.wrapping_sub(row.hash()));
+    }
+}
+
+impl<T: Row> BorshSerialize for Table<T> {
+    fn serialize<W: Write>(&self, writer: &mut W) -> io::Result<()> {
+        self.rows.values().collect::<Vec<_>>().serialize(writer)
     }
 }
 

@@ -26,6 +26,11 @@ fn parse(name: &str) -> Option<(Convert, Range<u64>)> {
     Some((convert, start.parse().ok()?..end.parse().ok()?))
 }
 
+/// Whether the file of this name is one of those tables.
+pub fn is_table(name: &str) -> bool {
+    parse(name).is_some()
+}
+
 pub fn archive(folder: &mut Folder) -> io::Result<()> {
     let names =
         folder.disk.list()?.into_iter().filter_map(|(name, length)| Some((parse(&name)?, name, length)));

@@ -25,6 +25,11 @@ use tidewater_store::RealDisk;
 use tidewater_types::NodeId;
 use tidewater_types::disk::{Disk, Ticket};
 
+pub use self::history::is_table;
+
+/// The version of the release's logs.
+pub const RELEASED_LOG: u32 = 3;
+
 /// Converts whatever the release left in `node`'s folder, which the caller has locked.
 pub fn upgrade_folder(node: NodeId, folder: &Path) -> io::Result<()> {
     let caller = thread::current();

@@ -27,6 +27,10 @@ impl Writes {
         ticket
     }
 
+    pub fn start_file(&mut self, queue: &mut dyn Disk, piece: Piece, file: Vec<u8>) {
+        self.start(queue, piece, move |output| output.write_all(&file).map(|()| file.len() as u64));
+    }
+
     /// The next piece that is on the disk, with its length.
     pub fn next_done(&mut self, completed: Ticket) -> Option<(Piece, u64)> {
         let (_, piece, length) = self.0.pop_front_if(|(ticket, ..)| *ticket <= completed)?;
@@ -50,6 +54,10 @@ pub struct LocalPieces {
 }
 
 impl LocalPieces {
+    pub fn bytes(&self) -> u64 {
+        Kind::ALL.map(|kind| self.sound.bytes(kind)).iter().sum()
+    }
+
     /// Returns the files that are no longer needed.
     pub fn add(&mut self, piece: Piece, bytes: u64) -> Vec<Piece> {
         let mut spare = self.sound.insert(piece, bytes);
@@ -81,14 +89,16 @@ impl LocalPieces {
     }
 
     /// Takes out the oldest piece while there are more than `limit_bytes`, if `may_go` lets it. Input goes
-    /// after the records that rest on it, and fates keep a tenth of the room.
+    /// after the records that rest on it, and fates keep a tenth of the room once the first block has gone.
     pub fn next_to_discard(&mut self, limit_bytes: u64, may_go: impl Fn(Piece) -> bool) -> Option<Piece> {
-        if Kind::ALL.map(|kind| self.sound.bytes(kind)).iter().sum::<u64>() <= limit_bytes {
+        if self.bytes() <= limit_bytes {
             return None;
         }
         let [input, records, fates] = Kind::ALL.map(|kind| Some(self.sound.pieces(kind).next()?.0));
         let oldest = match (input, records) {
-            _ if self.sound.bytes(Kind::Fates) > limit_bytes / 10 => fates,
+            _ if self.sound.bytes(Kind::Fates) > limit_bytes / 10 && input.is_none_or(|it| it.start > 1) => {
+                fates
+            }
             (Some(input), Some(records)) if input.end <= records.start => Some(input),
             _ => records.or(input),
         };

@@ -28,11 +28,12 @@ mod view;
 mod writer;
 
 use std::collections::VecDeque;
-use std::io::{self, Write};
+use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
-use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges};
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges, cut};
+use tidewater_types::Height;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, Ticket};
 use tidewater_types::machine::{Halt, Status};
@@ -59,6 +60,7 @@ pub struct History {
     /// For all that may wait: records, fates, repairs and checks.
     pub background: Box<dyn Disk>,
     limit_bytes: Option<u64>,
+    has_discarded: bool,
     damage: (SyncSender<FailedRead>, Receiver<FailedRead>),
     /// Why the node must stop, once it has met a piece of another release.
     refusal: Option<String>,
@@ -66,10 +68,15 @@ pub struct History {
     searched: Arc<Mutex<VecDeque<Block>>>,
     /// Whether what is lacking may yet be fetched or made again.
     pub is_repairing: bool,
+    /// The same, apart from the records that were left out under load, which are always made again.
+    pub is_fetching: bool,
+    /// Whether a peer that has yet to say so may have some of it.
+    pub may_get_more: bool,
     /// The last round of repairs looked for the fates below this. After a jump, later ones may be lacking unnoticed.
     pub fates_sought_below: u64,
     /// Since this was last cleared.
     pub has_new_loss: bool,
+    pub losses: u64,
 }
 
 impl History {
@@ -84,12 +91,16 @@ impl History {
             background: disk.background_queue(),
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
             damage: sync_channel(MOST_DAMAGE_REPORTS),
+            has_discarded: false,
+            may_get_more: true,
             refusal: None,
             damaged_total: 0,
             searched: Arc::default(),
             is_repairing: true,
+            is_fetching: true,
             fates_sought_below: 0,
             has_new_loss: false,
+            losses: 0,
         }
     }
 
@@ -102,7 +113,7 @@ impl History {
     }
 
     pub fn view(&self, newest: BlockHeader) -> View {
-        let first_kept = self.local.sound.held(Kind::Fates).first().filter(|_| self.discards());
+        let first_kept = self.local.sound.held(Kind::Fates).first().filter(|_| self.is_full());
         View {
             fates_sought_below: self.fates_sought_below.max(first_kept.map_or(0, |first| first.start)),
             newest,
@@ -128,13 +139,47 @@ impl History {
         self.writer.cut(disk, &self.local.sound);
     }
 
-    /// Stores a piece from elsewhere. `write` returns its length.
-    pub fn adopt(
-        &mut self,
-        piece: Piece,
-        write: impl FnOnce(&mut dyn Write) -> io::Result<u64> + Send + 'static,
-    ) {
-        self.writer.derived.start(&mut *self.background, piece, write);
+    /// Stores a piece from elsewhere.
+    pub fn adopt_file(&mut self, piece: Piece, file: Vec<u8>) {
+        self.writer.derived.start_file(&mut *self.background, piece, file);
+    }
+
+    /// Counts a piece that is on the disk.
+    pub fn note_stored(&mut self, piece: Piece, bytes: u64) {
+        for spare in self.local.add(piece, bytes) {
+            self.remove(spare);
+        }
+    }
+
+    /// Call at the first block of an epoch, before it is pushed. A forced start may have undone blocks that are
+    /// archived here. They go, with the fates from `retired_until` on, before `disk` takes any of the new epoch.
+    pub fn begin_epoch(&mut self, disk: &mut dyn Disk, first: Height, retired_until: u64) -> io::Result<()> {
+        let (archive, end) = (self.archive(), first.number());
+        let Some(next) = archive.numbers().overlapping(end..u64::MAX).next().map(|run| run.start.max(end))
+        else {
+            return Ok(());
+        };
+        let archived = archive.any_header(next).map_err(io::Error::other)?;
+        if archived.is_none_or(|header| header.height.epoch() >= first.epoch()) {
+            return Ok(());
+        }
+        tracing::warn!(%first, "removing the archived blocks that the new epoch has undone");
+        let pieces = disk.list()?.into_iter().filter_map(|(name, _)| Piece::parse(&name));
+        for piece in
+            pieces.filter(|piece| piece.end > if piece.kind == Kind::Fates { retired_until } else { end })
+        {
+            if piece.kind != Kind::Fates
+                && piece.start < end
+                && let Ok((shorter, file)) = cut(&*archive.files, piece, end)
+            {
+                self.writer.input.start_file(disk, shorter, file);
+            }
+            self.local.sound.remove(piece);
+            self.local.damaged.remove(piece);
+            disk.remove(&piece.name());
+        }
+        self.note_loss();
+        Ok(())
     }
 
     /// Stores the records and fates that a replay has made again.
@@ -145,6 +190,8 @@ impl History {
     /// The node has just come to lack something.
     pub fn note_loss(&mut self) {
         (self.is_repairing, self.has_new_loss) = (true, true);
+        self.is_fetching = true;
+        self.losses += 1;
     }
 
     pub fn note_failed_read(&mut self, (piece, error): FailedRead) {
@@ -176,9 +223,7 @@ impl History {
         while let Some((piece, bytes)) =
             self.writer.input.next_done(completed).or_else(|| self.writer.derived.next_done(done))
         {
-            for spare in self.local.add(piece, bytes) {
-                self.remove(spare);
-            }
+            self.note_stored(piece, bytes);
         }
         self.writer.settle_derived(done, &mut *self.background);
         if !is_surging {
@@ -204,12 +249,14 @@ impl History {
     pub fn discard(&mut self, may_go: impl Fn(Piece) -> bool) {
         while let Some(piece) = self.limit_bytes.and_then(|limit| self.local.next_to_discard(limit, &may_go))
         {
+            self.has_discarded = true;
             self.remove(piece);
         }
     }
 
-    pub fn discards(&self) -> bool {
-        self.limit_bytes.is_some()
+    /// Whether the operator's limit leaves no room for anything older than what is here.
+    pub fn is_full(&self) -> bool {
+        self.has_discarded || self.limit_bytes.is_some_and(|limit| self.local.bytes() >= limit - limit / 10)
     }
 
     /// The number of the newest block up to `last` whose input is not on the disk, or 0. What the operator's limit
@@ -217,7 +264,7 @@ impl History {
     pub fn newest_unarchived(&self, last: u64) -> u64 {
         let held = self.local.sound.held(Kind::Input);
         let lacking = held.get(&last).map_or(last, |run| run.start - 1);
-        let is_discarded = self.discards() && held.first().is_none_or(|first| lacking < first.start);
+        let is_discarded = self.is_full() && held.first().is_none_or(|first| lacking < first.start);
         if is_discarded { 0 } else { lacking }
     }
 
@@ -225,11 +272,11 @@ impl History {
     /// the number of the newest block.
     pub fn gaps(&self, newest: u64) -> Vec<Piece> {
         let mut gaps = Vec::new();
-        for kind in Kind::ALL {
+        for kind in Kind::IN_ORDER_OF_WRITING {
             let held = self.held(kind);
             let end = if kind == Kind::Fates { held.last().map_or(0, |last| last.end) } else { newest + 1 };
             let start = match kind {
-                _ if self.discards() => held.first().map_or(end, |first| first.start),
+                _ if self.is_full() => held.first().map_or(end, |first| first.start),
                 Kind::Fates => 0,
                 Kind::Input | Kind::Records => 1,
             };
@@ -255,8 +302,11 @@ impl History {
             status.add("history_bytes", &label, self.local.sound.bytes(kind) as f64);
             status.add("archive_gaps", &label, gaps.iter().filter(|gap| gap.kind == kind).count() as f64);
         }
-        let awaits_input = self.is_repairing && gaps.iter().any(|gap| gap.kind == Kind::Input);
+        let awaits_input =
+            (self.is_repairing || self.may_get_more) && gaps.iter().any(|gap| gap.kind == Kind::Input);
         status.add("archive_awaits_input", &[], f64::from(u8::from(awaits_input)));
+        let is_fetching = awaits_input || (self.is_fetching || self.may_get_more) && !gaps.is_empty();
+        status.add("archive_fetching", &[], f64::from(u8::from(is_fetching)));
         let damaged: usize = Kind::ALL.map(|kind| self.local.damaged.pieces(kind).count()).iter().sum();
         let waiting_ms =
             self.writer.unarchived().filter_map(|run| run.replays.front().zip(run.replays.back()));

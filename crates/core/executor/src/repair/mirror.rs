@@ -7,12 +7,13 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Piece, Store};
+use tidewater_archive::{Piece, Store, attempt_prefix};
 use tidewater_types::Micros;
 use tidewater_types::disk::Disk;
 use tidewater_types::epoch::Epoch;
 use tidewater_types::machine::Status;
 
+use super::attempt::Attempt;
 use super::remote::{Remote, Turn};
 use crate::history::History;
 use crate::snapshot::Snapshots;
@@ -99,7 +100,9 @@ impl Mirror {
             (self.remote, self.wanted) = (Remote::of(epoch), None);
         }
         self.lag_us = self.remote.since_us.values().min().map_or(0, |since_us| now_us - since_us);
-        let (store, local, wanted) = (self.store.clone(), history.archive(), self.wanted.take());
+        let store =
+            Arc::new(Attempt { store: self.store.clone(), prefix: attempt_prefix(self.remote.attempt) });
+        let (local, wanted) = (history.archive(), self.wanted.take());
         let turn = Turn { store, local, snapshots: snapshots.names(), wanted, wait_us: self.wait_us, now_us };
         let since_us = std::mem::take(&mut self.remote.since_us);
         let mut remote = self.remote.clone();

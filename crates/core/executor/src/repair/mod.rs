@@ -6,6 +6,7 @@
 //! Replica N uploads what the store still lacks after 10 × N seconds. Each checks one stored piece a minute
 //! and one snapshot every half hour, and replaces what is damaged.
 
+mod attempt;
 mod kept;
 mod mirror;
 mod peers;
@@ -115,14 +116,14 @@ impl Repairs {
         }
     }
 
-    /// Nothing is fetched or made unless the disk `has_room`. Returns when to call again.
+    /// Nothing is fetched or made unless it `may_add` to the archive. Returns when to call again.
     pub fn poll(
         &mut self,
         history: &mut History,
         snapshots: &Snapshots,
         newest: Height,
         headroom: Headroom,
-        has_room: bool,
+        may_add: bool,
         context: &mut Context,
     ) -> Micros {
         let now_us = context.now_us;
@@ -143,7 +144,7 @@ impl Repairs {
         }
         let is_busy =
             self.checking.is_some() || self.replaying.is_some() || !history.writer.is_background_idle();
-        if headroom == Headroom::None || !has_room || is_busy {
+        if headroom == Headroom::None || !may_add || is_busy {
             return Micros::MAX;
         }
         if headroom == Headroom::ForInput || now_us < self.calm_us {
@@ -177,7 +178,7 @@ impl Repairs {
         if scope != self.scope || !self.in_round && context.now_us >= self.round_us {
             (self.scope, self.in_round) = (scope, true);
             self.round_fates_end = history.held(Kind::Fates).last().map_or(0, |last| last.end);
-            self.peers.start_round();
+            self.peers.start_round(context.links);
         }
         let is_wanted = |gap: &Piece| scope == Scope::All || gap.kind == Kind::Input;
         let again_us =
@@ -196,8 +197,10 @@ impl Repairs {
         let may_replay = !is_fetching && now_us >= self.replay_us;
         let rebuild = may_replay.then(|| self.plan(&gaps, &snapshots.names(), &history.archive())).flatten();
         history.fates_sought_below = self.round_fates_end;
+        history.may_get_more = self.peers.has_unanswered();
         history.is_repairing =
             is_fetching || rebuild.is_some() || !gaps.is_empty() && !self.peers.have_denied();
+        history.is_fetching &= history.is_repairing;
         if let Some(rebuild) = rebuild {
             self.replay(rebuild, history);
         }
@@ -269,7 +272,8 @@ impl Repairs {
     fn adopt(&mut self, piece: Piece, file: Vec<u8>, history: &mut History) {
         self.fetched += 1;
         self.tried.clear();
-        history.adopt(piece, move |output| output.write_all(&file).map(|()| file.len() as u64));
+        history.is_repairing = true;
+        history.adopt_file(piece, file);
     }
 
     pub fn describe(&self, status: &mut Status) {

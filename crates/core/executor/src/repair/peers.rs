@@ -5,7 +5,7 @@ use tidewater_archive::{Catalog, Piece};
 use tidewater_types::peer::{Repair, ToExecutor};
 use tidewater_types::{Micros, NodeId, QUORUM};
 
-use crate::feed::Context;
+use crate::feed::{Context, Links};
 
 pub const CHUNK_BYTES: usize = 256 << 10;
 const WINDOW_BYTES: u64 = 4 << 20;
@@ -21,14 +21,21 @@ enum Stage {
 }
 
 pub struct Peers {
-    /// Nearest first.
+    /// Nearest first, and then the followers that this node feeds. An archive may be alone in having old blocks.
     peers: Vec<NodeId>,
+    /// How many come before those followers.
+    sources: usize,
+    /// Whether one that was linked fell silent in this round.
+    has_unanswered: bool,
     /// How many have had nothing more to give in this round. The next is the one to ask.
     exhausted: usize,
-    /// How many of those said so themselves.
+    /// How many of the sources among those said so themselves.
     denials: usize,
     stage: Stage,
     offered: Vec<(Piece, u64)>,
+    /// How many gaps of each kind this peer has denied, and whether there are more to ask for.
+    denied: usize,
+    has_more_gaps: bool,
     heard_us: Micros,
 }
 
@@ -43,23 +50,35 @@ impl Peers {
     pub fn new(peers: Vec<NodeId>) -> Self {
         Self {
             exhausted: peers.len(),
+            sources: peers.len(),
+            has_unanswered: false,
             peers,
             denials: 0,
             stage: Stage::Idle,
             offered: Vec::new(),
+            denied: 0,
+            has_more_gaps: false,
             heard_us: 0,
         }
     }
 
-    pub fn start_round(&mut self) {
-        (self.exhausted, self.denials) = (0, 0);
-        self.stage = Stage::Idle;
+    pub fn start_round(&mut self, links: &Links) {
+        self.peers.truncate(self.sources);
+        let is_fed = |peer: &&NodeId| matches!(peer, NodeId::Follower(_)) && !self.peers.contains(peer);
+        let fed: Vec<NodeId> = links.iter().filter(is_fed).copied().collect();
+        self.peers.extend(fed);
+        (self.exhausted, self.denials, self.has_unanswered) = (0, 0, false);
+        (self.stage, self.denied) = (Stage::Idle, 0);
         self.offered.clear();
     }
 
     /// Whether so many have said in this round that they lack the same that it is taken to be gone.
     pub fn have_denied(&self) -> bool {
-        self.denials >= self.peers.len().min(QUORUM - 1)
+        self.denials >= self.sources.min(QUORUM - 1)
+    }
+
+    pub fn has_unanswered(&self) -> bool {
+        self.has_unanswered
     }
 
     /// Whether every peer has been tried.
@@ -70,7 +89,7 @@ impl Peers {
     /// Goes on to the next peer.
     pub fn leave(&mut self) {
         self.exhausted += 1;
-        self.stage = Stage::Idle;
+        (self.stage, self.denied) = (Stage::Idle, 0);
         self.offered.clear();
     }
 
@@ -90,8 +109,13 @@ impl Peers {
                 self.offered =
                     pieces.filter_map(|(name, bytes)| Some((Piece::parse(&name)?, bytes))).collect();
                 self.stage = Stage::Idle;
-                if self.offered.is_empty() {
-                    self.denials += 1;
+                if !self.offered.is_empty() {
+                    // Filling these moves the others in the list.
+                    self.denied = 0;
+                } else if self.has_more_gaps {
+                    self.denied += MOST_NAMES;
+                } else {
+                    self.denials += usize::from(self.exhausted < self.sources);
                     self.leave();
                 }
             }
@@ -120,6 +144,7 @@ impl Peers {
             let is_silent =
                 !matches!(self.stage, Stage::Idle) && context.now_us >= self.heard_us + PATIENCE_US;
             if is_silent || !context.links.contains(&peer) {
+                self.has_unanswered |= is_silent;
                 self.leave();
                 continue;
             }
@@ -150,8 +175,9 @@ impl Peers {
         } else if gaps.is_empty() {
             self.exhausted = self.peers.len();
         } else {
-            let of_kinds =
-                gaps.chunk_by(|a, b| a.kind == b.kind).flat_map(|gaps| gaps.iter().take(MOST_NAMES));
+            let kinds = gaps.chunk_by(|a, b| a.kind == b.kind);
+            self.has_more_gaps = kinds.clone().any(|gaps| gaps.len() > self.denied + MOST_NAMES);
+            let of_kinds = kinds.flat_map(|gaps| gaps.iter().skip(self.denied).take(MOST_NAMES));
             context
                 .out
                 .send(peer, ToExecutor::Repair(Repair::Need(of_kinds.map(|gap| gap.name()).collect())));

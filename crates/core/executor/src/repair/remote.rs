@@ -4,11 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read};
 use std::sync::Arc;
 
-use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Store, check};
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Store, Whole, check};
 use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
-use super::streams::{Whole, check_snapshot};
+use super::streams::{Exact, check_snapshot};
 use crate::history::FailedRead;
 use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
@@ -25,12 +25,21 @@ const SNAPSHOT_SCRUB_EVERY_US: Micros = 1_800_000_000;
 #[derive(Clone, Default)]
 pub struct Remote {
     pub epoch: Epoch,
+    /// How many other histories have this epoch.
+    pub attempt: u32,
     pub catalog: Catalog,
     pub snapshots: BTreeSet<Name>,
     /// Found damaged there, and not uploaded again since.
     damaged: BTreeSet<Piece>,
     /// They are neither fetched nor replaced.
     pub of_other_version: BTreeSet<Piece>,
+    /// Where this node's first piece of input with a block of the epoch starts.
+    first_block: Option<u64>,
+    /// Whether the files are known to be of this node's history, where their blocks ended at first, and the last
+    /// that was compared.
+    is_ours: bool,
+    first_end: Option<u64>,
+    compared: Option<u64>,
     listed_us: Option<Micros>,
     scrubbed: Option<Piece>,
     scrub_us: Micros,
@@ -67,12 +76,18 @@ impl Remote {
         } else if self.since_us.values().any(is_due) {
             self.list_new(turn)?;
         }
+        if self.is_anothers(turn)? {
+            tracing::warn!(epoch = %self.epoch, "the store holds another history of this epoch; this one goes beside it");
+            *self = Self { attempt: self.attempt + 1, has_more: true, ..Self::of(self.epoch) };
+            return Ok(());
+        }
         self.find_lacking(turn);
         if let Some(piece) = turn.wanted {
             self.fetched = self.fetch(turn, piece)?.map(|file| (piece, file));
         }
-        let due: Vec<Piece> =
+        let mut due: Vec<Piece> =
             self.since_us.iter().filter(|(_, at)| is_due(at)).map(|(&piece, _)| piece).collect();
+        self.sort_uploads(&mut due, &turn.local);
         self.has_more = due.len() > UPLOADS_PER_TURN;
         due.into_iter().take(UPLOADS_PER_TURN).try_for_each(|piece| self.upload(turn, piece))?;
         self.upload_snapshots(turn)?;
@@ -86,6 +101,46 @@ impl Remote {
             self.scrub_snapshot(turn)?;
         }
         Ok(())
+    }
+
+    /// Input goes out from the epoch's first block, forward and then back. A reader can then soon tell where the
+    /// epoch forked, and take the rest from the older folders.
+    fn sort_uploads(&mut self, due: &mut [Piece], local: &Archive) {
+        if self.first_block.is_none() && !due.is_empty() {
+            let pieces: Vec<Piece> = local.catalog.pieces(Kind::Input).map(|(piece, _)| piece).collect();
+            let is_older = |piece: &Piece| matches!(local.any_header(piece.end - 1), Ok(Some(header)) if header.height.epoch() < self.epoch);
+            self.first_block = pieces.get(pieces.partition_point(is_older)).map(|piece| piece.start);
+        }
+        let first = if self.epoch == Epoch(0) { 0 } else { self.first_block.unwrap_or(u64::MAX) };
+        due.sort_by_key(|piece| {
+            let is_older = piece.kind == Kind::Input && piece.start < first;
+            let kind = Kind::IN_ORDER_OF_WRITING.iter().position(|&kind| kind == piece.kind);
+            (kind, is_older, if is_older { first - piece.start } else { piece.start })
+        });
+    }
+
+    /// Whether the files are of another history. It compares the newest block that both hold, until that is of this
+    /// epoch and beyond all that was there at first.
+    fn is_anothers(&mut self, turn: &Turn) -> io::Result<bool> {
+        if self.is_ours {
+            return Ok(false);
+        }
+        let held = self.catalog.held(Kind::Input) | self.catalog.held(Kind::Records);
+        let first_end = *self.first_end.get_or_insert(held.last().map_or(0, |last| last.end));
+        let common = (&held & &turn.local.numbers()).last().map(|common| common.end - 1);
+        let Some(number) = common.filter(|&number| Some(number) != self.compared) else { return Ok(false) };
+        let piece =
+            [Kind::Records, Kind::Input].into_iter().find_map(|kind| self.catalog.covering(kind, number));
+        let piece = piece.expect("it holds that block");
+        let Some(file) = self.fetch(turn, piece)? else { return Ok(false) };
+        self.compared = Some(number);
+        let stored = Archive { files: Arc::new(Whole(file)), catalog: Catalog::of(&[(piece.name(), 0)]) };
+        let [Ok(Some(theirs)), Ok(Some(ours))] = [&stored, &turn.local].map(|it| it.any_header(number))
+        else {
+            return Ok(false);
+        };
+        self.is_ours = theirs == ours && ours.height.epoch() == self.epoch && number + 1 >= first_end;
+        Ok(theirs != ours)
     }
 
     /// Deletes the next of the store's snapshots if it is damaged, so that a node uploads one in its place.
@@ -210,7 +265,7 @@ impl Remote {
                 && let Ok(Ok(length)) = open().and_then(check_snapshot)
                 && let Ok(file) = open()
             {
-                turn.store.put(self.epoch, &name.file(), &mut Whole(file.take(length)))?;
+                turn.store.put(self.epoch, &name.file(), &mut Exact(file.take(length)))?;
                 self.snapshots.insert(name);
             }
         }

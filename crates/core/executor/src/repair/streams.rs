@@ -5,9 +5,9 @@ use std::io::{self, Read, Take};
 use crate::snapshot;
 
 /// Fails if the file ends before its limit. One that is removed while it is open is first cut down.
-pub struct Whole<R>(pub Take<R>);
+pub struct Exact<R>(pub Take<R>);
 
-impl<R: Read> Read for Whole<R> {
+impl<R: Read> Read for Exact<R> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         match self.0.read(buffer)? {
             0 if self.0.limit() > 0 && !buffer.is_empty() => {
@@ -49,10 +49,10 @@ mod tests {
 
     #[test]
     fn a_file_that_shrinks_is_not_sent_as_whole_and_a_broken_download_is_not_damage() {
-        let copy = |length| io::copy(&mut Whole([7; 100].take(length)), &mut io::sink());
+        let copy = |length| io::copy(&mut Exact([7; 100].take(length)), &mut io::sink());
         assert_eq!(copy(100).unwrap(), 100);
         copy(101).unwrap_err();
         check_snapshot(&[7; 100][..]).unwrap().unwrap_err();
-        check_snapshot(Whole([7; 100].take(101))).unwrap_err();
+        check_snapshot(Exact([7; 100].take(101))).unwrap_err();
     }
 }

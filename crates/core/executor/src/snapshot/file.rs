@@ -89,9 +89,25 @@ impl<W: Write> Write for Checksummed<W> {
 
 /// Returns the length of the file.
 pub fn write(output: &mut dyn Write, genesis: &Genesis, anchor: &Anchor, state: Snapshot) -> io::Result<u64> {
+    with_checksum(output, |file| (MAGIC, genesis, anchor).serialize(file).and_then(|()| state.write_to(file)))
+}
+
+/// The same in version 1, for a state that is still under the rules of release 0.1.0.
+pub fn write_released(
+    output: &mut dyn Write,
+    genesis: &Genesis,
+    anchor: &Anchor,
+    state: &tidewater_released::Engine,
+) -> io::Result<u64> {
+    with_checksum(output, |file| state.write([genesis.operator, genesis.oracle], anchor, file))
+}
+
+fn with_checksum<'a>(
+    output: &'a mut dyn Write,
+    content: impl FnOnce(&mut BufWriter<Checksummed<&'a mut dyn Write>>) -> io::Result<()>,
+) -> io::Result<u64> {
     let mut buffered = BufWriter::with_capacity(BUFFER_BYTES, Checksummed::new(output));
-    (MAGIC, genesis, anchor).serialize(&mut buffered)?;
-    state.write_to(&mut buffered)?;
+    content(&mut buffered)?;
     let Checksummed { output, hasher, length } = buffered.into_inner().map_err(|error| error.into_error())?;
     output.write_all(&hasher.finalize().to_le_bytes())?;
     Ok(length + 4)

@@ -26,7 +26,7 @@ use tidewater_types::venue::Genesis;
 use tidewater_types::{Micros, UnixMillis};
 
 pub use self::download::{Download, Downloaded};
-pub use self::file::{LoadError, Name, check, load, write};
+pub use self::file::{LoadError, Name, check, load, write, write_released};
 pub use self::server::SnapshotServer;
 use crate::history::History;
 use crate::runner::Runner;
@@ -248,6 +248,15 @@ impl Snapshots {
             }
             self.prune(disk, history);
         }
+        // Beside a later first block, the genesis would say that blocks are missing.
+        let is_discarded =
+            history.is_full() && history.catalog().held(Kind::Input).first().is_some_and(|run| run.start > 1);
+        if is_discarded
+            && self.stored.len() > 2
+            && self.stored.keys().next().is_some_and(|name| name.height.0 == 0)
+        {
+            self.prune(disk, history);
+        }
     }
 
     /// Keeps the newest two, and the older ones that a replay needs: to reach any block within
@@ -265,7 +274,7 @@ impl Snapshots {
                     || !catalog.covers(Piece::new(Kind::Input, kept..first))
                     || has_records(kept..first) && !has_records(first..next)
             });
-            if is_needed && !(history.discards() && first < oldest_input) {
+            if is_needed && !(history.is_full() && first < oldest_input) {
                 kept = Some(first);
             } else {
                 disk.remove(&pair[0].file());

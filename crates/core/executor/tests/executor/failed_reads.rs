@@ -121,8 +121,10 @@ fn a_read_that_fails_is_told_from_damage() {
     assert_eq!(fault(), Fault::Damaged);
     fs::remove_file(&path).unwrap();
     assert_eq!(fault(), Fault::Lost);
-    fs::create_dir(&path).unwrap();
-    assert_eq!(fault(), Fault::Passing);
+    let offset_beyond_any_file = [&b"TWPIECE\x01\x03\0\0\0"[..], &[0xff; 48]].concat();
+    fs::write(&path, offset_beyond_any_file).unwrap();
+    assert!(fault().needs_another_copy());
+    assert_eq!(Fault::of(&io::Error::from_raw_os_error(EMFILE)), Fault::Passing);
 }
 
 #[test]

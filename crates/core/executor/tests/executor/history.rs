@@ -86,7 +86,7 @@ fn a_replica_that_jumped_never_guesses_and_then_fills_its_gap() {
     world.assert_agreed();
     assert_fate_unavailable(&mut world, ran);
     assert_eq!(header(&mut world, Height(missed.0 + 9)), Answer::Error(QueryError::Unavailable));
-    assert_eq!(world.metric(NODE, "archive_awaits_input"), 1.0);
+    assert_eq!(world.metric(NODE, "archive_awaits_input") + world.metric(NODE, "archive_fetching"), 2.0);
 
     // Its primary may vote on the snapshot, but must not prune by it.
     assert!(world.node(NODE).reported_snapshot >= world.base);

@@ -126,7 +126,7 @@ fn a_damaged_first_snapshot_is_made_again() {
     let first = world.files(NODE, "snapshot").remove(0);
     damage(&world.node(NODE).disk, &first);
     let copy = Arc::new(world.node(NODE).disk.copy());
-    assert!(matches!(verify(copy, Some(Height(1)), None, |_| {}), Err(VerifyError::Unusable(_))));
+    assert!(matches!(verify(copy, Some(Height(1)), None, |_| {}), Err(VerifyError::Mismatch(_))));
     world.run_ms(30_000);
     assert_eq!(world.metric(NODE, "archive_replaced_snapshots_total"), 1.0);
     world.assert_whole(NODE);
@@ -147,9 +147,26 @@ fn a_damaged_old_snapshot_gives_way_to_a_sound_one_from_a_peer() {
     damage(&world.node(NODE).disk, &oldest[0]);
     damage(&world.node(executor(1)).disk, &oldest[1]);
     let verified = |world: &mut World| verify(Arc::new(world.node(NODE).disk.copy()), None, None, |_| {});
-    assert!(matches!(verified(&mut world), Err(VerifyError::Unusable(_))));
+    assert!(matches!(verified(&mut world), Err(VerifyError::Mismatch(_))));
     world.run_ms(60_000);
     assert_eq!(world.metric(NODE, "archive_replaced_snapshots_total"), 1.0);
     assert!(!world.files(NODE, "snapshot").contains(&oldest[0]));
     assert!(verified(&mut world).unwrap().hashed_blocks < 350, "{:?}", world.files(NODE, "snapshot"));
+}
+
+#[test]
+fn what_lies_before_many_lasting_gaps_is_fetched() {
+    let often = Retention { snapshot_every_ms: 20, ..Retention::default() };
+    let mut world = World::with_venue(2, often);
+    world.trade_ms(3_000, 1);
+    world.kill(NODE);
+    let disk = world.kill(executor(1));
+    let input = disk.handle().list().unwrap().into_iter().filter(|(name, _)| name.starts_with("input"));
+    assert!(input.skip(2).step_by(2).map(|(name, _)| remove(&disk, &name)).count() > 64);
+    prune(&mut world);
+    world.base -= 3;
+    world.start_replica(1, often, disk);
+    world.start_replica(0, often, Default::default());
+    world.wait_ms(5_000);
+    assert_eq!(world.files(NODE, "input").first(), world.files(executor(1), "input").first());
 }

@@ -138,3 +138,22 @@ fn a_damaged_snapshot_in_the_store_is_found_and_replaced() {
     world.run_ms(3_000);
     assert!(store.reach().unwrap()[&first] == sound);
 }
+
+#[test]
+fn another_history_of_the_same_epoch_is_neither_changed_nor_counted_on() {
+    let (mut abandoned, store) = venue(1, frequent());
+    abandoned.trade_ms(3_000, 1);
+    let before = store.reach().unwrap().clone();
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(1_500, 2);
+    let disk = world.kill(executor(0));
+    world.store = Some(store.clone());
+    world.start_replica(0, frequent(), disk);
+    world.trade_ms(4_000, 2);
+    let (beside, rest): (BTreeMap<_, _>, _) =
+        store.reach().unwrap().clone().into_iter().partition(|(name, _)| name.starts_with("attempt-1-"));
+    assert!(rest == before);
+    *store.reach().unwrap() =
+        beside.into_iter().map(|(name, file)| (name.replace("attempt-1-", ""), file)).collect();
+    assert!(store.verified() > 400);
+}

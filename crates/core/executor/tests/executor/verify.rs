@@ -99,3 +99,50 @@ fn blocks_without_input_are_checked_by_their_hashes() {
         }
     }
 }
+
+#[test]
+fn a_missing_start_a_missing_end_and_missing_fates_are_gaps() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(3_000, 1);
+    world.set_clock_back(60_000);
+    world.trade_ms(14_000, 1);
+    let (input, records) = (world.files(executor(0), "input"), world.files(executor(0), "records"));
+    let (first, last) =
+        ([&*input[0], &*records[0]], [&*input[input.len() - 1], &*records[records.len() - 1]]);
+    let disk = world.kill(executor(0));
+    check(&disk, None, None).unwrap();
+    for lost in [&first[..], &last, &["fates"], &["snapshot"]] {
+        let disk = disk.copy();
+        lost.iter().for_each(|name| remove(&disk, name));
+        let result = check(&disk, None, None);
+        assert!(
+            matches!(result, Err(VerifyError::Missing(_) | VerifyError::Mismatch(_))),
+            "{lost:?}: {result:?}"
+        );
+    }
+}
+
+#[test]
+fn damage_to_any_one_file_is_found() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(2_000, 1);
+    world.set_clock_back(60_000);
+    world.trade_ms(2_000, 1);
+    for name in world.files(executor(0), "").into_iter().filter(|name| name != "hashes") {
+        let disk = world.node(executor(0)).disk.copy();
+        damage(&disk, &name);
+        assert!(matches!(check(&disk, None, None), Err(VerifyError::Mismatch(_))), "{name}");
+    }
+}
+
+#[test]
+fn an_archive_that_discards_verifies_at_any_time() {
+    let retention = tidewater_executor::Retention { discard_beyond_mb: Some(1), ..frequent() };
+    let mut world = World::with_venue(1, retention);
+    let mut first = Height(0);
+    for _ in 0..20 {
+        world.trade_ms(1_000, 40);
+        first = check(&world.node(executor(0)).disk.copy(), None, None).unwrap().first;
+    }
+    assert!(first > Height(500));
+}

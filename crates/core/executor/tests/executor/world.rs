@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 use tidewater_archive::Store;
-use tidewater_executor::{Backlog, Executor, Retention, Role};
+use tidewater_executor::{Backlog, Executor, Retention, Role, SetAside};
 use tidewater_store::FakeDisk;
 use tidewater_types::batch::{Batch, LaneId, LaneKind, Routed};
 use tidewater_types::block::BlockHeader;
@@ -69,6 +69,9 @@ pub struct World {
     /// For nodes that start from now on.
     pub backlog: Backlog,
     pub store: Option<Arc<dyn Store>>,
+    /// For the next node to start.
+    pub set_aside: Option<Box<dyn SetAside>>,
+    set_back_ms: u64,
     next: Anchor,
     links: BTreeSet<(NodeId, NodeId)>,
     dials: BTreeSet<(NodeId, NodeId)>,
@@ -95,6 +98,8 @@ impl World {
             tamper: |_, _| {},
             backlog: Backlog::default(),
             store: None,
+            set_aside: None,
+            set_back_ms: 0,
             next,
             links: BTreeSet::new(),
             dials: BTreeSet::new(),
@@ -105,7 +110,7 @@ impl World {
     }
 
     pub fn time(&self) -> UnixMillis {
-        START_MS + self.now_us / 1_000
+        START_MS + self.now_us / 1_000 - self.set_back_ms
     }
 
     pub fn start_replica(&mut self, replica: u8, retention: Retention, disk: FakeDisk) {
@@ -117,6 +122,9 @@ impl World {
         machine = machine.with_backlog(self.backlog);
         if let Some(store) = self.store.clone() {
             machine = machine.with_store(store, id.replica().map_or(0, |replica| replica.0.into()));
+        }
+        if let Some(folder) = self.set_aside.take() {
+            machine = machine.with_set_aside(folder);
         }
         let node = Node {
             machine,
@@ -199,6 +207,21 @@ impl World {
         self.next.height.0 += u64::from(seal);
         self.chain.push(Arc::new(self.next.clone()));
         self.settle();
+    }
+
+    /// The chain goes on from the anchor at `index`, and its next block is of a new epoch.
+    pub fn begin_epoch(&mut self, index: u64, epoch: u16) {
+        self.chain.truncate(index as usize + 1);
+        self.next = Anchor::clone(&self.chain[index as usize]);
+        self.next.height = self.next.height.in_epoch(Epoch(epoch));
+        (0..7).for_each(|author| self.restart_worker(author));
+        self.commit(true);
+    }
+
+    /// Sets the venue's clock back, in the next epoch.
+    pub fn set_clock_back(&mut self, by_ms: u64) {
+        self.set_back_ms += by_ms;
+        self.begin_epoch(self.next.id.index, self.next.height.epoch().0 + 1);
     }
 
     /// Seals a block every 10 ms for this long.

@@ -10,6 +10,8 @@ use tidewater_config::{Mistake, durable, read_toml};
 use tidewater_types::{Epoch, Height};
 
 const NAME: &str = "backup.toml";
+/// An empty file that is made first and removed last.
+pub(super) const UNFINISHED: &str = "unfinished";
 const VERSION: u32 = 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,6 +33,17 @@ impl Manifest {
 
     pub(super) fn save(&self, folder: &Path) -> Result<()> {
         Ok(durable::replace(&folder.join(NAME), &toml::to_string(self)?)?)
+    }
+
+    /// Fails if `folder` is a part of a backup, which must not pass for a copy of an archive.
+    pub fn check_finished(folder: &Path) -> Result<()> {
+        let has_logs = folder.join("logs/primary").exists();
+        ensure!(
+            !folder.join(UNFINISHED).exists() && (!has_logs || folder.join(NAME).exists()),
+            "the backup in {} was interrupted, or has lost its {NAME}. Take another",
+            folder.display()
+        );
+        Ok(())
     }
 
     /// `None` if `folder` was not made by `tidewater backup`.

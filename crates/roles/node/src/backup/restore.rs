@@ -5,27 +5,26 @@
 
 use std::os::unix::fs::{MetadataExt, lchown};
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::time::Duration;
-use std::{fs, io, thread};
+use std::{fs, io};
 
 use anyhow::{Context, Result, bail, ensure};
 use tidewater_config::tls::Authority;
 use tidewater_config::{ClusterFile, Restore};
-use tidewater_ordering::Primary;
-use tidewater_store::RealDisk;
 use tidewater_types::epoch::Lineage;
 use tidewater_types::{Epoch, Height, NodeId};
 
+use super::nodes_here;
 use super::source::Source;
-use super::{copy, nodes_here, roll_forward};
+use super::staging::Staged;
 use crate::data::Data;
 use crate::marks::Marks;
 
 pub struct Restored {
     pub epoch: Epoch,
-    /// The venue gets back every block up to this one, and any more that the backup's input or logs hold.
+    /// The venue gets back every block up to this one.
     pub height: Height,
+    /// The backup's logs may name later messages, which they do not hold.
+    pub is_cut: bool,
     /// The cluster file has changed, and hosts need it.
     pub planned: bool,
     /// The processes that were given the backup.
@@ -34,14 +33,21 @@ pub struct Restored {
     pub discarded: Vec<PathBuf>,
 }
 
-/// `shards` is the number of workers a replica from now on, if that is to change.
+/// Whether this is the operator's folder, where a restore chooses its epoch.
+pub fn plans_here(cluster: &ClusterFile) -> bool {
+    cluster.folder.ca_key().exists() || nodes_here(cluster).next().is_none()
+}
+
+/// `shards` is the number of workers a replica from now on, if that is to change. Epochs up to `used` are known to
+/// be taken.
 pub fn restore(
     cluster: &ClusterFile,
     backup: &Path,
     archive_only: bool,
     shards: Option<u8>,
+    used: Epoch,
 ) -> Result<Restored> {
-    let planned = cluster.folder.secrets().exists() || nodes_here(cluster).next().is_none();
+    let planned = plans_here(cluster);
     let resharded = shards.filter(|&shards| shards != cluster.shards);
     ensure!(
         planned || resharded.is_none(),
@@ -58,8 +64,8 @@ pub fn restore(
         nodes_here(cluster).filter(|node| !matches!(node, NodeId::Gateway(_))).collect();
     let lock = |&node: &NodeId| Data::lock(cluster, node).context("stop every node here first");
     let folders: Vec<Data> = nodes.iter().map(lock).collect::<Result<_>>()?;
-    let source = Source::open(cluster, backup, archive_only)
-        .with_context(|| format!("cannot restore {}", backup.display()))?;
+    let failure = || format!("cannot restore {}", backup.display());
+    let source = Source::open(cluster, backup, archive_only).with_context(failure)?;
     ensure!(
         !source.has_logs() || source.shards() == usize::from(cluster.shards),
         "the backup holds the logs of {} workers, which {} cannot run. Back up a replica that is running, or give \
@@ -76,33 +82,36 @@ pub fn restore(
         known = held.into_iter().max_by_key(|it| (it.epoch, it.begun)).unwrap_or(known);
     }
 
-    let epoch =
-        if planned { plan(cluster, &source, known.epoch)? } else { check_plan(cluster, &source, known)? };
-    let backup = u32::from_be_bytes(*source.digest.0.first_chunk().expect("a digest is longer"));
-    let lineage = Lineage { epoch, backup, since: epoch, begun: false };
+    let named = (!planned).then(|| check_plan(cluster, &source, known)).transpose()?;
+    let staged = Staged::new(cluster, &source, &nodes).with_context(failure)?;
+    let epoch = named.map_or_else(|| plan(cluster, &source, known.epoch.max(used)), Ok)?;
+    let lineage =
+        lineage_of(&Restore { epoch, backup: source.digest.to_string() }).expect("a digest is in hex");
     // From here on, a node that is started too soon finds data of an ended epoch, and sets it aside.
     for &node in &nodes {
         let marks = Marks::of(&cluster.folder, node);
         marks.set_lineage(lineage).and_then(|()| marks.set_stored(0))?;
     }
     let mut discarded = Vec::new();
-    for (&node, data) in nodes.iter().zip(&folders) {
+    for data in &folders {
         discarded.extend(data.discard()?);
         data.mark(Lineage::default())?;
-        for (name, path) in source.files_for(node) {
-            copy(path, &data.path.join(name))
-                .with_context(|| format!("cannot copy {} to {}", path.display(), data.path.display()))?;
-        }
     }
-    if !source.has_logs() {
-        nodes.iter().try_for_each(|&node| start_chain(cluster, node))?;
-    }
+    staged.put_in_place().context("cannot put the restored files in place")?;
     folders.iter().try_for_each(|data| data.mark(lineage))?;
     for &node in &nodes {
         hand_over(cluster, node).context("cannot give the restored files to the folder's owner")?;
     }
     nodes.retain(|node| !matches!(node, NodeId::Executor(_)));
-    Ok(Restored { epoch, height: source.height, planned, nodes, discarded })
+    let height = staged.logs.map_or(staged.archived, |logs| logs.height);
+    let is_cut = source.has_logs() && staged.logs.is_none_or(|logs| logs.is_cut);
+    Ok(Restored { epoch, height, is_cut, planned, nodes, discarded })
+}
+
+/// Where a node stands that has been given this restore. `None` if the backup's hash is malformed.
+pub(crate) fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
+    let backup = u32::from_str_radix(backup.get(..8)?, 16).ok()?;
+    Some(Lineage { epoch: *epoch, backup, since: *epoch, begun: false })
 }
 
 /// Root may restore, and the node runs as the owner of the host's folder.
@@ -150,17 +159,4 @@ fn check_plan(cluster: &ClusterFile, source: &Source, known: Lineage) -> Result<
     );
     ensure!(*backup == source.digest.to_string(), "{} names another backup. {advice}", path.display());
     Ok(*epoch)
-}
-
-/// With no logs, a primary's chain begins at the last block of its executor's archive.
-fn start_chain(cluster: &ClusterFile, node: NodeId) -> Result<()> {
-    if !matches!(node, NodeId::Executor(_) | NodeId::Follower(_)) {
-        return Ok(());
-    }
-    let anchor =
-        roll_forward(cluster, &cluster.folder.data(node)).context("the backup cannot be restored")?;
-    let Some(replica) = node.replica() else { return Ok(()) };
-    let disk = RealDisk::open(&cluster.folder.data(NodeId::Primary(replica)), Arc::new(|| {}))?;
-    let anchor = Arc::new(anchor.with_shards(cluster.shards));
-    Ok(Primary::seed(Box::new(disk), cluster.shards, anchor, || thread::sleep(Duration::from_millis(1)))?)
 }

@@ -8,7 +8,7 @@ use anyhow::{Context, Result, bail, ensure};
 use tidewater_archive::Piece;
 use tidewater_config::{ClusterFile, MAX_SHARDS, NodeName};
 use tidewater_executor::newest_snapshot;
-use tidewater_types::{Digest, Epoch, Height, NodeId, ReplicaId, Shard, codec};
+use tidewater_types::{Digest, Epoch, NodeId, ReplicaId, Shard, codec};
 
 use super::manifest::{Manifest, hash};
 use crate::data;
@@ -38,16 +38,16 @@ pub(super) fn list(node: NodeId, folder: &Path) -> io::Result<Listing> {
     Ok(files.filter(|(_, path)| !path.is_dir()).collect())
 }
 
-/// Whether it is a piece of the archive or a snapshot, which never change once they have their names.
+/// Whether it is a piece, a snapshot or a table of release 0.1.0, which never change once they have their names.
 pub(super) fn is_archived(name: &String) -> bool {
-    Piece::parse(name).is_some() || newest_snapshot([name]).is_some()
+    Piece::parse(name).is_some() || newest_snapshot([name]).is_some() || tidewater_upgrade::is_table(name)
 }
 
 pub(super) struct Source {
     pub files: Listing,
     pub epoch: Epoch,
-    /// Of its newest snapshot.
-    pub height: Height,
+    /// The folder of its pieces and snapshots.
+    pub archive: PathBuf,
     /// Of the names and contents of all its files.
     pub digest: Digest,
 }
@@ -56,6 +56,7 @@ impl Source {
     /// Reads all of it. With `archive_only` its logs are left out.
     pub(super) fn open(cluster: &ClusterFile, path: &Path, archive_only: bool) -> Result<Self> {
         ensure!(path.is_dir(), "it is no folder. If it is a tar file, unpack it into one");
+        Manifest::check_finished(path)?;
         let manifest = Manifest::load(path)?;
         let (mut files, epoch) = match &manifest {
             Some(manifest) => {
@@ -75,7 +76,9 @@ impl Source {
             .map(|(name, path): (_, &PathBuf)| Ok((name, hash(name, path.as_path())?)))
             .collect::<Result<_>>()?;
         let digest = Digest::of(&codec::encode(&hashes));
-        Ok(Self { files, epoch: epoch.max(height.epoch()), height, digest })
+        let beside = files.iter().find(|(name, _)| !name.contains('/')).and_then(|(_, path)| path.parent());
+        let archive = beside.unwrap_or(path).to_owned();
+        Ok(Self { files, epoch: epoch.max(height.epoch()), archive, digest })
     }
 
     pub(super) fn has_logs(&self) -> bool {

@@ -6,15 +6,15 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use tidewater_archive::Piece;
 use tidewater_config::ClusterFile;
-use tidewater_executor::newest_snapshot;
+use tidewater_executor::{check_file, newest_snapshot};
+use tidewater_store::Folder;
 use tidewater_types::disk::Files;
 use tidewater_types::{Epoch, NodeId};
 
-use super::manifest::{Manifest, hash};
+use super::manifest::{Manifest, UNFINISHED, hash};
 use super::source::{self, Listing};
-use super::{copy, nodes_here, roll_forward};
+use super::{copy, logs, nodes_here, settle_archive};
 use crate::data::{self, Data};
 
 /// The executor or follower to back up: that of the process `named`, or the first that has data here.
@@ -53,7 +53,7 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
     let mut names = Vec::new();
     if stopped.is_empty() {
         copy_archive(node, &folder, to)?;
-        roll_forward(cluster, to)
+        settle_archive(cluster, to, None)
             .with_context(|| format!("{} is of no use as a backup", folder.display()))?;
         names = data::names(to)?;
     } else {
@@ -64,6 +64,10 @@ fn copy_node(cluster: &ClusterFile, node: NodeId, to: &Path) -> Result<Manifest>
             }
             File::open(to.join(source::part(node)))?.sync_all()?;
         }
+        logs::check_whole(to).context("back up another replica")?;
+        tidewater_upgrade::upgrade_folder(node, to)?;
+        names.retain(|name| name.contains('/'));
+        names.extend(data::names(to)?.into_iter().filter(|name| to.join(name).is_file()));
     }
     ensure!(data::lineage(&folder)?.epoch == epoch, "a new epoch began during the backup. Take another");
     finish(cluster, epoch, names, to)
@@ -79,13 +83,14 @@ fn copy_files(cluster: &ClusterFile, archive: &dyn Files, to: &Path) -> Result<M
         let mut file = File::create(to.join(&name))?;
         let copied = archive.open(&name).and_then(|mut from| io::copy(&mut from, &mut file));
         copied.and_then(|_| file.sync_all()).with_context(|| format!("cannot copy {name}"))?;
-        check_piece(&name, to).with_context(|| format!("{name} is damaged"))?;
+        check_file(&Folder(to.to_owned()), &name).with_context(|| format!("{name} is damaged"))?;
     }
-    let anchor = roll_forward(cluster, to).context("the archive is of no use as a backup")?;
+    let anchor = settle_archive(cluster, to, None).context("the archive is of no use as a backup")?;
     finish(cluster, anchor.height.epoch(), data::names(to)?, to)
 }
 
-/// A failure leaves `to` empty, since `restore` would take a part of a backup for a copy of an archive.
+/// A part of a backup must not pass for a copy of an archive. So `to` is marked until it is whole, and a failure
+/// leaves it empty.
 fn fill(to: &Path, copy: impl FnOnce() -> Result<Manifest>) -> Result<Manifest> {
     DirBuilder::new()
         .recursive(true)
@@ -93,26 +98,39 @@ fn fill(to: &Path, copy: impl FnOnce() -> Result<Manifest>) -> Result<Manifest> 
         .create(to)
         .with_context(|| format!("cannot make {}", to.display()))?;
     ensure!(data::names(to)?.is_empty(), "{} is not empty", to.display());
-    copy().inspect_err(|_| {
-        for path in data::names(to).unwrap_or_default().iter().map(|name| to.join(name)) {
-            let _ = if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) };
+    let sync = || File::open(to)?.sync_all();
+    File::create(to.join(UNFINISHED)).and_then(|_| sync())?;
+    let copied = copy();
+    if copied.is_err() {
+        for path in data::names(to)?.iter().filter(|&name| name != UNFINISHED).map(|name| to.join(name)) {
+            if path.is_dir() { fs::remove_dir_all(path) } else { fs::remove_file(path) }?;
         }
-    })
+    }
+    fs::remove_file(to.join(UNFINISHED)).and_then(|()| sync())?;
+    copied
 }
 
 fn finish(cluster: &ClusterFile, epoch: Epoch, names: Vec<String>, to: &Path) -> Result<Manifest> {
     let height = newest_snapshot(&names).context("there is no snapshot to back up")?;
-    let files =
-        names.into_iter().map(|name| Ok((name.clone(), hash(&to.join(name))?))).collect::<Result<_>>()?;
+    let files = names
+        .into_iter()
+        .filter(|name| name != UNFINISHED)
+        .map(|name| Ok((name.clone(), hash(&to.join(name))?)))
+        .collect::<Result<_>>()?;
     let manifest = Manifest::new(cluster.venue_id().to_string(), epoch, height, files);
     manifest.save(to)?;
     Ok(manifest)
 }
 
-/// A running node removes a file only once a newer one covers it, so this ends with a pass that missed none.
+/// A running node removes a file only to discard it or once a newer one covers it, so this ends with a pass that missed none.
 fn copy_archive(node: NodeId, folder: &Path, to: &Path) -> Result<()> {
     loop {
         let mut listing: Listing = source::list(node, folder)?;
+        // What the node has discarded since could leave a gap behind it.
+        let mut copied = data::names(to)?.into_iter().filter(source::is_archived);
+        copied.try_for_each(|name| {
+            if listing.contains_key(&name) { Ok(()) } else { fs::remove_file(to.join(name)) }
+        })?;
         listing.retain(|name, _| source::is_archived(name) && !to.join(name).exists());
         let mut is_whole = true;
         for (name, path) in listing {
@@ -132,13 +150,10 @@ fn copy_archive(node: NodeId, folder: &Path, to: &Path) -> Result<()> {
     }
 }
 
-/// A piece's checksums are checked on the copy.
+/// The checksums of a piece or a snapshot are checked on the copy.
 fn copy_whole(name: &str, path: &Path, to: &Path) -> Result<()> {
     copy(path, &to.join(name))
         .with_context(|| format!("cannot copy {} to {}", path.display(), to.display()))?;
-    check_piece(name, to).with_context(|| format!("{} is damaged. Back up another replica", path.display()))
-}
-
-fn check_piece(name: &str, folder: &Path) -> io::Result<()> {
-    Piece::parse(name).map_or(Ok(()), |piece| tidewater_archive::check(piece, &fs::read(folder.join(name))?))
+    check_file(&Folder(to.to_owned()), name)
+        .with_context(|| format!("{} is damaged. Back up another replica", path.display()))
 }

@@ -21,6 +21,10 @@ impl<S: Store> Store for StoreFrom<S> {
         self.store.get(epoch.max(self.epoch), name)
     }
 
+    fn open(&self, epoch: Epoch, name: &str) -> io::Result<Box<dyn Read + '_>> {
+        self.store.open(epoch.max(self.epoch), name)
+    }
+
     fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()> {
         self.store.put(epoch.max(self.epoch), name, content)
     }

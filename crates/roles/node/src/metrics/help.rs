@@ -17,6 +17,7 @@ archive_damaged_pieces       Damaged archive files that await repair
 archive_deferred_blocks      Blocks whose records were left to be rebuilt later, because of load
 archive_fetched_pieces       Archive files fetched from a peer or the store
 archive_awaits_input         1 while the archive lacks input that another node may have
+archive_fetching             1 while the archive lacks anything old that may yet be fetched or made again
 archive_gaps                 Ranges of blocks that the archive lacks
 archive_lag_seconds          The span of executed blocks that are not archived yet
 archive_replaced_snapshots   Damaged snapshots that were replaced by a peer's

@@ -1,0 +1,72 @@
+//! Where two archives of one venue part ways.
+
+use tidewater_types::Height;
+use tidewater_types::block::BlockHeader;
+
+use crate::{Archive, Fault, Kind, Ranges, ReadError};
+
+impl Archive {
+    /// The numbers of the blocks whose input or records are here.
+    pub fn numbers(&self) -> Ranges {
+        self.catalog.held(Kind::Input) | self.catalog.held(Kind::Records)
+    }
+
+    /// The header of the block with this number, from its records or else from its input. `None` if neither is
+    /// here and sound.
+    pub fn any_header(&self, number: u64) -> Result<Option<BlockHeader>, ReadError> {
+        let at = Height(number);
+        match unless_lacking(self.header(at))? {
+            None => Ok(unless_lacking(self.replay(at))?.map(|replay| replay.header)),
+            header => Ok(header),
+        }
+    }
+
+    pub fn newest_header(&self) -> Result<Option<BlockHeader>, ReadError> {
+        self.numbers().last().map_or(Ok(None), |last| self.any_header(last.end - 1))
+    }
+
+    /// The number of the newest block of `other` that is shown to be on this archive's chain, or 0. All of its
+    /// earlier blocks then are too.
+    pub fn last_shared_with(&self, other: &Self) -> Result<u64, ReadError> {
+        let (ours, theirs) = (self.numbers(), other.numbers());
+        let is_shared = |number: u64| -> Result<bool, ReadError> {
+            let Some(next) = ours.overlapping(number..u64::MAX).next().map(|run| run.start.max(number))
+            else {
+                return Ok(false);
+            };
+            let (Some(ours), Some(theirs)) = (self.any_header(next)?, other.any_header(number)?) else {
+                return Ok(false);
+            };
+            Ok(match next - number {
+                0 => ours == theirs,
+                1 => ours.parent == theirs.digest(),
+                // An epoch has one chain.
+                _ => ours.height.epoch() == theirs.height.epoch(),
+            })
+        };
+        let mut last = 0;
+        for run in (&ours & &theirs).iter() {
+            let (mut shared, mut parted) = (run.start - 1, run.end);
+            while parted - shared > 1 {
+                let middle = shared.midpoint(parted);
+                if is_shared(middle)? { shared = middle } else { parted = middle }
+            }
+            last = if shared >= run.start { shared } else { last };
+        }
+        let theirs_alone = theirs.iter().flat_map(|run| ours.gaps(run));
+        for number in theirs_alone.map(|run| run.end - 1) {
+            if number > last && is_shared(number)? {
+                last = number;
+            }
+        }
+        Ok(last)
+    }
+}
+
+fn unless_lacking<T>(read: Result<T, ReadError>) -> Result<Option<T>, ReadError> {
+    match read {
+        Err(ReadError::Missing(..)) => Ok(None),
+        Err(ReadError::Damaged(_, error)) if Fault::of(&error).needs_another_copy() => Ok(None),
+        read => read.map(Some),
+    }
+}

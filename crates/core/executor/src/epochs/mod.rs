@@ -1,0 +1,97 @@
+//! What an epoch inherits: all of an earlier archive that lies before the fork.
+//!
+//! A new epoch gives an undone block's number to another block, so a node sets its folder aside and the store begins
+//! a new one. Only the new chain can say where it forked, by the hashes in its headers.
+//!
+//! | module | job |
+//! |---|---|
+//! | `set_aside` | a node takes back what it set aside |
+//! | `joined` | a reader sees the store's folders as one archive |
+
+mod joined;
+mod set_aside;
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, cut};
+use tidewater_types::disk::Files;
+use tidewater_types::key::{KEY_LIFETIME_MS, shift};
+
+pub use self::joined::join_epochs;
+pub use self::set_aside::{Reclaim, SetAside};
+use crate::snapshot::Name;
+
+/// A take that waits its turn runs after its deadline, so this many of the last pieces of fates are read for one.
+const FATES_TO_READ: usize = 8;
+
+/// The folder of an epoch that has ended.
+#[derive(Clone)]
+struct Former {
+    archive: Archive,
+    /// Oldest first, with their lengths.
+    snapshots: Vec<(Name, u64)>,
+}
+
+/// The part of a [`Former`] that is still true.
+#[derive(Default)]
+struct Inherited {
+    pieces: Vec<(Piece, u64)>,
+    /// The starts of the pieces that reach past the fork.
+    cut: Vec<(Piece, Vec<u8>)>,
+    snapshots: Vec<(Name, u64)>,
+}
+
+impl Former {
+    fn open(files: Arc<dyn Files>) -> io::Result<Self> {
+        let listing = files.list()?;
+        let mut snapshots: Vec<_> =
+            listing.iter().filter_map(|(file, length)| Some((Name::parse(file)?, *length))).collect();
+        snapshots.sort_unstable();
+        Ok(Self { archive: Archive { files, catalog: Catalog::of(&listing) }, snapshots })
+    }
+
+    fn last_number(&self) -> u64 {
+        self.archive.numbers().last().map_or(0, |last| last.end - 1)
+    }
+
+    /// All that speaks only of the blocks up to the number `last`, and that `is_wanted`.
+    fn up_to(&self, last: u64, is_wanted: impl Fn(Piece) -> bool) -> io::Result<Inherited> {
+        let snapshots = self.snapshots.iter().copied().filter(|(name, _)| name.height.number() <= last);
+        let mut inherited = Inherited { snapshots: snapshots.collect(), ..Inherited::default() };
+        let retired_until = self.retired_until(last)?;
+        for kind in Kind::ALL {
+            let end = if kind == Kind::Fates { retired_until } else { last + 1 };
+            for (piece, length) in self.archive.catalog.reaching_into(Piece::new(kind, 0..end)) {
+                if piece.end <= end {
+                    inherited.pieces.extend(is_wanted(piece).then_some((piece, length)));
+                } else if kind != Kind::Fates && is_wanted(Piece { end, ..piece }) {
+                    match cut(&*self.archive.files, piece, end) {
+                        Err(error) if Fault::of(&error).needs_another_copy() => {}
+                        shorter => inherited.cut.push(shorter?),
+                    }
+                }
+            }
+        }
+        Ok(inherited)
+    }
+
+    /// A place in the fates below which nothing after the block `last` made a difference.
+    fn retired_until(&self, last: u64) -> io::Result<u64> {
+        let header = |number| self.archive.any_header(number).map_err(io::Error::other);
+        if last > 0 && last >= self.last_number() {
+            return Ok(u64::MAX);
+        }
+        let (Some(fork), Some(newest)) = (header(last)?, header(self.last_number())?) else { return Ok(0) };
+        let end = self.archive.catalog.held(Kind::Fates).last().map_or(0, |last| last.end);
+        // Each later epoch may have set the clock back once more.
+        let later_epochs = newest.height.epoch().0 - fork.height.epoch().0;
+        let shifted = (end - end % shift(1)).saturating_sub(shift(later_epochs.into()));
+        let expired = shifted + fork.time.saturating_sub(KEY_LIFETIME_MS);
+        let pieces =
+            self.archive.catalog.reaching_into(Piece::new(Kind::Fates, 0..expired)).map(|(piece, _)| piece);
+        let is_undone =
+            |&piece: &Piece| self.archive.last_block_in(piece).ok().is_none_or(|it| it > fork.height);
+        Ok(pieces.rev().take(FATES_TO_READ).filter(is_undone).last().map_or(expired, |piece| piece.start))
+    }
+}

@@ -1,0 +1,136 @@
+//! Takes back what this node set aside, as far as the new chain shows it to be true.
+//!
+//! Setting the clock back undoes no block. So if every epoch since a folder's was begun that way, all of the folder
+//! is true, even when no node has the blocks that would join the two.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::sync::{Arc, OnceLock};
+
+use tidewater_archive::{Archive, Kind, Piece};
+use tidewater_engine::Engine;
+use tidewater_types::disk::Files;
+use tidewater_types::{Epoch, Height};
+
+use super::{Former, Inherited};
+use crate::history::History;
+use crate::replayer::Replayer;
+use crate::snapshot::{Name, Snapshots};
+use crate::task::{Pending, finished};
+
+/// A folder that holds what this node had when an epoch ended. Every call blocks.
+pub trait SetAside: Send + Sync {
+    fn files(&self) -> io::Result<Arc<dyn Files>>;
+
+    /// Puts these files in the node's own folder, durably. Returns those that were not there already.
+    fn bring_back(&self, names: Vec<String>) -> io::Result<Vec<String>>;
+}
+
+struct Folder {
+    source: Box<dyn SetAside>,
+    /// With the [`undoings`] of its newest snapshot.
+    opened: OnceLock<(Former, Option<i64>)>,
+}
+
+/// What the node has and lacks.
+struct Own {
+    archive: Archive,
+    gaps: Vec<Piece>,
+    height: Height,
+    undoings: i64,
+    newest_snapshot: Option<Name>,
+}
+
+#[derive(Default)]
+pub struct Reclaim {
+    folders: Vec<Arc<Folder>>,
+    /// The archive's size and losses at the last try, and the epoch. Another is of use only once those change.
+    tried: Option<([u64; 3], u64, Epoch)>,
+    trying: Option<Pending<Vec<Inherited>>>,
+}
+
+/// How far restores and forced starts have raised the epoch.
+fn undoings(engine: &Engine) -> i64 {
+    i64::from(engine.header().height.epoch().0) - i64::from(engine.set_backs())
+}
+
+impl Reclaim {
+    pub fn add(&mut self, source: Box<dyn SetAside>) {
+        self.folders.push(Arc::new(Folder { source, opened: OnceLock::new() }));
+    }
+
+    /// Says whether a try is under way. Nothing need be fetched meanwhile, nor is anything known to be lost.
+    pub fn poll(&mut self, history: &mut History, snapshots: &mut Snapshots, engine: &Engine) -> bool {
+        for inherited in finished(&mut self.trying).into_iter().flatten() {
+            inherited.pieces.into_iter().for_each(|(piece, length)| history.note_stored(piece, length));
+            inherited.cut.into_iter().for_each(|(piece, file)| history.adopt_file(piece, file));
+            inherited.snapshots.into_iter().for_each(|(name, length)| snapshots.adopt(name, length));
+        }
+        let height = engine.header().height;
+        let now = (Kind::ALL.map(|kind| history.catalog().bytes(kind)), history.losses, height.epoch());
+        if !self.folders.is_empty() && self.trying.is_none() && self.tried.replace(now) != Some(now) {
+            let own = Own {
+                archive: history.archive(),
+                gaps: history.gaps(height.number()),
+                height,
+                undoings: undoings(engine),
+                newest_snapshot: snapshots.newest().map(|(name, _)| name),
+            };
+            if own.gaps.is_empty() {
+                return false;
+            }
+            let folders = self.folders.clone();
+            self.trying = Some(Pending::start(&mut *history.background, move || {
+                let warn = |error: &io::Error| tracing::warn!(%error, "cannot take back what was set aside");
+                folders.iter().filter_map(|folder| folder.reclaim(&own).inspect_err(warn).ok()).collect()
+            }));
+        }
+        self.trying.is_some()
+    }
+}
+
+impl Folder {
+    fn open(&self) -> io::Result<&(Former, Option<i64>)> {
+        if let Some(opened) = self.opened.get() {
+            return Ok(opened);
+        }
+        let former = Former::open(self.source.files()?)?;
+        let load = |(name, _): &(Name, u64)| Replayer::load(&*former.archive.files, &name.file()).ok();
+        let undoings = former.snapshots.iter().rev().find_map(load).map(|it| undoings(it.engine()));
+        Ok(self.opened.get_or_init(|| (former, undoings)))
+    }
+
+    /// Returns what it has brought back, and the pieces that it has cut, which are yet to be written.
+    fn reclaim(&self, own: &Own) -> io::Result<Inherited> {
+        let (former, undoings) = self.open()?;
+        if own.gaps.iter().all(|&gap| former.archive.catalog.reaching_into(gap).next().is_none()) {
+            return Ok(Inherited::default());
+        }
+        let mut last = own.archive.last_shared_with(&former.archive).map_err(io::Error::other)?;
+        let common = &own.archive.numbers() & &former.archive.numbers();
+        let newest = former.archive.newest_header().map_err(io::Error::other)?;
+        if *undoings == Some(own.undoings)
+            && newest.is_some_and(|newest| newest.height.epoch() < own.height.epoch())
+            && common.last().is_none_or(|common| common.end - 1 <= last)
+        {
+            last = former.last_number().min(own.height.number());
+        }
+        let mut inherited = former.up_to(last, |piece| own.gaps.iter().any(|gap| gap.overlaps(piece)))?;
+        let has_input = inherited.pieces.iter().any(|(piece, _)| piece.kind == Kind::Input);
+        // The newest snapshot says how far this node's own archive has been written.
+        inherited.snapshots.retain(|&(name, _)| has_input && Some(name) < own.newest_snapshot);
+        let pieces = inherited.pieces.iter().map(|(piece, _)| piece.name());
+        let names = pieces.chain(inherited.snapshots.iter().map(|(name, _)| name.file())).collect();
+        let brought: BTreeSet<String> = self.source.bring_back(names)?.into_iter().collect();
+        inherited.pieces.retain(|(piece, _)| brought.contains(&piece.name()));
+        inherited.snapshots.retain(|(name, _)| brought.contains(&name.file()));
+        if !brought.is_empty() {
+            tracing::info!(
+                files = brought.len(),
+                last_block = last,
+                "took back what the new epoch did not undo"
+            );
+        }
+        Ok(inherited)
+    }
+}

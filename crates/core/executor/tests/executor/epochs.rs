@@ -1,0 +1,193 @@
+//! A new epoch keeps all that lies before its fork, and nothing that it undid.
+
+use std::io;
+use std::sync::Arc;
+
+use tidewater_executor::{Retention, Role, SetAside, join_epochs, verify};
+use tidewater_store::FakeDisk;
+use tidewater_types::disk::Files;
+use tidewater_types::*;
+
+use crate::failed_reads::store;
+use crate::history::remove;
+use crate::venue::frequent;
+use crate::world::{World, executor};
+
+const NODE: NodeId = executor(0);
+const ARCHIVE: NodeId = NodeId::Follower(FollowerId(0));
+
+struct Aside {
+    former: FakeDisk,
+    own: FakeDisk,
+}
+
+impl SetAside for Aside {
+    fn files(&self) -> io::Result<Arc<dyn Files>> {
+        Ok(Arc::new(self.former.clone()))
+    }
+
+    fn bring_back(&self, mut names: Vec<String>) -> io::Result<Vec<String>> {
+        names.retain(|name| self.own.read(name, 0, 1).is_err());
+        let mut queue = self.own.handle();
+        for name in &names {
+            let bytes = self.former.read(name, 0, usize::MAX)?;
+            queue.put(name, Box::new(move |file| file.write_all(&bytes)));
+        }
+        self.own.settle();
+        Ok(names)
+    }
+}
+
+fn discarding() -> Retention {
+    Retention { discard_beyond_mb: Some(1), ..frequent() }
+}
+
+fn start_archive(world: &mut World, former: Option<FakeDisk>) {
+    let own = FakeDisk::default();
+    world.set_aside = former.map(|former| Box::new(Aside { former, own: own.clone() }) as _);
+    world.start(ARCHIVE, Role::Follower { upstreams: vec![NODE] }, frequent(), own);
+}
+
+fn oldest_input(world: &World, node: NodeId) -> u64 {
+    tidewater_archive::Piece::parse(&world.files(node, "input")[0]).unwrap().start
+}
+
+/// Only the follower still has the first block, in which that key ran.
+fn venue_with_an_archive() -> (World, Key) {
+    let mut world = World::with_venue(1, discarding());
+    start_archive(&mut world, None);
+    let key = world.junk(1, 1);
+    world.trade_ms(25_000, 20);
+    assert!(oldest_input(&world, NODE) > 100);
+    (world, key)
+}
+
+/// Undoes what came after this copy of the replica's disk was made.
+fn restore(world: &mut World, retention: Retention, (backup, index): (FakeDisk, u64)) {
+    world.kill(NODE);
+    world.begin_epoch(index, 10);
+    world.start_replica(0, retention, backup);
+}
+
+fn back_up(world: &mut World) -> (FakeDisk, u64) {
+    (world.node(NODE).disk.copy(), world.node(NODE).reported_snapshot)
+}
+
+#[track_caller]
+fn assert_all_verifies(files: Arc<dyn Files>, epoch: u16) {
+    let verified = verify(files, None, None, |_| {}).unwrap();
+    assert_eq!((verified.first, verified.hashed_blocks), (Height(1), 0));
+    assert_eq!(verified.last.height.epoch(), Epoch(epoch));
+}
+
+#[test]
+fn an_archive_takes_back_what_a_restore_did_not_undo() {
+    let (mut world, old) = venue_with_an_archive();
+    let backup = back_up(&mut world);
+    let undone = world.junk(1, 1);
+    world.trade_ms(14_000, 1);
+    let former = world.kill(ARCHIVE);
+    restore(&mut world, discarding(), backup);
+    start_archive(&mut world, Some(former));
+    world.run_ms(16_000);
+    assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
+    assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+    assert_eq!(world.fate(ARCHIVE, undone), Fate::NeverRan);
+}
+
+#[test]
+fn an_archive_that_was_long_away_takes_all_back_if_only_the_clock_was_set() {
+    let (mut world, _) = venue_with_an_archive();
+    let (end, former) = (world.header(ARCHIVE).height.0, world.kill(ARCHIVE));
+    world.set_clock_back(600_000);
+    world.trade_ms(25_000, 20);
+    assert!(oldest_input(&world, NODE) > end + 1);
+    start_archive(&mut world, Some(former));
+    world.run_ms(3_000);
+    assert_eq!(oldest_input(&world, ARCHIVE), 1);
+    let told = world.query(ARCHIVE, SenderId::OPERATOR, query::Query::Block { height: Height(1) });
+    assert!(matches!(told, query::Answer::Block(_)), "{told:?}");
+}
+
+#[test]
+fn what_cannot_be_shown_to_be_true_stays_aside() {
+    let (mut world, _) = venue_with_an_archive();
+    let backup = back_up(&mut world);
+    world.trade_ms(2_000, 1);
+    let former = world.kill(ARCHIVE);
+    restore(&mut world, discarding(), backup);
+    world.trade_ms(30_000, 20);
+    start_archive(&mut world, Some(former));
+    world.run_ms(3_000);
+    assert!(oldest_input(&world, ARCHIVE) > 2_700);
+}
+
+#[test]
+fn blocks_that_a_forced_start_undid_leave_a_survivors_archive() {
+    let mut world = World::with_venue(1, frequent());
+    world.trade_ms(2_500, 1);
+    let (older, index) = back_up(&mut world);
+    world.trade_ms(2_000, 1);
+    // It had archived blocks beyond its newest snapshot.
+    let disk = world.kill(NODE);
+    remove(&disk, "snapshot");
+    for (name, _) in older.list().unwrap().into_iter().filter(|(name, _)| name.starts_with("snapshot")) {
+        store(&disk, &name, older.read(&name, 0, usize::MAX).unwrap());
+    }
+    world.begin_epoch(index + 20, 1);
+    world.start_replica(0, frequent(), disk);
+    world.trade_ms(5_000, 2);
+    assert_all_verifies(Arc::new(world.node(NODE).disk.copy()), 1);
+}
+
+#[test]
+fn a_replica_fetches_what_only_its_follower_has() {
+    let (mut world, _) = venue_with_an_archive();
+    let disk = world.kill(NODE);
+    world.start_replica(0, frequent(), disk);
+    world.run_ms(5_000);
+    assert_eq!(oldest_input(&world, NODE), 1);
+}
+
+#[test]
+fn a_new_replica_fetches_as_much_as_its_limit_lets_it_keep() {
+    let mut world = World::with_venue(1, discarding());
+    world.trade_ms(25_000, 20);
+    crate::snapshots::prune(&mut world);
+    world.start_replica(1, discarding(), FakeDisk::default());
+    world.run_ms(5_000);
+    assert!(world.metric(executor(1), "history_bytes") > 0.7 * world.metric(NODE, "history_bytes"));
+    assert_eq!(world.metric(executor(1), "archive_fetching"), 0.0);
+}
+
+#[test]
+fn the_stores_folders_are_read_as_one_archive_without_what_was_undone() {
+    let (mut world, _) = venue_with_an_archive();
+    let backup = back_up(&mut world);
+    world.trade_ms(2_000, 1);
+    let older: Arc<dyn Files> = Arc::new(world.kill(ARCHIVE));
+    let join = |newer: FakeDisk, has_named| {
+        join_epochs(&[(Epoch(10), Arc::new(newer)), (Epoch(0), older.clone())], has_named)
+    };
+    let error = join(backup.0.copy(), false).err().unwrap();
+    assert!(error.to_string().contains("no block of epoch 10"), "{error}");
+    assert_all_verifies(join(backup.0.copy(), true).unwrap(), 0);
+
+    restore(&mut world, discarding(), backup);
+    world.run_ms(2_000);
+    let newer = world.kill(NODE);
+    assert_all_verifies(join(newer.copy(), false).unwrap(), 10);
+    let drill = join_epochs(&[(Epoch(0), older.clone()), (Epoch(0), Arc::new(newer))], false);
+    assert!(drill.err().unwrap().to_string().contains("has later blocks"));
+}
+
+#[test]
+fn a_limit_that_is_not_reached_changes_nothing_for_a_new_replica() {
+    let roomy = Retention { discard_beyond_mb: Some(1_000), ..frequent() };
+    let mut world = World::with_venue(1, roomy);
+    world.trade_ms(3_000, 1);
+    crate::snapshots::prune(&mut world);
+    world.start_replica(1, roomy, FakeDisk::default());
+    world.run_ms(5_000);
+    world.assert_whole(executor(1));
+}

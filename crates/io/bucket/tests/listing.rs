@@ -1,0 +1,48 @@
+//! Listing a store that nodes are still writing to.
+
+use std::io::{BufRead, BufReader, Write};
+use std::net::TcpListener;
+use std::thread;
+
+use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
+
+const FOLDER: &str = "venue-1/epoch-0000/";
+
+/// A page holds one kind of file. After each page, the store gains one of every kind.
+fn page(request: &str, stored: usize) -> String {
+    if request.contains("delimiter=") {
+        return format!("<CommonPrefixes><Prefix>{FOLDER}</Prefix></CommonPrefixes>");
+    }
+    let kinds = ["fates", "input", "records", "snapshot"];
+    let named = |word: &str| kinds.iter().position(|kind| request.contains(&format!("{word}{kind}")));
+    let place = named("continuation-token=").or(named("%2F")).unwrap_or(0);
+    let file = |number| {
+        let facts = "<Size>1</Size><LastModified>2026-01-01T00:00:00Z</LastModified>";
+        format!("<Contents><Key>{FOLDER}{}-{number:02}</Key>{facts}</Contents>", kinds[place])
+    };
+    let next =
+        kinds.get(place + 1).map(|kind| format!("<NextContinuationToken>{kind}</NextContinuationToken>"));
+    (0..stored).map(file).chain(next).collect()
+}
+
+#[test]
+fn a_listing_shows_all_that_its_snapshots_rest_on() {
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let endpoint = format!("http://{}", listener.local_addr().unwrap());
+    thread::spawn(move || {
+        for (stored, stream) in listener.incoming().map(Result::unwrap).enumerate() {
+            let lines = BufReader::new(&stream).lines().map(Result::unwrap);
+            let head: Vec<String> = lines.take_while(|line| !line.is_empty()).collect();
+            let body = format!("<ListBucketResult>{}</ListBucketResult>", page(&head[0], stored));
+            let length = body.len();
+            write!(&stream, "HTTP/1.1 200 OK\r\nConnection: close\r\nContent-Length: {length}\r\n\r\n{body}")
+                .unwrap();
+        }
+    });
+    let credentials = Credentials { key_id: "test".into(), secret: "test".into(), token: None };
+    let bucket = Bucket::open("s3://record/venue-1", &endpoint, "us-east-1", credentials).unwrap();
+    let listing = StoredEpochs::find(bucket).unwrap().folders[0].1.list().unwrap();
+    let counts = ["snapshot", "records", "fates", "input"]
+        .map(|kind| listing.iter().filter(|(name, _)| name.starts_with(kind)).count());
+    assert!(counts[0] > 0 && counts.is_sorted(), "{counts:?}");
+}

@@ -1,0 +1,46 @@
+//! The folders in which an executor's data of ended epochs lies.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tidewater_executor::SetAside;
+use tidewater_types::NodeId;
+use tidewater_types::disk::Files;
+
+use crate::data;
+
+pub(crate) struct Discarded {
+    node: NodeId,
+    own: PathBuf,
+    folder: PathBuf,
+}
+
+impl Discarded {
+    pub(crate) fn all_in(node: NodeId, own: &Path) -> io::Result<impl Iterator<Item = Self>> {
+        let names = data::names(own)?.into_iter().filter(|name| name.starts_with(data::DISCARDED_PREFIX));
+        Ok(names.map(move |name| Self { node, own: own.to_owned(), folder: own.join(name) }))
+    }
+}
+
+impl SetAside for Discarded {
+    fn files(&self) -> io::Result<Arc<dyn Files>> {
+        tidewater_upgrade::upgrade_folder(self.node, &self.folder)?;
+        Ok(Arc::new(tidewater_store::Folder(self.folder.clone())))
+    }
+
+    /// By hard links, so that it takes no room, and the folder can still be read whole or deleted.
+    fn bring_back(&self, names: Vec<String>) -> io::Result<Vec<String>> {
+        let mut brought = Vec::new();
+        for name in names {
+            match fs::hard_link(self.folder.join(&name), self.own.join(&name)) {
+                Err(error) if matches!(error.kind(), ErrorKind::AlreadyExists | ErrorKind::NotFound) => {}
+                Err(error) => tracing::warn!(name, %error, "cannot take back a file that was set aside"),
+                Ok(()) => brought.push(name),
+            }
+        }
+        File::open(&self.own)?.sync_all()?;
+        Ok(brought)
+    }
+}

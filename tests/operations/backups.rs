@@ -1,0 +1,154 @@
+//! A backup that verifies can be restored, with all that it claims.
+
+use std::fs::{self, Permissions};
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use tidewater_types::{NodeId, ReplicaId, Shard};
+
+use crate::deployment::{Deployment, in_replicas};
+use crate::support::{all_agree, await_status, command, eventually, fail, one_venue_at_a_time, succeed};
+
+const PRIMARY: NodeId = NodeId::Primary(ReplicaId(4));
+const WORKERS: [NodeId; 2] = [NodeId::Worker(ReplicaId(4), Shard(0)), NodeId::Worker(ReplicaId(4), Shard(1))];
+
+fn run(dir: &Path, words: &str) -> (Option<i32>, String) {
+    let output = command(dir, words).output().unwrap();
+    (output.status.code(), String::from_utf8([output.stdout, output.stderr].concat()).unwrap())
+}
+
+fn files_in(folder: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+/// The first number after these words.
+fn number_after(words: &str, text: &str) -> u64 {
+    let rest = text.split_once(words).unwrap_or_else(|| panic!("{text}")).1;
+    rest.split(|it: char| !it.is_ascii_digit()).next().unwrap().parse().unwrap()
+}
+
+impl Deployment {
+    /// Stops replica 4's processes in this order, while the venue goes on. It holds a deposit of 1 from before.
+    fn stop_in_turn(&mut self, order: [NodeId; 3]) {
+        self.deposit(1);
+        let (_, height) = self.account();
+        // A worker has a batch on disk long before the next snapshot, and the primary its commit.
+        eventually("a later snapshot", || {
+            let metrics = self.admin(PRIMARY, "metrics").1;
+            number_after("tidewater_snapshot_height{node=\"executor-4\"} ", &metrics) > height.0
+        });
+        for node in order {
+            self.stop(|it| it == node);
+            succeed(self.dir.path(), "keygen extra");
+            succeed(self.dir.path(), "operator onboard extra");
+            fs::remove_file(self.dir.path().join("secrets/extra.key")).unwrap();
+        }
+    }
+
+    fn restore_everywhere(&mut self, backup: &Path) {
+        self.stop(|_| true);
+        let words = format!("restore {}", backup.display());
+        succeed(self.dir.path(), &words);
+        for host in self.cluster.nodes_by_host().into_keys() {
+            succeed(self.cluster.folder.host(host).path(), &words);
+        }
+    }
+}
+
+#[test]
+fn a_replica_that_was_stopped_in_any_order_starts_the_venue_even_from_a_read_only_backup() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let [first, second] = WORKERS;
+    // That does not make it the operator's folder.
+    [PRIMARY, NodeId::Primary(ReplicaId(0))]
+        .iter()
+        .for_each(|&it| fs::create_dir(venue.folder_of(it).secrets()).unwrap());
+    for (round, order) in
+        (1..).zip([[first, second, PRIMARY], [second, PRIMARY, first], [PRIMARY, first, second]])
+    {
+        venue.stop_in_turn(order);
+        let backup = venue.dir.path().join(format!("backup-{round}"));
+        assert!(
+            succeed(venue.folder_of(PRIMARY).path(), &format!("backup {}", backup.display()))
+                .contains("logs")
+        );
+        succeed(venue.dir.path(), &format!("verify {}", backup.display()));
+        files_in(&backup)
+            .iter()
+            .for_each(|file| fs::set_permissions(file, Permissions::from_mode(0o400)).unwrap());
+        venue.restore_everywhere(&backup);
+        let restored = files_in(&venue.folder_of(PRIMARY).data(PRIMARY));
+        assert!(restored.iter().all(|file| !file.metadata().unwrap().permissions().readonly()));
+        venue.start(|_| true, "");
+        await_status(venue.dir.path(), all_agree);
+        assert_eq!(venue.account().0, (100 + round).to_string());
+    }
+}
+
+#[test]
+fn with_any_one_file_damaged_or_gone_a_backup_is_refused_or_restores_all_that_verified() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    venue.stop_in_turn([WORKERS[0], PRIMARY, WORKERS[1]]);
+    venue.stop(|_| true);
+    let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(PRIMARY).path().to_owned());
+    let target = venue.folder_of(NodeId::Follower(tidewater_types::FollowerId(0))).path().to_owned();
+    let (backup, mut refused, mut restored) = (dir.join("backup"), 0, 0);
+    for file in files_in(&host.join("data")) {
+        let sound = fs::read(&file).unwrap();
+        let used =
+            sound.iter().rposition(|&byte| byte != 0).filter(|_| !file.to_str().unwrap().contains("index"));
+        let Some(used) = used else { continue };
+        let mut damaged = sound.clone();
+        damaged[used / 2] ^= 1;
+        for content in [Some(&damaged), None] {
+            content.map_or_else(|| fs::remove_file(&file), |bytes| fs::write(&file, bytes)).unwrap();
+            let case = format!("{}, {}", file.display(), if content.is_some() { "damaged" } else { "gone" });
+            let (code, said) = run(&host, &format!("backup {}", backup.display()));
+            let (verdict, verified) = run(&dir, "verify backup");
+            assert!(code == Some(0) || verdict != Some(0), "{case}: {said}");
+            if verdict == Some(0) {
+                let reached = number_after("reaches block ", &succeed(&dir, "restore backup"));
+                assert!(reached >= number_after("blocks 1 to ", &verified), "{case}");
+                succeed(&target, &format!("restore {}", backup.display()));
+                let hashes =
+                    |text: &str| text.lines().find(|line| line.starts_with("state")).map(str::to_owned);
+                assert_eq!(hashes(&succeed(&target, "verify data/follower-0")), hashes(&verified), "{case}");
+                restored += 1;
+            } else {
+                refused += 1;
+            }
+            fs::remove_dir_all(&backup).unwrap();
+        }
+        fs::write(&file, sound).unwrap();
+    }
+    assert!(refused > 5 && restored > 1, "{refused} were refused, and {restored} restored");
+}
+
+#[test]
+fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    venue.stop_in_turn([PRIMARY, WORKERS[0], WORKERS[1]]);
+    venue.stop(in_replicas(&[0, 1, 2, 3, 5, 6]));
+    let (dir, host) = (venue.dir.path().to_owned(), venue.folder_of(PRIMARY).path().to_owned());
+    succeed(&host, "backup ../../whole");
+    let copy = |from: &Path, to: &str| {
+        assert!(Command::new("cp").arg("-r").args([from, &dir.join(to)]).status().unwrap().success());
+        dir.join(to)
+    };
+    fs::remove_file(copy(&dir.join("whole"), "part").join("backup.toml")).unwrap();
+    assert_eq!(run(&dir, "verify part").0, Some(1));
+    assert!(fail(&dir, "restore part").contains("interrupted"));
+    fs::remove_dir_all(dir.join("part/logs")).unwrap();
+    fs::write(dir.join("part/unfinished"), "").unwrap();
+    assert!(fail(&dir, "restore part").contains("interrupted"));
+
+    let useless = copy(&host.join("data/executor-4"), "useless");
+    for snapshot in files_in(&useless).iter().filter(|file| file.to_str().unwrap().contains("snapshot-")) {
+        fs::write(snapshot, "damaged").unwrap();
+    }
+    let plan = fs::read(dir.join("cluster.toml")).unwrap();
+    assert!(fail(&dir, "restore useless").contains("no sound snapshot"));
+    assert!(fs::read(dir.join("cluster.toml")).unwrap() == plan);
+}
