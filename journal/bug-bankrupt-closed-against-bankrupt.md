@@ -25,7 +25,7 @@ delistings and budgets cut to a few steps. After every block they check, from re
 4. The fund and the fees together never fall below what the operator put in.
 
 At the end no account is negative, the gang has no more than it brought, and a saver withdraws everything. Under rules 2,
-301 of 4,000 seeds break one of these.
+197 of 4,000 seeds break one of these. Under rules 3 none of 200,000 does (`MONEY_SEEDS=200000`).
 
 | option | why not |
 |---|---|

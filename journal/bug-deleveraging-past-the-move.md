@@ -10,7 +10,7 @@ account that funding had drained was deleveraged in all its markets by value, th
 
 **Fix.** Funding moves a market's [settled value](bug-bankrupt-closed-against-bankrupt.md), and no price passes that. A
 fill at a settled value between two ticks books the rest as the two sides' fees. The value is kept in billionths: in whole
-units, the search found 3 seeds in 20,000 in which up to a unit for each lot went astray.
+units, the search found that up to a unit for each lot could go astray.
 
 **Cost.** A forced fill can carry a fee and a matching rebate, of less than a tick a lot.
 
