@@ -8,7 +8,7 @@ use std::time::Duration;
 use nix::sys::signal::Signal;
 use tidewater_cluster::Target;
 use tidewater_types::action::Operation;
-use tidewater_types::{GatewayId, NodeId, ReplicaId, Side, TimeInForce};
+use tidewater_types::{GatewayId, NodeId, ReplicaId, Shard, Side, TimeInForce};
 
 use self::browser::{Browser, Server};
 use crate::assert_says;
@@ -81,6 +81,12 @@ async fn the_page_says_whether_orders_can_run_and_how_old_it_is() {
 
     ok("operator delist ETH-PERP --price 50000");
     browser.await_text("#closed", "Halted: BTC-PERP. Delisted: ETH-PERP");
+
+    let workers = (0..4).map(|replica| Target::Node(NodeId::Worker(ReplicaId(replica), Shard(0))));
+    workers.clone().for_each(|worker| venue.cluster.pause(worker).unwrap());
+    browser.await_text("#verdict.bad", "there is no quorum");
+    workers.for_each(|worker| venue.cluster.resume(worker).unwrap());
+    browser.await_text("#verdict.bad", "every market is halted");
 
     for gateway in (0..7).map(GatewayId) {
         venue.cluster.pause(Target::Node(NodeId::Gateway(gateway))).unwrap();

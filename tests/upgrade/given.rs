@@ -28,6 +28,16 @@ fn decode<T: borsh::BorshDeserialize>(text: &str) -> T {
 
 impl Given {
     pub fn read(folder: &Path) -> Self {
+        let given = Self::parse(folder);
+        assert!(given.verdicts.len() > 10 && given.headers.len() > 10 && given.answers.len() == 4);
+        given
+    }
+
+    pub fn verdicts(folder: &Path) -> Vec<(Entry, Option<Outcome>)> {
+        Self::parse(folder).verdicts
+    }
+
+    fn parse(folder: &Path) -> Self {
         let mut given = Self::default();
         for line in fs::read_to_string(folder.join("given.txt")).unwrap().lines() {
             let (request, reply) = line.split_once(' ').unwrap();
@@ -46,7 +56,6 @@ impl Given {
                 _ => {}
             }
         }
-        assert!(given.verdicts.len() > 10 && given.headers.len() > 10 && given.answers.len() == 4);
         given
     }
 

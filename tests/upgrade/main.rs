@@ -5,6 +5,7 @@ mod folders;
 mod given;
 mod power_cut;
 mod restored;
+mod rules_2;
 mod venue;
 
 use std::fs;

@@ -114,6 +114,17 @@ impl Venue {
         .await
     }
 
+    /// Waits until the newest block is in those nodes' archives, which it is once a snapshot covers it.
+    pub async fn await_archived(&self, nodes: &[&str]) {
+        let newest = self.sender(SenderId::OPERATOR).header(None).await.unwrap().height;
+        eventually("a snapshot", async || {
+            let named = reports(&self.file).into_iter().filter(|it| nodes.contains(&&*it.node.0.to_string()));
+            let covers = |it: &Report| status::metric(it, "snapshot_height") >= Some(newest.0 as f64);
+            (named.filter(covers).count() == nodes.len()).then_some(())
+        })
+        .await;
+    }
+
     /// Waits until every replica and the follower show one state hash for a block after the newest.
     pub async fn await_agreement(&self) {
         let newest = self.sender(SenderId::OPERATOR).header(None).await.unwrap().height;

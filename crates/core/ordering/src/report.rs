@@ -2,9 +2,12 @@
 
 use tidewater_types::dag::Standing;
 use tidewater_types::machine::Status;
-use tidewater_types::{Micros, QUORUM, REPLICAS};
+use tidewater_types::{Micros, QUORUM, REPLICAS, Shard};
 
 use crate::primary::{Primary, Role};
+
+/// Far longer than a busy worker keeps its primary waiting.
+const WORKER_SILENCE_US: Micros = 1_000_000;
 
 impl Primary {
     pub(crate) fn report(&self, now_us: Micros) -> Status {
@@ -37,6 +40,10 @@ impl Primary {
             ("log_bytes", chain.disk_bytes()),
         ] {
             status.add(name, &[], value as f64);
+        }
+        let heard: Vec<_> = view.holdings.heard_since(now_us.saturating_sub(WORKER_SILENCE_US)).collect();
+        for shard in (0..view.layout.shards).map(Shard) {
+            status.add("worker_up", &[("shard", &shard.to_string())], heard.contains(&shard).into());
         }
         for (replica, height) in self.divergence.outvoted() {
             status.add("outvoted", &[("replica", &replica.to_string())], height.0 as f64);

@@ -86,6 +86,7 @@ oldest_anchor                The index of the oldest anchor in the log
 open_interest                The value of all long positions at their mark prices, in the quote currency
 outvoted                     The block at which a replica's hash differed from the majority's, until it agrees again
 members_digest               A hash of the nodes, generations and private gateways in its cluster file
+worker_up                    1 if the primary has heard its worker of that shard in the last second
 peers_with_other_settings    Linked peers whose cluster file has other settings
 process_cpu_seconds          CPU time that the process has used
 process_resident_memory_bytes  The process's resident memory

@@ -1,0 +1,78 @@
+//! Folders that commit 4d97630 wrote, under rules 2.
+
+use std::path::Path;
+use std::process::Command;
+
+use tidewater_types::{Effect, Fate, Rejection};
+
+use crate::given::Given;
+use crate::venue::Venue;
+use crate::{folders, remove, trade_on};
+
+macro_rules! folder {
+    ($name:literal) => {
+        folders::unpack(include_bytes!(concat!("../../crates/upgrade/upgrade/tests/folders/", $name)))
+    };
+}
+
+/// Every block from the first is run again, under the rules that made it, and so is every anchor.
+fn verify_from_genesis(folder: &Path, node: &str) {
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let output =
+        command.args(["verify", "--from", "1"]).arg(folder.join("data").join(node)).output().unwrap();
+    let said = String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned();
+    assert!(output.status.success() && said.contains("blocks 1 to"), "{node}: {said}");
+    assert!(!said.contains("could not be run again") && !said.contains("\n0 anchors"), "{node}: {said}");
+}
+
+/// Replica 5 is wiped, so it runs rules 2 from the genesis.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_young_venue_that_was_stopped_is_started_node_by_node() {
+    let folder = folder!("rules-2-stopped.tar.xz");
+    for node in ["primary-5", "executor-5", "worker-5-0", "worker-5-1"] {
+        std::fs::remove_dir_all(folder.path().join("data").join(node)).unwrap();
+    }
+    let venue = Venue::start_nodes(folder.path()).await;
+    Given::read(folder.path()).check(&venue).await;
+    trade_on(&venue).await;
+    venue.await_agreement().await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_was_killed_under_load() {
+    let folder = folder!("rules-2-killed.tar.xz");
+    let given = Given::read(folder.path());
+    assert!(given.has_outcome_beyond_its_headers());
+    let venue = Venue::start(folder.path()).await;
+    given.check(&venue).await;
+
+    // Killed again, some nodes have no snapshot of the new rules yet.
+    drop(venue);
+    let venue = Venue::start(folder.path()).await;
+    given.check(&venue).await;
+    trade_on(&venue).await;
+    venue.await_agreement().await;
+    venue.await_archived(&["executor-0", "follower-0"]).await;
+    drop(venue);
+    ["executor-0", "follower-0"].into_iter().for_each(|node| verify_from_genesis(folder.path(), node));
+}
+
+/// Three replicas start from the snapshot that holds takes without their keys, and four run into it again.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_venue_that_a_waiting_take_had_crashed_for_good() {
+    let folder = folder!("rules-2-crashed.tar.xz");
+    remove(folder.path(), &["executor-1", "executor-2", "executor-4", "executor-6"], "snapshot-0001");
+    let venue = Venue::start(folder.path()).await;
+    let mut late = 0;
+    for (entry, given) in Given::verdicts(folder.path()) {
+        let fate = venue.sender(entry.sender).fate(entry.key).await.unwrap();
+        let Fate::Ran { outcome, .. } = fate else { panic!("{entry:?} is now {fate:?}") };
+        assert_eq!(outcome, given.unwrap_or(outcome), "{entry:?}");
+        late += usize::from(outcome.effect == Effect::Rejected(Rejection::Late));
+    }
+    assert!(late > 0, "no take had been left waiting");
+    venue.await_agreement().await;
+    venue.await_archived(&["executor-0", "executor-1"]).await;
+    drop(venue);
+    ["executor-0", "executor-1"].into_iter().for_each(|node| verify_from_genesis(folder.path(), node));
+}
