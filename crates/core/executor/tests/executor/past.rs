@@ -286,3 +286,28 @@ fn a_page_says_when_blocks_of_its_span_were_discarded() {
         );
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: dead orders show as open")]
+fn known_issue_the_orders_of_a_large_sweep_are_removed_at_once() {
+    let mut world = World::with_venue(1, frequent());
+    let bid = Order {
+        account: MINE,
+        market: MarketId(0),
+        side: Side::Buy,
+        time_in_force: TimeInForce::PostOnly,
+        reduce_only: false,
+        self_trade: Default::default(),
+        price: Price(990),
+        size: Size(1),
+    };
+    let bids = (0..5_000).map(|_| Entry { sender: ALICE, key: world.key(), action: Action::Place(bid) });
+    world.batch(0, batch::LaneKind::Orders, bids.collect());
+    world.run_ms(10);
+    world.submit(0, ALICE, Action::CancelAll { account: None, market: None, agent: None });
+    world.run_ms(10);
+    let rows = orders(&mut world, Span { limit: 1_000, ..Span::default() });
+    assert_eq!(rows.len(), 5_000);
+    let is_removed = |row: &Row<PastOrder>| row.item.status == OrderStatus::Removed(Removal::CancelAll);
+    assert!(rows.iter().all(is_removed), "known issue: dead orders show as open");
+}

@@ -153,3 +153,11 @@ fn no_other_difference_is_passed_over() {
         assert_eq!((engine.header(), block), (own.header, own));
     }
 }
+
+/// The release archived a block's header only with its next snapshot, and no snapshot holds tombstones.
+#[test]
+#[should_panic(expected = "known issue: nothing says what the block billed")]
+fn known_issue_a_block_that_billed_for_tombstones_replays_with_no_header_known() {
+    let [_, (_, block)] = narrow(Rules::V2, 1);
+    assert!(block == billed(&block, &[39]), "known issue: nothing says what the block billed");
+}
