@@ -52,6 +52,8 @@ pub struct Runner {
     pub released: Option<Box<tidewater_released::Engine>>,
     /// The newest anchor that has run to its end.
     pub anchor: Arc<Anchor>,
+    /// The next block's archived records, which spare [`Engine::conform`] its search.
+    pub known_body: Option<Bytes>,
     job: Option<Job>,
     /// The steps since the last seal.
     done: Vec<Step>,
@@ -68,6 +70,7 @@ impl Runner {
             engine,
             released: None,
             anchor,
+            known_body: None,
             job: None,
             done: Vec::new(),
             histories: Vec::new(),
@@ -148,13 +151,14 @@ impl Runner {
     /// Ends the job that said [`Progress::SealDue`].
     pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
         let Job { anchor, expected, dag, .. } = self.job.take().expect("a seal is due");
+        let known_body = self.known_body.take();
         self.check_rules(anchor.rules)?;
         let block = if let Some(released) = &mut self.released {
             released.seal(anchor.height.epoch())
         } else {
             self.engine.enter_epoch_of(anchor.height);
             let mut block = self.engine.seal(anchor.seal, notify);
-            expected.inspect(|known| self.engine.conform(&mut block, known, None));
+            expected.inspect(|known| self.engine.conform(&mut block, known, known_body.as_deref()));
             block
         };
         let header = block.header;

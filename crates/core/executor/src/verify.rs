@@ -194,7 +194,7 @@ impl Checker<'_> {
             stored => Some(stored?),
         };
         self.verified.unrecorded_blocks += u64::from(stored.is_none());
-        let block = match (self.replay(at)?, stored) {
+        let block = match (self.replay(at, stored.as_ref())?, stored) {
             (Some(made), Some(stored)) if made != stored => {
                 return Err(VerifyError::Mismatch(format!(
                     "archived block {at} is not what its input makes"
@@ -221,8 +221,9 @@ impl Checker<'_> {
     }
 
     /// The block as its input makes it, if it can be run.
-    fn replay(&mut self, at: Height) -> Result<Option<Block>, VerifyError> {
+    fn replay(&mut self, at: Height, stored: Option<&Block>) -> Result<Option<Block>, VerifyError> {
         let Some((ledgers, order, replayer)) = &mut self.replaying else { return Ok(None) };
+        replayer.runner.known_body = stored.map(|block| block.body.clone());
         let Sealed { replay, block, retired } =
             match self.archive.replay(at).map_err(ReplayError::from).and_then(|it| replayer.run(it)) {
                 Err(ReplayError::Read(ReadError::Missing(..)) | ReplayError::OtherRules(..)) => {
