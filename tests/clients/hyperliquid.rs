@@ -2,11 +2,13 @@
 
 use std::path::Path;
 
+use futures_util::StreamExt;
 use serde_json::{Value, json};
 use tidewater_cluster::Target;
 use tidewater_types::client::fresh_key;
-use tidewater_types::{NodeId, ReplicaId};
+use tidewater_types::{GatewayId, NodeId, ReplicaId};
 use tokio::process::Command;
+use tokio_tungstenite::tungstenite::Message;
 
 use crate::python::succeeds;
 use crate::support::{ALICE, Http, Venue, WebSocket, link};
@@ -31,11 +33,13 @@ async fn its_sdk_and_ccxt_trade_unmodified() {
     succeeds(&mut python("-m pip install --quiet --disable-pip-version-check -r requirements.txt")).await;
 
     let venue = Venue::start().await;
-    let mut pytest = python("-m pytest -q -p no:cacheprovider --tb short");
-    pytest.env("TIDEWATER_DIR", venue.path()).env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"));
-    tokio::time::timeout(std::time::Duration::from_secs(600), succeeds(&mut pytest))
-        .await
-        .expect("a test hangs");
+    for files in ["--ignore test_markets.py", "test_markets.py"] {
+        let mut pytest = python(&format!("-m pytest -q -p no:cacheprovider --tb short {files}"));
+        pytest.env("TIDEWATER_DIR", venue.path()).env("TIDEWATER", env!("CARGO_BIN_EXE_tidewater"));
+        tokio::time::timeout(std::time::Duration::from_secs(600), succeeds(&mut pytest))
+            .await
+            .expect("a test hangs");
+    }
 }
 
 fn bid(price: &str) -> Value {
@@ -114,4 +118,67 @@ async fn bad_input_and_an_outage_get_clear_answers_and_lose_nothing() {
     }
     assert_eq!(followed, rested);
     assert_eq!(venue.cluster.exited(), []);
+}
+
+fn post(request: &str) -> String {
+    format!(r#"{{"method":"post","id":1,"request":{{"type":"action","payload":{request}}}}}"#)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_socket_is_told_the_truth_through_an_outage_and_a_stop() {
+    let venue = Venue::start().await;
+    let alice = venue.login("alice", 6).await;
+    let (path, wallet) = link(&alice).await;
+    let order = |price: &str| {
+        let action = json!({ "type": "order", "orders": [bid(price)] });
+        post(&wallet.sign(&action.to_string(), fresh_key().created()).unwrap())
+    };
+    let url = format!("{path}/ws");
+    let (mut posting, mut following) =
+        (WebSocket::open(&venue, &url).await, WebSocket::open(&venue, &url).await);
+    assert_says(&posting.call(order("49000")).await, "resting");
+
+    let primaries = || (0..7).map(|replica| Target::Node(NodeId::Primary(ReplicaId(replica))));
+    primaries().for_each(|primary| venue.cluster.pause(primary).unwrap());
+    let subscription = json!({ "type": "orderUpdates", "user": wallet.address() });
+    following.send(json!({ "method": "subscribe", "subscription": subscription })).await;
+    let told = posting.call(order("49001")).await;
+    if told["channel"] == "error" {
+        assert_says(&told, "in doubt");
+        assert_says(&posting.receive().await["data"]["response"]["payload"], "504");
+    } else {
+        // The gateway had already noticed.
+        assert_says(&told, "unavailable");
+    }
+    assert_eq!(following.receive().await["channel"], "error");
+    primaries().for_each(|primary| venue.cluster.resume(primary).unwrap());
+
+    // The subscription begins where it was asked for, however late it is confirmed.
+    eventually("an order", async || {
+        let mut reply = posting.call(order("49002")).await;
+        if reply["channel"] == "error" {
+            reply = posting.receive().await;
+        }
+        reply.to_string().contains("resting")
+    })
+    .await;
+    let hearing = async { while !following.receive().await.to_string().contains("49002") {} };
+    tokio::time::timeout(std::time::Duration::from_secs(120), hearing).await.expect("the channel begins");
+
+    let mut socket = WebSocket::open(&venue, &url).await;
+    venue.cluster.terminate(Target::Node(NodeId::Gateway(GatewayId(0)))).unwrap();
+    let (mut rested, mut doubted) = (0, 0);
+    loop {
+        socket.send(order("48000")).await;
+        match socket.stream.next().await.expect("a reply or a close frame").expect("a reply or a close frame")
+        {
+            Message::Close(_) => break,
+            reply => {
+                rested += usize::from(reply.to_string().contains("resting"));
+                doubted += usize::from(reply.to_string().contains("in doubt"));
+            }
+        }
+    }
+    let open = alice.open_orders(ALICE).await.unwrap().iter().filter(|it| it.price.0 == 48_000).count();
+    assert!((rested..=rested + doubted).contains(&open), "{open} rest, and {rested} were said to");
 }

@@ -1,7 +1,6 @@
 """Who may read and trade, and how often a signature counts."""
 
 import json
-import ssl
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -12,7 +11,7 @@ from hyperliquid.info import Info
 from hyperliquid.utils.error import ClientError
 from hyperliquid.utils.signing import sign_agent
 from hyperliquid.utils.types import Cloid
-from venue import CA, GATEWAYS, GTC, IOC, PATIENCE_S, Link, bid, now_ms, status
+from venue import GATEWAYS, GTC, IOC, Link, bid, now_ms, socket_to, status
 
 CURVE_ORDER = 0xFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFFEBAAEDCE6AF48A03BBFD25E8CD0364141
 
@@ -114,18 +113,17 @@ def test_accounts_are_private_and_their_owner_can_end_a_link(link: Link, other: 
             Info(url, skip_ws=True).user_state(link.address)
         return raised.value.error_code
 
-    def socket_to(url: str) -> websocket.WebSocket:
-        options = {"ca_certs": CA, "cert_reqs": ssl.CERT_REQUIRED}
-        socket = websocket.create_connection(url.replace("https", "wss", 1) + "/ws", PATIENCE_S, sslopt=options)
+    def subscribed(url: str) -> websocket.WebSocket:
+        socket = socket_to(url)
         socket.send(json.dumps({"method": "subscribe", "subscription": {"type": "orderUpdates", "user": link.address}}))
         return socket
 
     assert (refusal(GATEWAYS[0]), refusal(other.url), refusal(link.url[:-32] + "0" * 32)) == (401, 403, 401)
     assert refusal(other.url.replace(f"/{other.account}-{other.address}", f"/{link.account}-{link.address}")) == 401
     for url in (GATEWAYS[0], other.url):
-        assert "accounts are private" in json.loads(socket_to(url).recv())["data"]
+        assert "accounts are private" in json.loads(subscribed(url).recv())["data"]
 
-    socket = socket_to(link.url)
+    socket = subscribed(link.url)
     assert json.loads(socket.recv())["channel"] == "subscriptionResponse"
     link.as_owner("place", "buy", "0.001", "BTC-PERP", "48000", "--account", link.account)
     [update] = json.loads(socket.recv())["data"]

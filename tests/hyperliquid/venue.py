@@ -3,6 +3,7 @@
 import json
 import os
 import secrets
+import ssl
 import subprocess
 import time
 import tomllib
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import Any
 
 import requests
+import websocket
 from eth_account import Account
 from hyperliquid.exchange import Exchange
 from hyperliquid.utils.signing import sign_l1_action
@@ -47,6 +49,11 @@ def bid(price: int, tif: Any = GTC) -> dict[str, Any]:
     """An action that buys one lot."""
     order = {"a": 0, "b": True, "p": str(price), "s": "0.001", "r": False, "t": tif}
     return {"type": "order", "orders": [order], "grouping": "na"}
+
+
+def socket_to(url: str) -> websocket.WebSocket:
+    options = {"ca_certs": CA, "cert_reqs": ssl.CERT_REQUIRED}
+    return websocket.create_connection(url.replace("https", "wss", 1) + "/ws", PATIENCE_S, sslopt=options)
 
 
 class Link:
@@ -95,6 +102,9 @@ class Link:
 
     def post(self, request: Any, gateway: int = 0) -> requests.Response:
         return requests.post(f"{self.at(gateway)}/exchange", json=request, timeout=PATIENCE_S)
+
+    def socket(self) -> websocket.WebSocket:
+        return socket_to(self.url)
 
     def rest(self, is_buy: bool, size: float, price: float, **more: Any) -> int:
         return status(self.exchange.order("BTC", is_buy, size, price, GTC, **more))["resting"]["oid"]

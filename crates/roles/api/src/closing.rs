@@ -10,6 +10,6 @@ pub struct Closing {
     pub last_responses: CancellationToken,
     /// Connections that wait for a request are closed.
     pub no_requests: CancellationToken,
-    /// Each HTTP connection holds a clone.
+    /// Each HTTP connection holds a clone, and so does each socket of a guest's.
     pub open: Arc<()>,
 }

@@ -32,7 +32,7 @@ use tidewater_types::client::CertificateHash;
 use tokio::runtime::Runtime;
 use tokio::sync::mpsc::Receiver;
 
-use closing::Closing;
+pub use closing::Closing;
 pub use listener::Caller;
 pub use places::Place;
 
@@ -75,7 +75,7 @@ impl Drop for Server {
 pub type Certificates = Box<dyn Fn() -> Vec<CertificateHash> + Send + Sync>;
 
 /// Serves the API to `callers`, whose sessions are made from `tls`. The `guest` routes share its connections, and
-/// find each one's [`Place`] and address among a request's extensions.
+/// find each one's [`Place`], address and [`Closing`] among a request's extensions.
 pub fn serve(
     callers: Receiver<Caller>,
     tls: Arc<rustls::ServerConfig>,

@@ -66,6 +66,7 @@ async fn serve(
     let service = service_fn(|mut request| {
         request.extensions_mut().insert(place.clone());
         request.extensions_mut().insert(address);
+        request.extensions_mut().insert(closing.clone());
         request.extensions_mut().insert(spare.clone());
         let (response, closing) = (router.call(request), closing.last_responses.clone());
         async move {

@@ -5,22 +5,19 @@ use std::convert::Infallible;
 
 use axum::extract::ws::Utf8Bytes;
 use serde_json::json;
-use tidewater_types::balance::{BalanceChange, Cause, FillKind};
-use tidewater_types::block::{Fill, OrderRef, Record};
+use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::client::{Topic, Update};
 use tidewater_types::orders::Quoted;
-use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, Realised, Row};
+use tidewater_types::query::past::OrderStatus;
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::{AccountId, Action, Effect, Height, Size, UnixMillis};
+use tidewater_types::{Action, Effect, Height, Size};
 use tokio::time::sleep;
 
 use crate::accounts::Account;
 use crate::channel::unpack;
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
-use crate::history::FillRow;
 use crate::http::Caller;
-use crate::names::TradeIds;
 use crate::shapes::Standing;
 use crate::socket::{Outbox, RESUME_AFTER, error, message};
 
@@ -47,9 +44,9 @@ pub struct Follower {
 }
 
 impl Private {
-    /// Fixes where the channel begins, before the subscription is confirmed.
-    pub async fn start(self, account: Account) -> Result<Follower> {
-        let (height, mut open, mut snapshot) = (account.view().await?.height, Open::default(), None);
+    /// The channel begins after block `height`.
+    pub async fn start(self, account: Account, height: Height) -> Result<Follower> {
+        let (mut open, mut snapshot) = (Open::default(), None);
         match self {
             Self::Orders => {
                 for (as_of, orders) in account.open_pages().await? {
@@ -58,9 +55,10 @@ impl Private {
                 }
             }
             Self::Fills => {
-                let fills = account.recent_fills().await?;
-                let fills =
-                    account.show_fills(fills.iter().filter(|(_, row)| row.cursor.height <= height)).await?;
+                let mut fills = account.recent_fills().await?;
+                fills.retain(|row| row.cursor.height <= height);
+                fills.reverse();
+                let fills = account.show_fills(fills).await?;
                 let user = account.link.token.wallet;
                 snapshot =
                     Some(message("userFills", &json!({ "isSnapshot": true, "user": user, "fills": fills })));
@@ -92,7 +90,7 @@ impl Follower {
             Feed::open(&caller.service.bridge, Some(token.public_key()), Topic::Account(token.account), from)
                 .await?;
         loop {
-            let (height, update, time) = feed.next().await?;
+            let (height, update) = feed.next().await?;
             if let Update::Account(records) = update
                 && !records.is_empty()
             {
@@ -100,7 +98,7 @@ impl Follower {
                     self.account.link = caller.link().await?;
                 }
                 let text = match self.private {
-                    Private::Orders => self.orders(height, &records, time).await?,
+                    Private::Orders => self.orders(height, &records).await?,
                     Private::Fills | Private::Events => self.fills(height, &records).await?,
                 };
                 if let Some(text) = text {
@@ -111,12 +109,7 @@ impl Follower {
         }
     }
 
-    async fn orders(
-        &mut self,
-        height: Height,
-        records: &[Record],
-        time: UnixMillis,
-    ) -> Result<Option<Utf8Bytes>> {
+    async fn orders(&mut self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
         // What can fail comes first, since a block must not be applied twice. A rejected order may name any market.
         let traded = records.iter().filter_map(|record| match *record {
             Record::Ran { effect: Effect::Placed { market, .. }, .. } => Some(market),
@@ -124,6 +117,8 @@ impl Follower {
             _ => None,
         });
         let coins = self.account.coins(traded).await?;
+        let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
+        let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
         let changes = self.open.apply(height, records).into_iter();
         let updates: Vec<_> = changes
             .filter_map(|(order, status)| self.account.update(&coins, &(order, status, time)).ok())
@@ -132,55 +127,17 @@ impl Follower {
     }
 
     async fn fills(&self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
-        let fills = fills(self.account.id(), records);
-        if fills.is_empty() {
+        let count = records.iter().filter(|record| matches!(record, Record::Fill(_))).count();
+        if count == 0 {
             return Ok(None);
         }
-        // The block's own time, so that a fill is the same here as in the history.
-        let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
-        let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
-        let (cursor, mut ids) = (Cursor { height, place: 0 }, TradeIds::default());
-        let rows: Vec<FillRow> =
-            fills.into_iter().map(|item| (ids.next(height), Row { cursor, time, item })).collect();
-        let fills = self.account.show_fills(rows.iter()).await?;
+        // The feed has neither their places nor their time.
+        let fills = self.account.show_fills(self.account.fills_of(height, count).await?).await?;
         Ok(Some(match self.private {
             Private::Events => message("user", &json!({ "fills": fills })),
             _ => message("userFills", &json!({ "user": self.account.link.token.wallet, "fills": fills })),
         }))
     }
-}
-
-/// The account's side of each of a block's fills.
-fn fills(account: AccountId, records: &[Record]) -> Vec<PastFill> {
-    let mut fills: Vec<PastFill> = Vec::new();
-    for record in records {
-        match *record {
-            Record::Fill(Fill { market, price, size, taker_side, maker, taker }) => {
-                let is_maker = maker.account == account;
-                let (party, side) =
-                    if is_maker { (maker, taker_side.opposite()) } else { (taker, taker_side) };
-                let (kind, order, fee) = (FillKind::Trade, party.order, party.fee);
-                fills.push(PastFill {
-                    market,
-                    side,
-                    price,
-                    size,
-                    is_maker,
-                    kind,
-                    order,
-                    fee,
-                    realised: None,
-                });
-            }
-            Record::Balance(BalanceChange { balance, cause: Cause::Fill { kind, profit, .. }, .. })
-                if let Some(fill) = fills.last_mut() =>
-            {
-                (fill.kind, fill.realised) = (kind, Some(Realised { profit, balance }));
-            }
-            _ => {}
-        }
-    }
-    fills
 }
 
 impl Open {

@@ -1,9 +1,11 @@
 //! Answers about a link's account as it stands.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 use tidewater_types::label::{Label, LabelledOrder};
+use tidewater_types::query::market::Ticker;
 use tidewater_types::query::past::OrderStatus;
 use tidewater_types::query::{AccountView, Answer, PositionView, Query};
 use tidewater_types::units::{format_fixed, format_micros};
@@ -17,17 +19,46 @@ use crate::markets::{Coin, Coins};
 use crate::shapes::{OrderUpdate, Standing, status, text};
 use crate::{Address, Service};
 
+/// How often an account is read again, because a mark moved while it was read.
+const MOST_READS: usize = 16;
+
 pub struct Account {
     pub service: Arc<Service>,
     pub link: Arc<Link>,
 }
 
-/// A position's value at `mark`, and its JSON.
-fn position(coin: &Coin, PositionView { size, cost, .. }: PositionView, mark: Price) -> (i128, Value) {
-    let (spec, lots) = (&coin.spec, size.unsigned_abs());
-    let (value, leverage) = (spec.value_of(u128::from(lots) * u128::from(mark.0)).0, spec.max_leverage);
-    let (profit, margin) =
-        (i128::from(size.signum()) * value - cost.0, value.unsigned_abs().div_ceil(leverage.into()));
+/// A position's value at `mark`, and its open profit.
+fn valued(coin: &Coin, PositionView { size, cost, .. }: PositionView, mark: Price) -> (i128, i128) {
+    let value = coin.spec.value_of(u128::from(size.unsigned_abs()) * u128::from(mark.0)).0;
+    (value, i128::from(size.signum()) * value - cost.0)
+}
+
+/// The mark of each of the account's positions.
+fn marks(view: &AccountView, tickers: &[Ticker]) -> Option<Vec<Price>> {
+    view.positions.iter().map(|held| Some(tickers.get(usize::from(held.market.0))?.mark)).collect()
+}
+
+/// The mark at which the account's equity would equal its maintenance margin, if all other marks stood still. `None`
+/// if there is none. `lot_margin` is that of one lot at `mark`.
+fn liquidation_price(
+    coin: &Coin,
+    view: &AccountView,
+    size: i64,
+    mark: Price,
+    lot_margin: i128,
+) -> Option<String> {
+    let lot_value = coin.spec.value_of(mark.0.into()).0;
+    // How much the equity beyond the margin would grow if the mark doubled.
+    let gain = i128::from(size).checked_mul(lot_value)? - i128::from(size).abs().checked_mul(lot_margin)?;
+    let spare = view.equity.0 - view.maintenance_margin.0;
+    let ticks = i128::from(mark.0) - spare.checked_mul(mark.0.into())?.checked_div(gain)?;
+    Some(coin.spec.format_price(Price(ticks.try_into().ok().filter(|&ticks| ticks > 0)?)))
+}
+
+fn position(coin: &Coin, held: PositionView, mark: Price, liquidation_price: Option<String>) -> Value {
+    let (PositionView { size, cost, .. }, (value, profit)) = (held, valued(coin, held, mark));
+    let (spec, lots, leverage) = (&coin.spec, size.unsigned_abs(), coin.spec.max_leverage);
+    let margin = value.unsigned_abs().div_ceil(leverage.into());
     // The cost is no whole number of ticks once a part of the position has been closed.
     let units = i128::from(lots) * i128::from(spec.lot_micros);
     let entry = cost.0.abs().checked_mul(10i128.pow(12)).and_then(|cost| cost.checked_div(units));
@@ -41,9 +72,9 @@ fn position(coin: &Coin, PositionView { size, cost, .. }: PositionView, mark: Pr
         "marginUsed": format_micros(margin as i128),
         "leverage": { "type": "cross", "value": leverage },
         "maxLeverage": leverage,
-        "liquidationPx": null,
+        "liquidationPx": liquidation_price,
     });
-    (value, json!({ "type": "oneWay", "position": position }))
+    json!({ "type": "oneWay", "position": position })
 }
 
 impl Account {
@@ -65,16 +96,50 @@ impl Account {
         )
     }
 
+    /// The account, and the marks that its equity was taken at. Those come by another query, so they count if they give
+    /// that equity, or were the same before and after.
+    async fn marked_view(&self) -> Result<(AccountView, Vec<Price>)> {
+        let (channel, markets) = (&self.link.channel, &self.service.markets);
+        let mut before: Option<Arc<Vec<Ticker>>> = None;
+        for _ in 0..MOST_READS {
+            let view = self.view().await?;
+            if view.positions.is_empty() {
+                return Ok((view, Vec::new()));
+            }
+            let coins = self.coins(view.positions.iter().map(|it| it.market)).await?;
+            let tickers = match before {
+                None => markets.tickers(channel).await?,
+                Some(_) => markets.tickers_within(Duration::ZERO, channel).await?,
+            };
+            if let Some(now) = marks(&view, &tickers) {
+                let profits = view
+                    .positions
+                    .iter()
+                    .zip(&now)
+                    .map(|(&held, &mark)| Ok(valued(coins.of(held.market)?, held, mark).1));
+                if view.balance.0 + profits.sum::<Result<i128>>()? == view.equity.0
+                    || before.and_then(|it| marks(&view, &it)).is_some_and(|then| then == now)
+                {
+                    return Ok((view, now));
+                }
+            }
+            before = Some(tickers);
+        }
+        Err(Failure::unavailable())
+    }
+
     pub async fn state(&self) -> Result<Value> {
-        let (view, channel, markets) = (self.view().await?, &self.link.channel, &self.service.markets);
+        let ((view, marks), channel, markets) =
+            (self.marked_view().await?, &self.link.channel, &self.service.markets);
         let (mut positions, mut total) = (Vec::new(), 0);
         if !view.positions.is_empty() {
-            let (coins, tickers) = (markets.coins(channel).await?, markets.tickers(channel).await?);
-            for &held in &view.positions {
-                let ticker = tickers.get(usize::from(held.market.0)).ok_or_else(Failure::unavailable)?;
-                let (value, shown) = position(coins.of(held.market)?, held, ticker.mark);
-                positions.push(shown);
-                total += value;
+            let (coins, risks) = (markets.coins(channel).await?, markets.risks(channel).await?);
+            for (&held, &mark) in view.positions.iter().zip(&marks) {
+                let coin = coins.of(held.market)?;
+                let risk = risks.get(usize::from(held.market.0)).ok_or_else(Failure::unavailable)?;
+                let liquidation = liquidation_price(coin, &view, held.size, mark, risk.maintenance_margin.0);
+                positions.push(position(coin, held, mark, liquidation));
+                total += valued(coin, held, mark).0;
             }
         }
         let summary = json!({
@@ -108,7 +173,11 @@ impl Account {
     pub async fn open_pages(&self) -> Result<Vec<(Height, Vec<LabelledOrder>)>> {
         let (mut pages, mut after) = (Vec::new(), None);
         loop {
-            let answer = self.link.channel.query(Query::LabelledOrders { account: self.id(), after }).await?;
+            let answer = self
+                .link
+                .channel
+                .query_patiently(Query::LabelledOrders { account: self.id(), after })
+                .await?;
             let (height, orders, more) =
                 unpack!(answer, Answer::LabelledOrders { height, orders, more } => (height, orders, more));
             after = orders.last().map(|last| last.open.order).filter(|_| more);

@@ -7,12 +7,15 @@ use std::time::Duration;
 use axum::http::StatusCode;
 use tidewater_api::limits::ANSWER_TIME;
 use tidewater_bridge::{Bridge, Replies, Requests, Stopped};
+use tidewater_types::action::Fingerprint;
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::detail::{Detail, Traded};
-use tidewater_types::query::{Answer, Query};
+use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Action, Entry, Height, HolderId, Key, PublicKey, Refusal, SenderId, UnixMillis};
-use tokio::sync::oneshot;
+use tidewater_types::{
+    Action, Entry, Fate, Height, HolderId, Key, Outcome, PublicKey, Refusal, SenderId, UnixMillis,
+};
+use tokio::sync::{oneshot, watch};
 use tokio::time::{Instant, timeout};
 
 use crate::failure::{Failure, Result};
@@ -29,8 +32,8 @@ macro_rules! unpack {
 }
 pub(crate) use unpack;
 
-/// How often a connection that is in use asks for the venue's time.
-pub const PING_EVERY: Duration = Duration::from_secs(10);
+/// How often a connection that is in use asks for the venue's time, which may leap or be set back.
+pub const PING_EVERY: Duration = Duration::from_secs(1);
 /// One that has been idle for this long is not used again, since the gateway will soon close it.
 const IDLE_TIME: Duration = Duration::from_secs(240);
 /// The pauses between tries, while a block or its index is on its way.
@@ -50,21 +53,39 @@ impl Clock {
     }
 }
 
+/// A bridge connection, and what the gateway said as it was opened.
+pub struct Connected {
+    pub requests: Requests,
+    pub replies: Replies,
+    pub identity: Identity,
+    pub time: UnixMillis,
+    /// The newest block that the gateway has published, if there is one yet.
+    pub height: Option<Height>,
+}
+
+/// What a client is told when the gateway closes a connection for this reason.
+pub fn parting(reason: &str) -> Failure {
+    match reason.find("logged out") {
+        Some(at) => Failure::new(StatusCode::UNAUTHORIZED, &reason[at..]),
+        None => Failure::unavailable(),
+    }
+}
+
 /// Logs in as the link with this key, or with none stays one of the public.
-pub async fn connect(
-    bridge: &Bridge,
-    link: Option<PublicKey>,
-) -> Result<(Requests, Replies, Identity, Clock)> {
+pub async fn connect(bridge: &Bridge, link: Option<PublicKey>) -> Result<Connected> {
     let (requests, mut replies) = bridge.connect();
     requests.send(Request::Explain).await.map_err(|_| Failure::unavailable())?;
-    let Some(Reply::Hello { time, .. }) = replies.recv().await else { return Err(Failure::unavailable()) };
-    let (clock, sender) = (Clock::at(time), SenderId::PUBLIC);
+    let Some(Reply::Hello { time, height, .. }) = replies.recv().await else {
+        return Err(Failure::unavailable());
+    };
+    let (height, sender) = (Some(height).filter(|it| it.0 > 0), SenderId::PUBLIC);
     let Some(key) = link else {
-        return Ok((requests, replies, Identity { sender, holder: HolderId(sender.0) }, clock));
+        let identity = Identity { sender, holder: HolderId(sender.0) };
+        return Ok(Connected { requests, replies, identity, time, height });
     };
     requests.vouch(key).await.map_err(|_| Failure::unavailable())?;
     match replies.recv().await {
-        Some(Reply::LoggedIn { identity, .. }) => Ok((requests, replies, identity, clock)),
+        Some(Reply::LoggedIn { identity, .. }) => Ok(Connected { requests, replies, identity, time, height }),
         Some(Reply::LoginFailed { .. }) => Err(Failure::new(
             StatusCode::UNAUTHORIZED,
             "the URL's token is unknown here, or has been retired",
@@ -90,6 +111,8 @@ pub struct Channel {
     requests: Requests,
     shared: Arc<Mutex<Shared>>,
     pub identity: Identity,
+    /// Set when the connection closes.
+    end: watch::Receiver<Option<Failure>>,
 }
 
 /// Takes a request off the list, also if its client has gone.
@@ -101,12 +124,16 @@ impl Drop for Waiting<'_> {
     }
 }
 
-/// Hands each reply to whoever waits for it.
-async fn deliver(mut replies: Replies, shared: Arc<Mutex<Shared>>) {
+/// Hands each reply to whoever waits for it, and says why the connection closed.
+async fn deliver(mut replies: Replies, shared: Arc<Mutex<Shared>>) -> Failure {
+    let mut end = Failure::unavailable();
     while let Some(reply) = replies.recv().await {
+        if let Reply::Pong { time, .. } = reply {
+            lock(&shared).clock = Clock::at(time);
+        }
         match reply {
             Reply::Copy { verdict: Verdict::Ack, .. } => {}
-            Reply::Copy { id, .. } | Reply::Answer { id, .. } => {
+            Reply::Copy { id, .. } | Reply::Answer { id, .. } | Reply::Pong { id, .. } => {
                 let waiter = lock(&shared).waiting.as_mut().and_then(|waiting| waiting.remove(&id));
                 if let Some((waiter, traded)) = waiter {
                     _ = waiter.send((reply, traded));
@@ -118,11 +145,12 @@ async fn deliver(mut replies: Replies, shared: Arc<Mutex<Shared>>) {
                     waiter.1 = Some(traded);
                 }
             }
-            Reply::Pong { time, .. } => lock(&shared).clock = Clock::at(time),
+            Reply::Goodbye { reason } => end = parting(&reason),
             _ => {}
         }
     }
     lock(&shared).waiting = None;
+    end
 }
 
 impl Channel {
@@ -132,21 +160,31 @@ impl Channel {
         link: Option<PublicKey>,
         ended: impl FnOnce() + Send + 'static,
     ) -> Result<Self> {
-        let (requests, replies, identity, clock) = connect(bridge, link).await?;
+        let Connected { requests, replies, identity, time, .. } = connect(bridge, link).await?;
         let shared = Shared {
             waiting: Some(HashMap::new()),
             last_id: 0,
             answered: Height(0),
-            clock,
+            clock: Clock::at(time),
             pinged: Instant::now(),
         };
         let shared = Arc::new(Mutex::new(shared));
-        let delivering = deliver(replies, shared.clone());
+        let (delivering, (ending, end)) = (deliver(replies, shared.clone()), watch::channel(None));
         tokio::spawn(async move {
-            delivering.await;
+            ending.send_replace(Some(delivering.await));
             ended();
         });
-        Ok(Self { requests, shared, identity })
+        Ok(Self { requests, shared, identity, end })
+    }
+
+    /// Waits until the gateway closes the connection.
+    pub async fn ended(&self) -> Failure {
+        let mut end = self.end.clone();
+        end.wait_for(Option::is_some)
+            .await
+            .ok()
+            .and_then(|end| end.clone())
+            .unwrap_or_else(Failure::unavailable)
     }
 
     pub fn is_usable(&self) -> bool {
@@ -159,6 +197,14 @@ impl Channel {
         lock(&self.shared).clock.now()
     }
 
+    /// Asks the gateway for the venue's time.
+    pub async fn read_clock(&self) -> Result<UnixMillis> {
+        match self.call(|id| self.requests.send(Request::Ping { id })).await {
+            Ok(Some((Reply::Pong { time, .. }, _))) => Ok(time),
+            _ => Err(Failure::unavailable()),
+        }
+    }
+
     /// Fails if the connection has closed, and nothing was sent. `None` if the request was sent and not answered.
     async fn call<F: Future<Output = Result<(), Stopped>>>(
         &self,
@@ -167,7 +213,8 @@ impl Channel {
         let (waiter, reply) = oneshot::channel();
         let (id, is_ping_due) = {
             let mut shared = lock(&self.shared);
-            let (id, is_ping_due) = (shared.last_id.wrapping_add(1), shared.pinged.elapsed() >= PING_EVERY);
+            let (id, is_ping_due) =
+                (shared.last_id.wrapping_add(1).max(1), shared.pinged.elapsed() >= PING_EVERY);
             shared.waiting.as_mut().ok_or(Stopped)?.insert(id, (waiter, None));
             shared.last_id = id;
             if is_ping_due {
@@ -176,10 +223,11 @@ impl Channel {
             (id, is_ping_due)
         };
         let _waiting = Waiting(self, id);
-        send(id).await?;
+        // It goes first, so that the clock is right by the time of the reply.
         if is_ping_due {
             _ = self.requests.send(Request::Ping { id: 0 }).await;
         }
+        send(id).await?;
         Ok(timeout(ANSWER_TIME, reply).await.ok().and_then(Result::ok))
     }
 
@@ -214,12 +262,38 @@ impl Channel {
         }
     }
 
-    /// Waits until `height` is sealed, and the blocks of all outcomes so far. Cancels and post-only orders are answered
-    /// before that, and the history has only sealed blocks.
-    pub async fn sealed(&self, height: Height) -> Result<()> {
-        let wanted = height.max(lock(&self.shared).answered);
+    pub async fn fate(&self, key: Key) -> Result<Fate> {
+        Ok(unpack!(self.query_patiently(Query::Fate { key }).await?, Answer::Fate(it) => it))
+    }
+
+    /// What the key ran with, and did. `None` if it never will run. It waits a while for one that still may.
+    pub async fn outcome_of(&self, key: Key) -> Result<Option<(Fingerprint, Outcome)>> {
         for wait_ms in WAITS_MS {
-            if unpack!(self.query(Query::Header { height: None }).await?, Answer::Header(it) => it.height)
+            match self.fate(key).await? {
+                Fate::Ran { content, outcome } => return Ok(Some((content, outcome))),
+                Fate::NeverRan => return Ok(None),
+                Fate::TooOld => return Err(QueryError::TooOld.into()),
+                Fate::Unseen | Fate::Committed { .. } => {
+                    tokio::time::sleep(Duration::from_millis(wait_ms)).await
+                }
+            }
+        }
+        Err(Failure::new(
+            StatusCode::SERVICE_UNAVAILABLE,
+            "that order has not been seen to run, and still may",
+        ))
+    }
+
+    /// Waits until the blocks of all outcomes so far are sealed. Cancels and post-only orders are answered before that,
+    /// and the history has only sealed blocks.
+    pub async fn sealed(&self) -> Result<()> {
+        let answered = lock(&self.shared).answered;
+        self.sealed_up_to(answered).await
+    }
+
+    pub async fn sealed_up_to(&self, wanted: Height) -> Result<()> {
+        for wait_ms in WAITS_MS {
+            if unpack!(self.query_patiently(Query::Header { height: None }).await?, Answer::Header(it) => it.height)
                 >= wanted
             {
                 return Ok(());

@@ -18,7 +18,7 @@ use crate::names::{Keys, MAX_ITEMS};
 use crate::shapes::text;
 use crate::signature::{Signature, action_hash, approval_digest};
 use crate::submit::Signed;
-use crate::trading::{Status, Trader};
+use crate::trading::{Status, Trader, cancel, cancel_by_cloid};
 use crate::turns::network;
 use crate::{Address, authority};
 
@@ -83,18 +83,24 @@ impl Caller {
             self.service.gates.pass(party, is_proven, body.len(), authenticate(&link, body)).await?;
         let Some((request, signed)) = checked else { return Ok(DONE.into()) };
         let account = Account { service: self.service.clone(), link: link.clone() };
-        let trader = Trader::new(&signed, &account);
         match request {
-            Request::Order { orders, .. } => each("order", &orders, |at, it| trader.place(at, it)).await,
+            Request::Order { orders, .. } => {
+                let trader = Trader::to_place(&signed, &account, &orders).await?;
+                each("order", &orders, |at, it| trader.place(at, it)).await
+            }
             Request::BatchModify { modifies } => {
+                let trader = Trader::to_modify(&signed, &account, &modifies).await?;
                 each("order", &modifies, |at, it| trader.modify(at, it)).await
             }
-            Request::Modify(modify) => Box::pin(trader.modify(0, &modify)).await.map(|_| DONE.into()),
+            Request::Modify(modify) => {
+                let trader = Trader::to_modify(&signed, &account, std::slice::from_ref(&modify)).await?;
+                Box::pin(trader.modify(0, &modify)).await.map(|_| DONE.into())
+            }
             Request::Cancel { cancels, .. } => {
-                each("cancel", &cancels, |at, it| trader.cancel(at, it.oid)).await
+                each("cancel", &cancels, |at, it| cancel(&signed, at, it.oid)).await
             }
             Request::CancelByCloid { cancels, .. } => {
-                each("cancel", &cancels, |at, it| trader.cancel_by_cloid(at, it.cloid)).await
+                each("cancel", &cancels, |at, it| cancel_by_cloid(&signed, at, it.cloid)).await
             }
             // ccxt sends the nonce itself to turn the switch off, and the SDK could to fire it now.
             Request::ScheduleCancel { time: Some(time) } if time <= signed.keys.nonce => {
@@ -124,7 +130,7 @@ async fn approve(signed: &Signed<'_>, approval: &Approval) -> Result<()> {
     let name = name.map_err(|why| Failure::declined(format!("an agent's name is a label: {why}")))?;
     let expires = if approval.agent_address == Address::default() { Some(0) } else { expires };
     let signer = Box::new(Signer { name, address: approval.agent_address.0, expires });
-    match signed.send([signed.keys.of_other(0)], Action::SetSigner(signer)).await?.effect {
+    match signed.effect(0, Action::SetSigner(signer)).await? {
         Effect::Rejected(Rejection::OutOfRange) => {
             Err(Failure::declined(format!("a wallet may have {MAX_SIGNERS} agents. Reuse the name of one")))
         }

@@ -30,6 +30,8 @@ pub struct Failure {
     pub status: StatusCode,
     pub message: String,
     retry_after_ms: Option<u32>,
+    /// The order's terms were turned down before it was sent.
+    pub is_of_terms: bool,
     /// What became of each item, if they fared differently.
     data: Option<Box<Value>>,
 }
@@ -38,11 +40,15 @@ pub type Result<T, E = Failure> = std::result::Result<T, E>;
 
 impl Failure {
     pub fn new(status: StatusCode, message: impl Display) -> Self {
-        Self { status, message: message.to_string(), retry_after_ms: None, data: None }
+        Self { status, message: message.to_string(), retry_after_ms: None, is_of_terms: false, data: None }
     }
 
     pub fn declined(message: impl Display) -> Self {
         Self::new(StatusCode::OK, message)
+    }
+
+    pub fn of_terms(message: impl Display) -> Self {
+        Self { is_of_terms: true, ..Self::declined(message) }
     }
 
     pub fn invalid(message: impl Display) -> Self {
@@ -69,8 +75,14 @@ impl Failure {
         status
     }
 
+    /// As Hyperliquid answers a post that would have got an HTTP error.
+    pub fn as_post_error(&self) -> Value {
+        json!({ "type": "error", "payload": format!("{}: {}", self.status, self.message), "data": self.data })
+    }
+
+    /// Of an action: it may have run, or may still.
     pub fn is_in_doubt(&self) -> bool {
-        self.status == StatusCode::GATEWAY_TIMEOUT
+        matches!(self.status, StatusCode::GATEWAY_TIMEOUT | StatusCode::GONE)
     }
 
     /// Whether asking again may help.
@@ -106,7 +118,7 @@ impl From<Refusal> for Failure {
                 Self::new(StatusCode::SERVICE_UNAVAILABLE, refusal)
             }
             Refusal::KeyInFuture => Self::declined("the nonce is over 1 s ahead of the venue's clock"),
-            Refusal::Invalid(why) => Self::declined(why),
+            Refusal::Invalid(why) => Self::of_terms(why),
         }
     }
 }
@@ -128,9 +140,9 @@ impl From<Rejection> for Failure {
 impl From<UnitError> for Failure {
     fn from(error: UnitError) -> Self {
         match error {
-            UnitError::OffTick { .. } => Self::declined(format!("{} ({error})", phrase::OFF_TICK)),
-            UnitError::OffLot { .. } => Self::declined(format!("{} ({error})", phrase::BAD_SIZE)),
-            _ => Self::declined(error),
+            UnitError::OffTick { .. } => Self::of_terms(format!("{} ({error})", phrase::OFF_TICK)),
+            UnitError::OffLot { .. } => Self::of_terms(format!("{} ({error})", phrase::BAD_SIZE)),
+            _ => Self::of_terms(error),
         }
     }
 }

@@ -1,11 +1,15 @@
 //! One of the venue's feeds, on a bridge connection of its own, so that a slow reader holds up nothing else.
 
+use std::ops::RangeInclusive;
+
+use futures_util::FutureExt;
 use tidewater_bridge::{Bridge, Replies, Requests};
 use tidewater_types::client::{Reply, Request, Topic, Update};
+use tidewater_types::query::past::MOST_ROWS;
 use tidewater_types::{Height, PublicKey, UnixMillis};
 use tokio::time::{Interval, interval};
 
-use crate::channel::{Clock, PING_EVERY, connect};
+use crate::channel::{Clock, Connected, PING_EVERY, connect, parting};
 use crate::failure::{Failure, Result};
 
 pub struct Feed {
@@ -13,6 +17,8 @@ pub struct Feed {
     replies: Replies,
     clock: Clock,
     pings: Interval,
+    /// The block after the newest when it was opened.
+    pub first: Option<Height>,
 }
 
 impl Feed {
@@ -22,14 +28,36 @@ impl Feed {
         topic: Topic,
         from: Option<Height>,
     ) -> Result<Self> {
-        let (requests, replies, identity, clock) = connect(bridge, link).await?;
+        let Connected { requests, replies, identity, time, height } = connect(bridge, link).await?;
         let subscribe = Request::Subscribe { id: 0, asker: identity.sender, topic, from };
         requests.send(subscribe).await.map_err(|_| Failure::unavailable())?;
-        Ok(Self { requests, replies, clock, pings: interval(PING_EVERY) })
+        let first = height.map(|height| Height(height.0 + 1));
+        Ok(Self { requests, replies, clock: Clock::at(time), pings: interval(PING_EVERY), first })
     }
 
-    /// The next block's update, and the venue's time now.
-    pub async fn next(&mut self) -> Result<(Height, Update, UnixMillis)> {
+    /// By the venue's clock.
+    pub fn now(&self) -> UnixMillis {
+        self.clock.now()
+    }
+
+    /// The next block and those that have come with it, and about a page of rows at most, by `rows` for each.
+    pub async fn next_run(
+        &mut self,
+        rows: impl Fn(Update) -> usize,
+    ) -> Result<(RangeInclusive<Height>, usize)> {
+        let (first, update) = self.next().await?;
+        let (mut last, mut count) = (first, rows(update));
+        while count < MOST_ROWS.into()
+            && let Some(next) = self.next().now_or_never()
+        {
+            let (height, update) = next?;
+            (last, count) = (height, count + rows(update));
+        }
+        Ok((first..=last, count))
+    }
+
+    /// The next block's update.
+    pub async fn next(&mut self) -> Result<(Height, Update)> {
         loop {
             let reply = tokio::select! {
                 reply = self.replies.recv() => reply,
@@ -39,9 +67,10 @@ impl Feed {
                 }
             };
             match reply {
-                Some(Reply::Feed { height, update, .. }) => return Ok((height, update, self.clock.now())),
+                Some(Reply::Feed { height, update, .. }) => return Ok((height, update)),
                 Some(Reply::Pong { time, .. }) => self.clock = Clock::at(time),
                 Some(Reply::FeedEnded { reason, .. }) => return Err(reason.into()),
+                Some(Reply::Goodbye { reason }) => return Err(parting(&reason)),
                 _ => return Err(Failure::unavailable()),
             }
         }

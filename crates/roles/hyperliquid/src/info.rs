@@ -14,10 +14,10 @@ use crate::shapes::{CURRENCY, text};
 #[derive(Deserialize)]
 #[serde(tag = "type", rename_all = "camelCase", rename_all_fields = "camelCase")]
 enum Question {
-    Meta(Dex),
-    MetaAndAssetCtxs(Dex),
-    AllMids(Dex),
-    L2Book(BookName),
+    Meta {},
+    MetaAndAssetCtxs {},
+    AllMids {},
+    L2Book { coin: String },
     RecentTrades { coin: String },
     CandleSnapshot { req: CandleRange },
     ExchangeStatus {},
@@ -36,30 +36,29 @@ enum Question {
     ExtraAgents { user: Address },
 }
 
-/// Which of Hyperliquid's exchanges is meant.
-#[derive(Deserialize)]
-pub struct Dex {
-    dex: Option<String>,
-}
-
-impl Dex {
-    pub fn check(&self) -> Result<()> {
-        let is_first = self.dex.as_deref().is_none_or(str::is_empty);
-        is_first.then_some(()).ok_or_else(|| Failure::invalid("this venue has only the default dex"))
-    }
-}
-
+/// What would change the answer to a question or a subscription, and is not offered.
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
-pub struct BookName {
-    coin: String,
+pub struct Options {
+    /// Which of Hyperliquid's exchanges is meant.
+    dex: Option<String>,
     n_sig_figs: Option<u8>,
+    mantissa: Option<u8>,
+    aggregate_by_time: Option<bool>,
 }
 
-impl BookName {
-    pub fn coin(&self) -> Result<&str> {
-        let coin = self.n_sig_figs.is_none().then_some(self.coin.as_str());
-        coin.ok_or_else(|| Failure::invalid("nSigFigs is not offered at this venue"))
+impl Options {
+    pub fn check(&self) -> Result<()> {
+        let asked = [
+            ("a dex other than the default", self.dex.as_deref().is_some_and(|dex| !dex.is_empty())),
+            ("nSigFigs", self.n_sig_figs.is_some()),
+            ("mantissa", self.mantissa.is_some()),
+            ("aggregateByTime", self.aggregate_by_time == Some(true)),
+        ];
+        match asked.iter().find(|(_, is_asked)| *is_asked) {
+            Some((name, _)) => Err(Failure::invalid(format!("{name} is not offered at this venue"))),
+            None => Ok(()),
+        }
     }
 }
 
@@ -76,6 +75,7 @@ impl Caller {
     /// The JSON that answers `body`.
     pub async fn info(&self, body: &str) -> Result<String> {
         let (question, channel) = (serde_json::from_str(body)?, self.channel().await?);
+        serde_json::from_str::<Options>(body)?.check()?;
         let public = MarketData { markets: &self.service.markets, channel: &channel };
         // Both clients look for spot markets as they start. There are none.
         let spot = || {
@@ -83,10 +83,10 @@ impl Caller {
             json!({ "universe": [], "tokens": [currency] })
         };
         Ok(match question {
-            Question::Meta(dex) => text(&dex.check().and(public.meta().await)?),
-            Question::MetaAndAssetCtxs(dex) => text(&dex.check().and(public.meta_and_contexts().await)?),
-            Question::AllMids(dex) => text(&dex.check().and(public.mids().await)?),
-            Question::L2Book(book) => public.book(book.coin()?).await?,
+            Question::Meta {} => text(&public.meta().await?),
+            Question::MetaAndAssetCtxs {} => text(&public.meta_and_contexts().await?),
+            Question::AllMids {} => text(&public.mids().await?),
+            Question::L2Book { coin } => public.book(&coin).await?,
             Question::RecentTrades { coin } => public.trades(&coin).await?,
             Question::CandleSnapshot { req } => {
                 text(&public.candles(&req.coin, &req.interval, (req.start_time, req.end_time)).await?)
@@ -105,11 +105,11 @@ impl Caller {
             Question::HistoricalOrders { user } => self.account(user).await?.past_orders().await?,
             Question::UserFills { user } => {
                 let account = self.account(user).await?;
-                text(&account.show_fills(account.recent_fills().await?.iter().rev()).await?)
+                text(&account.show_fills(account.recent_fills().await?).await?)
             }
             Question::UserFillsByTime { user, start_time, end_time } => {
                 let account = self.account(user).await?;
-                text(&account.show_fills(account.fills_between(start_time, end_time).await?.iter()).await?)
+                text(&account.show_fills(account.fills_between(start_time, end_time).await?).await?)
             }
             Question::ExtraAgents { user } => text(&self.account(user).await?.agents().await?),
         })

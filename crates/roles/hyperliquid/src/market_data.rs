@@ -1,32 +1,24 @@
 //! Answers about the markets, which anybody may have.
 
 use serde_json::{Map, Value, json};
-use tidewater_types::UnixMillis;
-use tidewater_types::query::market::{INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery};
-use tidewater_types::query::past::{Page, Row, Span};
+use tidewater_types::query::market::{
+    Candle, INTERVALS, MINUTE_MS, MOST_CANDLES, MarketAnswer, MarketQuery, Trade,
+};
+use tidewater_types::query::past::{Row, Span};
 use tidewater_types::query::{Answer, Query};
+use tidewater_types::{MarketId, UnixMillis};
 
 use crate::channel::{Channel, unpack};
 use crate::failure::{Failure, Result};
-use crate::markets::{Coin, Markets};
-use crate::names::TradeIds;
+use crate::markets::{Coin, Markets, size_decimals};
 use crate::shapes::{DEPTH, text};
+
+/// As at Hyperliquid.
+const MOST_CANDLES_SHOWN: usize = 5_000;
 
 pub struct MarketData<'a> {
     pub markets: &'a Markets,
     pub channel: &'a Channel,
-}
-
-/// The rows of a page that was read backwards, oldest first and with their trade ids. Ids count from the start of
-/// a block, so a block that the page has only a part of is left out, unless it is the only one.
-pub fn numbered<T>(Page { mut rows, more, .. }: Page<T>) -> Vec<(u64, Row<T>)> {
-    let heights =
-        rows.first().zip(rows.last()).map(|(newest, oldest)| (newest.cursor.height, oldest.cursor.height));
-    if let Some((_, oldest)) = heights.filter(|(newest, oldest)| more && newest != oldest) {
-        rows.retain(|row| row.cursor.height != oldest);
-    }
-    let mut ids = TradeIds::default();
-    rows.into_iter().rev().map(|row| (ids.next(row.cursor.height), row)).collect()
 }
 
 pub fn minutes(interval: &str) -> Result<u32> {
@@ -36,30 +28,37 @@ pub fn minutes(interval: &str) -> Result<u32> {
     })
 }
 
-fn listing(coin: &Coin) -> Value {
-    let lot = coin.spec.format_lots(1);
-    let decimals = lot.split_once('.').map_or(0, |(_, fraction)| fraction.len());
-    json!({
-        "name": coin.name,
-        "szDecimals": decimals,
-        "maxLeverage": coin.spec.max_leverage,
-        "tickSize": coin.spec.format_price(tidewater_types::Price(1)),
-        "lotSize": lot,
-    })
-}
-
 impl MarketData<'_> {
+    async fn universe(&self) -> Result<Vec<Value>> {
+        let (coins, risks) =
+            (self.markets.coins(self.channel).await?, self.markets.risks(self.channel).await?);
+        let listing = |coin: &Coin| {
+            let mut listing = json!({
+                "name": coin.name,
+                "szDecimals": size_decimals(&coin.spec),
+                "maxLeverage": coin.spec.max_leverage,
+                "tickSize": coin.spec.format_price(tidewater_types::Price(1)),
+                "lotSize": coin.spec.format_lots(1),
+            });
+            if risks.get(usize::from(coin.id.0)).is_some_and(|risk| risk.delisted) {
+                listing["isDelisted"] = true.into();
+            }
+            listing
+        };
+        Ok(coins.list.iter().map(listing).collect())
+    }
+
     pub async fn meta(&self) -> Result<Value> {
-        let universe: Vec<_> = self.markets.coins(self.channel).await?.list.iter().map(listing).collect();
-        Ok(json!({ "universe": universe, "marginTables": [] }))
+        Ok(json!({ "universe": self.universe().await?, "marginTables": [] }))
     }
 
     pub async fn meta_and_contexts(&self) -> Result<Value> {
-        let (coins, days) = (self.markets.coins(self.channel).await?, self.markets.days(self.channel).await?);
-        let tickers = self.markets.tickers(self.channel).await?;
-        let both = coins.list.iter().zip(tickers.iter());
-        let (universe, contexts): (Vec<_>, Vec<_>) =
-            both.map(|(coin, ticker)| (listing(coin), coin.context(ticker, days.get(&coin.id)))).unzip();
+        let (mut universe, days) = (self.universe().await?, self.markets.days(self.channel).await?);
+        let (coins, tickers) =
+            (self.markets.coins(self.channel).await?, self.markets.tickers(self.channel).await?);
+        let both = coins.list.iter().zip(tickers.iter()).take(universe.len());
+        let contexts: Vec<_> = both.map(|(coin, ticker)| coin.context(ticker, days.get(&coin.id))).collect();
+        universe.truncate(contexts.len());
         Ok(json!([{ "universe": universe, "marginTables": [] }, contexts]))
     }
 
@@ -94,19 +93,13 @@ impl MarketData<'_> {
     /// Newest first.
     pub async fn trades(&self, name: &str) -> Result<String> {
         let coins = self.markets.coins_named(self.channel, name).await?;
-        let (coin, span) = (coins.named(name)?, Span { newest_first: true, ..Span::default() });
-        let answer = self
-            .channel
-            .query_patiently(Query::Market(MarketQuery::Trades { market: coin.id, span }))
-            .await?;
-        let rows =
-            numbered(unpack!(answer, Answer::Market(MarketAnswer::Trades(it)) => it)).into_iter().rev();
-        let trades = rows
-            .map(|(tid, Row { time, item, .. })| coin.trade((item.side, item.price, item.size), time, tid));
-        Ok(text(&trades.collect::<Vec<_>>()))
+        let coin = coins.named(name)?;
+        let rows = self.channel.trades(coin.id, Span { newest_first: true, ..Span::default() }).await?.rows;
+        Ok(text(&rows.iter().map(|row| coin.public_trade(row)).collect::<Vec<_>>()))
     }
 
-    /// Both times are included.
+    /// Both times are included. With no start, or 0, these are the newest candles. Otherwise they are the oldest, since
+    /// a client goes on from the last that it got.
     pub async fn candles(
         &self,
         name: &str,
@@ -115,13 +108,51 @@ impl MarketData<'_> {
     ) -> Result<Vec<Value>> {
         let (minutes, coins) = (minutes(interval)?, self.markets.coins_named(self.channel, name).await?);
         let (coin, until) = (coins.named(name)?, last.map(|last| last.saturating_add(1)));
-        let query = MarketQuery::Candles { market: coin.id, minutes, since, until, limit: MOST_CANDLES };
+        let mut candles = self.last_candles(coin.id, minutes, since, until).await?;
+        if let Some(since @ 1..) = since
+            && candles.len() == usize::from(MOST_CANDLES)
+        {
+            candles = self.candles_before(coin.id, minutes, since, candles).await?;
+        }
+        let length_ms = u64::from(minutes) * MINUTE_MS;
+        Ok(candles.iter().map(|candle| coin.candle((interval, length_ms), candle)).collect())
+    }
+
+    async fn last_candles(
+        &self,
+        market: MarketId,
+        minutes: u32,
+        since: Option<UnixMillis>,
+        until: Option<UnixMillis>,
+    ) -> Result<Vec<Candle>> {
+        let query = MarketQuery::Candles { market, minutes, since, until, limit: MOST_CANDLES };
         let answer = self.channel.query_patiently(Query::Market(query)).await?;
-        let candles = unpack!(answer, Answer::Market(MarketAnswer::Candles { candles, .. }) => candles);
-        Ok(candles
-            .iter()
-            .map(|candle| coin.candle((interval, u64::from(minutes) * MINUTE_MS), candle))
-            .collect())
+        Ok(unpack!(answer, Answer::Market(MarketAnswer::Candles { candles, .. }) => candles))
+    }
+
+    /// The first candles from `since` to the end of `newest`. The venue gives only the last of a range, so they are read
+    /// in ranges that cannot hold more, each from the next trade on.
+    async fn candles_before(
+        &self,
+        market: MarketId,
+        minutes: u32,
+        since: UnixMillis,
+        newest: Vec<Candle>,
+    ) -> Result<Vec<Candle>> {
+        let (length_ms, end, mut candles) = (u64::from(minutes) * MINUTE_MS, newest[0].start, Vec::new());
+        let mut from = since;
+        while from < end && candles.len() < MOST_CANDLES_SHOWN {
+            let until = end.min(from + u64::from(MOST_CANDLES - 1) * length_ms);
+            let found = self.last_candles(market, minutes, Some(from), Some(until)).await?;
+            let next = found.last().map_or(until, |last| until.max(last.start + length_ms));
+            candles.extend(found);
+            let span = Span { since: Some(next), limit: 1, ..Span::default() };
+            let trade: Option<Row<Trade>> = self.channel.trades(market, span).await?.rows.pop();
+            from = trade.map_or(end, |trade| trade.time.max(next));
+        }
+        candles.extend(newest);
+        candles.truncate(MOST_CANDLES_SHOWN);
+        Ok(candles)
     }
 
     pub async fn status(&self) -> Result<Value> {

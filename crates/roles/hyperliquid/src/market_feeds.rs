@@ -9,8 +9,7 @@ use axum::extract::ws::Utf8Bytes;
 use serde::Serialize;
 use serde_json::json;
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::query::market::MINUTE_MS;
-use tidewater_types::{Height, MarketId, Price};
+use tidewater_types::{Height, MarketId, Price, UnixMillis};
 use tokio::sync::broadcast::{self, error::RecvError};
 use tokio::task::AbortHandle;
 use tokio::time::sleep;
@@ -18,16 +17,16 @@ use tokio::time::sleep;
 use crate::channel::Channel;
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
-use crate::market_data::{MarketData, minutes};
+use crate::market_data::MarketData;
 use crate::markets::{Coin, Coins};
-use crate::names::TradeIds;
+use crate::pages::of_blocks;
 use crate::shapes::DEPTH;
 use crate::socket::{Outbox, RESUME_AFTER, error, message};
 use crate::{Service, lock};
 
 const POLL_EVERY: Duration = Duration::from_millis(500);
-/// How many blocks with trades a subscriber may fall behind.
-const TRADES_KEPT: usize = 1024;
+/// How many messages of trades or candles a subscriber may fall behind.
+const MESSAGES_KEPT: usize = 1024;
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub enum Public {
@@ -68,19 +67,21 @@ impl Drop for Source {
 #[derive(Default)]
 pub struct Hub(Mutex<HashMap<Public, Weak<Source>>>);
 
-/// Sends the channel to one subscriber, who is given only the newest state if it reads slowly.
+/// Sends the channel to one subscriber, who is given only the newest state if it reads slowly. The trades are sent
+/// from block `from`, if this is their first subscriber.
 pub fn follow(
     service: &Arc<Service>,
     coins: Arc<Coins>,
     public: Public,
+    from: Option<Height>,
     out: Outbox,
 ) -> impl Future<Output = Failure> + use<> {
-    let is_trades = matches!(public, Public::Trades(_));
+    let is_series = matches!(public, Public::Trades(_) | Public::Candle(..));
     let mut sources = lock(&service.feeds.0);
     let source = sources.get(&public).and_then(Weak::upgrade).unwrap_or_else(|| {
-        let messages = broadcast::Sender::new(if is_trades { TRADES_KEPT } else { 1 });
+        let messages = broadcast::Sender::new(if is_series { MESSAGES_KEPT } else { 1 });
         let board = Arc::new(Board { newest: Mutex::default(), messages });
-        let task = tokio::spawn(publish(service.clone(), coins, public.clone(), board.clone()));
+        let task = tokio::spawn(publish(service.clone(), coins, public.clone(), from, board.clone()));
         let source = Arc::new(Source(board, task.abort_handle()));
         sources.insert(public, Arc::downgrade(&source));
         source
@@ -97,24 +98,32 @@ pub fn follow(
             }
             match messages.recv().await {
                 Ok(text) => next = Some(text),
-                Err(RecvError::Lagged(_)) if !is_trades => {}
+                Err(RecvError::Lagged(_)) if !is_series => {}
                 Err(_) => {
-                    return Failure::declined("trades were missed, since this connection is read too slowly");
+                    return Failure::declined(
+                        "messages were missed, since this connection is read too slowly",
+                    );
                 }
             }
         }
     }
 }
 
-async fn publish(service: Arc<Service>, coins: Arc<Coins>, public: Public, board: Arc<Board>) {
-    let mut next = None;
+async fn publish(
+    service: Arc<Service>,
+    coins: Arc<Coins>,
+    public: Public,
+    mut next: Option<Height>,
+    board: Arc<Board>,
+) {
+    let mut since = None;
     loop {
         let publishing = async {
             match public {
                 Public::Book(market) => book(&service, coins.of(market)?, false, &board).await,
                 Public::Best(market) => book(&service, coins.of(market)?, true, &board).await,
                 Public::Trades(market) => trades(&service, coins.of(market)?, &mut next, &board).await,
-                _ => poll(&service, &coins, &public, &board).await,
+                _ => poll(&service, &coins, &public, &mut since, &board).await,
             }
         };
         let Err(failure) = publishing.await;
@@ -130,7 +139,7 @@ async fn book(service: &Service, coin: &Coin, best_only: bool, board: &Board) ->
     let (mut sides, mut shown): ([BTreeMap<Price, u64>; 2], _) = (Default::default(), None);
     let depth = if best_only { 1 } else { DEPTH.into() };
     loop {
-        let (height, update, time) = feed.next().await?;
+        let (height, update) = feed.next().await?;
         match update {
             Update::BookSnapshot(view) => sides = [view.bids, view.asks].map(BTreeMap::from_iter),
             Update::Levels(levels) => levels.iter().for_each(|&(side, price, lots)| match lots {
@@ -147,7 +156,7 @@ async fn book(service: &Service, coin: &Coin, best_only: bool, board: &Board) ->
         if shown.as_ref() == Some(&top) {
             continue;
         }
-        let [bids, asks] = shown.insert(top);
+        let ([bids, asks], time) = (shown.insert(top), feed.now());
         if best_only {
             let best = [bids, asks].map(|side| side.first().map(|&level| coin.level(level)));
             board.replace("bbo", &json!({ "coin": coin.name, "time": time, "height": height, "bbo": best }));
@@ -164,30 +173,44 @@ async fn trades(
     board: &Board,
 ) -> Result<Infallible> {
     let mut feed = Feed::open(&service.bridge, None, Topic::Trades(coin.id), *next).await?;
+    *next = next.or(feed.first);
+    let mut channel = None;
     loop {
-        let (height, update, time) = feed.next().await?;
-        *next = Some(Height(height.0 + 1));
-        if let Update::Trades(trades) = update
-            && !trades.is_empty()
-        {
-            let mut ids = TradeIds::default();
-            let trades: Vec<_> =
-                trades.iter().map(|&trade| coin.trade(trade, time, ids.next(height))).collect();
+        let (heights, count) = feed
+            .next_run(|update| if let Update::Trades(trades) = update { trades.len() } else { 0 })
+            .await?;
+        if count > 0 {
+            // The feed has neither their places nor their time.
+            let channel = usable(service, &mut channel).await?;
+            let rows = of_blocks(&heights, count, |span| channel.trades(coin.id, span)).await?;
+            let trades: Vec<_> = rows.iter().map(|row| coin.public_trade(row)).collect();
             _ = board.messages.send(message("trades", &trades));
         }
+        *next = Some(Height(heights.end().0 + 1));
     }
 }
 
-async fn poll(service: &Service, coins: &Coins, public: &Public, board: &Board) -> Result<Infallible> {
-    let open = || Channel::open(&service.bridge, None, || ());
-    let mut channel = open().await?;
-    let mut since = channel.now();
+/// The gateway closes a connection that has asked nothing for long.
+async fn usable<'a>(service: &Service, kept: &'a mut Option<Channel>) -> Result<&'a Channel> {
+    let channel = match kept.take().filter(Channel::is_usable) {
+        Some(channel) => channel,
+        None => Channel::open(&service.bridge, None, || ()).await?,
+    };
+    Ok(kept.insert(channel))
+}
+
+/// `since` is the start of the last candle that was sent, whose final trades may have come since.
+async fn poll(
+    service: &Service,
+    coins: &Coins,
+    public: &Public,
+    since: &mut Option<UnixMillis>,
+    board: &Board,
+) -> Result<Infallible> {
+    let mut channel = None;
     loop {
-        // The gateway closes one that has asked nothing, as when another's answers have always been fresh enough.
-        if !channel.is_usable() {
-            channel = open().await?;
-        }
-        let data = MarketData { markets: &service.markets, channel: &channel };
+        let channel = usable(service, &mut channel).await?;
+        let data = MarketData { markets: &service.markets, channel };
         match public {
             &Public::Context(market) => {
                 let coin = coins.of(market)?;
@@ -197,13 +220,11 @@ async fn poll(service: &Service, coins: &Coins, public: &Public, board: &Board) 
                 );
             }
             Public::Candle(market, interval) => {
-                // From the last one that was sent, whose final trades may have come since.
-                let candles = data.candles(&coins.of(*market)?.name, interval, (Some(since), None)).await?;
-                let length_ms = u64::from(minutes(interval)?) * MINUTE_MS;
-                if let Some(candle) = candles.first() {
-                    board.replace("candle", candle);
-                    since =
-                        candle["t"].as_u64().unwrap_or(since) + if candles.len() > 1 { length_ms } else { 0 };
+                // The clock may have been set back.
+                let from = since.insert(since.map_or(channel.now(), |since| since.min(channel.now())));
+                for candle in data.candles(&coins.of(*market)?.name, interval, (Some(*from), None)).await? {
+                    board.replace("candle", &candle);
+                    *from = candle["t"].as_u64().unwrap_or(*from);
                 }
             }
             _ => board.replace("allMids", &json!({ "mids": data.mids().await? })),

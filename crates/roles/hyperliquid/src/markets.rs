@@ -4,10 +4,12 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
-use tidewater_types::MarketId;
 use tidewater_types::query::market::{Candle, MarketAnswer, MarketQuery, Ticker};
 use tidewater_types::query::{Answer, MarketView, Query};
+use tidewater_types::risk::MarketRisk;
+use tidewater_types::units::{UnitError, format_fixed, parse_micros};
 use tidewater_types::venue::MarketSpec;
+use tidewater_types::{MarketId, Price, Side, TimeInForce};
 use tokio::time::Instant;
 
 use crate::channel::{Channel, unpack};
@@ -18,10 +20,68 @@ const LISTINGS_FRESH_FOR: Duration = Duration::from_millis(100);
 const TICKERS_FRESH_FOR: Duration = Duration::from_millis(10);
 const DAYS_FRESH_FOR: Duration = Duration::from_secs(1);
 
+/// Both clients round a price to this many decimals, less those of a size,
+const PRICE_DECIMALS: usize = 6;
+/// and to this many digits.
+const PRICE_DIGITS: usize = 5;
+
 pub struct Coin {
     pub id: MarketId,
     pub name: String,
+    /// With the tick and the lot of the unit that the coin stands for.
     pub spec: MarketSpec,
+}
+
+fn decimals(number: &str) -> usize {
+    number.split_once('.').map_or(0, |(_, fraction)| fraction.len())
+}
+
+pub fn size_decimals(spec: &MarketSpec) -> usize {
+    decimals(&spec.format_lots(1))
+}
+
+/// Whether the clients keep too few decimals for the tick.
+fn is_too_fine(spec: &MarketSpec) -> bool {
+    decimals(&spec.format_price(Price(1))) + size_decimals(spec) > PRICE_DECIMALS
+}
+
+/// A market that is too fine is shown in a larger unit, if its lot has one. This gives the unit's prefix.
+fn scale(spec: &mut MarketSpec) -> String {
+    let lot = spec.format_lots(1);
+    let unit = 10u64.pow((lot.len() - lot.trim_end_matches('0').len()) as u32);
+    let picos = spec.tick_picos().saturating_mul(unit.into());
+    match MarketSpec::parse_tick(&format_fixed(picos, 12)) {
+        Ok(tick) if unit > 1 && is_too_fine(spec) => {
+            (spec.tick_micros, spec.lot_micros) = (tick, spec.lot_micros / unit);
+            if unit == 1_000 { "k".into() } else { unit.to_string() }
+        }
+        _ => String::new(),
+    }
+}
+
+impl Coin {
+    /// Clients work out a market order's limit without knowing the tick. It is moved to the next price that is no worse.
+    pub fn limit(&self, text: &str, side: Side, time_in_force: TimeInForce) -> Result<Price> {
+        let price = match self.spec.parse_price(text) {
+            Err(UnitError::OffTick { .. }) if time_in_force == TimeInForce::ImmediateOrCancel => {
+                self.spec.parse_limit(text, side)
+            }
+            parsed => parsed,
+        }?;
+        // No unit fits this market. A price that may have lost digits to its decimals may be far from what was meant.
+        let step = 10u64.pow(size_decimals(&self.spec) as u32);
+        let is_cut =
+            |micros: u64| micros.is_multiple_of(step) && micros / step < 10u64.pow(PRICE_DIGITS as u32 - 1);
+        if parse_micros(text).is_ok_and(is_cut) && is_too_fine(&self.spec) {
+            let most = PRICE_DECIMALS - size_decimals(&self.spec);
+            return Err(Failure::of_terms(format!(
+                "clients round prices of {} to {most} decimals, which may move them by many ticks. \
+                 Send one that has more",
+                self.name
+            )));
+        }
+        Ok(price)
+    }
 }
 
 /// An asset's number is its market's.
@@ -35,9 +95,11 @@ impl Coins {
     /// `BTC-PERP` is `BTC`. An earlier market keeps its name, so none ever changes.
     fn new(markets: Vec<MarketView>) -> Self {
         let mut coins = Self::default();
-        for MarketView { id, spec, .. } in markets {
-            // The SDK would take what comes before a colon for the name of another exchange.
-            let mut name = spec.symbol.strip_suffix("-PERP").unwrap_or(&spec.symbol).replace(':', "-");
+        for MarketView { id, mut spec, .. } in markets {
+            // The SDK takes what comes before a colon for another exchange, and ccxt the others for marks of a spot pair.
+            let base =
+                spec.symbol.strip_suffix("-PERP").unwrap_or(&spec.symbol).replace([':', '/', '@'], "-");
+            let mut name = scale(&mut spec) + &base;
             while name.is_empty() || coins.by_name.contains_key(&name.to_lowercase()) {
                 name = format!("{name}-{id}");
             }
@@ -53,7 +115,7 @@ impl Coins {
     }
 
     pub fn asset(&self, number: u32) -> Result<&Coin> {
-        self.list.get(number as usize).ok_or_else(|| Failure::declined(format!("there is no asset {number}")))
+        self.list.get(number as usize).ok_or_else(|| Failure::of_terms(format!("there is no asset {number}")))
     }
 
     /// For a market that the venue has named. If it is missing, the list is from a replica that lags.
@@ -93,6 +155,7 @@ impl<T> Recent<T> {
 #[derive(Default)]
 pub struct Markets {
     coins: Recent<Coins>,
+    risks: Recent<Vec<MarketRisk>>,
     tickers: Recent<Vec<Ticker>>,
     days: Recent<HashMap<MarketId, Candle>>,
 }
@@ -132,14 +195,24 @@ impl Markets {
     }
 
     /// By market.
+    pub async fn risks(&self, channel: &Channel) -> Result<Arc<Vec<MarketRisk>>> {
+        let fetch = async { Ok(unpack!(channel.query(Query::Risk).await?, Answer::Risk(it) => it)) };
+        self.risks.get(LISTINGS_FRESH_FOR, fetch).await
+    }
+
+    /// By market.
     pub async fn tickers(&self, channel: &Channel) -> Result<Arc<Vec<Ticker>>> {
+        self.tickers_within(TICKERS_FRESH_FOR, channel).await
+    }
+
+    pub async fn tickers_within(&self, age: Duration, channel: &Channel) -> Result<Arc<Vec<Ticker>>> {
         let fetch = async {
             Ok(unpack!(
                 channel.query(Query::Market(MarketQuery::Tickers { market: None })).await?,
                 Answer::Market(MarketAnswer::Tickers { tickers, .. }) => tickers
             ))
         };
-        self.tickers.get(TICKERS_FRESH_FOR, fetch).await
+        self.tickers.get(age, fetch).await
     }
 
     pub async fn days(&self, channel: &Channel) -> Result<Arc<HashMap<MarketId, Candle>>> {
@@ -148,5 +221,46 @@ impl Markets {
             Ok(unpack!(answer, Answer::Market(MarketAnswer::Days(days)) => days.into_iter().collect()))
         };
         self.days.get(DAYS_FRESH_FOR, fetch).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn coin(symbol: &str, tick: &str, lot: &str) -> Coin {
+        let spec = crate::tests::spec(symbol, tick, lot);
+        let view = MarketView {
+            id: MarketId(0),
+            spec,
+            mark: Price(1_000),
+            halted: false,
+            stale: false,
+            open_interest: 0,
+        };
+        Coins::new(vec![view]).list.remove(0)
+    }
+
+    #[test]
+    fn a_coin_has_a_name_and_a_unit_that_the_clients_keep() {
+        for (listed, shown) in [
+            (["PEPE-PERP", "0.00000001", "1000"], ["kPEPE", "0.00001", "1"]),
+            (["DUST", "0.000000000001", "1000000"], ["1000000DUST", "0.000001", "1"]),
+            (["DOGE-PERP", "0.000001", "1000"], ["DOGE", "0.000001", "1000"]),
+            (["EUR/USD@X:Y-PERP", "0.0001", "1"], ["EUR-USD-X-Y", "0.0001", "1"]),
+        ] {
+            let Coin { name, spec, .. } = coin(listed[0], listed[1], listed[2]);
+            assert_eq!([name, spec.format_price(Price(1)), spec.format_lots(1)], shown);
+        }
+    }
+
+    #[test]
+    fn where_no_unit_fits_a_price_that_may_have_been_cut_is_refused() {
+        let coin = coin("ODD", "0.00000025", "4");
+        let limit = |text| coin.limit(text, Side::Buy, TimeInForce::GoodTillCancelled).ok();
+        assert_eq!(
+            ["0.000013", "0.00001275", "0.013"].map(limit),
+            [None, Some(Price(51)), Some(Price(52_000))]
+        );
     }
 }

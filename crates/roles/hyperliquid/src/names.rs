@@ -3,8 +3,11 @@
 
 use serde::{Deserialize, Deserializer, de};
 use tidewater_types::block::OrderRef;
+use tidewater_types::key::KEY_LIFETIME_MS;
 use tidewater_types::label::Label;
-use tidewater_types::{Digest, Height, Key, SenderId, UnixMillis, codec};
+use tidewater_types::orders::Placement;
+use tidewater_types::query::past::Cursor;
+use tidewater_types::{Action, Digest, Key, SenderId, UnixMillis, codec};
 
 use crate::Address;
 use crate::signature::{Word, keccak};
@@ -28,6 +31,14 @@ pub struct Keys {
     salt: u64,
 }
 
+/// Why an item's key was given a message that does nothing.
+#[derive(Clone, Copy)]
+pub enum Void {
+    Expired,
+    /// It modifies a cloid that no open order has.
+    Gone,
+}
+
 /// A UUIDv7.
 fn key(created: UnixMillis, slot: u64, tail: u64) -> Key {
     Key::new(created, u128::from(0x7000 | (slot % SLOTS)) << 64 | u128::from(1 << 63 | tail >> 2))
@@ -49,6 +60,25 @@ impl Keys {
     pub fn of_other(self, item: usize) -> Key {
         key(self.nonce, item as u64, self.salt | 1 << 63)
     }
+
+    /// A cancel of an order that never was. Each request has its own.
+    pub fn void(self, why: Void) -> Action {
+        Action::Cancel { order: key(EPOCH_MS, why as u64, self.salt | 1 << 63) }
+    }
+
+    /// The action that places an item's order. An order's key has room for 12 bits of its request, and the venue takes
+    /// equal content under one key for a retry. So the content also says which request it is of: by a deadline that is
+    /// too far off to matter or, if the order needs its deadline, by a label that is no cloid. An order that has both
+    /// a near deadline and a cloid or a predecessor is already named by those.
+    pub fn tagged(self, item: usize, mut placement: Placement, mut label: Option<Label>) -> Action {
+        let never = self.nonce + 2 * KEY_LIFETIME_MS;
+        if placement.deadline.is_none_or(|deadline| deadline >= never) {
+            placement.deadline = Some(never + (1 << 32) + (self.salt >> 32));
+        } else if label.is_none() && placement.after.is_none() {
+            label = format!("request-{:016x}-{item}", self.salt).parse().ok();
+        }
+        placement.labelled(label)
+    }
 }
 
 /// The key of the link's order with this id.
@@ -60,21 +90,20 @@ pub fn key_of(oid: u64) -> Option<Key> {
 pub fn oid(order: OrderRef, own: SenderId) -> u64 {
     let slot = (order.key.as_u128() >> 64) as u64 % SLOTS;
     let plain = order.key.created().checked_sub(EPOCH_MS).map(|since| since * SLOTS + slot);
-    plain.filter(|&oid| order.sender == own && key_of(oid) == Some(order.key)).unwrap_or_else(|| {
-        let hash = Digest::of(&codec::encode(&order)).0;
-        FOREIGN | (u64::from_le_bytes(std::array::from_fn(|at| hash[at])) % FOREIGN)
-    })
+    plain
+        .filter(|&oid| order.sender == own && key_of(oid) == Some(order.key))
+        .unwrap_or_else(|| FOREIGN | (hash(&codec::encode(&order)) % FOREIGN))
 }
 
-/// Numbers the trades of one account or market, given oldest first and from the start of a block.
-#[derive(Default)]
-pub struct TradeIds(u64);
+/// The id of the fill at this cursor. A cursor has too many bits for JavaScript, so a block's ids count up from a hash
+/// of its height. All have 16 digits, since ccxt sorts them as text.
+pub fn tid(Cursor { height, place }: Cursor) -> u64 {
+    (1 << 51) + hash(&codec::encode(&height)) % (1 << 52) + u64::from(place)
+}
 
-impl TradeIds {
-    pub fn next(&mut self, height: Height) -> u64 {
-        self.0 = (self.0 + 1).max(height.number() << 16);
-        self.0
-    }
+fn hash(bytes: &[u8]) -> u64 {
+    let hash = Digest::of(bytes).0;
+    u64::from_le_bytes(std::array::from_fn(|at| hash[at]))
 }
 
 /// A client's id for its order: 16 bytes in hex, which are kept as the order's label.

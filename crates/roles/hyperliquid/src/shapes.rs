@@ -2,16 +2,18 @@
 
 use serde::Serialize;
 use serde_json::{Value, json};
+use tidewater_types::balance::FillKind;
 use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::label::{Label, LabelledOrder};
 use tidewater_types::query::OpenOrder;
-use tidewater_types::query::market::{Candle, Ticker};
-use tidewater_types::query::past::{OrderStatus, PastFill};
+use tidewater_types::query::market::{self, Candle, Ticker};
+use tidewater_types::query::past::{OrderStatus, PastFill, Row};
 use tidewater_types::units::format_fixed;
 use tidewater_types::{Height, MarketId, Order, Price, SenderId, Side, Size, TimeInForce, UnixMillis};
 
+use crate::Address;
 use crate::markets::Coin;
-use crate::names::{Cloid, oid};
+use crate::names::{Cloid, oid, tid};
 
 /// Hyperliquid shows this many levels a side.
 pub const DEPTH: u16 = 20;
@@ -66,6 +68,8 @@ pub struct Fill<'a> {
     fee: String,
     fee_token: &'static str,
     closed_pnl: Option<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    liquidation: Option<Value>,
 }
 
 /// All that is shown of an order.
@@ -177,14 +181,29 @@ impl Coin {
         })
     }
 
-    pub fn trade(&self, (taker, price, size): (Side, Price, Size), time: UnixMillis, tid: u64) -> Trade<'_> {
+    fn trade<T>(&self, (taker, price, size): (Side, Price, Size), row: &Row<T>) -> Trade<'_> {
         let (px, sz) = (self.spec.format_price(price), self.spec.format_lots(size.0));
-        Trade { coin: &self.name, side: side(taker), px, sz, time, hash: NO_HASH, tid }
+        Trade {
+            coin: &self.name,
+            side: side(taker),
+            px,
+            sz,
+            time: row.time,
+            hash: NO_HASH,
+            tid: tid(row.cursor),
+        }
     }
 
-    pub fn fill(&self, fill: &PastFill, time: UnixMillis, tid: u64, own: SenderId) -> Fill<'_> {
+    pub fn public_trade(&self, row: &Row<market::Trade>) -> Trade<'_> {
+        self.trade((row.item.side, row.item.price, row.item.size), row)
+    }
+
+    pub fn fill(&self, row: &Row<PastFill>, own: SenderId, user: Address) -> Fill<'_> {
+        let fill = &row.item;
         Fill {
-            trade: self.trade((fill.side, fill.price, fill.size), time, tid),
+            trade: self.trade((fill.side, fill.price, fill.size), row),
+            liquidation: (fill.kind == FillKind::Liquidation)
+                .then(|| json!({ "liquidatedUser": user, "markPx": null, "method": "market" })),
             dir: if fill.side == Side::Buy { "Buy" } else { "Sell" },
             oid: fill.order.map(|order| oid(order, own)),
             crossed: !fill.is_maker,

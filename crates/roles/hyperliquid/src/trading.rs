@@ -1,24 +1,29 @@
 //! One order, modification or cancel of a signed request.
 
+use std::collections::HashMap;
+use std::sync::Arc;
+
 use serde::Serialize;
 use tidewater_types::action::SelfTrade;
 use tidewater_types::block::OrderRef;
 use tidewater_types::detail::{Detail, Traded};
-use tidewater_types::label::{Label, LabelledOrder};
+use tidewater_types::label::Label;
 use tidewater_types::link::LABEL_HOLD_MS;
 use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::units::UnitError;
-use tidewater_types::venue::MarketSpec;
-use tidewater_types::{Action, Effect, Fate, Key, Order, Price, Rejection, Side, Size, TimeInForce};
-use tokio::sync::OnceCell;
+use tidewater_types::{Action, Effect, Key, Order, Rejection, Side, Size, TimeInForce};
+use tokio::sync::{OnceCell, Semaphore};
 
 use crate::accounts::Account;
 use crate::actions::{self, Kind, Modify};
 use crate::channel::unpack;
 use crate::failure::{Failure, Result, phrase};
-use crate::names::{Cloid, OrderName, TRIES, key_of, oid};
-use crate::submit::{Ran, Signed};
+use crate::markets::Coins;
+use crate::names::{Cloid, OrderName, TRIES, Void, key_of, oid};
+use crate::submit::{Ran, Signed, nonce_is_taken};
+
+/// The items of a request that may have a query under way. A holder has room for 64.
+const QUERIES_AT_ONCE: usize = 16;
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -39,13 +44,25 @@ pub enum Status {
     Error(String),
 }
 
+/// What a request's orders share. All that they need is read before any is sent, so that a read which fails, fails
+/// the whole request, and no item that an earlier copy ran.
 pub struct Trader<'a> {
     signed: &'a Signed<'a>,
     account: &'a Account,
-    /// Read once for a request, if it modifies orders by cloid.
-    open: OnceCell<Vec<LabelledOrder>>,
-    /// Likewise, so that a batch does not ask for the markets once for each order.
-    listed: tokio::sync::Mutex<()>,
+    coins: Arc<Coins>,
+    /// Empty unless the request modifies by cloid.
+    open: Labelled,
+    /// Read again once one of those has found its order gone.
+    open_after: OnceCell<Option<Labelled>>,
+    queries: Semaphore,
+}
+
+/// The link's open orders, by label.
+type Labelled = HashMap<Label, Key>;
+
+async fn labelled(account: &Account) -> Result<Labelled> {
+    let own = account.open().await?.into_iter().filter(|it| it.name.sender == account.sender());
+    Ok(own.filter_map(|it| Some((it.label?, it.name.key))).collect())
 }
 
 fn gone() -> Failure {
@@ -57,31 +74,34 @@ fn own_key(oid: u64) -> Result<Key> {
         .ok_or_else(|| Failure::declined("that order was placed with another key, which must cancel it"))
 }
 
-/// Clients work out a market order's limit without knowing the tick. It is moved to the next price that is no worse.
-fn limit(spec: &MarketSpec, text: &str, side: Side, time_in_force: TimeInForce) -> Result<Price, UnitError> {
-    match spec.parse_price(text) {
-        Err(UnitError::OffTick { .. }) if time_in_force == TimeInForce::ImmediateOrCancel => {
-            spec.parse_limit(text, side)
-        }
-        parsed => parsed,
-    }
-}
-
 impl<'a> Trader<'a> {
-    pub fn new(signed: &'a Signed<'a>, account: &'a Account) -> Self {
-        Self { signed, account, open: OnceCell::new(), listed: Default::default() }
+    pub async fn to_place(
+        signed: &'a Signed<'a>,
+        account: &'a Account,
+        orders: impl IntoIterator<Item = &actions::Order>,
+    ) -> Result<Self> {
+        let last = orders.into_iter().map(|it| it.asset).max().unwrap_or_default();
+        let coins = account.service.markets.coins_with(signed.channel, |it| it.asset(last).is_ok()).await?;
+        let (open, open_after) = Default::default();
+        Ok(Self { signed, account, coins, open, open_after, queries: Semaphore::new(QUERIES_AT_ONCE) })
     }
 
-    async fn order(&self, asked: &actions::Order) -> Result<Order> {
-        let coins = {
-            let _turn = self.listed.lock().await;
-            self.account
-                .service
-                .markets
-                .coins_with(self.signed.channel, |it| it.asset(asked.asset).is_ok())
-                .await?
-        };
-        let (coin, side) = (coins.asset(asked.asset)?, if asked.is_buy { Side::Buy } else { Side::Sell });
+    pub async fn to_modify(
+        signed: &'a Signed<'a>,
+        account: &'a Account,
+        modifies: &[Modify],
+    ) -> Result<Self> {
+        let orders: Vec<_> = modifies.iter().map(|it| &it.order).collect();
+        let mut trader = Self::to_place(signed, account, orders).await?;
+        if modifies.iter().any(|it| matches!(it.oid, OrderName::Cloid(_))) {
+            trader.open = Box::pin(labelled(account)).await?;
+        }
+        Ok(trader)
+    }
+
+    fn order(&self, asked: &actions::Order) -> Result<Order> {
+        let (coin, side) =
+            (self.coins.asset(asked.asset)?, if asked.is_buy { Side::Buy } else { Side::Sell });
         let time_in_force = match asked.kind {
             Kind::Limit { tif: actions::TimeInForce::Alo } => TimeInForce::PostOnly,
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
@@ -94,23 +114,22 @@ impl<'a> Trader<'a> {
             time_in_force,
             reduce_only: asked.reduce_only,
             self_trade: SelfTrade::CancelResting,
-            price: limit(&coin.spec, &asked.price, side, time_in_force)?,
+            price: coin.limit(&asked.price, side, time_in_force)?,
             size: coin.spec.parse_size(&asked.size)?,
         })
     }
 
-    async fn send(
-        &self,
-        item: usize,
-        asked: &actions::Order,
-        old: Option<Key>,
-        tries: usize,
-    ) -> Result<Status> {
-        let (order, after) = (self.order(asked).await?, old.map(Predecessor::Replace));
-        let action = Placement { order, after, deadline: self.signed.expires_after }
-            .labelled(asked.cloid.map(|it| it.0));
-        let keys = (0..tries).map(|attempt| self.signed.keys.of_order(item, attempt));
-        self.status(self.signed.send(keys, action).await?, asked).await
+    /// The item's action, and then the untagged form in which an earlier release may have run it.
+    fn forms(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<[Action; 2]> {
+        let (order, after) = (self.order(asked)?, old.map(Predecessor::Replace));
+        let placement = Placement { order, after, deadline: self.signed.expires_after };
+        let label = asked.cloid.map(|it| it.0);
+        Ok([self.signed.keys.tagged(item, placement, label), placement.labelled(label)])
+    }
+
+    async fn send(&self, item: usize, asked: &actions::Order, old: Option<Key>) -> Result<Status> {
+        let keys = (0..TRIES).map(|attempt| self.signed.keys.of_order(item, attempt));
+        self.status(self.signed.send(keys, &self.forms(item, asked, old)?).await?, asked).await
     }
 
     async fn status(&self, Ran { key, effect, traded }: Ran, asked: &actions::Order) -> Result<Status> {
@@ -118,9 +137,8 @@ impl<'a> Trader<'a> {
         let (oid, cloid) = (oid(OrderRef { sender, key }, sender), asked.cloid.map(|it| it.0.to_string()));
         match effect {
             Effect::Placed { resting: Size(1..), .. } => Ok(Status::Resting { oid, cloid }),
-            Effect::Placed { market, filled: filled @ Size(1..), .. } => {
-                let coins = self.account.coins([market].into_iter()).await?;
-                let spec = &coins.of(market)?.spec;
+            Effect::Placed { filled: filled @ Size(1..), .. } => {
+                let spec = &self.coins.asset(asked.asset)?.spec;
                 // The order has filled, so nothing that fails from here on may make it look as if it had not.
                 let traded =
                     if traded.is_some() { traded } else { Box::pin(self.traded(key)).await.ok().flatten() };
@@ -137,6 +155,7 @@ impl<'a> Trader<'a> {
     }
 
     async fn traded(&self, key: Key) -> Result<Option<Traded>> {
+        let _turn = self.queries.acquire().await;
         let details = unpack!(self.signed.channel.query_patiently(Query::Details { key }).await?, Answer::Details(it) => it);
         Ok(details
             .into_iter()
@@ -144,55 +163,94 @@ impl<'a> Trader<'a> {
     }
 
     pub async fn place(&self, item: usize, order: &actions::Order) -> Result<Status> {
-        self.send(item, order, None, TRIES).await
+        self.send(item, order, None).await
     }
 
+    /// The old order is cancelled also if the new one is turned down, whether by the engine or on the way there.
     pub async fn modify(&self, item: usize, Modify { oid, order }: &Modify) -> Result<Status> {
-        match *oid {
-            OrderName::Oid(oid) => self.send(item, order, Some(own_key(oid)?), TRIES).await,
-            OrderName::Cloid(Cloid(label)) => Box::pin(self.modify_labelled(item, label, order)).await,
-        }
-    }
-
-    /// Each copy looks for the old order by itself, and may find another. So all copies have one key to share, and
-    /// none takes an order that is newer than itself.
-    async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
-        let (key, sender) = (self.signed.keys.of_order(item, 0), self.signed.channel.identity.sender);
-        let pages = async || {
-            Ok::<_, Failure>(self.account.open_pages().await?.into_iter().flat_map(|it| it.1).collect())
-        };
-        let open = self.open.get_or_try_init(pages).await?.iter().filter(|it| it.label == Some(label));
-        let old = open
-            .map(|it| it.open.order)
-            .find(|old| old.sender == sender && old.key != key && old.key.created() <= key.created());
-        if let Some(old) = old {
-            return self.send(item, asked, Some(old.key), 1).await;
-        }
-        match self.signed.fate(key).await? {
-            Fate::Committed { .. } => Err(Failure::in_doubt()),
-            Fate::Ran { outcome, .. } => {
-                let first = self.account.own_order(key).await?.ok_or_else(Failure::in_doubt)?;
-                if first.item.0.order != self.order(asked).await? {
-                    return Err(gone());
-                }
-                self.status(Ran { key, effect: outcome.effect, traded: None }, asked).await
+        let (status, cancel) = match *oid {
+            OrderName::Oid(oid) => {
+                let old = own_key(oid)?;
+                (self.send(item, order, Some(old)).await, Action::Cancel { order: old })
             }
-            _ => Err(gone()),
+            OrderName::Cloid(Cloid(label)) => (
+                Box::pin(self.modify_labelled(item, label, order)).await,
+                Action::CancelLabelled(Box::new(label)),
+            ),
+        };
+        if status.as_ref().is_err_and(|failure| failure.is_of_terms) {
+            Box::pin(self.signed.effect(item, cancel)).await?;
+        }
+        status
+    }
+
+    /// Each copy looks for the old order by itself, and may find another, or none. So all copies have one key to
+    /// share, and the first to take it decides.
+    async fn modify_labelled(&self, item: usize, label: Label, asked: &actions::Order) -> Result<Status> {
+        let (key, order) = (self.signed.keys.of_order(item, 0), self.order(asked)?);
+        let ran = match self.open.get(&label).copied().filter(|&old| old != key) {
+            Some(old) => self.signed.claim(key, &self.forms(item, asked, Some(old))?).await?.map(Some),
+            None => self.signed.claim(key, &[self.signed.keys.void(Void::Gone)]).await?.map(|_| None),
+        };
+        let ran = match ran {
+            Some(ran) => ran,
+            None => self.first_outcome(key, order, asked.cloid.map_or(label, |it| it.0)).await?,
+        };
+        match ran {
+            None
+            | Some(Ran {
+                effect: Effect::Rejected(Rejection::OrderGone | Rejection::UnknownOrder), ..
+            }) => Err(self.why_missed(label).await),
+            Some(ran) => self.status(ran, asked).await,
         }
     }
 
-    pub async fn cancel(&self, item: usize, oid: u64) -> Result<Status> {
-        match self.signed.other(item, Action::Cancel { order: own_key(oid)? }).await? {
-            Effect::Cancelled { size: Size(1..), .. } => Ok(Status::Success),
-            // The venue took it for an order on its way. But a client learns an id only once its order has run.
-            _ => Err(gone()),
+    /// What another copy of a modify did with the key that it took. `None` if it found no order.
+    async fn first_outcome(&self, key: Key, order: Order, label: Label) -> Result<Option<Ran>> {
+        let _turn = self.queries.acquire().await;
+        let Ok(Some((content, outcome))) = self.signed.channel.outcome_of(key).await else {
+            return Err(Failure::in_doubt());
+        };
+        if content == self.signed.keys.void(Void::Gone).fingerprint() {
+            return Ok(None);
+        }
+        let first = self.account.order_at(key, outcome.height).await.map_err(|_| Failure::in_doubt())?;
+        // A rejected order may have been denied its label.
+        let is_rejected = matches!(outcome.effect, Effect::Rejected(_));
+        match first.map(|row| row.item) {
+            Some((past, its)) if past.order == order && (is_rejected || its == Some(label)) => {
+                Ok(Some(Ran { key, effect: outcome.effect, traded: None }))
+            }
+            _ => Err(nonce_is_taken()),
         }
     }
 
-    pub async fn cancel_by_cloid(&self, item: usize, Cloid(label): Cloid) -> Result<Status> {
-        match self.signed.other(item, Action::CancelLabelled(Box::new(label))).await? {
-            Effect::Swept { orders: 1.. } => Ok(Status::Success),
-            _ => Err(gone()),
+    /// A cloid passes from order to order, so a modify can miss one that is open all along.
+    async fn why_missed(&self, label: Label) -> Failure {
+        let read = async || {
+            self.signed.channel.sealed().await.ok()?;
+            labelled(self.account).await.ok()
+        };
+        match self.open_after.get_or_init(read).await {
+            Some(open) if !open.contains_key(&label) => gone(),
+            _ => Failure::declined(
+                "this modify changed nothing, and an order with its cloid may be open. Ask orderStatus",
+            ),
         }
+    }
+}
+
+pub async fn cancel(signed: &Signed<'_>, item: usize, oid: u64) -> Result<Status> {
+    match signed.other(item, Action::Cancel { order: own_key(oid)? }).await? {
+        Effect::Cancelled { size: Size(1..), .. } => Ok(Status::Success),
+        // The venue took it for an order on its way. But a client learns an id only once its order has run.
+        _ => Err(gone()),
+    }
+}
+
+pub async fn cancel_by_cloid(signed: &Signed<'_>, item: usize, Cloid(label): Cloid) -> Result<Status> {
+    match signed.other(item, Action::CancelLabelled(Box::new(label))).await? {
+        Effect::Swept { orders: 1.. } => Ok(Status::Success),
+        _ => Err(gone()),
     }
 }

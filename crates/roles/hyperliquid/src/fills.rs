@@ -1,0 +1,69 @@
+//! The fills of a link's account.
+
+use serde_json::{Value, json};
+use tidewater_types::balance::{Cause, FillKind};
+use tidewater_types::query::past::{Lines, Page, PastAnswer, PastFill, PastQuery, Row, Span};
+use tidewater_types::{Height, UnixMillis};
+
+use crate::accounts::Account;
+use crate::failure::Result;
+use crate::pages::{MOST_SHOWN, newest_first, of_blocks, oldest_first, pages};
+
+type FillRow = Row<PastFill>;
+
+impl Account {
+    pub async fn fills(&self, span: Span) -> Result<Page<PastFill>> {
+        let page_of = |answer| if let PastAnswer::Fills(page) = answer { Some(page) } else { None };
+        self.link.channel.past(PastQuery::Fills { account: self.id(), span }, page_of).await
+    }
+
+    /// Newest first.
+    pub async fn recent_fills(&self) -> Result<Vec<FillRow>> {
+        Ok(pages(newest_first(), |span| self.fills(span), |rows| rows.len() >= MOST_SHOWN).await?.rows)
+    }
+
+    /// Both times are included. A client goes on from the last time that it got, so the answer has all of that time.
+    pub async fn fills_between(&self, since: UnixMillis, last: Option<UnixMillis>) -> Result<Vec<FillRow>> {
+        let span =
+            Span { since: Some(since), until: last.map(|last| last.saturating_add(1)), ..oldest_first() };
+        let enough = |rows: &mut Vec<FillRow>| {
+            let end = (MOST_SHOWN..rows.len()).find(|&at| rows[at].time != rows[at - 1].time);
+            end.inspect(|&end| rows.truncate(end)).is_some()
+        };
+        Ok(pages(span, |span| self.fills(span), enough).await?.rows)
+    }
+
+    /// The `count` fills of one block.
+    pub async fn fills_of(&self, height: Height, count: usize) -> Result<Vec<FillRow>> {
+        of_blocks(&(height..=height), count, |span| self.fills(span)).await
+    }
+
+    /// A liquidation's penalty is a line of the ledger, which this API lacks. It counts as the fee of the fill before it.
+    async fn add_penalties(&self, fills: &mut [FillRow]) -> Result<()> {
+        let mut forced: Vec<_> =
+            fills.iter_mut().filter(|row| row.item.kind == FillKind::Liquidation).collect();
+        forced.sort_by_key(|row| row.cursor);
+        let Some((first, last)) = forced.first().zip(forced.last()) else { return Ok(()) };
+        let page_of = |answer| if let PastAnswer::Ledger(page) = answer { Some(page) } else { None };
+        let read = |span| {
+            self.link
+                .channel
+                .past(PastQuery::Ledger { account: self.id(), lines: Lines::Transfers, span }, page_of)
+        };
+        let lines = of_blocks(&(first.cursor.height..=last.cursor.height), MOST_SHOWN, read).await?;
+        for line in lines.iter().filter(|line| line.item.cause == Cause::Penalty) {
+            let before = forced.partition_point(|row| row.cursor < line.cursor);
+            if let Some(fill) = forced[..before].last_mut() {
+                fill.item.fee.0 -= line.item.amount.0;
+            }
+        }
+        Ok(())
+    }
+
+    pub async fn show_fills(&self, mut fills: Vec<FillRow>) -> Result<Vec<Value>> {
+        self.add_penalties(&mut fills).await?;
+        let coins = self.coins(fills.iter().map(|row| row.item.market)).await?;
+        let (own, user) = (self.sender(), self.link.token.wallet);
+        fills.iter().map(|row| Ok(json!(coins.of(row.item.market)?.fill(row, own, user)))).collect()
+    }
+}

@@ -1,0 +1,76 @@
+//! Reads the venue's history, a page at a time.
+
+use std::ops::RangeInclusive;
+
+use tidewater_types::query::market::{MarketAnswer, MarketQuery, Trade};
+use tidewater_types::query::past::{Cursor, MOST_ROWS, Page, PastAnswer, PastQuery, Row, Span};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::{Height, MarketId};
+
+use crate::channel::{Channel, unpack};
+use crate::failure::{Failure, Result};
+
+/// The rows in an answer, as at Hyperliquid.
+pub const MOST_SHOWN: usize = 2_000;
+/// The most pages that are read for one answer.
+const MOST_PAGES: usize = 256;
+
+pub fn oldest_first() -> Span {
+    Span { limit: MOST_ROWS, ..Span::default() }
+}
+
+pub fn newest_first() -> Span {
+    Span { newest_first: true, ..oldest_first() }
+}
+
+/// From the end of this block. No cursor names its start, since the block before may be of another epoch.
+pub fn back_from(height: Height) -> Span {
+    Span { after: Some(Cursor { height, place: u32::MAX }), ..newest_first() }
+}
+
+/// Reads pages until they are `enough`, or no more may be read.
+pub async fn pages<T, F: Future<Output = Result<Page<T>>>>(
+    mut span: Span,
+    read: impl Fn(Span) -> F,
+    mut enough: impl FnMut(&mut Vec<Row<T>>) -> bool,
+) -> Result<Page<T>> {
+    let mut all = Page { rows: Vec::new(), more: true, incomplete: false };
+    for _ in 0..MOST_PAGES {
+        let page = read(span).await?;
+        span.after = page.rows.last().map(|row| row.cursor).or(span.after);
+        (all.more, all.incomplete) = (page.more, page.incomplete);
+        all.rows.extend(page.rows);
+        if enough(&mut all.rows) || !all.more {
+            break;
+        }
+    }
+    Ok(all)
+}
+
+/// The rows of these blocks, oldest first. About `count` are expected.
+pub async fn of_blocks<T, F: Future<Output = Result<Page<T>>>>(
+    heights: &RangeInclusive<Height>,
+    count: usize,
+    read: impl Fn(Span) -> F,
+) -> Result<Vec<Row<T>>> {
+    let span = Span { limit: (count + 1).min(MOST_ROWS.into()) as u16, ..back_from(*heights.end()) };
+    let is_before = |row: &Row<T>| row.cursor.height < *heights.start();
+    let page = pages(span, read, |rows| rows.last().is_some_and(is_before)).await?;
+    Ok(page.rows.into_iter().rev().skip_while(is_before).collect())
+}
+
+impl Channel {
+    pub async fn past<T>(
+        &self,
+        query: PastQuery,
+        page_of: impl Fn(PastAnswer) -> Option<Page<T>>,
+    ) -> Result<Page<T>> {
+        let answer = unpack!(self.query_patiently(Query::Past(query)).await?, Answer::Past(it) => it);
+        page_of(answer).ok_or_else(Failure::unavailable)
+    }
+
+    pub async fn trades(&self, market: MarketId, span: Span) -> Result<Page<Trade>> {
+        let answer = self.query_patiently(Query::Market(MarketQuery::Trades { market, span })).await?;
+        Ok(unpack!(answer, Answer::Market(MarketAnswer::Trades(it)) => it))
+    }
+}

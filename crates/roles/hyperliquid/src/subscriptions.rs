@@ -1,0 +1,177 @@
+//! A socket's subscriptions. They are set up in order, and one that is asked for in an outage waits for its end.
+
+use std::collections::HashMap;
+use std::convert::Infallible;
+
+use futures_util::future::BoxFuture;
+use serde::Deserialize;
+use serde_json::{Value, json};
+use tidewater_types::Height;
+use tokio::sync::mpsc;
+use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep};
+
+use crate::Address;
+use crate::account_feeds::Private;
+use crate::channel::connect;
+use crate::failure::{Failure, Result};
+use crate::http::Caller;
+use crate::info::Options;
+use crate::market_data::minutes;
+use crate::market_feeds::{self, Public};
+use crate::socket::{Outbox, RESUME_AFTER, error, message};
+
+pub const MAX_SUBSCRIPTIONS: usize = 1024;
+/// With no token, as for the public elsewhere.
+const MAX_PUBLIC_SUBSCRIPTIONS: usize = 128;
+/// Of a subscription's JSON, which is kept while it waits.
+const MAX_BYTES: usize = 1024;
+
+#[derive(Deserialize)]
+#[serde(tag = "type", rename_all = "camelCase")]
+enum Subscription {
+    L2Book { coin: String },
+    Bbo { coin: String },
+    Trades { coin: String },
+    ActiveAssetCtx { coin: String },
+    Candle { coin: String, interval: String },
+    AllMids {},
+    OrderUpdates { user: Address },
+    UserFills { user: Address },
+    UserEvents { user: Address },
+}
+
+#[derive(PartialEq, Eq, Hash)]
+enum Name {
+    Public(Public),
+    Private(Private, Address),
+}
+
+/// A `subscribe` or an `unsubscribe`.
+pub struct Change {
+    is_start: bool,
+    subscription: Subscription,
+    /// As the client wrote it.
+    asked: Value,
+}
+
+impl Change {
+    pub fn new(is_start: bool, asked: Value) -> Result<Self> {
+        if asked.to_string().len() > MAX_BYTES {
+            return Err(Failure::invalid(format!("a subscription has at most {MAX_BYTES} bytes")));
+        }
+        let subscription = Subscription::deserialize(&asked)?;
+        Options::deserialize(&asked)?.check()?;
+        Ok(Self { is_start, subscription, asked })
+    }
+}
+
+struct Subscriptions {
+    caller: Caller,
+    out: Outbox,
+    followed: HashMap<Name, AbortHandle>,
+    /// One ends only if it cannot go on, and the connection then ends with it.
+    followers: JoinSet<Failure>,
+    /// When the changes that now wait began to, and the gateway's newest block then.
+    waiting_since: Option<(Instant, Height)>,
+}
+
+/// Makes the `changes`, until a channel cannot go on.
+pub async fn serve(caller: Caller, changes: mpsc::Receiver<Change>, out: Outbox) -> Failure {
+    let (followed, followers, waiting_since) = Default::default();
+    let Err(failure) = Subscriptions { caller, out, followed, followers, waiting_since }.serve(changes).await;
+    failure
+}
+
+impl Subscriptions {
+    async fn serve(mut self, mut changes: mpsc::Receiver<Change>) -> Result<Infallible> {
+        loop {
+            let change = tokio::select! {
+                change = changes.recv() => change.ok_or_else(Failure::unavailable)?,
+                Some(ended) = self.followers.join_next() => match ended {
+                    Ok(failure) => return Err(failure),
+                    Err(_unsubscribed) => continue,
+                },
+            };
+            if self.waiting_since.is_none() {
+                let newest = connect(&self.caller.service.bridge, None).await.ok().and_then(|it| it.height);
+                self.waiting_since = newest.map(|height| (Instant::now(), height));
+            }
+            // No client asks again, since the same error from a running channel means that it will resume.
+            while let Err(failure) = self.make(&change).await {
+                _ = self.out.send(error(&failure)).await;
+                if !failure.is_passing() {
+                    break;
+                }
+                sleep(RESUME_AFTER).await;
+            }
+            self.waiting_since = self.waiting_since.filter(|_| !changes.is_empty());
+        }
+    }
+
+    async fn make(&mut self, Change { is_start, subscription, asked }: &Change) -> Result<()> {
+        let name = self.resolve(subscription).await?;
+        let confirm =
+            |method| message("subscriptionResponse", &json!({ "method": method, "subscription": asked }));
+        if !is_start {
+            let follower = self.followed.remove(&name);
+            follower.ok_or_else(|| Failure::declined(format!("Already unsubscribed: {asked}")))?.abort();
+            _ = self.out.send(confirm("unsubscribe")).await;
+            return Ok(());
+        }
+        if self.followed.contains_key(&name) {
+            return Err(Failure::declined(format!("Already subscribed: {asked}")));
+        }
+        let most = if self.caller.has_token() { MAX_SUBSCRIPTIONS } else { MAX_PUBLIC_SUBSCRIPTIONS };
+        if self.followed.len() >= most {
+            return Err(Failure::declined(format!("this connection may have {most} subscriptions")));
+        }
+        let follower = self.follower(&name).await?;
+        _ = self.out.send(confirm("subscribe")).await;
+        self.followed.insert(name, self.followers.spawn(follower));
+        Ok(())
+    }
+
+    async fn resolve(&self, subscription: &Subscription) -> Result<Name> {
+        let market = async |name: &str| -> Result<_> {
+            let channel = self.caller.channel().await?;
+            Ok(self.caller.service.markets.coins_named(&channel, name).await?.named(name)?.id)
+        };
+        Ok(match subscription {
+            Subscription::L2Book { coin } => Name::Public(Public::Book(market(coin).await?)),
+            Subscription::Bbo { coin } => Name::Public(Public::Best(market(coin).await?)),
+            Subscription::Trades { coin } => Name::Public(Public::Trades(market(coin).await?)),
+            Subscription::ActiveAssetCtx { coin } => Name::Public(Public::Context(market(coin).await?)),
+            Subscription::Candle { coin, interval } => {
+                minutes(interval)?;
+                Name::Public(Public::Candle(market(coin).await?, interval.clone()))
+            }
+            Subscription::AllMids {} => Name::Public(Public::Mids),
+            &Subscription::OrderUpdates { user } => Name::Private(Private::Orders, user),
+            &Subscription::UserFills { user } => Name::Private(Private::Fills, user),
+            &Subscription::UserEvents { user } => Name::Private(Private::Events, user),
+        })
+    }
+
+    /// A channel that had to wait for the venue begins where it was asked for, and not at the present.
+    fn held_up_at(&self) -> Option<Height> {
+        self.waiting_since.filter(|(since, _)| since.elapsed() >= RESUME_AFTER).map(|(_, height)| height)
+    }
+
+    async fn follower(&self, name: &Name) -> Result<BoxFuture<'static, Failure>> {
+        let (service, out) = (&self.caller.service, self.out.clone());
+        Ok(match *name {
+            Name::Public(ref public) => {
+                let coins = service.markets.coins_with(&*self.caller.channel().await?, |_| true).await?;
+                let from = self.waiting_since.map(|(_, height)| Height(height.0 + 1));
+                Box::pin(market_feeds::follow(service, coins, public.clone(), from, out))
+            }
+            Name::Private(private, user) => {
+                let account = self.caller.account(user).await?;
+                let present = account.view().await?.height;
+                let follower = private.start(account, self.held_up_at().unwrap_or(present)).await?;
+                Box::pin(follower.follow(self.caller.clone(), out))
+            }
+        })
+    }
+}

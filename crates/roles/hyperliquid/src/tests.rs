@@ -1,0 +1,212 @@
+//! Cases that need a particular past or order of events, against a scripted gateway and on a simulated clock.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use serde_json::Value;
+use tidewater_bridge::{Bridge, Event};
+use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
+use tidewater_types::query::past::{Page, Row};
+use tidewater_types::query::{Answer, MarketView, Query, QueryError};
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::{
+    Action, Effect, GatewayId, Height, Key, MarketId, Outcome, Price, Side, Size, UnixMillis,
+};
+use tokio::sync::{Notify, mpsc};
+
+use crate::channel::Channel;
+use crate::market_data::MarketData;
+use crate::market_feeds::{Public, follow};
+use crate::markets::Markets;
+use crate::names::Keys;
+use crate::submit::Signed;
+use crate::{Address, Service};
+
+const START: UnixMillis = 30_000_000 * MINUTE_MS;
+
+/// A gateway whose clock is `time`, and which has `reply` answer each copy and query.
+fn gateway(time: Arc<AtomicU64>, mut reply: impl FnMut(Request) -> Reply + Send + 'static) -> Bridge {
+    let (woken, mut connections) = (Arc::new(Notify::new()), HashMap::new());
+    let waker = woken.clone();
+    let (bridge, mut port) = tidewater_bridge::new(move || waker.notify_one());
+    tokio::spawn(async move {
+        loop {
+            woken.notified().await;
+            port.take(usize::MAX, |connection, event| {
+                let (time, height) = (time.load(Relaxed), Height(1));
+                let said = match event {
+                    Event::Opened(replies) => {
+                        connections.insert(connection, replies);
+                        Reply::Hello { version: 1, gateway: GatewayId(0), challenge: [0; 32], time, height }
+                    }
+                    Event::Request(Request::Ping { id }) => Reply::Pong { id, time, height },
+                    Event::Request(request @ (Request::Submit { .. } | Request::Query { .. })) => {
+                        reply(request)
+                    }
+                    _ => return,
+                };
+                _ = connections[&connection].try_send(said);
+            });
+        }
+    });
+    bridge
+}
+
+/// What the copies of a request are told that expires a second after [`START`], if the gateway's clock shows `times`.
+async fn expiring(opened_at: UnixMillis, times: &[UnixMillis]) -> Vec<Result<Effect, String>> {
+    let (clock, mut ran) = (Arc::new(AtomicU64::new(opened_at)), HashMap::new());
+    let bridge = gateway(clock.clone(), move |request| match request {
+        Request::Submit { id, entry } => {
+            let outcome = Outcome { height: Height(2), effect: Effect::Done };
+            let is_first = *ran.entry(entry.key).or_insert(entry.action.clone()) == entry.action;
+            let verdict =
+                if is_first { Verdict::Outcome { outcome, duplicate: false } } else { Verdict::KeyReused };
+            Reply::Copy { id, arrived: Height(1), verdict }
+        }
+        // As from a replica that has yet to see the first copy.
+        Request::Query { id, .. } => {
+            Reply::Answer { id, answer: Answer::Fate(tidewater_types::Fate::Unseen) }
+        }
+        _ => unreachable!(),
+    });
+    let (channel, mut results) = (Channel::open(&bridge, None, || ()).await.unwrap(), Vec::new());
+    let keys = Keys::new(START, &[1; 32], Address::default()).unwrap();
+    let signed = Signed { channel: &channel, keys, agent: None, expires_after: Some(START + 1_000) };
+    for (at, &time) in times.iter().enumerate() {
+        clock.store(time, Relaxed);
+        if at > 0 {
+            channel.read_clock().await.unwrap();
+        }
+        let result = signed.other(0, Action::Cancel { order: Key::new(START, 0) }).await;
+        results.push(result.map_err(|failure| failure.message));
+    }
+    results
+}
+
+#[tokio::test(start_paused = true)]
+async fn every_copy_of_a_request_that_expires_gets_one_answer() {
+    let (early, late) = (START, START + 2_000);
+    assert_eq!(expiring(early, &[early, late]).await, [Ok(Effect::Done), Ok(Effect::Done)]);
+    let expired = Err("the action has expired: expiresAfter has passed".to_owned());
+    assert_eq!(expiring(late, &[late, early]).await, [expired.clone(), expired]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_does_not_expire_by_a_clock_that_has_been_set_back() {
+    assert_eq!(expiring(START + 3_600_000, &[START]).await, [Ok(Effect::Done)]);
+}
+
+/// Answers for a market that has traded one lot at each of these times.
+fn market_answer(trades: &[UnixMillis], query: Query) -> Answer {
+    let (market, price) = (MarketId(0), Price(1));
+    match query {
+        Query::Market(MarketQuery::Candles { since, until, limit, .. }) => {
+            let floor = |time| time / MINUTE_MS * MINUTE_MS;
+            let (open, high, low, close) = (price, price, price, price);
+            let mut candles: Vec<_> = (trades.chunk_by(|&a, &b| floor(a) == floor(b)))
+                .map(|of| Candle {
+                    start: floor(of[0]),
+                    open,
+                    high,
+                    low,
+                    close,
+                    lots: of.len() as u64,
+                    turnover: 1,
+                    trades: 1,
+                })
+                .filter(|it| (floor(since.unwrap_or(0))..until.unwrap_or(u64::MAX)).contains(&it.start))
+                .collect();
+            candles.drain(..candles.len().saturating_sub(limit.into()));
+            Answer::Market(MarketAnswer::Candles { market, candles })
+        }
+        Query::Market(MarketQuery::Trades { span, .. }) => {
+            let item = Trade {
+                market,
+                side: Side::Buy,
+                price,
+                size: Size(1),
+                kind: tidewater_types::balance::FillKind::Trade,
+            };
+            let first = trades.iter().find(|&&time| Some(time) >= span.since);
+            let rows = Vec::from_iter(first.map(|&time| Row { cursor: Default::default(), time, item }));
+            Answer::Market(MarketAnswer::Trades(Page { rows, more: true, incomplete: false }))
+        }
+        _ => {
+            let spec = spec("BTC", "1", "1");
+            Answer::Markets(vec![MarketView {
+                id: market,
+                spec,
+                mark: price,
+                halted: false,
+                stale: false,
+                open_interest: 0,
+            }])
+        }
+    }
+}
+
+pub fn spec(symbol: &str, tick: &str, lot: &str) -> MarketSpec {
+    MarketSpec {
+        symbol: symbol.into(),
+        tick_micros: MarketSpec::parse_tick(tick).unwrap(),
+        lot_micros: tidewater_types::units::parse_micros(lot).unwrap(),
+        min_size: Size(1),
+        band_bps: 1_000,
+        max_leverage: 10,
+        maker_fee_ppm: 0,
+        taker_fee_ppm: 0,
+        price: Price(1_000),
+    }
+}
+
+fn answering(time: Arc<AtomicU64>, answer: impl Fn(Query) -> Answer + Send + 'static) -> Bridge {
+    gateway(time, move |request| {
+        let Request::Query { id, query, .. } = request else { unreachable!() };
+        Reply::Answer { id, answer: answer(query) }
+    })
+}
+
+#[tokio::test(start_paused = true)]
+async fn candles_are_read_from_their_start() {
+    let minutes = (0..2_500).chain((90_000..99_000).step_by(2));
+    let starts: Vec<_> = minutes.map(|minute| START + minute * MINUTE_MS).collect();
+    let trades: Vec<_> = starts.iter().map(|start| start + 30_000).collect();
+    let bridge = answering(Arc::new(START.into()), move |query| market_answer(&trades, query));
+    let (markets, channel) = (Markets::default(), Channel::open(&bridge, None, || ()).await.unwrap());
+    let data = MarketData { markets: &markets, channel: &channel };
+    for (since, wanted) in
+        [(1, 0..5_000), (starts[7] + 5, 7..5_007), (starts[4_321], 4_321..7_000), (0, 6_000..7_000)]
+    {
+        let candles = data.candles("BTC", "1m", (Some(since), None)).await.unwrap();
+        let got: Vec<_> = candles.iter().map(|it| it["t"].as_u64().unwrap()).collect();
+        assert!(got == starts[wanted], "{} from {since}", got.len());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_candle_channel_resumes_with_the_candle_that_it_left() {
+    let clock = Arc::new(AtomicU64::new(START + 2_000));
+    let (time, trades) = (clock.clone(), [START + 1_000, START + 59_000, START + 70_000]);
+    let bridge = answering(clock.clone(), move |query| match time.load(Relaxed) - START {
+        60_000..70_000 => Answer::Error(QueryError::Unavailable),
+        now => market_answer(&trades[..trades.partition_point(|&it| it <= START + now)], query),
+    });
+    let (links, gates, markets, feeds) = Default::default();
+    let service = Arc::new(Service { bridge, links, gates, markets, feeds });
+    let coins =
+        service.markets.coins(&Channel::open(&service.bridge, None, || ()).await.unwrap()).await.unwrap();
+    let (out, mut messages) = mpsc::channel(16);
+    tokio::spawn(follow(&service, coins, Public::Candle(MarketId(0), "1m".into()), None, out));
+    for now in [60_000, 70_000, 70_000] {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        clock.store(START + now, Relaxed);
+    }
+    let heard = std::iter::from_fn(|| serde_json::from_str::<Value>(&messages.try_recv().ok()?).ok());
+    let volumes: Vec<_> = heard
+        .filter_map(|it| Some((it["data"]["t"].as_u64()? - START, it["data"]["v"].as_str()?.to_owned())))
+        .collect();
+    assert_eq!(volumes, [(0, "1".into()), (0, "2".into()), (MINUTE_MS, "1".into())]);
+}

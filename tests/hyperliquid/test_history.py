@@ -1,0 +1,62 @@
+"""An order, a fill or a trade is the same wherever it is shown."""
+
+import json
+from collections.abc import Callable
+from typing import Any
+
+import pytest
+from hyperliquid.utils.error import ClientError
+from venue import ALO, IOC, Link, bid, status, statuses
+
+
+def rest_many(link: Link, count: int, price: int) -> None:
+    for first in range(0, count, 500):
+        batch = {**bid(0), "orders": bid(price, ALO)["orders"] * min(500, count - first)}
+        assert all("resting" in it for it in statuses(link.post(link.signed(batch)).json()))
+
+
+def test_a_trade_has_one_id_and_one_time(link: Link, other: Link, new_link: Callable[[], Link]) -> None:
+    makers, socket = (link, other), link.socket()
+    for price in range(49_000, 49_006):
+        makers[price % 2].rest(True, 0.001, price)
+    socket.send(json.dumps({"method": "subscribe", "subscription": {"type": "trades", "coin": "BTC"}}))
+    assert json.loads(socket.recv())["channel"] == "subscriptionResponse"
+    taker = new_link()
+    taker.exchange.order("BTC", False, 0.006, 49_000, IOC)
+
+    def named(rows: list[Any]) -> list[tuple[int, str, int]]:
+        return sorted((it["tid"], it["px"], it["time"]) for it in rows)
+
+    streamed = named(json.loads(socket.recv())["data"])
+    assert [price for _, price, _ in streamed] == [str(it) for it in range(49_005, 48_999, -1)]
+    assert named(link.info.post("/info", {"type": "recentTrades", "coin": "BTC"})[:6]) == streamed
+    assert named(taker.info.user_fills(taker.address)) == streamed
+    assert named([it for maker in makers for it in maker.info.user_fills(maker.address)]) == streamed
+
+
+def test_all_fills_of_a_large_block_can_be_read(link: Link, other: Link) -> None:
+    rest_many(other, 2_101, 49_000)
+    for size in (2.1, 0.001):
+        assert "filled" in status(link.exchange.order("BTC", False, size, 49_000, IOC))
+    page = link.info.user_fills_by_time(link.address, 0)
+    page += link.info.user_fills_by_time(link.address, page[-1]["time"] + 1)
+    assert len({it["tid"] for it in page}) == 2_101
+    assert link.info.user_fills(link.address) == page[::-1][:2_000]
+
+
+def test_an_option_that_is_not_offered_is_refused(link: Link) -> None:
+    for kind, option in [
+        ("clearinghouseState", {"dex": "other"}),
+        ("openOrders", {"dex": "other"}),
+        ("userFills", {"aggregateByTime": True}),
+        ("l2Book", {"coin": "BTC", "mantissa": 2}),
+    ]:
+        with pytest.raises(ClientError) as raised:
+            link.info.post("/info", {"type": kind, "user": link.address, **option})
+        assert raised.value.error_code == 422 and "not offered" in raised.value.error_message
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: the venue does not publish how many orders make up a level")
+def test_known_issue_a_level_counts_its_orders(link: Link) -> None:
+    rest_many(link, 2, 49_000)
+    assert link.info.l2_snapshot("BTC")["levels"][0][0]["n"] == 2

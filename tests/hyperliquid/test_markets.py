@@ -1,0 +1,82 @@
+"""Markets other than the first. A listing is for good, so these run after all other tests."""
+
+import secrets
+import time
+from concurrent.futures import ThreadPoolExecutor
+from decimal import Decimal
+
+import ccxt
+from venue import GTC, IOC, Link, status, tidewater
+
+
+def listed(base: str, price: str, tick: str, lot: str) -> str:
+    symbol = f"{base}-PERP"
+    tidewater("operator", "list-market", symbol, price, "--tick", tick, "--lot", lot)
+    tidewater("operator", "price", symbol, price)
+    return symbol
+
+
+def client(link: Link) -> ccxt.hyperliquid:
+    venue = ccxt.hyperliquid(link.ccxt_settings())
+    # A gateway's list of markets may be a moment old.
+    time.sleep(0.2)
+    venue.load_markets()
+    return venue
+
+
+def test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol(link: Link) -> None:
+    for market, symbol, size, price in [
+        (("PEPE", "0.00001251", "0.00000001", "1000"), "KPEPE/USDC:USDC", 1_000, 0.01251),
+        (("EUR/USD", "1.1", "0.0001", "1"), "EUR-USD/USDC:USDC", 100, 1.0999),
+    ]:
+        name, venue = listed(*market), client(link)
+        tidewater("operator", "price", name, market[1])
+        venue.create_order(symbol, "limit", "buy", size, price, {"postOnly": True})
+        assert [(it["amount"], it["price"]) for it in venue.fetch_open_orders(symbol)] == [(size, price)]
+    assert "0.00001251" in link.as_owner("orders", "--account", link.account)
+
+
+def test_a_delisted_market_is_not_active(link: Link) -> None:
+    tidewater("operator", "delist", listed("OLD", "10", "1", "1"))
+    markets = client(link).markets
+    assert [markets[f"{it}/USDC:USDC"]["active"] for it in ("BTC", "OLD")] == [True, False]
+
+
+def holding(link: Link, other: Link, size: int) -> tuple[str, str]:
+    """A new market's coin and symbol, of which the link has bought so much at 1,000."""
+    coin = "C" + secrets.token_hex(3).upper()
+    symbol = listed(coin, "1000", "1", "1")
+    time.sleep(0.2)
+    link.exchange, other.exchange = link.sdk(link.key), other.sdk(other.key)
+    tidewater("operator", "price", symbol, 1_000)
+    assert "resting" in status(other.exchange.order(coin, False, size, 1_000, GTC))
+    assert "filled" in status(link.exchange.order(coin, True, size, 1_000, IOC))
+    return coin, symbol
+
+
+def test_an_account_is_shown_at_one_mark(link: Link, other: Link) -> None:
+    _, symbol = holding(link, other, 1)
+    with ThreadPoolExecutor() as pool:
+        moving = pool.submit(lambda: [tidewater("operator", "price", symbol, 1_000 + at % 2) for at in range(60)])
+        while not moving.done():
+            summary = {name: Decimal(it) for name, it in link.info.user_state(link.address)["marginSummary"].items()}
+            assert summary["accountValue"] == summary["totalRawUsd"] + summary["totalNtlPos"]
+        moving.result()
+
+
+def test_a_liquidation_is_foretold_marked_and_paid_for(link: Link, other: Link) -> None:
+    tidewater("operator", "deposit", other.account, 1_000_000, "--reference", other.owner)
+    coin, symbol = holding(link, other, 1_900)
+    assert "resting" in status(other.exchange.order(coin, True, 1_900, 965, GTC))
+    # The equity is 99,240 at 1,000, and the margin 2.5%: they meet at 972.07.
+    assert link.info.user_state(link.address)["assetPositions"][0]["position"]["liquidationPx"] == "973"
+
+    while True:
+        tidewater("operator", "price", symbol, 972)
+        before, state = link.info.user_fills(link.address), link.info.user_state(link.address)
+        if not state["assetPositions"] and link.info.user_fills(link.address) == before:
+            break
+    by_fills = 100_000 + sum(Decimal(it["closedPnl"]) - Decimal(it["fee"]) for it in before)
+    # An hour's funding may fall in between, which is far less than the penalty.
+    assert abs(by_fills - Decimal(state["marginSummary"]["accountValue"])) < 1_000
+    assert Decimal(before[0]["fee"]) > 10_000 and client(link).fetch_my_liquidations()

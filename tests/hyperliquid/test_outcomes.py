@@ -1,0 +1,66 @@
+"""What a request is told of itself is true, and stays true."""
+
+import json
+
+import pytest
+import websocket
+from hyperliquid.utils.types import Cloid
+from venue import ALO, GTC, IOC, Link, bid, now_ms, status, statuses, tidewater
+
+
+def modifies(*pairs: tuple[int | str, int]) -> dict[str, object]:
+    return {"type": "batchModify", "modifies": [{"oid": old, "order": bid(price)["orders"][0]} for old, price in pairs]}
+
+
+@pytest.mark.parametrize("lifetime_ms", [None, 9_000])
+def test_no_two_requests_share_an_order(link: Link, lifetime_ms: int | None) -> None:
+    # They have more equal orders than a millisecond has keys.
+    nonce, batches = now_ms(), [{**bid(0), "orders": bid(48_000, ALO)["orders"] * count} for count in range(600, 607)]
+    requests = [link.signed(batch, nonce, lifetime_ms and nonce + lifetime_ms) for batch in batches]
+    told = [it["resting"]["oid"] for request in requests for it in statuses(link.post(request).json()) if "resting" in it]
+    assert len(told) >= 600 and sorted(told) == sorted(it["oid"] for it in link.info.open_orders(link.address))
+
+
+def test_a_modify_that_came_too_late_does_not_hide_a_fill(link: Link, other: Link) -> None:
+    cloid = Cloid.from_int(1)
+    oid = link.rest(True, 0.001, 49_000, cloid=cloid)
+    other.exchange.order("BTC", False, 0.001, 49_000, IOC)
+    for name in (oid, cloid):
+        assert "never placed" in status(link.exchange.modify_order(name, "BTC", True, 0.001, 49_001, GTC, cloid=cloid))["error"]
+        found = link.info.query_order_by_cloid(link.address, cloid)["order"]
+        assert (found["order"]["oid"], found["status"]) == (oid, "filled")
+
+
+def test_a_large_modify_by_cloid_gets_its_first_outcome_again(link: Link) -> None:
+    cloids = [Cloid.from_int(at).to_raw() for at in range(200)]
+    link.post(link.signed({**bid(0), "orders": [{**bid(48_000, ALO)["orders"][0], "c": it} for it in cloids]}))
+    request = link.signed(modifies(*((it, 48_001) for it in cloids)))
+    first = statuses(link.post(request).json())
+    assert all("resting" in it for it in first) and statuses(link.post(request, 1).json()) == first
+
+
+def test_a_modify_by_cloid_takes_an_order_with_a_later_nonce_unless_it_was_told_of_none(link: Link) -> None:
+    cloid = Cloid.from_int(1)
+    missed, earlier = (link.signed(modifies((cloid.to_raw(), 48_000 + at)), now_ms() - 10 - at) for at in range(2))
+    assert "never placed" in status(link.post(missed).json())["error"]
+    link.rest(True, 0.001, 49_000, cloid=cloid)
+    assert "error" in status(link.post(missed, 1).json()) and link.open_prices() == ["49000"]
+    assert "resting" in status(link.post(earlier).json()) and link.open_prices() == ["48001"]
+
+
+def test_a_modify_with_bad_terms_cancels_the_old_order(link: Link) -> None:
+    cloid = Cloid.from_int(1)
+    for size, price, is_by_cloid in [(0.001, 49_000.5, False), (0.0015, 49_000, True), (0, 49_000, False)]:
+        oid = link.rest(True, 0.001, 49_000, cloid=cloid)
+        assert "error" in status(link.exchange.modify_order(cloid if is_by_cloid else oid, "BTC", True, size, price, GTC))
+        assert link.open_prices() == []
+
+
+def test_disconnect_closes_the_sockets_of_a_link(link: Link) -> None:
+    idle, following = link.socket(), link.socket()
+    following.send(json.dumps({"method": "subscribe", "subscription": {"type": "orderUpdates", "user": link.address}}))
+    assert json.loads(following.recv())["channel"] == "subscriptionResponse"
+    tidewater("operator", "disconnect", link.holder)
+    for socket in (following, idle):
+        assert "logged out" in json.loads(socket.recv())["data"]
+        assert socket.recv_data(control_frame=True)[0] == websocket.ABNF.OPCODE_CLOSE
