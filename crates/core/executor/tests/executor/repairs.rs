@@ -158,11 +158,11 @@ fn a_damaged_old_snapshot_gives_way_to_a_sound_one_from_a_peer() {
 fn what_lies_before_many_lasting_gaps_is_fetched() {
     let often = Retention { snapshot_every_ms: 20, ..Retention::default() };
     let mut world = World::with_venue(2, often);
-    world.trade_ms(3_000, 1);
+    world.trade_ms(6_000, 1);
     world.kill(NODE);
     let disk = world.kill(executor(1));
     let input = disk.handle().list().unwrap().into_iter().filter(|(name, _)| name.starts_with("input"));
-    assert!(input.skip(2).step_by(2).map(|(name, _)| remove(&disk, &name)).count() > 64);
+    assert!(input.skip(2).step_by(2).map(|(name, _)| remove(&disk, &name)).count() > 2 * 64);
     prune(&mut world);
     world.base -= 3;
     world.start_replica(1, often, disk);
