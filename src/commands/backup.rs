@@ -95,7 +95,7 @@ fn venue_height(cluster: &ClusterFile) -> u64 {
 /// Waits until a running node has stored all that the venue has answered so far, and has fetched all that came before.
 fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     let advice = "Back up another node, or stop this one's processes and back up what they hold";
-    let heights = || -> Result<[u64; 4]> {
+    let heights = || -> Result<[u64; 6]> {
         let reports = fetch(cluster, &[node], PATIENCE)
             .remove(0)
             .with_context(|| format!("{node} does not answer. {advice}"))?;
@@ -103,7 +103,14 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
         if let Some(what) = &report.status.waiting_for {
             anyhow::bail!("{node} may be out of date, since it is waiting for: {what}. {advice}");
         }
-        let names = ["height", "snapshot_height", "archive_awaits_input", "archive_fetched_pieces_total"];
+        let names = [
+            "height",
+            "snapshot_height",
+            "archive_awaits_input",
+            "archive_fetching",
+            "archive_fetched_pieces_total",
+            "archive_replayed_blocks_total",
+        ];
         Ok(names.map(|name| metric(report, name).unwrap_or(0.0) as u64))
     };
     // This node may lag, and others have answered from later blocks.
@@ -111,17 +118,21 @@ fn await_snapshot(cluster: &ClusterFile, node: NodeId) -> Result<()> {
     remark(format_args!("Waiting for {node}'s next snapshot."));
     let mut progress = (None, Instant::now());
     loop {
-        let [height, snapshot, awaits_input, fetched] = heights()?;
+        let [height, snapshot, awaits_input, fetching, fetched, replayed] = heights()?;
         // Cancels are answered while their block is still open.
         let (count, cause) = if snapshot <= sealed {
             (height, "gets no blocks")
-        } else if awaits_input > 0 {
-            (fetched, "lacks old blocks, and is not getting them back")
+        } else if fetching > 0 {
+            (fetched + replayed, "lacks old blocks, and is not getting them back")
         } else {
             return Ok(());
         };
         if progress.0 != Some(count) {
             progress = (Some(count), Instant::now());
+        }
+        // Under heavy load only input is fetched, and a replay makes the rest.
+        if progress.1.elapsed() >= PATIENCE && snapshot > sealed && awaits_input == 0 {
+            return Ok(());
         }
         ensure!(progress.1.elapsed() < PATIENCE, "{node} {cause}. {advice}");
         thread::sleep(Duration::from_millis(200));

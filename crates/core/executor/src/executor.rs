@@ -203,7 +203,7 @@ impl Executor {
     }
 
     fn seal(&mut self, now_us: Micros) -> Result<BlockHeader, Halt> {
-        let (parent, retired_until) = (self.runner.anchor.height, self.runner.engine.retired_until());
+        let (parent, retired_until) = (self.runner.anchor.height, self.runner.retired_until());
         let (block, replay) =
             self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
         let header = block.header;

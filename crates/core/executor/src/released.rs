@@ -35,6 +35,11 @@ impl Runner {
         self.released.is_some()
     }
 
+    /// Where the fates end that the blocks so far have settled.
+    pub fn retired_until(&self) -> u64 {
+        self.released.as_ref().map_or(self.engine.retired_until(), |released| released.retired_until())
+    }
+
     /// Changes to the engine that has `rules`, if the blocks so far allow that.
     pub fn follow_rules(&mut self, rules: Rules) {
         match &self.released {

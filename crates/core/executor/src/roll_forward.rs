@@ -95,8 +95,7 @@ impl RolledForward {
             write(&mut file).and_then(|_| file.sync_all())
         };
         let released = self.runner.released.as_mut().map(|released| released.take_retired());
-        let retired_until =
-            released.as_ref().map_or(self.runner.engine.retired_until(), |(times, _)| times.end);
+        let retired_until = self.runner.retired_until();
         // Also those that lie within another, which a catalog leaves out.
         for piece in self.archive.files.list()?.iter().filter_map(|(name, _)| Piece::parse(name)) {
             if piece.end <= if piece.kind == Kind::Fates { retired_until } else { end } {

@@ -65,6 +65,11 @@ impl Engine {
         engine
     }
 
+    /// Keys created before this have retired.
+    pub fn retired_until(&self) -> UnixMillis {
+        keys::horizon(self.state.header.time)
+    }
+
     /// The keys that have retired since this engine began, which a snapshot leaves to the archive: the span of their
     /// creation times, and those that ran.
     pub fn take_retired(&mut self) -> (Range<UnixMillis>, Vec<Notice>) {

@@ -14,8 +14,7 @@ use tidewater_types::{Epoch, Height};
 
 use super::{Former, Inherited};
 use crate::history::History;
-use crate::replayer::Replayer;
-use crate::snapshot::{Name, Snapshots};
+use crate::snapshot::{Name, Origin, Snapshots};
 use crate::task::{Pending, finished};
 
 /// A folder that holds what this node had when an epoch ended. Every call blocks.
@@ -28,12 +27,13 @@ pub trait SetAside: Send + Sync {
 
 struct Folder {
     source: Box<dyn SetAside>,
-    /// With the [`undoings`] of its newest snapshot.
+    /// With the [`undoings`] of its newest snapshot, if it has a sound one of this venue.
     opened: OnceLock<(Former, Option<i64>)>,
 }
 
 /// What the node has and lacks.
 struct Own {
+    origin: Origin,
     archive: Archive,
     gaps: Vec<Piece>,
     height: Height,
@@ -70,6 +70,7 @@ impl Reclaim {
         let now = (Kind::ALL.map(|kind| history.catalog().bytes(kind)), history.losses, height.epoch());
         if !self.folders.is_empty() && self.trying.is_none() && self.tried.replace(now) != Some(now) {
             let own = Own {
+                origin: snapshots.origin.clone(),
                 archive: history.archive(),
                 gaps: history.gaps(height.number()),
                 height,
@@ -90,26 +91,26 @@ impl Reclaim {
 }
 
 impl Folder {
-    fn open(&self) -> io::Result<&(Former, Option<i64>)> {
+    fn open(&self, origin: &Origin) -> io::Result<&(Former, Option<i64>)> {
         if let Some(opened) = self.opened.get() {
             return Ok(opened);
         }
         let former = Former::open(self.source.files()?)?;
-        let load = |(name, _): &(Name, u64)| Replayer::load(&*former.archive.files, &name.file()).ok();
-        let undoings = former.snapshots.iter().rev().find_map(load).map(|it| undoings(it.engine()));
+        let load = |(name, _): &(Name, u64)| origin.load(|| former.archive.files.open(&name.file())).ok();
+        let undoings = former.snapshots.iter().rev().find_map(load).map(|it| undoings(&it.engine));
         Ok(self.opened.get_or_init(|| (former, undoings)))
     }
 
     /// Returns what it has brought back, and the pieces that it has cut, which are yet to be written.
     fn reclaim(&self, own: &Own) -> io::Result<Inherited> {
-        let (former, undoings) = self.open()?;
+        let (former, Some(undoings)) = self.open(&own.origin)? else { return Ok(Inherited::default()) };
         if own.gaps.iter().all(|&gap| former.archive.catalog.reaching_into(gap).next().is_none()) {
             return Ok(Inherited::default());
         }
         let mut last = own.archive.last_shared_with(&former.archive).map_err(io::Error::other)?;
         let common = &own.archive.numbers() & &former.archive.numbers();
         let newest = former.archive.newest_header().map_err(io::Error::other)?;
-        if *undoings == Some(own.undoings)
+        if *undoings == own.undoings
             && newest.is_some_and(|newest| newest.height.epoch() < own.height.epoch())
             && common.last().is_none_or(|common| common.end - 1 <= last)
         {

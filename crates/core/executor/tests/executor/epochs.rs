@@ -191,3 +191,14 @@ fn a_limit_that_is_not_reached_changes_nothing_for_a_new_replica() {
     world.run_ms(5_000);
     world.assert_whole(executor(1));
 }
+
+#[test]
+fn a_folder_that_cannot_be_shown_to_be_this_venues_stays_aside() {
+    let (mut world, _) = venue_with_an_archive();
+    let former = world.kill(ARCHIVE);
+    remove(&former, "snapshot");
+    world.trade_ms(25_000, 20);
+    start_archive(&mut world, Some(former));
+    world.run_ms(3_000);
+    assert!(oldest_input(&world, ARCHIVE) > 2_000);
+}

@@ -107,6 +107,10 @@ fn read_chain(disk: &RealDisk) -> io::Result<(Anchors, Vec<Batch>)> {
         match Record::try_from_slice(content)? {
             Record::V1 { anchor: Some(anchor), .. } => {
                 anchors.split_off(&anchor.id.index);
+                // A replica that skipped ahead began its chain anew.
+                if anchors.last_key_value().is_some_and(|(&last, _)| last + 1 != anchor.id.index) {
+                    anchors.clear();
+                }
                 anchors.insert(anchor.id.index, anchor);
             }
             Record::BatchesV1(batches) => recalled.extend(batches),
