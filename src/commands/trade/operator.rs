@@ -4,6 +4,7 @@ mod amounts;
 mod customers;
 mod enrol;
 mod keys;
+mod log;
 mod order_trail;
 pub mod past;
 mod sheet;

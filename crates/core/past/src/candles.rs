@@ -38,7 +38,13 @@ impl Candles {
         self.0.keys().copied()
     }
 
-    pub fn add(&mut self, lists: &mut Lists, &Row { cursor, time, item: trade }: &Row<Trade>) {
+    /// No kept candle spans a set-back of the clock, the last of which was at block `run_start`.
+    pub fn add(
+        &mut self,
+        lists: &mut Lists,
+        &Row { cursor, time, item: trade }: &Row<Trade>,
+        run_start: u64,
+    ) {
         if !matches!(trade.kind, FillKind::Trade | FillKind::Liquidation) {
             return;
         }
@@ -50,7 +56,7 @@ impl Candles {
             return;
         };
         for ((newest, fresh), length_ms) in newest.iter_mut().zip(fresh).zip(LENGTHS_MS) {
-            if newest.1.start == fresh.1.start {
+            if newest.1.start == fresh.1.start && newest.0 >= (run_start, 0) {
                 newest.1.extend(&fresh.1);
             } else {
                 lists.push(list(trade.market, length_ms), newest.0, newest);
@@ -77,15 +83,13 @@ impl Candles {
     }
 }
 
-/// Joins the parts that `start_of` gives the same start.
+/// Joins the parts that `start_of` gives the same start, and sorts them by that. They come in the order of their
+/// trades, in which a period may recur after a set-back.
 pub fn join(parts: Vec<Candle>, start_of: impl Fn(UnixMillis) -> UnixMillis) -> Vec<Candle> {
-    let mut joined: Vec<Candle> = Vec::new();
+    let mut joined = BTreeMap::<_, Candle>::new();
     for part in parts {
         let start = start_of(part.start);
-        match joined.last_mut().filter(|last| last.start == start) {
-            Some(last) => last.extend(&part),
-            None => joined.push(Candle { start, ..part }),
-        }
+        joined.entry(start).and_modify(|candle| candle.extend(&part)).or_insert(Candle { start, ..part });
     }
-    joined
+    joined.into_values().collect()
 }

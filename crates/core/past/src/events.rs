@@ -5,9 +5,9 @@ use std::io;
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::label::Label;
-use tidewater_types::orders::Quoted;
+use tidewater_types::orders::{Predecessor, Quoted};
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
-use tidewater_types::{AccountId, Action, Effect, Entry, MarketId, Money, Size};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
@@ -15,12 +15,24 @@ pub enum Event {
     Fill(PastFill),
     /// A change of the balance that is not a fill's.
     Balance(BalanceChange),
-    /// With its status when it ran, what it left resting, and its label.
-    Placed(PastOrder, Size, Option<Label>),
+    Placed(Placed),
     /// A resting order left the book without filling.
     Ended(OrderRef, MarketId, OrderStatus),
     /// A resting order lost this much of its size.
     Reduced(OrderRef, MarketId, Size),
+    /// A message of the operator's ran. It comes under [`Party::HIDDEN`]'s account, which nobody has.
+    Operated,
+}
+
+/// An order as it ran.
+#[derive(Clone, Copy, Debug)]
+pub struct Placed {
+    /// An amendment may be `Lapsed` here, and yet be complete with what it inherited. No record says how much that is.
+    pub order: PastOrder,
+    pub resting: Size,
+    pub label: Option<Label>,
+    /// The key of the order that it amends.
+    pub amends: Option<Key>,
 }
 
 impl Event {
@@ -70,16 +82,21 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
             }
             Record::Quoted(Quoted { name, order, rejection }) => {
                 let status = rejection.map_or(OrderStatus::Open, OrderStatus::Rejected);
+                let resting = if rejection.is_none() { order.size } else { Size(0) };
+                let order = PastOrder { name, order, filled: Size(0), status };
                 emit(
-                    order.account,
-                    Event::Placed(PastOrder { name, order, filled: Size(0), status }, order.size, None),
+                    order.order.account,
+                    Event::Placed(Placed { order, resting, label: None, amends: None }),
                 );
             }
             Record::Labelled { label, .. } => labelled = Some(label),
-            Record::Ran { entry, account: Some(account), effect } => {
-                of_message(&entry, effect, labelled.take())
-                    .into_iter()
-                    .for_each(|event| emit(account, event));
+            Record::Ran { entry, account, effect } => {
+                if entry.sender == SenderId::OPERATOR {
+                    emit(Party::HIDDEN.account, Event::Operated);
+                }
+                if let Some((account, event)) = account.zip(of_message(&entry, effect, labelled.take())) {
+                    emit(account, event);
+                }
             }
             _ => {}
         }
@@ -117,5 +134,7 @@ fn of_message(
         Effect::Rejected(reason) => (Size(0), Size(0), OrderStatus::Rejected(reason)),
         _ => return None,
     };
-    Some(Event::Placed(PastOrder { name: OrderRef { sender, key }, order, filled, status }, resting, label))
+    let amends = action.predecessor().filter(|it| matches!(it, Predecessor::Amend(_))).map(Predecessor::key);
+    let order = PastOrder { name: OrderRef { sender, key }, order, filled, status };
+    Some(Event::Placed(Placed { order, resting, label, amends }))
 }

@@ -3,7 +3,6 @@
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::AccountId;
 use tidewater_types::balance::Cause;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::query::QueryError;
@@ -11,9 +10,10 @@ use tidewater_types::query::market::Trade;
 use tidewater_types::query::past::{Cursor, PastFill, Row};
 
 use crate::candles::Candles;
+use crate::changes::{self, Change, Moment};
+use crate::clock::Clock;
 use crate::lists::{List, Lists, spot};
-use crate::orders::{self, Change};
-use crate::{Event, Store, events};
+use crate::{Event, Store, events, orders};
 
 /// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
 const FLUSH_BYTES: usize = 24 << 20;
@@ -40,6 +40,7 @@ pub(crate) struct Progress {
     pub holes: Vec<(u64, u64)>,
     /// The newest block with a fill of the first rules, which wrote no ledger.
     pub last_without_ledger: u64,
+    pub clock: Clock,
     pub candles: Candles,
 }
 
@@ -54,8 +55,8 @@ pub struct Index {
     retry_from: u64,
     /// The size of the next write.
     flush_bytes: usize,
-    /// The accounts that have placed an order in the block that is being filed.
-    placers: foldhash::HashSet<AccountId>,
+    /// The lists of blocks that have the one that is being filed.
+    listed: foldhash::HashSet<List>,
 }
 
 impl Index {
@@ -68,7 +69,7 @@ impl Index {
             unconfirmed: 0,
             retry_from: 0,
             flush_bytes: FLUSH_BYTES,
-            placers: Default::default(),
+            listed: Default::default(),
         }
     }
 
@@ -174,8 +175,11 @@ impl Index {
     fn file(&mut self, block: &Block) {
         let BlockHeader { height, time, .. } = block.header;
         let (lists, number) = (&mut self.lists, height.number());
-        lists.push(List::Clock, (number, 0), &Row { cursor: Cursor { height, place: 0 }, time, item: () });
-        self.placers.clear();
+        let start = Row { cursor: Cursor { height, place: 0 }, time, item: () };
+        self.progress.clock.add(lists, &start);
+        let moment = Moment { set_backs: self.progress.clock.set_backs(), time };
+        let run_start = self.progress.clock.run_start();
+        self.listed.clear();
         // The kind of a fill whose maker had no order, and so was not on the book. Its taker comes next.
         let mut forced = None;
         let filed = events(block, |account, Row { cursor, time, item }| {
@@ -190,16 +194,16 @@ impl Index {
                         let kind = forced.unwrap_or(item.kind);
                         let trade = Row { cursor, time, item: Trade { market, side, price, size, kind } };
                         lists.push(List::Trades(market), spot, &trade);
-                        self.progress.candles.add(lists, &trade);
+                        self.progress.candles.add(lists, &trade, run_start);
                     }
                     if item.realised.is_none() {
                         self.progress.last_without_ledger = number;
                     }
                     if let Some(order) = item.order.filter(|_| item.is_maker) {
-                        orders::note(
+                        changes::note(
                             lists,
                             account,
-                            (spot, time),
+                            (spot, moment),
                             (order, item.market),
                             Change::Filled(item.size),
                         );
@@ -218,15 +222,33 @@ impl Index {
                         lists.push(List::Withdrawal(number), spot, &spot);
                     }
                 }
-                Event::Placed(..) if self.placers.insert(account) => {
-                    lists.push(List::Placings(account), (number, 0), &number)
+                Event::Placed(placed) => {
+                    let name = placed.order.name;
+                    let labelled = placed.label.map(|label| orders::label_list(account, name.sender, label));
+                    for list in labelled.into_iter().chain([List::Placings(account)]) {
+                        if self.listed.insert(list) {
+                            lists.push(list, (number, 0), &number);
+                        }
+                    }
+                    for change in Change::on_entry(&placed) {
+                        changes::note(
+                            lists,
+                            account,
+                            (spot, moment),
+                            (name, placed.order.order.market),
+                            change,
+                        );
+                    }
                 }
-                Event::Placed(..) => {}
+                Event::Operated if self.listed.insert(List::Operator) => {
+                    lists.push(List::Operator, (number, 0), &start)
+                }
+                Event::Operated => {}
                 Event::Ended(order, market, status) => {
-                    orders::note(lists, account, (spot, time), (order, market), Change::Ended(status))
+                    changes::note(lists, account, (spot, moment), (order, market), Change::Ended(status))
                 }
                 Event::Reduced(order, market, size) => {
-                    orders::note(lists, account, (spot, time), (order, market), Change::Reduced(size))
+                    changes::note(lists, account, (spot, moment), (order, market), Change::Reduced(size))
                 }
             }
         });

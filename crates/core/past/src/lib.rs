@@ -6,15 +6,18 @@
 
 mod batch;
 mod candles;
+mod changes;
+mod clock;
 mod events;
 mod index;
 mod lists;
 mod market_data;
 mod orders;
 mod pages;
+mod reach;
 mod store;
 
 pub use batch::Batch;
-pub use events::{Event, events};
+pub use events::{Event, Placed, events};
 pub use index::{Blocks, Index};
 pub use store::{BULKY_BELOW, Entries, LIST_BYTES, Memory, Store, StoreKey};

@@ -10,7 +10,7 @@ use tidewater_types::{AccountId, MarketId, codec};
 
 use crate::{BULKY_BELOW, Batch, LIST_BYTES, Store, StoreKey};
 
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
 pub enum List {
     /// One value: how far the index reaches.
     Progress,
@@ -30,6 +30,10 @@ pub enum List {
     LateChanges(AccountId, u32),
     /// What became of the account's orders in one slot of mass quotes. Their keys have no time.
     SlotChanges(AccountId, u32),
+    /// The blocks with orders of one account, sender and label, by a hash of those.
+    Labelled(u64),
+    /// The blocks in which the operator's messages ran.
+    Operator,
     Trades(MarketId),
     /// By their length in minutes.
     Candles(MarketId, u32),
@@ -45,23 +49,23 @@ pub fn spot(cursor: Cursor) -> Spot {
 }
 
 /// A row that says where it is from.
-pub trait Placed: BorshDeserialize {
+pub trait Spotted: BorshDeserialize {
     fn spot(&self) -> Spot;
 }
 
-impl<T: BorshDeserialize> Placed for Row<T> {
+impl<T: BorshDeserialize> Spotted for Row<T> {
     fn spot(&self) -> Spot {
         spot(self.cursor)
     }
 }
 
-impl<T: BorshDeserialize> Placed for (Spot, T) {
+impl<T: BorshDeserialize> Spotted for (Spot, T) {
     fn spot(&self) -> Spot {
         self.0
     }
 }
 
-impl Placed for u64 {
+impl Spotted for u64 {
     fn spot(&self) -> Spot {
         (*self, 0)
     }
@@ -90,6 +94,8 @@ impl List {
             Self::Transfers(account) => (21, of(account)),
             Self::Candles(market, minutes) => (22, u64::from(market.0) << 32 | u64::from(minutes)),
             Self::LateChanges(account, period) => (23, of(account) | u64::from(period)),
+            Self::Operator => (24, 0),
+            Self::Labelled(hash) => (25, hash),
             Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };
         ListId(u128::from(tag) << 64 | u128::from(id))
@@ -178,8 +184,25 @@ impl Lists {
         Ok(())
     }
 
+    /// As [`Self::rows`], within several ranges, which are in order.
+    pub fn rows_across<T: Spotted>(
+        &self,
+        list: List,
+        ranges: &[Range<Spot>],
+        newest_first: bool,
+        limit: usize,
+    ) -> io::Result<Vec<T>> {
+        let (mut rows, mut ranges) = (Vec::new(), ranges.iter());
+        while rows.len() < limit
+            && let Some(spots) = if newest_first { ranges.next_back() } else { ranges.next() }
+        {
+            rows.extend(self.rows(list, spots, newest_first, limit - rows.len())?);
+        }
+        Ok(rows)
+    }
+
     /// The first `limit` rows within `spots`, or the last of them, newest first.
-    pub fn rows<T: Placed>(
+    pub fn rows<T: Spotted>(
         &self,
         list: List,
         spots: &Range<Spot>,

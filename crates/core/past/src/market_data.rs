@@ -6,6 +6,7 @@ use tidewater_types::query::market::{Candle, INTERVALS, MINUTE_MS, MOST_CANDLES,
 use tidewater_types::query::past::Span;
 
 use crate::candles::{DAY_MS, HOUR_MS, floor, join, part_of};
+use crate::index::Progress;
 use crate::lists::List;
 use crate::pages::Failure;
 use crate::{Blocks, Index};
@@ -35,6 +36,7 @@ impl Index {
         })
     }
 
+    /// A candle has no way to say that it lacks trades, so none is given that might.
     fn candles(
         &self,
         blocks: &dyn Blocks,
@@ -42,29 +44,49 @@ impl Index {
         length_ms: u64,
         span: Span,
     ) -> Result<Vec<Candle>, Failure> {
-        let spots = self.reach(blocks, Span { newest_first: true, ..span })?.spots;
         let (part_ms, limit) = (part_of(length_ms), usize::from(span.limit));
         // So many parts hold `limit` whole candles, also if the oldest that they reach into is cut.
         let most = limit * (length_ms / part_ms) as usize;
-        let parts = self.progress.candles.last(&self.lists, (market, part_ms), &spots, most)?;
+        let mut parts = Vec::new();
+        for spots in self.reach(blocks, Span { newest_first: true, ..span })?.spots {
+            parts.extend(self.progress.candles.last(&self.lists, (market, part_ms), &spots, most)?);
+        }
         let mut candles = join(parts, |start| floor(start, length_ms));
         candles.drain(..candles.len().saturating_sub(limit));
+        let since = if candles.len() == limit { Some(candles[0].start) } else { span.since };
+        if let Some(lost) = self.progress.clock.last_lost(since.unwrap_or(0), span.until) {
+            candles.retain(|candle| candle.start > lost);
+            if candles.is_empty() || span.since.is_some() {
+                return Err(QueryError::TooOld.into());
+            }
+        }
         Ok(candles)
     }
 
     /// The day begins on a whole minute. It is read as minutes up to the next whole hour, and as hours from there.
     fn days(&self, blocks: &dyn Blocks, only: Option<MarketId>) -> Result<Vec<(MarketId, Candle)>, Failure> {
-        let start = floor(blocks.newest().time.saturating_sub(DAY_MS), MINUTE_MS);
-        let hour = start.next_multiple_of(HOUR_MS);
-        let within = |since, until| {
-            let span = Span { since: Some(since), until, newest_first: true, ..Span::default() };
-            self.reach(blocks, span).map(|reach| reach.spots)
-        };
-        let (minutes, hours) = (within(start, Some(hour))?, within(hour, None)?);
-        let (candles, mut days) = (&self.progress.candles, Vec::new());
+        let (Progress { clock, candles, .. }, now) = (&self.progress, blocks.newest().time);
+        let start = floor(now.saturating_sub(DAY_MS), MINUTE_MS);
+        let (hour, end) = (start.next_multiple_of(HOUR_MS), floor(now, HOUR_MS) + HOUR_MS);
+        if self.last() != blocks.newest().height.number() {
+            return Err(QueryError::Unavailable.into());
+        }
+        if clock.last_lost(start, Some(end)).is_some() {
+            return Err(QueryError::TooOld.into());
+        }
+        let mut reads = Vec::new();
+        for run in clock.runs(self.last()) {
+            // Trades that are dated in the future were made before the set-back, and count for a day after it.
+            let until = run.set_back_to.is_some_and(|time| time < start).then_some(end);
+            reads.push((MINUTE_MS, run.within(&self.lists, Some(start), Some(hour))?));
+            reads.push((HOUR_MS, run.within(&self.lists, Some(hour), until)?));
+        }
+        let mut days = Vec::new();
         for market in candles.markets().filter(|&market| only.is_none_or(|only| only == market)) {
-            let mut parts = candles.last(&self.lists, (market, MINUTE_MS), &minutes, 60)?;
-            parts.extend(candles.last(&self.lists, (market, HOUR_MS), &hours, 25)?);
+            let mut parts = Vec::new();
+            for (length_ms, spots) in &reads {
+                parts.extend(candles.last(&self.lists, (market, *length_ms), spots, usize::MAX)?);
+            }
             days.extend(join(parts, |_| start).pop().map(|day| (market, day)));
         }
         Ok(days)

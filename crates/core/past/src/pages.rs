@@ -1,24 +1,24 @@
 //! Answers a query with one page.
 
 use std::io;
-use std::ops::Range;
 
 use borsh::BorshDeserialize;
 use tidewater_types::balance::BalanceChange;
 use tidewater_types::block::{Fill, Party};
+use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::query::past::{
-    Lines, MOST_ROWS, OrderStatus, Page, PastAnswer, PastFill, PastQuery, Row, Span,
+    Lines, MOST_ROWS, Page, PastAnswer, PastFill, PastQuery, Row, Span, Which,
 };
 use tidewater_types::query::{Answer, QueryError};
-use tidewater_types::{AccountId, Height, UnixMillis};
+use tidewater_types::{AccountId, Height, Key};
 
-use crate::lists::{EVERYWHERE, List, Spot, spot};
-use crate::{Blocks, Event, Index, orders};
+use crate::clock::block_from;
+use crate::lists::{EVERYWHERE, List, Spot};
+use crate::reach::{NEAR_BLOCKS, Reach};
+use crate::{Blocks, Event, Index};
 
 /// A query first files up to this much, which is several times what gathers between the index's own turns.
 const CATCH_UP_BYTES: usize = 4 << 20;
-/// An index that is further behind sends clients to another gateway, where a nearer one has them wait.
-const NEAR_BLOCKS: u64 = 4_096;
 
 pub(crate) enum Failure {
     Store(io::Error),
@@ -37,15 +37,6 @@ impl From<QueryError> for Failure {
     }
 }
 
-/// A span, worked out against the index.
-pub(crate) struct Reach {
-    pub spots: Range<Spot>,
-    newest_first: bool,
-    limit: usize,
-    /// The span goes on into blocks that have yet to be filed.
-    is_cut_short: bool,
-}
-
 impl Index {
     pub fn answer(&mut self, blocks: &dyn Blocks, query: PastQuery) -> Result<PastAnswer, QueryError> {
         self.serve(blocks, |index| match query {
@@ -54,11 +45,21 @@ impl Index {
                 index.page(&reach, index.rows(List::Fills(account), &reach)?).map(PastAnswer::Fills)
             }
             PastQuery::Orders { account, span } => {
-                Ok(PastAnswer::Orders(index.orders(blocks, account, span)?.map(|(order, _)| order)))
+                let page = index.orders(blocks, account, Which::All, &index.reach(blocks, span)?)?;
+                Ok(PastAnswer::Orders(page.map(|it| it.order)))
             }
             PastQuery::LabelledOrders { account, span } => {
-                index.orders(blocks, account, span).map(PastAnswer::LabelledOrders)
+                let page = index.orders(blocks, account, Which::All, &index.reach(blocks, span)?)?;
+                Ok(PastAnswer::LabelledOrders(page.map(|it| (it.order, it.label))))
             }
+            PastQuery::OrderStates { account, which, span } => {
+                index.orders(blocks, account, which, &index.reach(blocks, span)?).map(PastAnswer::OrderStates)
+            }
+            PastQuery::OperatorBlocks { span } => {
+                let reach = index.reach(blocks, span)?;
+                index.page(&reach, index.rows(List::Operator, &reach)?).map(PastAnswer::Blocks)
+            }
+            PastQuery::KeyBlocks { key } => index.blocks_of_key(blocks, key).map(PastAnswer::Blocks),
             PastQuery::Ledger { account, lines, span } => {
                 index.ledger(account, lines, &index.reach(blocks, span)?).map(PastAnswer::Ledger)
             }
@@ -68,6 +69,20 @@ impl Index {
             PastQuery::Withdrawals { from_number, span } => {
                 index.withdrawals(from_number, index.reach(blocks, span)?).map(PastAnswer::Ledger)
             }
+        })
+    }
+
+    /// As [`Self::answer`] to `OrderStates`, reading no block but this one, or none.
+    pub fn orders_in(
+        &mut self,
+        blocks: &dyn Blocks,
+        height: Option<Height>,
+        (account, which, span): (AccountId, Which, Span),
+    ) -> Result<PastAnswer, QueryError> {
+        let numbers = height.map_or(0..0, |height| height.number()..height.number() + 1);
+        self.serve(blocks, |index| {
+            let reach = index.reach(blocks, span)?.within((numbers.start, 0)..(numbers.end, 0));
+            index.orders(blocks, account, which, &reach).map(PastAnswer::OrderStates)
         })
     }
 
@@ -87,6 +102,16 @@ impl Index {
                 _ if end <= first && first <= newest.number() => return Err(QueryError::Unavailable.into()),
                 _ => {}
             }
+            // A reader goes on from the height after the last that it read, which may have ended an epoch.
+            if first > 1 && (first <= newest.number() || from.epoch() < newest.epoch()) {
+                let before = index.height_of(first - 1)?;
+                if before.is_none() && first == newest.number() + 1 {
+                    return Err(QueryError::Unavailable.into());
+                }
+                if before != Some(Height(from.0 - 1)) && index.height_of(first)? != Some(from) {
+                    return Err(QueryError::EpochEnded.into());
+                }
+            }
             let list = List::Fills(account);
             let many: Vec<Row<PastFill>> =
                 index.lists.rows(list, &((first, 0)..(end, 0)), false, MOST_ROWS.into())?;
@@ -96,7 +121,8 @@ impl Index {
             let rows: Vec<Row<PastFill>> =
                 index.lists.rows(list, &((first, 0)..(end, 0)), false, usize::MAX)?;
             let fills = rows.into_iter().map(|row| (row.cursor.height, shown(account, row.item))).collect();
-            let next = index.block_from(end - 1)?.map_or(from, |block| Height(block.cursor.height.0 + 1));
+            let next =
+                block_from(&index.lists, end - 1)?.map_or(from, |block| Height(block.cursor.height.0 + 1));
             Ok(Answer::Fills { fills, next: next.max(from) })
         })
     }
@@ -116,67 +142,9 @@ impl Index {
         }
     }
 
-    /// The height and time of the first block that is filed, from this number on.
-    fn block_from(&self, number: u64) -> io::Result<Option<Row<()>>> {
-        Ok(self.lists.rows(List::Clock, &((number, 0)..EVERYWHERE.end), false, 1)?.pop())
-    }
-
-    /// The number of the first block sealed at `time` or later, or else the next to be filed. A block that is
-    /// dated after the newest was sealed by a clock that has since been set back, and counts as early.
-    fn number_at(&self, time: UnixMillis, newest_time: UnixMillis) -> io::Result<u64> {
-        let (mut low, mut high) = (1, self.last() + 1);
-        while low < high {
-            let middle = low + (high - low) / 2;
-            match self.block_from(middle)? {
-                Some(block) if !(time..=newest_time).contains(&block.time) => {
-                    low = block.cursor.height.number() + 1
-                }
-                _ => high = middle,
-            }
-        }
-        Ok(low)
-    }
-
-    pub(crate) fn reach(&self, blocks: &dyn Blocks, span: Span) -> Result<Reach, Failure> {
-        let (newest, filed) = (blocks.newest(), self.last() + 1);
-        if self.last() > newest.height.number() {
-            // This node has restarted, and has yet to run again what it had filed.
-            return Err(QueryError::Unavailable.into());
-        }
-        let number_at =
-            |time: Option<UnixMillis>| time.map(|time| self.number_at(time, newest.time)).transpose();
-        let mut spots =
-            (number_at(span.since)?.unwrap_or(1), 0)..(number_at(span.until)?.unwrap_or(filed), 0);
-        if let Some(after) = span.after {
-            let (number, place) = spot(after);
-            let height =
-                self.block_from(number)?.map(|block| block.cursor.height).filter(|it| it.number() == number);
-            let lies_ahead = number > newest.height.number() && after.height.epoch() < newest.height.epoch();
-            if height.map_or(lies_ahead, |height| height != after.height) {
-                return Err(QueryError::EpochEnded.into());
-            }
-            if span.newest_first {
-                spots.end = spots.end.min((number, place));
-            } else {
-                spots.start =
-                    spots.start.max(place.checked_add(1).map_or((number + 1, 0), |next| (number, next)));
-            }
-        }
-        // A cursor from a gateway that is ahead of this node lies a little beyond the newest block.
-        let soon = filed..filed + NEAR_BLOCKS;
-        let is_behind = filed <= newest.height.number()
-            || span.newest_first && span.after.is_some_and(|after| soon.contains(&after.height.number()));
-        let is_cut_short = is_behind && spots.end >= (filed, 0);
-        if is_cut_short && span.newest_first {
-            return Err(QueryError::Unavailable.into());
-        }
-        let limit = span.limit.clamp(1, MOST_ROWS).into();
-        Ok(Reach { spots, newest_first: span.newest_first, limit, is_cut_short })
-    }
-
     /// One row more than a page holds, if there are so many.
     pub(crate) fn rows<T: BorshDeserialize>(&self, list: List, reach: &Reach) -> io::Result<Vec<Row<T>>> {
-        self.lists.rows(list, &reach.spots, reach.newest_first, reach.limit + 1)
+        self.lists.rows_across(list, &reach.spots, reach.newest_first, reach.limit + 1)
     }
 
     pub(crate) fn page<T>(&self, reach: &Reach, mut rows: Vec<Row<T>>) -> Result<Page<T>, Failure> {
@@ -185,32 +153,25 @@ impl Index {
         }
         let more = rows.len() > reach.limit || reach.is_cut_short;
         rows.truncate(reach.limit);
-        let reaches =
-            |&(start, end): &(u64, u64)| reach.spots.start < (end, 0) && (start, 0) <= reach.spots.end;
-        Ok(Page { rows, more, incomplete: self.progress.holes.iter().any(reaches) })
+        Ok(Page { rows, more, incomplete: self.progress.holes.iter().any(|&hole| reach.touches(hole)) })
     }
 
-    fn orders(
-        &self,
-        blocks: &dyn Blocks,
-        account: AccountId,
-        span: Span,
-    ) -> Result<Page<orders::LabelledOrder>, Failure> {
-        if self.last() < blocks.newest().height.number() {
-            // An order's status may have changed in any later block.
-            return Err(QueryError::Unavailable.into());
+    /// Those of its lifetime, and one more at each end: the block that was open at the deadline is sealed after it,
+    /// and the block that sets the clock back has the new time.
+    fn blocks_of_key(&self, blocks: &dyn Blocks, key: Key) -> Result<Page<()>, Failure> {
+        let (since, until) = (Some(key.created().saturating_sub(KEY_FUTURE_MS)), Some(key.deadline() + 1));
+        let mut reach = self.reach(blocks, Span { since, until, newest_first: true, ..Span::default() })?;
+        let more = reach.spots.last().is_some_and(|spots| spots.end > (self.last(), 0));
+        let mut from = (1, 0);
+        for spots in &mut reach.spots {
+            *spots = from.max((spots.start.0 - 1, 0))..(spots.end.0 + 1, 0);
+            from = spots.end;
         }
-        let reach = self.reach(blocks, span)?;
-        let numbers = orders::blocks_to_read(&self.lists, account, &reach.spots, reach.newest_first)?;
-        let (placings, more) =
-            orders::read(blocks, numbers, account, &reach.spots, reach.newest_first, reach.limit)?;
-        let page = self.page(&reach, orders::bring_up_to_date(&self.lists, account, placings)?)?;
-        // An order may have ended in blocks that were passed over.
-        let holes_end = self.progress.holes.last().map_or(0, |&(_, end)| end);
-        let may_have_ended = |row: &Row<orders::LabelledOrder>| {
-            row.item.0.status == OrderStatus::Open && row.cursor.height.number() < holes_end
+        let rows = self.lists.rows_across(List::Clock, &reach.spots, false, usize::MAX)?;
+        let overlaps = |&(start, end): &(u64, u64)| {
+            reach.spots.iter().any(|spots| spots.start < (end, 0) && (start, 0) < spots.end)
         };
-        Ok(Page { more, incomplete: page.incomplete || page.rows.iter().any(may_have_ended), ..page })
+        Ok(Page { rows, more, incomplete: self.progress.holes.iter().any(overlaps) })
     }
 
     fn ledger(
@@ -227,8 +188,8 @@ impl Index {
             rows.extend(self.rows(List::Transfers(account), reach)?);
         }
         if lines == Lines::All {
-            let spots = reach.spots.start.max(self.first_with_ledger())..reach.spots.end;
-            let fills = self.rows::<PastFill>(List::Fills(account), &Reach { spots, ..*reach })?.into_iter();
+            let reach = reach.within(self.first_with_ledger()..EVERYWHERE.end);
+            let fills = self.rows::<PastFill>(List::Fills(account), &reach)?.into_iter();
             rows.extend(fills.filter_map(|Row { cursor, time, item }| {
                 Some(Row { cursor, time, item: Event::Fill(item).ledger_line(account)? })
             }));
@@ -255,7 +216,7 @@ impl Index {
             self.lists.each(List::Withdrawal(from_number), |spot: Spot| start = start.or(Some(spot)))?;
             let unknown =
                 if self.progress.holes.is_empty() { Ok(EVERYWHERE.end) } else { Err(QueryError::TooOld) };
-            reach.spots.start = reach.spots.start.max(start.map_or(unknown, Ok)?);
+            reach = reach.within(start.map_or(unknown, Ok)?..EVERYWHERE.end);
         }
         self.page(&reach, self.rows(List::Withdrawals, &reach)?)
     }

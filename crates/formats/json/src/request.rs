@@ -333,6 +333,11 @@ impl Query {
             Q::Past(PastQuery::Certificate { sender, key }) => {
                 Self::Certificate { key: Key(key), sender: sender.map(|sender| sender.0) }
             }
+            Q::Past(
+                PastQuery::OrderStates { .. }
+                | PastQuery::OperatorBlocks { .. }
+                | PastQuery::KeyBlocks { .. },
+            ) => return Err(crate::Invalid::Shape("only the binary protocol has this query")),
             Q::Past(PastQuery::Certificates { height }) => Self::Certificates { height: height.0 },
             Q::Past(PastQuery::Fills { account, span }) => {
                 Self::FillHistory { account: account.0, span: span.into() }

@@ -27,7 +27,7 @@ use self::eras::Era;
 use self::tree::{Tree, spawn};
 
 /// Raised with each change to what the index holds, which is then made again.
-const VERSION: &str = "past-2";
+const VERSION: &str = "past-3";
 /// An era ends with the first merge that finds it this large.
 const ERA_BYTES: usize = 128 << 20;
 /// Each write is a file that every scan must look in, until this many are merged.

@@ -11,7 +11,7 @@ use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::query::Answer;
 use tidewater_types::{AccountId, Key, SenderId};
 
-use super::{enrol, keys, past, trace};
+use super::{enrol, keys, log, trace};
 use crate::commands::table::{facts, print};
 use crate::commands::trade::session::Session;
 
@@ -98,7 +98,7 @@ pub async fn run(command: Command, session: &Session, key: Option<Key>) -> anyho
     let admin = match command {
         Command::Enrol { file } => return enrol::run(session, &file).await,
         Command::ReplaceKey { sender, new } => return keys::replace(session, &sender, new, key).await,
-        Command::Log { since, until } => return past::log(session, since, until).await.map(done),
+        Command::Log { since, until } => return log::run(session, since, until).await.map(done),
         Command::Trace { keys } => return trace::run(session, keys).await.map(done),
         Command::Sender { sender } => {
             let query = AdminQuery::Sender { sender: SenderId(session.sender_number(&sender).await?) };

@@ -11,6 +11,7 @@ use tidewater_cluster::status;
 use tidewater_json::{self as json, KeyCertificate};
 use tidewater_node::ThrottleQuery;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
+use tidewater_types::block::OrderRef;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query};
@@ -36,6 +37,12 @@ struct Story {
     end: End,
 }
 
+impl Story {
+    fn sender(&self) -> Option<SenderId> {
+        if let End::Ran { sender, .. } = self.end { Some(sender) } else { None }
+    }
+}
+
 #[derive(Serialize)]
 #[serde(untagged)]
 enum End {
@@ -58,9 +65,19 @@ enum End {
 pub async fn run(session: &Session, keys: Vec<Key>) -> Result<()> {
     let mut tracer = Tracer { session, catalog: session.catalog().await?, stories: Vec::new() };
     for key in keys {
-        let Some(ran) = tracer.tell(key, None).await? else { continue };
-        for order in order_trail::named_orders(&ran.entry.action) {
-            tracer.follow(order, &ran).await?;
+        let (found, otherwise) = match QuoteSlot::of(key) {
+            // It is found only by way of a cancel that names it.
+            Some(_) => (Vec::new(), Fate::TooOld),
+            None => past::find_all(session, key).await?,
+        };
+        if found.is_empty() {
+            tracer.tell(key, Err(&otherwise)).await?;
+        }
+        for ran in found {
+            tracer.tell(key, Ok(&ran)).await?;
+            for order in order_trail::named_orders(&ran.entry) {
+                tracer.follow(order, &ran).await?;
+            }
         }
     }
     if session.venue.json {
@@ -77,18 +94,17 @@ struct Tracer<'a> {
 }
 
 impl Tracer<'_> {
-    /// Adds the story of `key`, unless it has been told. A quote is found only by way of a `cancel` that names it.
-    async fn tell(&mut self, key: Key, cancel: Option<&Ran>) -> Result<Option<Ran>> {
+    /// The story of one sender's `key`, which is added unless it has been told.
+    async fn tell(&mut self, key: Key, found: Result<&Ran, &Fate>) -> Result<&mut Story> {
+        let sender = found.ok().map(|ran| ran.entry.sender);
+        if let Some(place) =
+            self.stories.iter().position(|story| story.key.0 == key && story.sender() == sender)
+        {
+            return Ok(&mut self.stories[place]);
+        }
         let mut notes = Vec::new();
-        let found = match (QuoteSlot::of(key), cancel) {
-            (None, _) => past::find(self.session, key).await?,
-            (Some(_), None) => Err(Fate::TooOld),
-            (Some(_), Some(cancel)) => {
-                order_trail::mass_quote(self.session, key, cancel).await?.ok_or(Fate::TooOld)
-            }
-        };
         if QuoteSlot::of(key).is_some() {
-            notes.push(match &found {
+            notes.push(match found {
                 Ok(ran) => format!("It is an order of the mass quote {}.", ran.entry.key),
                 Err(_) => {
                     "It names an order of a mass quote, which was not found. Trace that message's own key."
@@ -96,30 +112,29 @@ impl Tracer<'_> {
                 }
             });
         }
-        let end = match &found {
+        let end = match found {
             Ok(ran) => describe(self.session, ran, &self.catalog).await?,
             Err(fate) => End::NotFound { fate: json::Fate::describe(*fate, &self.catalog)? },
         };
-        let made = found.as_ref().map_or(key, |ran| ran.entry.key).created();
-        if !self.stories.iter().any(|story| story.key.0 == key) {
-            self.stories.push(Story { key: json::Key(key), made: (made > 0).then(|| utc(made)), notes, end });
-        }
-        Ok(found.ok())
+        let made = found.map_or(key, |ran| ran.entry.key).created();
+        self.stories.push(Story { key: json::Key(key), made: (made > 0).then(|| utc(made)), notes, end });
+        Ok(self.stories.last_mut().expect("one was added"))
     }
 
     /// Adds the stories of an order that `cancel` names, and of all that filled it until then.
-    async fn follow(&mut self, order: Key, cancel: &Ran) -> Result<()> {
-        let Some(placed) = self.tell(order, Some(cancel)).await? else { return Ok(()) };
-        let takes = order_trail::takes(self.session, order, &placed, cancel.header.height).await?;
-        let story = self.stories.iter_mut().find(|story| story.key.0 == order).expect("it has been told");
+    async fn follow(&mut self, order: OrderRef, cancel: &Ran) -> Result<()> {
+        let (session, placed) = (self.session, order_trail::placing(self.session, order, cancel).await?);
+        let story = self.tell(order.key, placed.as_ref()).await?;
+        let Ok(placed) = placed else { return Ok(()) };
+        let takes = order_trail::takes(session, order.key, &placed, cancel.header.height).await?;
         story
             .notes
             .extend(takes.liquidations.iter().map(|it| format!("A liquidation filled it in block {it}.")));
         story.notes.extend(
             takes.incomplete.then(|| "Some blocks are not kept, so takes may be missing.".to_owned()),
         );
-        for key in takes.keys {
-            self.tell(key, None).await?;
+        for take in takes.orders {
+            self.tell(take.key, past::find(session, take).await?.as_ref()).await?;
         }
         Ok(())
     }

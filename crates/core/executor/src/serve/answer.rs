@@ -3,7 +3,7 @@
 use tidewater_engine::Engine;
 use tidewater_types::admin::AdminQuery;
 use tidewater_types::block::{Block, BlockHeader};
-use tidewater_types::query::past::PastQuery;
+use tidewater_types::query::past::{PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::{AccountId, Fate, Height, Micros, SenderId};
 
@@ -35,10 +35,11 @@ impl Reader<'_> {
         answer
     }
 
-    /// What the engine knows of the key whose certificate or details are asked for.
+    /// What the engine knows of the key whose certificate, order or details are asked for.
     pub(super) fn known_fate(&self, asker: SenderId, query: &Query) -> Option<Fate> {
         let (sender, key) = match *query {
             Query::Past(PastQuery::Certificate { sender, key }) => (sender.unwrap_or(asker), key),
+            Query::Past(PastQuery::OrderStates { which: Which::Named(name), .. }) => (name.sender, name.key),
             Query::Details { key } => (asker, key),
             _ => return None,
         };

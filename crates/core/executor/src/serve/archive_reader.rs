@@ -6,13 +6,14 @@ use std::sync::{Arc, Mutex};
 
 use tidewater_archive::Piece;
 use tidewater_engine::{Engine, FrozenAudit};
-use tidewater_past::Index;
+use tidewater_past::{Blocks, Index};
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::{Block, BlockHeader, OrderRef};
 use tidewater_types::disk::Disk;
 use tidewater_types::machine::{Outbox, Status};
+use tidewater_types::orders::QuoteSlot;
 use tidewater_types::peer::{ANSWER_TIMEOUT_US, Message, Notice, Repair, Replay, ToExecutor, ToGateway};
-use tidewater_types::query::past::{PastAnswer, PastQuery};
+use tidewater_types::query::past::{PastAnswer, PastQuery, Which};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::turns::Turns;
 use tidewater_types::venue::Identity;
@@ -287,6 +288,18 @@ fn answer(
         Query::Past(PastQuery::Certificates { height }) => {
             super::answer::at(height, view.replay(height)?.header)?;
             Ok(Answer::Past(PastAnswer::Certificates(certificates::of_block(view, height)?)))
+        }
+        Query::Past(PastQuery::OrderStates { account, which: which @ Which::Named(name), span }) => {
+            if QuoteSlot::of(name.key).is_some() {
+                return Err(QueryError::NotFound);
+            }
+            let height = match fate.map_or_else(|| view.fate(name.sender, name.key), Ok)? {
+                Fate::Ran { outcome, .. } if outcome.height <= view.newest().height => Some(outcome.height),
+                Fate::Ran { .. } | Fate::Committed { .. } => return Err(QueryError::Busy),
+                Fate::Unseen | Fate::NeverRan => None,
+                Fate::TooOld => return Err(QueryError::TooOld),
+            };
+            index.orders_in(view, height, (account, which, span)).map(Answer::Past)
         }
         Query::Details { key } => match fate.map_or_else(|| view.fate(asker, key), Ok)? {
             Fate::Ran { outcome, .. } => {

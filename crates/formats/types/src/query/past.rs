@@ -99,6 +99,31 @@ pub enum PastQuery {
         account: AccountId,
         span: Span,
     },
+    /// As `Orders`, for some or all of them, with all that is known of each.
+    OrderStates {
+        account: AccountId,
+        which: Which,
+        span: Span,
+    },
+    /// Operator only: the blocks in which its messages ran.
+    OperatorBlocks {
+        span: Span,
+    },
+    /// Operator only: all the kept blocks in which this key could have run. `more` means that it still could.
+    KeyBlocks {
+        key: Key,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum Which {
+    All,
+    Labelled {
+        sender: SenderId,
+        label: Label,
+    },
+    /// An order of a mass quote is `NotFound`, since its key is no message's.
+    Named(OrderRef),
 }
 
 impl PastQuery {
@@ -107,8 +132,13 @@ impl PastQuery {
             Self::Fills { account, .. }
             | Self::Orders { account, .. }
             | Self::Ledger { account, .. }
-            | Self::LabelledOrders { account, .. } => Some(account),
-            Self::Withdrawals { .. } | Self::Certificate { .. } | Self::Certificates { .. } => None,
+            | Self::LabelledOrders { account, .. }
+            | Self::OrderStates { account, .. } => Some(account),
+            Self::OperatorBlocks { .. }
+            | Self::KeyBlocks { .. }
+            | Self::Withdrawals { .. }
+            | Self::Certificate { .. }
+            | Self::Certificates { .. } => None,
         }
     }
 }
@@ -132,6 +162,9 @@ pub enum PastAnswer {
     Certificate(KeyCertificate),
     Certificates(Vec<Certificate>),
     LabelledOrders(Page<(PastOrder, Option<Label>)>),
+    OrderStates(Page<OrderState>),
+    /// Each row's cursor is the start of a block.
+    Blocks(Page<()>),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -189,6 +222,17 @@ pub struct PastOrder {
     pub order: Order,
     pub filled: Size,
     pub status: OrderStatus,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub struct OrderState {
+    pub order: PastOrder,
+    pub label: Option<Label>,
+    /// What rests, or what was left when it ended. It leaves out what a reduce-only order lost in order to rest, and
+    /// what an amendment that was not rejected inherited.
+    pub unfilled: Size,
+    /// When the block of its last fill, cut or end was sealed, or else its own.
+    pub changed: UnixMillis,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,0 +1,228 @@
+//! What became of orders after they ran, in a few bytes for each change.
+
+use std::collections::BTreeSet;
+use std::collections::btree_map::{BTreeMap, Entry};
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use tidewater_types::block::{OrderRef, Removal};
+use tidewater_types::orders::QuoteSlot;
+use tidewater_types::query::past::{OrderState, OrderStatus, PastOrder, Row};
+use tidewater_types::{AccountId, Key, MarketId, Rejection, Size, UnixMillis, codec};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+
+use crate::Placed;
+use crate::lists::{EVERYWHERE, List, Lists, Spot, spot};
+
+/// Changes are filed by when their order's key was made, in periods of 16 s.
+const PERIOD_BITS: u32 = 14;
+/// Most orders end within this many. The few changes after that are kept apart, so that old files stay as they are.
+const SOON_PERIODS: u32 = 4;
+/// A slot's list is read this many rows at a time.
+const SLOT_ROWS: usize = 32;
+
+/// A block's time, in a form that never falls.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, BorshSerialize, BorshDeserialize)]
+pub struct Moment {
+    pub set_backs: u16,
+    pub time: UnixMillis,
+}
+
+#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+pub enum Change {
+    Filled(Size),
+    Ended(OrderStatus),
+    Reduced(Size),
+    /// This much of its size was done with when it began to rest. An amendment of it inherits that.
+    Began(Size),
+    /// It also inherited all that the order with this key had filled or inherited.
+    Inherited(Key),
+}
+
+/// An order's short name, and its change.
+type Noted = (u64, Moment, Change);
+
+impl Change {
+    /// What an amendment of this order will need to know. For most orders that is nothing.
+    pub fn on_entry(&Placed { order, resting, amends, .. }: &Placed) -> impl Iterator<Item = Self> {
+        let (done, inherits) = match order.status {
+            OrderStatus::Open if !order.order.reduce_only => (Size(order.order.size.0 - resting.0), None),
+            // An amendment cancels an order that is still queued, and inherits from that too.
+            OrderStatus::Open | OrderStatus::Rejected(Rejection::CancelledFirst) => (order.filled, amends),
+            _ => (Size(0), None),
+        };
+        (done.0 > 0).then_some(Self::Began(done)).into_iter().chain(inherits.map(Self::Inherited))
+    }
+
+    fn apply(self, moment: Moment, OrderState { order, unfilled, changed, .. }: &mut OrderState) {
+        match self {
+            // The last fill of an order that was cut is followed by a removal of nothing.
+            _ if order.status != OrderStatus::Open => return,
+            Self::Began(_) | Self::Inherited(_) => return,
+            Self::Ended(status) => order.status = status,
+            Self::Reduced(size) => unfilled.0 = unfilled.0.saturating_sub(size.0),
+            Self::Filled(size) => {
+                (order.filled.0, unfilled.0) = (order.filled.0 + size.0, unfilled.0.saturating_sub(size.0));
+                if unfilled.0 == 0 {
+                    order.status = OrderStatus::Filled;
+                }
+            }
+        }
+        *changed = moment.time;
+    }
+}
+
+fn period(key: Key) -> u32 {
+    (key.created() >> PERIOD_BITS) as u32
+}
+
+/// Tells apart one account's orders of one period.
+fn short_name(order: OrderRef) -> u64 {
+    xxh3_64_with_seed(&order.key.0, order.sender.0.into())
+}
+
+/// The list of the slot that a mass quote put this order in. Slots that share one cost a longer read, and no more.
+fn slot_list(account: AccountId, order: OrderRef, market: MarketId) -> Option<List> {
+    let slot = QuoteSlot::of(order.key)?;
+    Some(List::SlotChanges(
+        account,
+        xxh3_64(&codec::encode(&(order.sender, market, slot.side, slot.number))) as u32,
+    ))
+}
+
+pub fn note(
+    lists: &mut Lists,
+    account: AccountId,
+    (spot, moment): (Spot, Moment),
+    (order, market): (OrderRef, MarketId),
+    change: Change,
+) {
+    let (row, period): (Noted, _) = ((short_name(order), moment, change), period(order.key));
+    match slot_list(account, order, market) {
+        Some(list) => lists.push(list, spot, &(spot, row)),
+        None if period.abs_diff((moment.time >> PERIOD_BITS) as u32) > SOON_PERIODS => {
+            lists.push(List::LateChanges(account, period), spot, &row)
+        }
+        None => lists.push(List::OrderChanges(account, period), spot, &row),
+    }
+}
+
+/// Reads one account's changes, each period at most once.
+pub struct Changes<'a> {
+    lists: &'a Lists,
+    account: AccountId,
+    /// Each in order of name, and then of age.
+    periods: BTreeMap<u32, Vec<Noted>>,
+}
+
+impl<'a> Changes<'a> {
+    pub fn new(lists: &'a Lists, account: AccountId) -> Self {
+        Self { lists, account, periods: BTreeMap::new() }
+    }
+
+    /// The order, after all that has happened to it since it ran.
+    pub fn state(&mut self, Row { cursor, time, item }: Row<Placed>) -> io::Result<Row<OrderState>> {
+        let Placed { order: past @ PastOrder { name, order, filled, status }, resting, label, amends } = item;
+        let mut state =
+            OrderState { order: past, label, unfilled: Size(order.size.0 - filled.0), changed: time };
+        match (status, amends) {
+            (OrderStatus::Open, _) => {
+                state.unfilled = resting;
+                if let Some(list) = slot_list(self.account, name, order.market) {
+                    self.follow_slot(list, spot(cursor), &mut state)?;
+                } else {
+                    let changes = of_order(self.period(name.key)?, short_name(name));
+                    changes.iter().for_each(|&(_, moment, change)| change.apply(moment, &mut state));
+                }
+            }
+            (OrderStatus::Lapsed, Some(old)) => {
+                let inherited = self.inherited_by(name, old, (order.market, spot(cursor)))?;
+                state.unfilled.0 = state.unfilled.0.saturating_sub(inherited);
+                if state.unfilled.0 == 0 {
+                    state.order.status = OrderStatus::Filled;
+                }
+            }
+            _ => {}
+        }
+        Ok(Row { cursor, time, item: state })
+    }
+
+    fn period(&mut self, key: Key) -> io::Result<&[Noted]> {
+        let (account, period) = (self.account, period(key));
+        Ok(match self.periods.entry(period) {
+            Entry::Occupied(rows) => rows.into_mut(),
+            Entry::Vacant(place) => {
+                let mut rows: Vec<Noted> = Vec::new();
+                for list in [List::OrderChanges(account, period), List::LateChanges(account, period)] {
+                    self.lists.each(list, |row| rows.push(row))?;
+                }
+                rows.sort_by_key(|&(name, moment, _)| (name, moment));
+                place.insert(rows)
+            }
+        })
+    }
+
+    /// A slot holds one order at a time, so this order's changes are the next in its list.
+    fn follow_slot(&self, list: List, mut from: Spot, state: &mut OrderState) -> io::Result<()> {
+        let name = short_name(state.order.name);
+        while state.order.status == OrderStatus::Open {
+            let rows: Vec<(Spot, Noted)> =
+                self.lists.rows(list, &(from..EVERYWHERE.end), false, SLOT_ROWS)?;
+            let Some(&((number, place), _)) = rows.last() else { break };
+            from = (number, place + 1);
+            let own = rows.into_iter().filter(|(_, (of, ..))| *of == name);
+            own.for_each(|(_, (_, moment, change))| change.apply(moment, state));
+        }
+        Ok(())
+    }
+
+    /// How much of `amendment`'s size the order with the key `old`, and those that it amends in turn, had filled.
+    fn inherited_by(&mut self, amendment: OrderRef, old: Key, ran: (MarketId, Spot)) -> io::Result<u32> {
+        let (mut total, mut link, mut met) = (0u32, Some((amendment, old)), BTreeSet::new());
+        // A sender may name its keys in a circle.
+        while let Some((heir, key)) = link.take().filter(|&(_, key)| met.insert(key)) {
+            let old = OrderRef { key, ..heir };
+            for (.., change) in self.of_predecessor(old, heir.key, ran)? {
+                match change {
+                    Change::Filled(size) | Change::Began(size) => total = total.saturating_add(size.0),
+                    Change::Inherited(key) => link = Some((old, key)),
+                    Change::Ended(_) | Change::Reduced(_) => {}
+                }
+            }
+        }
+        Ok(total)
+    }
+
+    /// The changes of the order that the amendment with the key `by` took over from, before the spot `ran`.
+    fn of_predecessor(
+        &mut self,
+        old: OrderRef,
+        by: Key,
+        (market, ran): (MarketId, Spot),
+    ) -> io::Result<Vec<Noted>> {
+        let name = short_name(old);
+        let Some(list) = slot_list(self.account, old, market) else {
+            let rows = self.period(old.key)?;
+            let end = Change::Ended(OrderStatus::Removed(Removal::Replaced { by }));
+            let own = of_order(rows, name);
+            // An owner may amend its agent's order, which only that order's end shows.
+            let agents = own.is_empty().then(|| rows.iter().find(|(.., change)| *change == end)).flatten();
+            return Ok(agents.map_or(own, |&(name, ..)| of_order(rows, name)).to_vec());
+        };
+        let (mut own, mut until) = (Vec::new(), ran);
+        loop {
+            let rows: Vec<(Spot, Noted)> =
+                self.lists.rows(list, &(EVERYWHERE.start..until), true, SLOT_ROWS)?;
+            let count = own.len();
+            own.extend(rows.iter().map(|&(_, row)| row).filter(|&(of, ..)| of == name));
+            match rows.last() {
+                Some(&(oldest, _)) if own.len() > count => until = oldest,
+                _ => return Ok(own),
+            }
+        }
+    }
+}
+
+fn of_order(rows: &[Noted], name: u64) -> &[Noted] {
+    &rows[rows.partition_point(|row| row.0 < name)..rows.partition_point(|row| row.0 <= name)]
+}

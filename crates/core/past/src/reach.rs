@@ -1,0 +1,79 @@
+//! Works a span out against the index.
+
+use std::io;
+use std::ops::Range;
+
+use tidewater_types::Height;
+use tidewater_types::query::QueryError;
+use tidewater_types::query::past::{MOST_ROWS, Span};
+
+use crate::clock::block_from;
+use crate::lists::{EVERYWHERE, Spot, spot};
+use crate::pages::Failure;
+use crate::{Blocks, Index};
+
+/// An index that is further behind sends clients to another gateway, where a nearer one has them wait.
+pub const NEAR_BLOCKS: u64 = 4_096;
+
+pub struct Reach {
+    /// One range for each run of the clock, oldest first. Any may be empty.
+    pub spots: Vec<Range<Spot>>,
+    pub newest_first: bool,
+    pub limit: usize,
+    /// The span may go on into blocks that have yet to be filed.
+    pub is_cut_short: bool,
+}
+
+impl Reach {
+    pub fn within(&self, bounds: Range<Spot>) -> Self {
+        let cut = |spots: &Range<Spot>| spots.start.max(bounds.start)..spots.end.min(bounds.end);
+        Self { spots: self.spots.iter().map(cut).collect(), ..*self }
+    }
+
+    /// Whether these blocks, whose times are not known, may be in it.
+    pub fn touches(&self, (start, end): (u64, u64)) -> bool {
+        self.spots.iter().any(|spots| spots.start < (end, 0) && (start, 0) <= spots.end)
+    }
+}
+
+impl Index {
+    pub(crate) fn reach(&self, blocks: &dyn Blocks, span: Span) -> Result<Reach, Failure> {
+        let (newest, filed, clock) = (blocks.newest(), self.last() + 1, &self.progress.clock);
+        if self.last() > newest.height.number() {
+            // This node has restarted, and has yet to run again what it had filed.
+            return Err(QueryError::Unavailable.into());
+        }
+        let mut bounds = EVERYWHERE;
+        if let Some(after) = span.after {
+            let (number, place) = spot(after);
+            let lies_ahead = number > newest.height.number() && after.height.epoch() < newest.height.epoch();
+            if self.height_of(number)?.map_or(lies_ahead, |height| height != after.height) {
+                return Err(QueryError::EpochEnded.into());
+            }
+            if span.newest_first {
+                bounds.end = (number, place);
+            } else {
+                bounds.start = place.checked_add(1).map_or((number + 1, 0), |next| (number, next));
+            }
+        }
+        let within = clock.runs(self.last()).map(|run| run.within(&self.lists, span.since, span.until));
+        let spots = within.collect::<io::Result<Vec<_>>>()?;
+        // A cursor from a gateway that is ahead of this node lies a little beyond the newest block.
+        let soon = filed..filed + NEAR_BLOCKS;
+        let is_behind = filed <= newest.height.number()
+            || span.newest_first && span.after.is_some_and(|after| soon.contains(&after.height.number()));
+        let goes_on = clock.may_fall_by(newest) || spots.last().is_some_and(|spots| spots.end >= (filed, 0));
+        let is_cut_short = is_behind && goes_on && bounds.end >= (filed, 0);
+        if is_cut_short && span.newest_first {
+            return Err(QueryError::Unavailable.into());
+        }
+        let limit = span.limit.clamp(1, MOST_ROWS).into();
+        Ok(Reach { spots, newest_first: span.newest_first, limit, is_cut_short }.within(bounds))
+    }
+
+    /// `None` if that block is not filed.
+    pub(crate) fn height_of(&self, number: u64) -> io::Result<Option<Height>> {
+        let height = block_from(&self.lists, number)?.map(|block| block.cursor.height);
+        Ok(height.filter(|height| height.number() == number))
+    }
+}

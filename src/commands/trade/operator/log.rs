@@ -1,0 +1,117 @@
+//! `operator log`: the operator's own actions, read from kept blocks.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Context, Result, bail};
+use futures_util::{StreamExt, stream};
+use jiff::Timestamp;
+use serde_json::json;
+use tidewater_json as json;
+use tidewater_types::action::Operation;
+use tidewater_types::admin::{Activity, Admin, AdminAnswer, AdminQuery};
+use tidewater_types::block::Record;
+use tidewater_types::query::past::{Cursor, MOST_ROWS, PastQuery, Span};
+use tidewater_types::{Action, Effect, Entry, Outcome, PublicKey, Rejection, SenderId, UnixMillis};
+
+use super::past;
+use crate::commands::table::{print_while_read, remark};
+use crate::commands::trade::history::utc;
+use crate::commands::trade::session::{Session, explain};
+
+/// The blocks in which the operator acted within these times, in the order that they ran, and whether some may be
+/// missing. The engine lists them, but for those of the first rules.
+async fn activities(
+    session: &Session,
+    since: UnixMillis,
+    until: UnixMillis,
+) -> Result<(Vec<Activity>, bool)> {
+    // Read first, so that a later replacement of it is among the activities.
+    let Some(AdminAnswer::Sender(operator)) =
+        session.admin(AdminQuery::Sender { sender: SenderId::OPERATOR }).await?
+    else {
+        bail!("the venue does not know its operator");
+    };
+    let newest = session.sender.header(None).await?.height;
+    let (mut all, mut next) = (BTreeMap::new(), 0);
+    while let Some(AdminAnswer::Activity(page)) = session.admin(AdminQuery::Activity { since: next }).await?
+        && let Some(last) = page.last()
+    {
+        next = last.time + 1;
+        all.extend(page.into_iter().map(|it| (it.height, it)));
+    }
+    // The first rules could not replace a key.
+    let first = all.values().next().copied();
+    let public_key = first.map_or(operator.public_key, |it| it.public_key);
+    let after = first.filter(|it| it.height <= newest).map(|it| Cursor { height: it.height, place: 0 });
+    let mut span =
+        Span { since: Some(since), until: Some(until), after, newest_first: true, limit: MOST_ROWS };
+    let mut incomplete = false;
+    loop {
+        let page = past::listed(session, PastQuery::OperatorBlocks { span }).await?;
+        incomplete |= page.incomplete;
+        for row in &page.rows {
+            let (height, time) = (row.cursor.height, row.time);
+            all.entry(height).or_insert(Activity { height, time, public_key });
+        }
+        let Some(last) = page.rows.last().filter(|_| page.more) else { break };
+        span.after = Some(last.cursor);
+    }
+    let wanted = all.into_values().filter(|it| (since..until).contains(&it.time) && it.height <= newest);
+    Ok((wanted.collect(), incomplete))
+}
+
+pub async fn run(session: &Session, since: Option<Timestamp>, until: Option<Timestamp>) -> Result<()> {
+    let millis = |time: Timestamp| time.as_millisecond().max(0) as UnixMillis;
+    let (since, until) = (since.map_or(0, millis), until.map_or(UnixMillis::MAX, millis));
+    let (activities, mut incomplete) = activities(session, since, until).await?;
+    let catalog = session.catalog().await?;
+    // The key that was replaced last, unless that was before `since`.
+    let mut replaced = None;
+    let blocks = past::blocks(session, activities.iter().map(|it| it.height));
+    let mut blocks = Box::pin(blocks.zip(stream::iter(&activities)));
+    while let Some((block, activity)) = blocks.next().await {
+        let Some(block) = block.with_context(|| format!("block {}", activity.height))? else {
+            incomplete = true;
+            continue;
+        };
+        let mut signer = activity.public_key;
+        for record in block.records() {
+            let Record::Ran { entry: Entry { sender: SenderId::OPERATOR, key, action }, effect, .. } =
+                record?
+            else {
+                continue;
+            };
+            // The key in force may do any operation.
+            let is_by_ended_key =
+                matches!((&action, effect), (Action::Operate(_), Effect::Rejected(Rejection::NotAuthorised)));
+            let by = if is_by_ended_key { replaced } else { Some(signer) };
+            let (time, by) = (utc(activity.time), by.map(|key: PublicKey| hex::encode(key.0)));
+            let what = json!(json::Action::describe(&action, &catalog).ok());
+            let outcome = json::Outcome::describe(Outcome { height: activity.height, effect }, &catalog)?;
+            let line = if session.venue.json {
+                json!({ "time": time, "by": by, "key": json::Key(key), "action": what, "outcome": outcome })
+                    .to_string()
+            } else {
+                format!(
+                    "{time}  block {}  by {:.16}  {what}  {}",
+                    outcome.height,
+                    by.as_deref().unwrap_or("a replaced key"),
+                    explain(&outcome.effect)
+                )
+            };
+            if !print_while_read(line)? {
+                return Ok(());
+            }
+            if let (Action::Operate(operation), Effect::Done) = (action, effect)
+                && let Operation::Admin(Admin::ReplaceKey { sender: SenderId::OPERATOR, public_key }) =
+                    *operation
+            {
+                replaced = Some(std::mem::replace(&mut signer, public_key));
+            }
+        }
+    }
+    if incomplete {
+        remark("some blocks of this span were not kept, so actions may be missing");
+    }
+    Ok(())
+}
