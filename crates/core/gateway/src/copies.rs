@@ -142,7 +142,7 @@ impl Copies {
             details: Vec::new(),
             listed: false,
         });
-        self.checks.push_back((cx.now.mono_us + cx.venue.patience_us, ticket));
+        self.checks.push_back((cx.now.mono_us + cx.venue.check_every_us(), ticket));
         if overdue {
             self.look_up(ticket);
         } else {

@@ -217,6 +217,11 @@ impl Queries {
         self.route_from = 0;
     }
 
+    /// What each query's answer must show.
+    pub fn seen(&mut self) -> impl Iterator<Item = &mut Seen> {
+        self.asked.values_mut().map(|asked| &mut asked.seen)
+    }
+
     /// Some node has sealed a block, and may now be able to answer the queries that wait.
     pub fn node_advanced(&mut self) {
         self.route_from = self.route_from.min(self.stuck_from.take().unwrap_or(u64::MAX));

@@ -21,6 +21,11 @@ impl Seen {
         self.newest = self.newest.max(height);
     }
 
+    /// `node` may come back without the block that it had open.
+    pub fn link_down(&mut self, node: NodeId) {
+        self.source.take_if(|source| *source == node);
+    }
+
     /// The same, and all of block `height`.
     pub fn and_block(self, height: Height) -> Self {
         Self { newest: self.newest.max(height), elsewhere: self.elsewhere.max(height), ..self }

@@ -4,12 +4,12 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use tidewater_types::admin::Logout;
+use tidewater_types::admin::{AdminAnswer, Logout};
 use tidewater_types::client::{CertificateHash, Reply, Verdict};
 use tidewater_types::login::Login;
-use tidewater_types::query::QueryError;
+use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{HolderId, Micros, NodeId, PublicKey, SenderId, base};
+use tidewater_types::{Fate, HolderId, Micros, NodeId, PublicKey, SenderId, base};
 
 use crate::Map;
 use crate::limits::{
@@ -276,6 +276,21 @@ impl Sessions {
             session.seen.note(source, outcome.height);
         }
         self.replies.extend(session.readable(reply).map(|reply| (connection, reply)));
+    }
+
+    /// Gives a query its answer, which is the word of `source`. A look-up gives an outcome as a verdict does.
+    pub fn answer(&mut self, connection: ConnectionId, source: Option<NodeId>, id: u32, answer: Answer) {
+        if let (Some(session), Some(source)) = (self.get(connection), source)
+            && let Answer::Fate(fate) | Answer::Admin(AdminAnswer::Fate(fate)) = &answer
+            && let Fate::Ran { outcome, .. } = fate
+        {
+            session.seen.note(source, outcome.height);
+        }
+        self.reply(connection, Reply::Answer { id, answer });
+    }
+
+    pub fn seen(&mut self) -> impl Iterator<Item = &mut Seen> {
+        self.open.values_mut().map(|session| &mut session.seen)
     }
 
     pub fn dismiss_silent(&mut self, now_us: Micros) {

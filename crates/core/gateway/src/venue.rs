@@ -84,6 +84,11 @@ impl Venue {
         self.outage_us = measured_us.min(LONGEST_WAIT_US).max(self.least_outage_us);
     }
 
+    /// How often a copy with no verdict is checked on. Giving up takes two checks, and must not come much later for that.
+    pub fn check_every_us(&self) -> Micros {
+        self.patience_us.min(self.least_outage_us / 6)
+    }
+
     /// Whether a block is overdue, so that replicas out of sight may be making them.
     pub fn is_starved(&self, now: Now) -> bool {
         now.mono_us >= self.published_at_us + self.starved_us

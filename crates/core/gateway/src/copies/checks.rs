@@ -35,7 +35,7 @@ impl Copies {
             let uncommitted = matches!(copy.stage, Stage::Held | Stage::Sent(_) | Stage::Parked);
             let passed_over = uncommitted && cx.venue.committed_time() > copy.arrived_time;
             copy.passed_over = copy.passed_over.saturating_add(passed_over.into());
-            let lost = Micros::from(copy.passed_over) * cx.venue.patience_us >= cx.venue.outage_us;
+            let lost = Micros::from(copy.passed_over) * cx.venue.check_every_us() >= cx.venue.outage_us;
             // Those signs rest on what other nodes say, so this one rests on nothing but the time. It takes
             // two checks, since the first may end a pause of this process, with the verdict still unread.
             let limit_us = match copy.stage {
@@ -51,7 +51,7 @@ impl Copies {
                 self.tally.count(&Verdict::InDoubt);
                 let reply = Reply::Copy { id: copy.id, arrived: copy.arrived, verdict: Verdict::InDoubt };
                 cx.sessions.settle(copy.connection, None, reply);
-                self.checks.push_back((now_us + cx.venue.patience_us, ticket));
+                self.checks.push_back((now_us + cx.venue.check_every_us(), ticket));
             } else if is_over || silent {
                 let in_doubt = copy.may_run() && !Bug::RefuseWhatIsInDoubt.is_planted();
                 let verdict =
@@ -67,7 +67,7 @@ impl Copies {
                 if !expects_word || out_of_time {
                     self.look_up(ticket);
                 }
-                self.checks.push_back((now_us + cx.venue.patience_us, ticket));
+                self.checks.push_back((now_us + cx.venue.check_every_us(), ticket));
             }
         }
         true

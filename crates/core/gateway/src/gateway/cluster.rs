@@ -36,7 +36,7 @@ impl Gateway {
         };
         let (feeds, mut cx) = self.feeds(now);
         match waiter {
-            Waiter::Client { connection, id } => cx.sessions.reply(connection, Reply::Answer { id, answer }),
+            Waiter::Client { connection, id } => cx.sessions.answer(connection, source, id, answer),
             Waiter::Subscription { id, .. } => feeds.checked(id, answer, &mut cx),
             Waiter::Tickers => feeds.tickers_answered(answer),
             Waiter::BlockCache(height) => feeds.cache.fetched(now.mono_us, height, source, answer),
@@ -233,6 +233,7 @@ impl Machine for Gateway {
         if !up {
             self.routes.link_down(peer);
             self.queries.routes_changed(Some(peer), false);
+            self.sessions.seen().chain(self.queries.seen()).for_each(|seen| seen.link_down(peer));
         }
     }
 

@@ -201,3 +201,13 @@ fn a_gateway_waits_for_a_late_block_while_commits_come_late_too() {
     rig.submit_cancel(1);
     assert_eq!(rig.verdicts(), []);
 }
+
+#[test]
+fn the_first_verdict_comes_within_two_seconds_at_the_longest_pace() {
+    let mut rig = Rig::with(None, 50_000);
+    // Blocks come, and nothing shows that the copy was passed over.
+    rig.clock_stands = true;
+    rig.submit_order(1);
+    rig.run_ms(2_000);
+    assert_eq!(rig.verdicts(), [(1, Verdict::InDoubt)]);
+}

@@ -129,3 +129,54 @@ fn with_no_replica_a_query_is_unavailable() {
     rig.run_ms(1_100);
     assert_eq!(rig.take_replies(), [error(QueryError::Unavailable)]);
 }
+
+/// Cancels an order in the open block, and returns the cancel and its fate.
+fn in_the_open_block(rig: &mut Rig) -> (Entry, Fate) {
+    rig.sealing = false;
+    let (entry, outcome) = (rig.cancel(), Outcome { height: Height(rig.height().0 + 1), ..DONE });
+    let fate = Fate::Ran { content: entry.action.fingerprint(), outcome };
+    rig.fates.insert((ALICE, entry.key), fate);
+    (entry, fate)
+}
+
+fn assert_a_query_waits_for_the_seal(rig: &mut Rig) {
+    rig.replies.clear();
+    rig.send(CLIENT, ask(ALICE, NEWEST));
+    rig.run_ms(50);
+    assert_eq!(rig.take_replies(), []);
+    rig.sealing = true;
+    rig.run_ms(10);
+    assert!(matches!(rig.take_replies()[..], [Reply::Answer { answer: Answer::Header(_), .. }]));
+}
+
+#[test]
+fn a_query_reflects_an_outcome_that_a_look_up_gave() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    let (entry, _) = in_the_open_block(&mut rig);
+    rig.send(CLIENT, ask(ALICE, Query::Fate { key: entry.key }));
+    assert_a_query_waits_for_the_seal(&mut rig);
+}
+
+#[test]
+fn an_executor_that_may_have_restarted_must_show_that_it_has_the_outcomes_that_it_gave() {
+    let mut rig = Rig::new();
+    let (entry, fate) = in_the_open_block(&mut rig);
+    rig.submit(1, &entry);
+    rig.notify(&entry, fate);
+    rig.faults.extend((0..7).map(|replica| (executor(replica), Fault::Down)));
+    rig.run_ms(10);
+    rig.faults.remove(&executor(0));
+    rig.run_ms(50);
+    assert_a_query_waits_for_the_seal(&mut rig);
+}
+
+#[test]
+fn a_follower_that_falls_behind_by_degrees_is_left() {
+    let mut rig = Rig::with_follower(Some(FollowerId(0)));
+    for blocks in 1..50 {
+        rig.faults.insert(NodeId::Follower(FollowerId(0)), Fault::BehindBy(blocks));
+        rig.run_ms(500);
+    }
+    rig.send(CLIENT, ask(ALICE, NEWEST));
+    assert_eq!(rig.queried, [(executor(0), NEWEST)]);
+}

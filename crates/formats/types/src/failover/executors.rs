@@ -38,6 +38,8 @@ pub struct Executors {
     standings: Vec<Standing>,
     race: Race,
     patience_us: Micros,
+    /// The most that the patience grows to where all are usually late.
+    most_patience_us: Micros,
 }
 
 impl Standing {
@@ -64,7 +66,13 @@ impl Executors {
             peers,
             race: Race::default(),
             patience_us,
+            most_patience_us: Micros::MAX,
         }
+    }
+
+    /// For a group that others can stand in for. Its usual lag is measured within it, so it could grow without end.
+    pub fn never_later_than(self, most_patience_us: Micros) -> Self {
+        Self { most_patience_us, ..self }
     }
 
     pub fn current(&self) -> Option<NodeId> {
@@ -181,8 +189,9 @@ impl Executors {
             let is_left_behind = self.race.lag_us(now_us + 1, Height(standing.height.0 + 1)) > 0;
             let lag_us = if is_left_behind { self.race.lag_us(now_us, standing.height) } else { 0 };
             let behind_us = lag_us.max(outrun_us);
-            standing.stalled =
-                fit && (standing.stands_still || behind_us >= self.patience_us.max(2 * best_us));
+            standing.stalled = fit
+                && (standing.stands_still
+                    || behind_us >= self.patience_us.max(self.most_patience_us.min(2 * best_us)));
             let outdone = outdoes(best_us, standing.lag.usual_us());
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
             if standing.stalled || standing.outdone_since_us.is_some_and(|us| now_us >= us + LIMP_US) {
