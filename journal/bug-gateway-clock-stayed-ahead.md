@@ -9,4 +9,5 @@
 - **Fix:** workers, whose clock does not wait for execution, tell their gateways the time five times a second. A gateway
   discounts old readings faster than the clock can be steered, by a constant that the two now share.
 - **Cost:** five small messages a second from each worker that a gateway uses.
-- **Test:** `clients_are_told_the_venues_time_while_that_is_steered_either_way` of the gateway.
+- **Test:** `clients_are_told_the_venues_time_while_that_is_steered_either_way` of the gateway, and
+  `trading_goes_on_while_all_clocks_step_back_and_forward` of the simulator.

@@ -330,7 +330,7 @@ impl Gateway {
         copies.refuse(connection, id, refusal, &mut cx);
     }
 
-    /// The time to tell clients. The local clock stands in only until an executor has been heard.
+    /// The time to tell clients. The local clock stands in only until a new block has been heard of.
     fn time(&self, now: Now) -> UnixMillis {
         self.venue.clock(now).unwrap_or(now.wall_ms)
     }

@@ -11,7 +11,7 @@ use tidewater_types::client::{NOT_REGISTERED, Reply};
 use tidewater_types::login::Login;
 use tidewater_types::machine::{Now, Outbox};
 use tidewater_types::peer::ToExecutor;
-use tidewater_types::{Height, Micros, NodeId, PublicKey, UnixMillis};
+use tidewater_types::{Micros, NodeId, PublicKey, UnixMillis};
 
 use crate::ConnectionId;
 use crate::limits::{ANSWER_TIMEOUT_US, MAX_SENDERS_PER_CONNECTION};
@@ -122,7 +122,7 @@ impl Logins {
             {
                 finish(*connection, key, login.ok_or(NOT_REGISTERED), sessions);
                 self.logins_total += u64::from(login.is_some());
-            } else if venue.is_live(now) || login.is_some() && venue.published() == Height(0) {
+            } else if !venue.is_out(now) {
                 return true;
             } else {
                 sessions.dismiss(*connection, UNAVAILABLE);

@@ -16,6 +16,8 @@ const ROUND_TRIPS_PER_BLOCK: Micros = 6;
 pub struct Venue {
     published: Height,
     published_at_us: Micros,
+    /// A node that serves has gone from one block to the next. Until then all that was heard may be from long ago.
+    has_moved: bool,
     /// The time of the newest anchor that any executor has run.
     time: UnixMillis,
     clock: Clock,
@@ -39,6 +41,7 @@ impl Venue {
         Self {
             published: Height(0),
             published_at_us: 0,
+            has_moved: false,
             time: 0,
             clock: Clock::default(),
             lag_us: 0,
@@ -100,10 +103,16 @@ impl Venue {
         self.clock.hear(now.mono_us, time);
     }
 
+    pub fn note_move(&mut self) {
+        self.has_moved = true;
+    }
+
     /// An executor has run the anchor of this time.
     pub fn hear_time(&mut self, now: Now, time: UnixMillis) {
         if time > self.time {
-            self.clock.hear(now.mono_us, time);
+            if self.has_moved {
+                self.clock.hear(now.mono_us, time);
+            }
             (self.time, self.lag_us) = (time, self.age_us(now, time).min(MAX_LAG_US));
             // After a while the gaps between blocks show the slowness.
             let (calm_us, calm_at_us) = self.calm_lag;
@@ -146,7 +155,12 @@ impl Venue {
 
     /// Blocks come also when the venue is idle, so their absence means no quorum within reach.
     pub fn is_live(&self, now: Now) -> bool {
-        self.published > Height(0) && now.mono_us < self.published_at_us + self.outage_us
+        self.has_moved && self.published > Height(0) && !self.is_out(now)
+    }
+
+    /// Whether it has waited too long for a block. One that has just started is neither live nor out.
+    pub fn is_out(&self, now: Now) -> bool {
+        self.published > Height(0) && now.mono_us >= self.published_at_us + self.outage_us
     }
 
     /// This process did not run for a while, which says nothing about the venue.

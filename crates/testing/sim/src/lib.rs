@@ -90,6 +90,7 @@ use std::thread;
 pub use clients::Kind;
 pub use nemesis::{Ambush, Blow};
 pub use outcome::{Coverage, Outcome};
+pub use story::clock_steps::run as step_clocks;
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time};
 pub use story::{describe, run, run_ambush};

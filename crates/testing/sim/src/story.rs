@@ -1,5 +1,6 @@
 //! The course of one run: found a venue, trade through the faults, heal, demand progress, and check.
 
+pub mod clock_steps;
 pub mod histories;
 pub mod timings;
 

@@ -63,3 +63,8 @@ fn no_failure_of_workers_that_leaves_a_quorum_holds_commits_up_for_100_ms() {
         }
     });
 }
+
+#[test]
+fn trading_goes_on_while_all_clocks_step_back_and_forward() {
+    tidewater_sim::step_clocks(0).unwrap();
+}

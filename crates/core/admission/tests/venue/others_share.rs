@@ -1,6 +1,7 @@
 //! Ways in which one holder's traffic, its weight or the venue's own delay could take from another's share.
 
 use tidewater_admission::Offer;
+use tidewater_types::peer::Bill;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Class, HolderId, ReplicaId, SenderId, Shard};
 
@@ -69,4 +70,23 @@ fn copies_that_the_venue_kept_waiting_are_no_burst_and_buy_no_more_than_the_floo
     }
     let greedy = (0..5_000).filter(|_| cluster.admit(HOME, late(22))).count();
     assert!(greedy < 1_000, "{greedy} were admitted at once");
+}
+
+/// A refused copy counts at its list price, so a second after its last bill such a holder is within its floor again, and
+/// to throttle it would break `wrongly_throttled`. To admit it breaks `unfair`.
+#[test]
+#[should_panic(expected = "known issue: very costly messages")]
+fn known_issue_a_holder_of_few_but_very_costly_messages_gets_one_share() {
+    let mut cluster = Cluster::new(CONTINENTAL, 2_000, &[Load::new(2..4, 3_000.0, CANCELS)]);
+    let (holder, sender, mut spent) = (HolderId(20), SenderId(20), 0);
+    for ms in (2_000..26_000).step_by(50) {
+        cluster.run_until(ms);
+        if cluster.admit(HOME, cancel(20, 1)) {
+            spent += 16_000;
+            let now_us = cluster.clock_us(HOME);
+            let bill = Bill { holder, sender, class: Class::Cancel, listed: 1, extra: 15_999 };
+            cluster.workers.get_mut(&HOME).unwrap().pay(now_us, bill);
+        }
+    }
+    assert!(spent <= 2 * 16_000, "known issue: very costly messages got {spent} where a share is 16,000");
 }

@@ -69,6 +69,9 @@ impl Gateway {
     /// An executor or a follower has said how far it is.
     fn progressed(&mut self, now: Now, from: NodeId, height: Option<Height>, time: UnixMillis) {
         if let Some(executors) = self.routes.executors_of(from) {
+            if height.is_some_and(|height| executors.is_next(from, height)) {
+                self.venue.note_move();
+            }
             executors.heard(now.mono_us, from, height, time);
         }
         if height.is_some() {

@@ -70,3 +70,23 @@ fn a_host_that_wakes_from_a_freeze_does_not_take_its_old_blocks_for_the_present(
     rig.run_ms(10);
     assert!(matches!(ask(&mut rig, ACCOUNT), Answer::Account(_)));
 }
+
+#[test]
+fn a_gateway_that_starts_in_an_outage_takes_neither_the_last_block_nor_its_time_for_the_present() {
+    let mut rig = Rig::unstarted(None, 1_000);
+    rig.blocks.push(block::Block { header: Default::default(), body: Default::default() });
+    (rig.sealing, rig.backlog_ms) = (false, 15_000);
+    rig.run_ms(100);
+    let challenge = rig.open(CLIENT);
+    rig.log_in(CLIENT, ALICE, &challenge);
+    rig.send(CLIENT, Request::Ping { id: 0 });
+    rig.send(
+        CLIENT,
+        Request::Query { id: 1, asker: SenderId::PUBLIC, query: Query::Header { height: None } },
+    );
+    let pong = Reply::Pong { id: 0, time: rig.now.wall_ms, height: Height(1) };
+    assert_eq!(rig.take_replies(), [pong, Reply::Answer { id: 1, answer: UNAVAILABLE }]);
+    (rig.sealing, rig.backlog_ms) = (true, 0);
+    rig.run_ms(250);
+    assert!(matches!(rig.take_replies()[..], [Reply::LoggedIn { .. }]));
+}

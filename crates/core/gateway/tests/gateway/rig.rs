@@ -135,6 +135,13 @@ impl Rig {
     }
 
     pub fn with(follower: Option<FollowerId>, pace_us: u64) -> Self {
+        let mut rig = Self::unstarted(follower, pace_us);
+        rig.run_ms(200);
+        rig.connect(CLIENT, &[ALICE]);
+        rig
+    }
+
+    pub fn unstarted(follower: Option<FollowerId>, pace_us: u64) -> Self {
         let layout = Layout {
             shards: 2,
             regions: [0, 0, 0, 1, 1, 2, 2],
@@ -142,7 +149,7 @@ impl Rig {
             pace_us,
         };
         let identity = |n| (public(SenderId(n)), Identity { sender: SenderId(n), holder: HolderId(n) });
-        let mut rig = Self {
+        Self {
             gateway: Gateway::new(GatewayId(0), ReplicaId(0), follower, layout, CERTIFICATE, [7; 32]),
             // The local wall clock is useless, as it may be.
             now: Now { mono_us: 0, wall_ms: 5 },
@@ -180,10 +187,7 @@ impl Rig {
             disconnects: 0,
             out: Outbox::default(),
             serial: 0,
-        };
-        rig.run_ms(200);
-        rig.connect(CLIENT, &[ALICE]);
-        rig
+        }
     }
 
     pub fn venue_ms(&self) -> UnixMillis {

@@ -93,6 +93,13 @@ impl Executors {
         self.peers.rank(node).map_or(Height(0), |rank| self.standings[rank].height)
     }
 
+    /// Whether it was serving at a lower height than this.
+    pub fn is_next(&self, node: NodeId, height: Height) -> bool {
+        self.peers
+            .rank(node)
+            .is_some_and(|rank| self.peers.is_fit(rank) && self.standings[rank].height < height)
+    }
+
     /// The time of the newest anchor that it is known to have run.
     pub fn time(&self, node: NodeId) -> UnixMillis {
         self.peers.rank(node).map_or(0, |rank| self.standings[rank].time)

@@ -64,6 +64,8 @@ pub struct Clients {
     pub audited: Option<Height>,
     /// The highest block that any outcome named.
     pub highest: Height,
+    /// The time in the last `Pong`.
+    pub told: Option<UnixMillis>,
     random: Random,
     desks: Vec<Desk>,
     registered: u32,
@@ -88,6 +90,7 @@ impl Clients {
             history: Recorder::in_memory(),
             audited: None,
             highest: Height(0),
+            told: None,
             random: Random::from_rng(random),
             desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
             registered: SenderId::ORACLE.0 + 1,
@@ -202,6 +205,12 @@ impl Clients {
         self.ask(sender, Query::Fate { key }, Some(ticket));
     }
 
+    pub fn ping(&mut self) {
+        if let Some((gateway, _)) = self.route(SenderId::ORACLE, None) {
+            self.call(gateway, Call::Request(Request::Ping { id: 0 }));
+        }
+    }
+
     pub fn audit(&mut self) {
         self.ask(SenderId::OPERATOR, Query::Audit, None);
     }
@@ -237,6 +246,7 @@ impl Clients {
                 self.desk(gateway).seen = header.height;
                 self.clock_ms = self.clock_ms.max(header.time.saturating_sub(at_us / MS));
             }
+            Reply::Pong { time, .. } => self.told = Some(time),
             Reply::FeedEnded { .. } => self.desk(gateway).following = false,
             Reply::Goodbye { .. } => self.reconnect(at_us, gateway),
             _ => {}
