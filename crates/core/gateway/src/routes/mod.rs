@@ -12,7 +12,7 @@
 //! | The venue has gone on without that copy or without the worker's replica, or the spare's copy is committed first and the spare's replica has gone on | Leaves the worker, and sends its copies again. It leaves the workers and executors of all nearer replicas that stand still in the same move |
 //! | A worker says that its replica has been out of touch with every quorum for 40 ms, its copies have waited as long, and a spare says no such thing | Leaves it, and every executor that is cut off with it, without waiting for the takeover |
 //! | A worker has become a quarter and 8 ms slower than it was | Sends a few cancels through a spare as well, for 0.6 s. It moves if the spare is that much quicker, by whichever executor reports first. After two trials that find no difference, the new pace is the usual one |
-//! | An executor is 92 ms late with a block that another has, or 8 ms late on average for a second | Leaves it. Until then a second executor, which always reports cancels too, answers those |
+//! | An executor is 92 ms late with a block that another has, or 8 ms late on average for half a second | Leaves it. Until then a second executor, which always reports cancels too, answers those |
 //! | Its follower is as late, or twice that if it has always been slow | Reads from its executor instead |
 //! | A node that it left has served its probation: 1 s, doubling with each relapse to 32 s | Goes back to an executor that keeps up, and to a worker that passes the same trial by cancels |
 //! | Every worker is slow | Doubles its patience with each move that does not help. That delays no verdict while blocks keep their pace |

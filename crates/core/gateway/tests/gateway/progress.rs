@@ -211,3 +211,11 @@ fn the_first_verdict_comes_within_two_seconds_at_the_longest_pace() {
     rig.run_ms(2_000);
     assert_eq!(rig.verdicts(), [(1, Verdict::InDoubt)]);
 }
+
+#[test]
+fn an_executor_that_limps_is_left_within_the_second_that_a_fault_excuses() {
+    let mut rig = Rig::new();
+    rig.faults.insert(executor(0), Fault::BehindBy(4));
+    rig.run_ms(900);
+    assert!(!rig.attached.contains(&executor(0)));
+}

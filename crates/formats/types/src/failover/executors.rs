@@ -12,6 +12,9 @@ use super::peers::{Change, Peers};
 
 /// Probes that one executor may owe answers to.
 const MOST_PROBES: usize = 32;
+/// How long one may be outdone. A gateway counts blocks from the newest of its executor's, so it must have noticed and
+/// moved within the second that a fault excuses.
+const OUTDONE_US: Micros = LIMP_US / 2;
 
 #[derive(Clone)]
 struct Standing {
@@ -201,7 +204,7 @@ impl Executors {
                     || behind_us >= self.patience_us.max(self.most_patience_us.min(2 * best_us)));
             let outdone = outdoes(best_us, standing.lag.usual_us());
             standing.outdone_since_us = outdone.then(|| standing.outdone_since_us.unwrap_or(now_us));
-            if standing.stalled || standing.outdone_since_us.is_some_and(|us| now_us >= us + LIMP_US) {
+            if standing.stalled || standing.outdone_since_us.is_some_and(|us| now_us >= us + OUTDONE_US) {
                 self.peers.bar(now_us, rank);
             } else if !outdone && self.peers.has_served_probation(now_us, rank) {
                 self.peers.pardon(now_us, rank);
