@@ -5,7 +5,7 @@ use std::io;
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::label::Label;
-use tidewater_types::orders::{Predecessor, Quoted};
+use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
 use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size};
 
@@ -22,6 +22,8 @@ pub enum Event {
     Reduced(OrderRef, MarketId, Size),
     /// A message of the operator's ran. It comes under [`Party::HIDDEN`]'s account, which nobody has.
     Operated,
+    /// A large sweep began. It comes under the same account, since it may be of many.
+    Swept(Sweep),
 }
 
 /// An order as it ran.
@@ -89,6 +91,7 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                     Event::Placed(Placed { order, resting, label: None, amends: None }),
                 );
             }
+            Record::Sweep(sweep) if sweep.pending > 0 => emit(Party::HIDDEN.account, Event::Swept(sweep)),
             Record::Labelled { label, .. } => labelled = Some(label),
             Record::Ran { entry, account, effect } => {
                 if entry.sender == SenderId::OPERATOR {

@@ -13,7 +13,7 @@ use crate::candles::Candles;
 use crate::changes::{self, Change, Moment};
 use crate::clock::Clock;
 use crate::lists::{List, Lists, spot};
-use crate::{Event, Store, events, orders};
+use crate::{Event, Store, events, orders, sweeps};
 
 /// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
 const FLUSH_BYTES: usize = 24 << 20;
@@ -244,6 +244,7 @@ impl Index {
                     lists.push(List::Operator, (number, 0), &start)
                 }
                 Event::Operated => {}
+                Event::Swept(item) => sweeps::note(lists, &Row { cursor, time, item }),
                 Event::Ended(order, market, status) => {
                     changes::note(lists, account, (spot, moment), (order, market), Change::Ended(status))
                 }

@@ -16,6 +16,7 @@ mod orders;
 mod pages;
 mod reach;
 mod store;
+mod sweeps;
 
 pub use batch::Batch;
 pub use events::{Event, Placed, events};

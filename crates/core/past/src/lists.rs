@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::query::past::{Cursor, Row};
-use tidewater_types::{AccountId, MarketId, codec};
+use tidewater_types::{AccountId, MarketId, SenderId, codec};
 
 use crate::{BULKY_BELOW, Batch, LIST_BYTES, Store, StoreKey};
 
@@ -34,6 +34,10 @@ pub enum List {
     Labelled(u64),
     /// The blocks in which the operator's messages ran.
     Operator,
+    /// The large sweeps that name the account.
+    AccountSweeps(AccountId),
+    /// Those of the sender on all accounts.
+    SenderSweeps(SenderId),
     Trades(MarketId),
     /// By their length in minutes.
     Candles(MarketId, u32),
@@ -96,6 +100,8 @@ impl List {
             Self::LateChanges(account, period) => (23, of(account) | u64::from(period)),
             Self::Operator => (24, 0),
             Self::Labelled(hash) => (25, hash),
+            Self::AccountSweeps(account) => (26, of(account)),
+            Self::SenderSweeps(sender) => (27, sender.0.into()),
             Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };
         ListId(u128::from(tag) << 64 | u128::from(id))

@@ -11,7 +11,7 @@ use crate::changes::Changes;
 use crate::lists::{EVERYWHERE, List, spot};
 use crate::pages::Failure;
 use crate::reach::Reach;
-use crate::{Blocks, Event, Index, Placed, events};
+use crate::{Blocks, Event, Index, Placed, events, sweeps};
 
 /// A page that has a row ends after reading this much.
 const PAGE_BLOCKS: usize = 8;
@@ -46,8 +46,9 @@ impl Index {
         }
         let Page { rows, more, incomplete } = self.placings(blocks, account, which, reach)?;
         let mut changes = Changes::new(&self.lists, account);
-        let page =
-            self.page(reach, rows.into_iter().map(|row| changes.state(row)).collect::<Result<_, _>>()?)?;
+        let mut rows: Vec<_> = rows.into_iter().map(|row| changes.state(row)).collect::<Result<_, _>>()?;
+        sweeps::end_dead(&self.lists, account, &mut rows)?;
+        let page = self.page(reach, rows)?;
         // An order may have ended in blocks that were passed over.
         let holes_end = self.progress.holes.last().map_or(0, |&(_, end)| end);
         let may_have_ended = |row: &Row<OrderState>| {

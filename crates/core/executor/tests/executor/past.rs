@@ -288,8 +288,7 @@ fn a_page_says_when_blocks_of_its_span_were_discarded() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: dead orders show as open")]
-fn known_issue_the_orders_of_a_large_sweep_are_removed_at_once() {
+fn the_orders_of_a_large_sweep_are_removed_at_once() {
     let mut world = World::with_venue(1, frequent());
     let bid = Order {
         account: MINE,
@@ -305,9 +304,10 @@ fn known_issue_the_orders_of_a_large_sweep_are_removed_at_once() {
     world.batch(0, batch::LaneKind::Orders, bids.collect());
     world.run_ms(10);
     world.submit(0, ALICE, Action::CancelAll { account: None, market: None, agent: None });
+    world.submit(0, ALICE, Action::Place(bid));
     world.run_ms(10);
-    let rows = orders(&mut world, Span { limit: 1_000, ..Span::default() });
-    assert_eq!(rows.len(), 5_000);
+    let mut rows = orders(&mut world, Span { limit: 1_000, ..Span::default() });
+    assert_eq!((rows.pop().unwrap().item.status, rows.len()), (OrderStatus::Open, 5_000));
     let is_removed = |row: &Row<PastOrder>| row.item.status == OrderStatus::Removed(Removal::CancelAll);
-    assert!(rows.iter().all(is_removed), "known issue: dead orders show as open");
+    assert!(rows.iter().all(is_removed));
 }

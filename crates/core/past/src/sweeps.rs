@@ -1,0 +1,44 @@
+//! Large sweeps. Their orders end at once, and each gets its own record only within the next 2 s.
+
+use std::collections::hash_map::{Entry, HashMap};
+use std::io;
+
+use tidewater_types::AccountId;
+use tidewater_types::orders::Sweep;
+use tidewater_types::query::past::{OrderState, OrderStatus, PastOrder, Row};
+
+use crate::lists::{EVERYWHERE, List, Lists, spot};
+
+/// Only the newest of a list can still have orders without a record.
+const NEWEST: usize = 1024;
+
+pub fn note(lists: &mut Lists, row: &Row<Sweep>) {
+    if let Some(list) = row.item.account.map(List::AccountSweeps).or(row.item.sender.map(List::SenderSweeps))
+    {
+        lists.push(list, spot(row.cursor), row);
+    }
+}
+
+/// Ends each open order of the account's that a later sweep has killed.
+pub fn end_dead(lists: &Lists, account: AccountId, page: &mut [Row<OrderState>]) -> io::Result<()> {
+    let mut read: HashMap<List, Vec<Row<Sweep>>> = HashMap::new();
+    for row in page.iter_mut().filter(|row| row.item.order.status == OrderStatus::Open) {
+        let PastOrder { name, order, .. } = row.item.order;
+        let its_lists = [List::AccountSweeps(account), List::SenderSweeps(name.sender)];
+        for list in its_lists {
+            if let Entry::Vacant(place) = read.entry(list) {
+                place.insert(lists.rows(list, &EVERYWHERE, true, NEWEST)?);
+            }
+        }
+        let kills = |sweep: &&Row<Sweep>| {
+            spot(sweep.cursor) > spot(row.cursor)
+                && sweep.item.sender.is_none_or(|sender| sender == name.sender)
+                && sweep.item.market.is_none_or(|market| market == order.market)
+        };
+        let sweeps = its_lists.iter().flat_map(|list| &read[list]);
+        if let Some(sweep) = sweeps.filter(kills).min_by_key(|sweep| spot(sweep.cursor)) {
+            (row.item.order.status, row.item.changed) = (OrderStatus::Removed(sweep.item.cause), sweep.time);
+        }
+    }
+    Ok(())
+}
