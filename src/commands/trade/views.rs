@@ -113,7 +113,7 @@ pub enum Watched {
 
 pub async fn run(command: Command) -> anyhow::Result<()> {
     let (venue, query) = match command {
-        Command::Markets(venue) => (venue, Query::Markets),
+        Command::Markets(venue) => (venue, Query::Markets {}),
         Command::Book { market, depth, venue } => (venue, Query::Book { market, depth: Some(depth) }),
         Command::Account(OfAccount { on, venue }) => (venue, Query::Account { account: on.account }),
         Command::Block { height, records: false, venue } => (venue, Query::Header { height }),
@@ -122,11 +122,11 @@ pub async fn run(command: Command) -> anyhow::Result<()> {
             (venue, Query::Certificate { key: json::Key(key), sender })
         }
         Command::Market(command) => command.into_query(),
-        Command::Trading(venue) => (venue, Query::Status),
-        Command::Risk(venue) => (venue, Query::Risk),
-        Command::Usage(venue) => (venue, Query::Usage),
-        Command::Share(venue) => (venue, Query::Share),
-        Command::Policy(venue) => (venue, Query::Policy),
+        Command::Trading(venue) => (venue, Query::Status {}),
+        Command::Risk(venue) => (venue, Query::Risk {}),
+        Command::Usage(venue) => (venue, Query::Usage {}),
+        Command::Share(venue) => (venue, Query::Share {}),
+        Command::Policy(venue) => (venue, Query::Policy {}),
         Command::Block { height, records: true, venue } => {
             return block(venue.login("operator").await?, height).await;
         }
@@ -201,7 +201,7 @@ fn whoami(session: &Session) -> anyhow::Result<()> {
 
 async fn watch(session: Session, watched: Watched, from: Option<u64>) -> anyhow::Result<()> {
     let topic = match watched {
-        Watched::Headers => Topic::Headers,
+        Watched::Headers => Topic::Headers {},
         Watched::Book { market } => Topic::Book { market },
         Watched::Trades { market } => Topic::Trades { market },
         Watched::Tickers { market } => Topic::Tickers { market },

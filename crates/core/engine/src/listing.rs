@@ -14,7 +14,7 @@ use crate::store::Keyed;
 
 impl Engine {
     pub(crate) fn list(&mut self, spec: &MarketSpec) -> Result<MarketId, Rejection> {
-        let market = self.markets.list(spec, self.now)?;
+        let market = self.markets.list(spec, self.now, self.rules)?;
         self.books.add_market();
         self.ledger.risk_index.add_market();
         self.totals.cover.add_market();

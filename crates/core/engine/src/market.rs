@@ -274,12 +274,17 @@ impl Markets {
         (0..self.table.len() as u16).map(MarketId)
     }
 
-    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis) -> Result<MarketId, Rejection> {
+    pub fn list(&mut self, spec: &MarketSpec, now: UnixMillis, rules: Rules) -> Result<MarketId, Rejection> {
         if self.table.len() == MAX_MARKETS {
             return Err(Rejection::OutOfRange);
         }
         let market = Market::new(MarketId(self.table.len() as u16), spec.clone(), now)?;
-        if self.table.iter().any(|listed| listed.spec.symbol == spec.symbol) {
+        // Clients may write a symbol in any case, so a twin would take another market's orders.
+        let is_same = |symbol: &str| match rules {
+            Rules::V2 => symbol == spec.symbol,
+            _ => symbol.eq_ignore_ascii_case(&spec.symbol),
+        };
+        if self.table.iter().any(|listed| is_same(&listed.spec.symbol)) {
             return Err(Rejection::AlreadyExists);
         }
         self.bounds.push(Bounds::around(&market));

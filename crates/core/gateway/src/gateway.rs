@@ -236,6 +236,13 @@ impl Gateway {
         }
     }
 
+    /// Makes a connection's later queries reflect block `height`, and every block that has been published.
+    pub fn catch_up(&mut self, connection: ConnectionId, height: Height) {
+        if let Some(session) = self.sessions.get(connection) {
+            session.seen = session.seen.and_block(height.max(self.venue.published()));
+        }
+    }
+
     /// Takes a link's message that the caller found to be signed by this agent of the link's.
     pub fn submit_as_agent(
         &mut self,

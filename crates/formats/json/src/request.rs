@@ -57,7 +57,7 @@ pub enum Request {
         id: u32,
     },
     /// Asks for the kinds of reply that the base protocol lacks, and for outcomes' details. It has no reply.
-    Extend,
+    Extend {},
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -67,7 +67,7 @@ pub enum Query {
     Fate {
         key: Key,
     },
-    Markets,
+    Markets {},
     /// `depth` is 20 if left out.
     Book {
         market: String,
@@ -85,9 +85,9 @@ pub enum Query {
         account: u32,
         from: u64,
     },
-    Share,
+    Share {},
     /// The asker's cost and share in each class, and the capacity in force.
-    Usage,
+    Usage {},
     /// A kept block's header, or the newest.
     Header {
         height: Option<u64>,
@@ -97,12 +97,12 @@ pub enum Query {
         height: u64,
     },
     /// Operator only.
-    Audit,
-    Policy,
+    Audit {},
+    Policy {},
     /// Whether an order can run now, and if not, why.
-    Status,
+    Status {},
     /// Each market's funding rate and limits.
-    Risk,
+    Risk {},
     /// Operator only.
     Admin(AdminQuery),
     /// For the account's owner, its agents and the operator, as are `order_history` and `ledger`.
@@ -159,7 +159,7 @@ pub enum Query {
         period: Period,
     },
     /// Of the sender, if it is a link.
-    Signers,
+    Signers {},
     /// The accounts that the sender owns.
     Accounts {
         after: Option<u32>,
@@ -173,9 +173,9 @@ pub enum Query {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(tag = "type", rename_all = "snake_case", deny_unknown_fields)]
 pub enum Topic {
-    Headers,
+    Headers {},
     /// Operator only.
-    Blocks,
+    Blocks {},
     /// A snapshot, unless resuming, and then changed levels.
     Book {
         market: String,
@@ -217,7 +217,7 @@ impl Request {
             },
             Self::Unsubscribe { id } => R::Unsubscribe { id },
             Self::Ping { id } => R::Ping { id },
-            Self::Extend => R::Explain,
+            Self::Extend {} => R::Explain,
         };
         match borsh::object_length(&request) {
             Ok(..=MAX_REQUEST_BYTES) => Ok(request),
@@ -244,7 +244,7 @@ impl Request {
             }
             R::Unsubscribe { id } => Self::Unsubscribe { id },
             R::Ping { id } => Self::Ping { id },
-            R::Extend | R::Explain => Self::Extend,
+            R::Extend | R::Explain => Self::Extend {},
         })
     }
 }
@@ -254,7 +254,7 @@ impl Query {
         use query::Query as Q;
         Ok(match *self {
             Self::Fate { key } => Q::Fate { key: key.0 },
-            Self::Markets => Q::Markets,
+            Self::Markets {} => Q::Markets,
             Self::Book { ref market, depth } => {
                 Q::Book { market: catalog.id(market)?, depth: depth.unwrap_or(DEFAULT_DEPTH) }
             }
@@ -263,15 +263,15 @@ impl Query {
                 Q::LabelledOrders { account: AccountId(account), after: after.map(Into::into) }
             }
             Self::Fills { account, from } => Q::Fills { account: AccountId(account), from: Height(from) },
-            Self::Share => Q::Share,
-            Self::Usage => Q::Usage,
+            Self::Share {} => Q::Share,
+            Self::Usage {} => Q::Usage,
             Self::Header { height } => Q::Header { height: height.map(Height) },
             Self::Block { height } => Q::Block { height: Height(height) },
-            Self::Audit => Q::Audit,
-            Self::Policy => Q::Policy,
-            Self::Status => Q::Status,
-            Self::Risk => Q::Risk,
-            Self::Signers => Q::Signers,
+            Self::Audit {} => Q::Audit,
+            Self::Policy {} => Q::Policy,
+            Self::Status {} => Q::Status,
+            Self::Risk {} => Q::Risk,
+            Self::Signers {} => Q::Signers,
             Self::Accounts { after } => Q::Accounts { after: after.map(AccountId) },
             Self::Details { key } => Q::Details { key: key.0 },
             Self::Tickers { ref market } => {
@@ -311,22 +311,22 @@ impl Query {
         use query::Query as Q;
         Ok(match *query {
             Q::Fate { key } => Self::Fate { key: Key(key) },
-            Q::Markets => Self::Markets,
+            Q::Markets => Self::Markets {},
             Q::Book { market, depth } => Self::Book { market: catalog.symbol(market)?, depth: Some(depth) },
             Q::Account { account } => Self::Account { account: account.0 },
             Q::OpenOrders { account, after } | Q::LabelledOrders { account, after } => {
                 Self::OpenOrders { account: account.0, after: after.map(Into::into) }
             }
             Q::Fills { account, from } => Self::Fills { account: account.0, from: from.0 },
-            Q::Share => Self::Share,
-            Q::Usage => Self::Usage,
+            Q::Share => Self::Share {},
+            Q::Usage => Self::Usage {},
             Q::Header { height } => Self::Header { height: height.map(|height| height.0) },
             Q::Block { height } => Self::Block { height: height.0 },
-            Q::Audit => Self::Audit,
-            Q::Policy => Self::Policy,
-            Q::Status => Self::Status,
-            Q::Risk => Self::Risk,
-            Q::Signers => Self::Signers,
+            Q::Audit => Self::Audit {},
+            Q::Policy => Self::Policy {},
+            Q::Status => Self::Status {},
+            Q::Risk => Self::Risk {},
+            Q::Signers => Self::Signers {},
             Q::Accounts { after } => Self::Accounts { after: after.map(|account| account.0) },
             Q::Details { key } => Self::Details { key: Key(key) },
             Q::Market(query) => describe_query(query, catalog)?,
@@ -360,8 +360,8 @@ impl Topic {
     pub fn resolve(&self, catalog: &Catalog) -> Result<client::Topic> {
         use client::Topic as T;
         Ok(match self {
-            Self::Headers => T::Headers,
-            Self::Blocks => T::Blocks,
+            Self::Headers {} => T::Headers,
+            Self::Blocks {} => T::Blocks,
             Self::Tickers { market } => T::Tickers(resolve_any(market, catalog)?),
             Self::Book { market } => T::Book(catalog.id(market)?),
             Self::Trades { market } => T::Trades(catalog.id(market)?),
@@ -372,8 +372,8 @@ impl Topic {
     fn describe(topic: client::Topic, catalog: &Catalog) -> Result<Self> {
         use client::Topic as T;
         Ok(match topic {
-            T::Headers => Self::Headers,
-            T::Blocks => Self::Blocks,
+            T::Headers => Self::Headers {},
+            T::Blocks => Self::Blocks {},
             T::Tickers(market) => Self::Tickers { market: describe_any(market, catalog)? },
             T::Book(market) => Self::Book { market: catalog.symbol(market)? },
             T::Trades(market) => Self::Trades { market: catalog.symbol(market)? },

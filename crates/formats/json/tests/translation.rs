@@ -202,10 +202,7 @@ fn what_people_type_is_taken_where_it_can_mean_one_thing() {
     }
 
     let spec = |symbol: &str| MarketSpec { symbol: symbol.into(), ..catalog().specs()[0].clone() };
-    let mut listed: Catalog = ["BTC-PERP", "ab", "AB"].map(spec).into_iter().collect();
-    // A market with just that spelling may have been listed since.
-    assert!(listed.id("btc-perp").is_err());
-    listed.is_current = true;
+    let listed: Catalog = ["BTC-PERP", "ab", "AB"].map(spec).into_iter().collect();
     assert_eq!(
         ["btc-perp", "AB", "Ab"].map(|it| listed.id(it).ok()),
         [Some(MarketId(0)), Some(MarketId(2)), None]
@@ -220,4 +217,17 @@ fn when_no_price_can_be_read_each_is_named() {
         error.contains("0.1 is not a multiple of M0's") && error.contains("0.2 is not a multiple of M1's"),
         "{error}"
     );
+}
+
+#[test]
+fn a_request_that_takes_no_fields_refuses_any() {
+    let requests = [
+        json!({ "type": "subscribe", "id": 1, "topic": { "type": "headers", "from": 1 } }),
+        json!({ "type": "query", "id": 1, "query": { "type": "risk", "market": "BTC-PERP" } }),
+        json!({ "type": "extend", "id": 1 }),
+    ];
+    for request in requests {
+        let error = serde_json::from_value::<tidewater_json::Request>(request).unwrap_err();
+        assert!(error.to_string().contains("unknown field"), "{error}");
+    }
 }

@@ -212,12 +212,10 @@ impl Catalog {
         &self.specs
     }
 
-    /// A symbol in another case counts if it fits one market only. That takes a current catalog, or else it could be
-    /// the exact symbol of a market that was listed since.
+    /// A symbol in another case counts if it fits one market only. No later listing can make it fit another.
     pub fn id(&self, symbol: &str) -> Result<MarketId, UnitError> {
         let only_fit = || {
-            let mut fits =
-                self.ids.iter().filter(|(listed, _)| self.is_current && listed.eq_ignore_ascii_case(symbol));
+            let mut fits = self.ids.iter().filter(|(listed, _)| listed.eq_ignore_ascii_case(symbol));
             fits.next().filter(|_| fits.next().is_none()).map(|(_, id)| id)
         };
         self.ids

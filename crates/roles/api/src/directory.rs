@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use tidewater_bridge::Bridge;
 use tidewater_json::{Invalid, Problem};
-use tidewater_types::PublicKey;
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::Catalog;
+use tidewater_types::{Height, PublicKey};
 use tokio::sync::Mutex;
 use tokio::time::Instant;
 
@@ -16,7 +16,7 @@ use crate::session::{Session, unavailable};
 
 /// A market that a fetch this recent lacks does not exist. So misspelt symbols cost the executors one
 /// query in this time, however many are sent.
-const FRESH_FOR: Duration = Duration::from_millis(5);
+pub const FRESH_FOR: Duration = Duration::from_millis(5);
 
 pub struct Directory {
     bridge: Bridge,
@@ -37,10 +37,22 @@ impl Directory {
         asker: Option<PublicKey>,
         translate: impl Fn(&Catalog) -> Result<T, Invalid>,
     ) -> Result<T, Problem> {
+        self.translate_since(None, asker, translate).await
+    }
+
+    /// Likewise, for a message that has been waiting `since` a moment ago. A fetch since then serves it too.
+    pub async fn translate_since<T>(
+        &self,
+        since: Option<Instant>,
+        asker: Option<PublicKey>,
+        translate: impl Fn(&Catalog) -> Result<T, Invalid>,
+    ) -> Result<T, Problem> {
         match translate(&self.catalog()) {
             Err(invalid) if invalid.is_unknown_market() => {
                 // A failed fetch says nothing of the message, which is worth sending again.
-                Box::pin(self.refresh(asker)).await.ok_or_else(unavailable)?;
+                Box::pin(self.refresh(since.unwrap_or_else(Instant::now), asker))
+                    .await
+                    .ok_or_else(unavailable)?;
                 let mut catalog = Catalog::clone(&self.catalog());
                 catalog.is_current = true;
                 Ok(translate(&catalog)?)
@@ -53,14 +65,15 @@ impl Directory {
         self.catalog.read().expect("no holder of this lock panics").clone()
     }
 
-    async fn refresh(&self, asker: Option<PublicKey>) -> Option<()> {
-        let missed = Instant::now();
+    async fn refresh(&self, missed: Instant, asker: Option<PublicKey>) -> Option<()> {
         let mut fetched = self.fetched.lock().await;
         if fetched.is_some_and(|began| began + FRESH_FOR >= missed) {
             return Some(());
         }
         let began = Instant::now();
         let mut session = Session::open(&self.bridge, asker).await.ok()?;
+        // A reader that lags would call a new market unknown.
+        session.catch_up(Height(0)).await.ok()?;
         let Answer::Markets(markets) = session.query(Query::Markets).await.ok()? else { return None };
         // An executor that lags knows fewer markets, never others.
         if markets.len() > self.catalog().specs().len() {

@@ -17,10 +17,10 @@ use crate::places::Place;
 use crate::session::{Session, Spare};
 use crate::{Api, limits};
 
-/// A JSON body, whatever content type it claims.
-pub struct Body<T>(pub T);
+/// A body that is left unread can cost the connection its next request.
+pub struct RawBody(Bytes);
 
-impl<T: DeserializeOwned, S: Sync + Send> FromRequest<S> for Body<T> {
+impl<S: Sync + Send> FromRequest<S> for RawBody {
     type Rejection = Failure;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
@@ -33,6 +33,18 @@ impl<T: DeserializeOwned, S: Sync + Send> FromRequest<S> for Body<T> {
                 }
                 status => Failure::invalid(status, error.body_text()),
             })?;
+        Ok(Self(bytes))
+    }
+}
+
+/// A JSON body, whatever content type it claims.
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Sync + Send> FromRequest<S> for Body<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
+        let RawBody(bytes) = RawBody::from_request(request, state).await?;
         serde_json::from_slice(&bytes).map(Self).map_err(|error| Failure::new(ProblemCode::Invalid, error))
     }
 }
@@ -85,6 +97,9 @@ impl Caller {
             Some(session) => session,
             None => {
                 let session = Session::open(&api.bridge, public_key).await?;
+                if let Some(height) = spare.newest_outcome() {
+                    session.catch_up(height).await?;
+                }
                 if public_key.is_some() {
                     parts
                         .extensions

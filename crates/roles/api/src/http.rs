@@ -16,7 +16,7 @@ use utoipa::{IntoParams, OpenApi, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use crate::extract::{Body, Caller, Params};
+use crate::extract::{Body, Caller, Params, RawBody};
 use crate::failure::{Failure, head_of};
 use crate::openapi::{Answers, Description};
 use crate::session::{Session, unavailable};
@@ -76,7 +76,7 @@ struct Challenge {
     (status = 200, description = "It is good for 30 s, at this gateway", body = Challenge),
     (status = "default", description = "The request did nothing", body = Failure),
 ))]
-async fn challenge(State(api): State<Arc<Api>>) -> Result<Json<Challenge>, Failure> {
+async fn challenge(State(api): State<Arc<Api>>, _: RawBody) -> Result<Json<Challenge>, Failure> {
     let (_requests, mut replies) = api.bridge.connect();
     let Some(Reply::Hello { time, height, .. }) = replies.recv().await else {
         return Err(unavailable().into());
@@ -154,6 +154,7 @@ struct Submitted {
 ))]
 async fn submit(
     Caller { api, mut session, spare }: Caller,
+    _: Params<()>,
     Body(Submission { key, action }): Body<Submission>,
 ) -> Response {
     let symbols = action.priced_symbols();
@@ -266,20 +267,20 @@ async fn fills(caller: Caller, Params(account, Since { from }): Params<u32, Sinc
 
 /// Why the caller is throttled: its cost and share in each class, and the capacity in force
 #[utoipa::path(get, path = "/v1/usage", responses(Answers))]
-async fn usage(caller: Caller) -> Answered {
-    ask(caller, Query::Usage).await
+async fn usage(caller: Caller, _: Params<()>) -> Answered {
+    ask(caller, Query::Usage {}).await
 }
 
 /// The caller's current share of each class
 #[utoipa::path(get, path = "/v1/share", responses(Answers))]
-async fn share(caller: Caller) -> Answered {
-    ask(caller, Query::Share).await
+async fn share(caller: Caller, _: Params<()>) -> Answered {
+    ask(caller, Query::Share {}).await
 }
 
 /// The venue's capacity and budgets, and the caller's weight, or to the operator everyone's
 #[utoipa::path(get, path = "/v1/policy", responses(Answers))]
-async fn policy(caller: Caller) -> Answered {
-    ask(caller, Query::Policy).await
+async fn policy(caller: Caller, _: Params<()>) -> Answered {
+    ask(caller, Query::Policy {}).await
 }
 
 /// The sender that has a public key, with its accounts. Operator only
@@ -296,6 +297,6 @@ async fn block(caller: Caller, Params(height, _): Params<u64>) -> Answered {
 
 /// All money at one instant (operator only)
 #[utoipa::path(get, path = "/v1/audit", responses(Answers))]
-async fn audit(caller: Caller) -> Answered {
-    ask(caller, Query::Audit).await
+async fn audit(caller: Caller, _: Params<()>) -> Answered {
+    ask(caller, Query::Audit {}).await
 }

@@ -29,8 +29,8 @@ pub fn routes() -> OpenApiRouter<Arc<Api>> {
 
 /// Every market
 #[utoipa::path(get, path = "/v1/markets", security((), ("token" = [])), responses(Answers))]
-async fn markets(Anybody(caller): Anybody) -> Answered {
-    ask(caller, Query::Markets).await
+async fn markets(Anybody(caller): Anybody, _: Params<()>) -> Answered {
+    ask(caller, Query::Markets {}).await
 }
 
 #[derive(Deserialize, IntoParams)]
@@ -49,19 +49,19 @@ async fn book(Anybody(caller): Anybody, Params(market, Depth { depth }): Params<
 
 /// Whether an order can run now, and if not, why
 #[utoipa::path(get, path = "/v1/status", security((), ("token" = [])), responses(Answers))]
-async fn status(Anybody(caller): Anybody) -> Answered {
-    ask(caller, Query::Status).await
+async fn status(Anybody(caller): Anybody, _: Params<()>) -> Answered {
+    ask(caller, Query::Status {}).await
 }
 
 /// Each market's funding rate and limits
 #[utoipa::path(get, path = "/v1/risk", security((), ("token" = [])), responses(Answers))]
-async fn risk(Anybody(caller): Anybody) -> Answered {
-    ask(caller, Query::Risk).await
+async fn risk(Anybody(caller): Anybody, _: Params<()>) -> Answered {
+    ask(caller, Query::Risk {}).await
 }
 
 /// The newest block's header
 #[utoipa::path(get, path = "/v1/blocks/newest", security((), ("token" = [])), responses(Answers))]
-async fn newest_header(Anybody(caller): Anybody) -> Answered {
+async fn newest_header(Anybody(caller): Anybody, _: Params<()>) -> Answered {
     ask(caller, Query::Header { height: None }).await
 }
 

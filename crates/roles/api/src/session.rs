@@ -1,6 +1,6 @@
 //! A bridge connection that carries one request at a time, for one sender or for the public.
 
-use std::sync::{Arc, Mutex};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use tidewater_bridge::{Bridge, Replies, Requests};
 use tidewater_json::{Problem, ProblemCode};
@@ -8,7 +8,7 @@ use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::detail::Detail;
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Effect, Key, PublicKey};
+use tidewater_types::{Effect, Fate, Height, Key, PublicKey};
 use tokio::time::timeout;
 
 use crate::limits::ANSWER_TIME;
@@ -22,24 +22,42 @@ pub struct Session {
     pub identity: Identity,
     /// Those that came ahead of the last reply.
     details: Vec<Detail>,
+    newest_outcome: Option<Height>,
 }
 
 /// The session of an HTTP connection's last request. The next is nearly always from the same sender,
 /// and then saves a round trip to the gateway's thread.
 #[derive(Clone, Default)]
-pub struct Spare(Arc<Mutex<Option<Session>>>);
+pub struct Spare(Arc<Mutex<Kept>>);
+
+#[derive(Default)]
+struct Kept {
+    session: Option<Session>,
+    newest_outcome: Option<Height>,
+}
 
 impl Spare {
+    fn kept(&self) -> MutexGuard<'_, Kept> {
+        self.0.lock().expect("no holder of this lock panics")
+    }
+
+    /// The block of the newest outcome that the connection was given, which a new session must reflect.
+    pub fn newest_outcome(&self) -> Option<Height> {
+        self.kept().newest_outcome
+    }
+
     pub fn take(&self, public_key: Option<PublicKey>) -> Option<Session> {
-        let session = self.0.lock().expect("no holder of this lock panics").take();
+        let session = self.kept().session.take();
         // Any reply that waits now is the gateway's goodbye.
         session.filter(|it| it.public_key == public_key && it.replies.is_empty() && !it.replies.is_closed())
     }
 
     /// A session that still owes a reply is dropped: the next request would take that reply for its own.
     pub fn keep(&self, session: Session) {
+        let mut kept = self.kept();
+        kept.newest_outcome = kept.newest_outcome.max(session.newest_outcome);
         if !session.owes_reply {
-            *self.0.lock().expect("no holder of this lock panics") = Some(session);
+            kept.session = Some(session);
         }
     }
 }
@@ -75,7 +93,12 @@ impl Session {
                 _ => return Err(unavailable()),
             };
         }
-        Ok(Self { requests, replies, owes_reply: false, public_key, identity, details })
+        Ok(Self { requests, replies, owes_reply: false, public_key, identity, details, newest_outcome: None })
+    }
+
+    /// Makes its queries reflect block `height`, and every block that the gateway has published.
+    pub async fn catch_up(&self, height: Height) -> Result<(), Problem> {
+        self.requests.catch_up(height).await.map_err(|_| unavailable())
     }
 
     /// `None` means that the request may have been taken, and was not answered.
@@ -85,6 +108,11 @@ impl Session {
         self.requests.send(request).await.ok()?;
         let reply = final_reply(&mut self.replies, &mut self.details).await?;
         self.owes_reply = matches!(reply, Reply::Goodbye { .. });
+        if let Reply::Copy { verdict: Verdict::Outcome { outcome, .. }, .. }
+        | Reply::Answer { answer: Answer::Fate(Fate::Ran { outcome, .. }), .. } = &reply
+        {
+            self.newest_outcome = self.newest_outcome.max(Some(outcome.height));
+        }
         Some(reply)
     }
 

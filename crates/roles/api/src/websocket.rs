@@ -20,9 +20,10 @@ use tidewater_json::{self as json, Answer, Problem, ProblemCode, Verdict};
 use tidewater_types::client::{self, Reply, Request, Update};
 use tidewater_types::detail::Detail;
 use tidewater_types::{Height, PublicKey};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use utoipa::IntoParams;
 
+use crate::directory::FRESH_FOR;
 use crate::extract::Params;
 use crate::failure::Failure;
 use crate::feeds::{Feed, Feeds};
@@ -77,6 +78,7 @@ pub async fn upgrade(
             asker: None,
             height: Height(0),
             notes: HashMap::new(),
+            fetch: None,
         };
         let serving = async {
             let Err(reason) = link.translate(replies).await;
@@ -100,6 +102,8 @@ struct Link {
     height: Height,
     /// By the id of a copy that has no verdict yet: its details so far, and the symbols that it priced.
     notes: HashMap<u32, (Vec<Detail>, Vec<String>)>,
+    /// When this connection began and ceased to wait for the list of markets, if it just has.
+    fetch: Option<(Instant, Instant)>,
 }
 
 /// The error is why the connection must end.
@@ -169,8 +173,7 @@ impl Link {
     async fn pass_request(&mut self, text: &[u8]) -> Flow {
         let request = match serde_json::from_slice::<json::Request>(text) {
             Ok(request) => {
-                let resolved =
-                    self.api.directory.translate(self.asker, |catalog| request.resolve(catalog)).await;
+                let resolved = self.resolve(&request).await;
                 if let (
                     json::Request::Submit { id, action: action @ json::Action::Prices { .. }, .. },
                     Ok(_),
@@ -194,6 +197,23 @@ impl Link {
             Ok(request) => self.send(request).await,
             Err(error) => self.refuse(text, error).await,
         }
+    }
+
+    /// Requests that piled up during a fetch of the markets share it. With a fetch for each misspelt symbol, the
+    /// connection would fall ever further behind.
+    async fn resolve(&mut self, request: &json::Request) -> Result<Request, Problem> {
+        let now = Instant::now();
+        self.fetch.take_if(|(_, ended)| now > *ended + FRESH_FOR);
+        let since = self.fetch.map_or(now, |(began, _)| began);
+        let resolved = self
+            .api
+            .directory
+            .translate_since(Some(since), self.asker, |catalog| request.resolve(catalog))
+            .await;
+        if resolved.is_err() && now.elapsed() > FRESH_FOR {
+            self.fetch = Some((now, Instant::now()));
+        }
+        resolved
     }
 
     async fn unsubscribe(&mut self, id: u32) -> Flow {

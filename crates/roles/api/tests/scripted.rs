@@ -2,16 +2,20 @@
 
 use std::sync::Arc;
 
+use ed25519_dalek::{Signer, SigningKey};
 use futures_util::{SinkExt, StreamExt};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use rustls::pki_types::PrivateKeyDer;
 use serde_json::{Value, json};
 use tidewater_api::{Caller, limits};
 use tidewater_bridge::{Event, Port};
-use tidewater_types::client::{Reply, Request, Update};
+use tidewater_types::client::{Reply, Request, Update, Verdict, login_message};
 use tidewater_types::query::{Answer, MarketView, QueryError};
 use tidewater_types::venue::{Identity, MarketSpec};
-use tidewater_types::{Height, HolderId, MarketId, Price, PublicKey, SenderId, Side, Size};
+use tidewater_types::{
+    Effect, GatewayId, Height, HolderId, MarketId, Outcome, Price, PublicKey, SenderId, Side, Size,
+};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader};
 use tokio::net::TcpStream;
 use tokio::sync::{Notify, mpsc};
 use tokio_rustls::TlsConnector;
@@ -47,10 +51,14 @@ impl Door {
         (near, self.listener.accept().unwrap().0)
     }
 
-    async fn websocket(&self) -> WebSocketStream<TlsStream<TcpStream>> {
+    async fn stream(&self) -> TlsStream<TcpStream> {
         let (near, far) = self.dial().await;
         self.pass(far).await;
-        let stream = self.client.connect("gateway".try_into().unwrap(), near).await.unwrap();
+        self.client.connect("gateway".try_into().unwrap(), near).await.unwrap()
+    }
+
+    async fn websocket(&self) -> WebSocketStream<TlsStream<TcpStream>> {
+        let stream = self.stream().await;
         tokio_tungstenite::client_async("wss://gateway/v1/ws", stream).await.unwrap().0
     }
 }
@@ -202,6 +210,21 @@ async fn a_market_that_cannot_be_looked_up_is_unavailable_rather_than_unknown() 
 }
 
 #[tokio::test]
+async fn the_markets_are_fetched_as_of_the_newest_block_and_once_for_any_case() {
+    let mut rig = Rig::new().await;
+    rig.watch_trades("a").await;
+    let replies = rig.gateway.opened().await;
+    assert!(matches!(rig.gateway.event().await, Event::Request(Request::Explain)));
+    assert!(matches!(rig.gateway.event().await, Event::Vouched(_)));
+    assert!(matches!(rig.gateway.event().await, Event::CatchUp(_)));
+    replies.send(Reply::Answer { id: 0, answer: markets() }).await.unwrap();
+    rig.gateway.subscribed().await;
+    tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    rig.watch_trades("b").await;
+    assert!(matches!(rig.gateway.event().await, Event::Request(Request::Unsubscribe { .. })));
+}
+
+#[tokio::test]
 async fn a_slow_reader_is_dropped_with_a_reason_and_its_cursor() {
     let mut rig = Rig::new().await;
     rig.watch_trades("A").await;
@@ -253,4 +276,76 @@ async fn strangers_that_hold_every_place_give_way_oldest_first() {
     assert!(!matches!(oldest.next().await, Some(Ok(_))));
     rig.replies.send(logged_in()).await.unwrap();
     assert_eq!(rig.receive().await["type"], "logged_in");
+}
+
+/// One request on a connection that stays open, and the body of its response.
+async fn http(stream: &mut BufReader<TlsStream<TcpStream>>, route: &str, token: &str, body: Value) -> Value {
+    let body = body.to_string();
+    let token = if token.is_empty() { String::new() } else { format!("authorization: Bearer {token}\r\n") };
+    let request =
+        format!("{route} HTTP/1.1\r\nhost: gateway\r\n{token}content-length: {}\r\n\r\n{body}", body.len());
+    stream.write_all(request.as_bytes()).await.unwrap();
+    let mut head = String::new();
+    while stream.read_line(&mut head).await.unwrap() > "\r\n".len() {}
+    let length = head.lines().find_map(|line| line.strip_prefix("content-length: ")).unwrap();
+    let mut body = vec![0; length.parse().unwrap()];
+    stream.read_exact(&mut body).await.unwrap();
+    serde_json::from_slice(&body).unwrap()
+}
+
+#[tokio::test]
+async fn a_new_session_reflects_the_outcomes_of_its_http_connection() {
+    let mut rig = Rig::new().await;
+    let (mut stream, height) = (BufReader::new(rig.door.stream().await), Height(77));
+    let client = async {
+        let challenge = http(&mut stream, "POST /v1/challenge", "", json!({})).await["challenge"].take();
+        let bytes = hex::decode(challenge.as_str().unwrap()).unwrap().try_into().unwrap();
+        let key = SigningKey::from_bytes(&[1; 32]);
+        let signature = hex::encode(key.sign(&login_message(&bytes, Default::default())).to_bytes());
+        let login = json!({ "public_key": hex::encode(key.verifying_key()), "challenge": challenge, "signature": signature });
+        let token = http(&mut stream, "POST /v1/login", "", login).await["token"].take();
+        let message =
+            json!({ "key": "018f0000-0000-7000-8000-000000000000", "action": { "type": "cancel_all" } });
+        let verdict = http(&mut stream, "POST /v1/actions", token.as_str().unwrap(), message).await;
+        assert_eq!(verdict["outcome"]["height"], height.0);
+        http(&mut stream, "GET /v1/status", "", Value::Null).await
+    };
+    let gateway = async {
+        let (mut replies, mut caught_up) = (rig.replies.clone(), None);
+        loop {
+            let reply = match rig.gateway.event().await {
+                Event::Opened(opened) => {
+                    replies = opened;
+                    Reply::Hello {
+                        version: 1,
+                        gateway: GatewayId(0),
+                        challenge: [0; 32],
+                        time: 0,
+                        height: Height(1),
+                    }
+                }
+                Event::Vouched(_) => logged_in(),
+                Event::Request(Request::Submit { id, .. }) => {
+                    let outcome = Outcome { height, effect: Effect::Done };
+                    Reply::Copy {
+                        id,
+                        arrived: Height(1),
+                        verdict: Verdict::Outcome { outcome, duplicate: false },
+                    }
+                }
+                Event::CatchUp(height) => {
+                    caught_up = Some(height);
+                    continue;
+                }
+                Event::Request(Request::Query { .. }) => return caught_up,
+                _ => continue,
+            };
+            replies.send(reply).await.unwrap();
+        }
+    };
+    tokio::select! {
+        biased;
+        caught_up = gateway => assert_eq!(caught_up, Some(height)),
+        answer = client => panic!("{answer} came from no query"),
+    }
 }

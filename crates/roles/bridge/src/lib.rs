@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 
 use tidewater_types::client::{Reply, Request};
-use tidewater_types::{Entry, PublicKey};
+use tidewater_types::{Entry, Height, PublicKey};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 /// Requests of one connection that may wait for the gateway's thread.
@@ -39,6 +39,7 @@ pub enum Event {
     Opened(mpsc::Sender<Reply>),
     Request(Request),
     Vouched(PublicKey),
+    CatchUp(Height),
     /// A `Submit` for a link, which this agent of the link's has signed.
     SubmittedByAgent {
         id: u32,
@@ -110,6 +111,11 @@ impl Requests {
     /// Logs in a sender whose signature the caller has checked itself. It is answered as a login is.
     pub async fn vouch(&self, public_key: PublicKey) -> Result<(), Stopped> {
         self.push(Event::Vouched(public_key)).await
+    }
+
+    /// Makes later queries reflect block `height`, and every block that the gateway has published by now.
+    pub async fn catch_up(&self, height: Height) -> Result<(), Stopped> {
+        self.push(Event::CatchUp(height)).await
     }
 
     /// Sends a copy. With an `agent`, it runs only if that is still one of the link's signers by then.

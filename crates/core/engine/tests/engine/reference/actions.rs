@@ -291,7 +291,10 @@ impl Exchange {
         ensure(!rules.contains(&false), OutOfRange)?;
         check_terms(&spec)?;
         check_price(&spec, spec.price)?;
-        ensure(self.markets.iter().all(|market| market.spec.symbol != spec.symbol), AlreadyExists)?;
+        ensure(
+            self.markets.iter().all(|market| !market.spec.symbol.eq_ignore_ascii_case(&spec.symbol)),
+            AlreadyExists,
+        )?;
         self.markets.push(Market::new(spec, self.now));
         Ok(Effect::Listed { market: MarketId(self.markets.len() as u16 - 1) })
     }
