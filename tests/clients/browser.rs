@@ -42,3 +42,37 @@ async fn a_page_reads_the_market_logs_in_and_trades() {
     let login = json!({ "type": "login", "public_key": hex::encode(key.verifying_key()), "signature": hex::encode(signature) });
     assert_eq!(socket.call(login).await["type"], "login_failed");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_page_places_an_order_once_and_shows_no_old_figures() {
+    let venue = Venue::start().await;
+    let (alice, bob, browser) =
+        (venue.login("alice", 0).await, venue.login("bob", 0).await, Browser::start());
+    let gateway = &venue.cluster.file().gateways[0].http;
+    browser.open(&format!("file://{}/sdk/browser/index.html?gateway={gateway}", env!("CARGO_MANIFEST_DIR")));
+    browser.await_text("#ticker", "mark 50000");
+
+    // The form is sent twice, and the first answer to the order is lost.
+    let secret = hex::encode(venue.key("alice").to_bytes());
+    browser.run(&format!(
+        "const it = document.forms[0].elements; it.secret.value = '{secret}'; it.size.value = '0.001';
+         it.price.value = '49999'; const real = fetch; let lost = 0;
+         window.fetch = async (url, how) => {{
+             const response = await real(url, how);
+             if (url.pathname === '/v1/actions' && !lost++) throw new TypeError('Failed to fetch');
+             return response;
+         }};
+         document.forms[0].requestSubmit(); document.forms[0].requestSubmit()"
+    ));
+    browser.await_text("#outcome", r#""duplicate":true"#);
+    assert_eq!(alice.open_orders(crate::support::ALICE).await.unwrap().len(), 1);
+
+    bob.execute(order(BOB, Side::Sell, MARK - 1, TimeInForce::ImmediateOrCancel)).await.unwrap();
+    browser.await_text("#day", "24 h volume 0.001");
+
+    // No ping gets an answer, as at a frozen gateway.
+    browser.run("window.send = WebSocket.prototype.send; WebSocket.prototype.send = () => {}");
+    browser.await_text("#ticker", "Disconnected");
+    browser.run("WebSocket.prototype.send = window.send");
+    browser.await_text("#ticker", "mark 50000");
+}
