@@ -38,22 +38,25 @@ class Maker:
                     print(f"round {number}: {await self.quote(spec)} orders ran", flush=True)
                     await asyncio.sleep(QUOTE_EVERY_S)
             finally:
-                await self.sender.execute_all([CancelAll(market=self.market), DeadMan(None)])
+                # If the cancel-all fails, this raises, and the switch stays armed.
+                await self.sender.execute(CancelAll(market=self.market))
+                await self.sender.execute(DeadMan(None))
                 fills.cancel()
 
     async def quote(self, spec: MarketSpec) -> int:
         mark, tick, size = (await self.sender.ticker(self.market)).mark, spec.tick, spec.min_size
         centre = mark - tick * max(-HALF_SPREAD_TICKS, min(HALF_SPREAD_TICKS, int(self.position / size)))
         spread = HALF_SPREAD_TICKS * tick
-        # A cancel-all covers smaller keys only, so it spares the quotes behind it even if it lands last.
+        # A cancel-all removes any quote that overtakes it, so the quotes wait for its outcome.
+        await self.sender.execute_all(
+            [DeadMan(self.client.now_ms() + DEAD_MAN_MS), CancelAll(market=self.market)]
+        )
         actions: list[Action] = [
-            DeadMan(self.client.now_ms() + DEAD_MAN_MS),
-            CancelAll(market=self.market),
             Place(Order(self.account, self.market, "buy", size, centre - spread, "post_only")),
             Place(Order(self.account, self.market, "sell", size, centre + spread, "post_only")),
         ]
         fates = await self.sender.execute_all(actions)
-        return sum(not isinstance(fate, Exception) for fate in fates[2:])
+        return sum(not isinstance(fate, Exception) for fate in fates)
 
     async def follow_fills(self, start: int) -> None:
         async for _, update in await self.sender.watch_account(self.account, start):

@@ -1,14 +1,15 @@
 //! A client: the handle through which senders log in, and the limits that they share.
 
-use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 
 use ed25519_dalek::SigningKey;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Class, Height, Key, UnixMillis};
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::Semaphore;
 use tokio::task::AbortHandle;
 
+use crate::backoff::Backoff;
+use crate::chains::Chains;
 use crate::keeper::Keeper;
 use crate::link::{Link, lock};
 use crate::{Error, Options, Sender};
@@ -26,8 +27,7 @@ pub(crate) struct Shared {
     /// One for each class and one for the operator, so that no cancel waits for room behind orders.
     pub windows: [Arc<Semaphore>; Class::ALL.len() + 1],
     pub queries: Semaphore,
-    /// The orders that have no fate yet. Each channel closes with its order's.
-    pub unsettled: Mutex<HashMap<Key, watch::Receiver<()>>>,
+    pub chains: Mutex<Chains>,
     keeper: AbortHandle,
 }
 
@@ -48,7 +48,7 @@ impl Client {
         let keeper = tokio::spawn(Keeper::run(link.clone())).abort_handle();
         let shared = Arc::new(Shared {
             windows,
-            unsettled: Mutex::default(),
+            chains: Mutex::default(),
             queries: Semaphore::new(QUERIES_IN_FLIGHT),
             keeper,
         });
@@ -89,12 +89,23 @@ impl Client {
         lock(&self.link.clock).fresh_key()
     }
 
-    /// The newest block that the gateway has published.
+    /// A fresh key whose creation time is [`Self::now`] even if the local clock is only a little out, for a message
+    /// whose times are counted from it.
+    pub fn dated_key(&self) -> Key {
+        let mut clock = lock(&self.link.clock);
+        let now = clock.now();
+        clock.key_at(now)
+    }
+
+    /// The newest block that the gateway has published. It waits for a gateway that knows of one.
     pub async fn height(&self) -> Result<Height, Error> {
         let ping = async {
+            let mut backoff = Backoff::new();
             loop {
-                if let Some((height, _)) = self.link.connection(None).await.ping().await {
-                    return Ok(height);
+                match self.link.connection(None).await.ping().await {
+                    Some((Height(0), _)) => backoff.wait().await,
+                    Some((height, _)) => return Ok(height),
+                    None => {}
                 }
             }
         };

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant, SystemTime};
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Height, Key, UnixMillis};
 
-/// The local clock is used while it is this near the venue's, so that the keys of two processes on one
+/// Keys take the local clock while it is this near the venue's, so that the keys of two processes on one
 /// host stay in order. A cancel-all relies on that order.
 const TOLERANCE_MS: u64 = KEY_FUTURE_MS / 2;
 /// Keys that are ahead of the venue by up to this much are kept, and retried until it takes them.
@@ -22,6 +22,10 @@ struct Reading {
     height: Height,
     bounds: (UnixMillis, UnixMillis),
     taken: Instant,
+}
+
+fn local_ms() -> UnixMillis {
+    SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64)
 }
 
 impl Clock {
@@ -42,15 +46,19 @@ impl Clock {
         Some((low + elapsed_ms, high + elapsed_ms))
     }
 
+    /// The local clock, moved as little as the bounds allow.
     pub fn now(&self) -> UnixMillis {
-        let local = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_millis() as u64);
-        let Some((low, high)) = self.bounds() else { return local };
-        if local.abs_diff(local.clamp(low, high)) <= TOLERANCE_MS { local } else { low }
+        self.bounds().map_or(local_ms(), |(low, high)| local_ms().clamp(low, high))
+    }
+
+    pub fn fresh_key(&mut self) -> Key {
+        let local = local_ms();
+        let is_far = |&(low, high): &_| local.abs_diff(local.clamp(low, high)) > TOLERANCE_MS;
+        self.key_at(self.bounds().filter(is_far).map_or(local, |(low, _)| low))
     }
 
     /// A UUIDv7 above every earlier key, except those so far ahead that the venue would never take them.
-    pub fn fresh_key(&mut self) -> Key {
-        let now = self.now();
+    pub fn key_at(&mut self, now: UnixMillis) -> Key {
         self.last_key = if (now..=now + MOST_AHEAD_MS).contains(&self.last_key.created()) {
             Key((self.last_key.as_u128() + 1).to_be_bytes())
         } else {
@@ -63,6 +71,19 @@ impl Clock {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_time_is_the_venues_when_the_local_clock_is_a_little_out_or_the_venues_is_set_back() {
+        let mut clock = Clock::default();
+        for (height, ahead_ms) in [(1, 400), (2, -400), (3, 3_600_000), (4, -3_600_000)] {
+            let (began, venue) = (Instant::now(), local_ms().saturating_add_signed(ahead_ms));
+            clock.observe(Height(height), venue, Duration::ZERO);
+            let (now, key) = (clock.now(), clock.fresh_key());
+            let latest = venue + began.elapsed().as_millis() as u64;
+            assert!((venue..=latest).contains(&now), "{ahead_ms}");
+            assert!((venue - TOLERANCE_MS..=latest + TOLERANCE_MS).contains(&key.created()), "{ahead_ms}");
+        }
+    }
 
     #[test]
     fn late_replies_never_turn_keys_back() {

@@ -41,6 +41,8 @@ struct State {
     senders: HashSet<SenderId>,
     /// When a request was last answered. A feed does not show that the gateway reads.
     heard: Option<Instant>,
+    /// When bytes last came, if they left a reply incomplete.
+    arriving: Option<Instant>,
     newest_outcome: Option<(Height, Instant)>,
     /// Bounded by the client's windows, since each frame has a caller that waits for its reply.
     frames: Vec<u8>,
@@ -171,6 +173,19 @@ impl Connection {
         self.state().heard.unwrap_or(self.opened)
     }
 
+    /// When bytes last came, if they left a reply incomplete.
+    pub fn arriving(&self) -> Option<Instant> {
+        self.state().arriving
+    }
+
+    /// Makes every subscriber resume from its cursor, at the gateway that is then in use.
+    pub fn end_feeds(&self) {
+        let feeds: Vec<u32> = self.state().feeds.keys().copied().collect();
+        for id in feeds {
+            self.queue(|state| state.unsubscribe(id));
+        }
+    }
+
     /// The block of the newest outcome that came this way, and when it came.
     pub fn newest_outcome(&self) -> Option<(Height, Instant)> {
         self.state().newest_outcome
@@ -178,13 +193,17 @@ impl Connection {
 
     pub async fn login(&self, key: &SigningKey) -> Option<Result<Identity, String>> {
         let public_key = PublicKey(key.verifying_key().to_bytes());
-        let signature = key.sign(&self.login_message).to_bytes();
         let (caller, reply) = oneshot::channel();
-        self.queue(|state| {
-            state.logins.entry(public_key).or_default().push(caller);
-            let request = Request::Login { version: PROTOCOL_VERSION, public_key, signature };
-            append_frame(&mut state.frames, &request);
+        let is_first = self.queue(|state| {
+            let callers = state.logins.entry(public_key).or_default();
+            callers.push(caller);
+            callers.len() == 1
         })?;
+        if is_first {
+            let signature = key.sign(&self.login_message).to_bytes();
+            let request = Request::Login { version: PROTOCOL_VERSION, public_key, signature };
+            self.queue(|state| append_frame(&mut state.frames, &request))?;
+        }
         reply.await.ok()
     }
 
@@ -211,6 +230,7 @@ impl Connection {
             while let Some(reply) = reader.buffered()? {
                 self.state().deliver(reply, now)?;
             }
+            self.state().arriving = (reader.unread_bytes() > 0).then_some(now);
             if reader.unread_bytes() > LONG_REPLY_BYTES {
                 self.state().heard = Some(now);
             }

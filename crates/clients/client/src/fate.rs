@@ -11,10 +11,11 @@ use tidewater_types::client::{MAX_REQUEST_BYTES, Reply, Request, Verdict};
 use tidewater_types::detail::Detail;
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::{Entry, Fate, Outcome, Refusal};
-use tokio::sync::{oneshot, watch};
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use crate::backoff::Backoff;
+use crate::chains::Turn;
 use crate::connection::{Connection, Response};
 use crate::sender::Pause;
 use crate::{Failure, Sender};
@@ -28,8 +29,10 @@ pub type Explained = (Outcome, Vec<Detail>);
 pub struct Tracker {
     sender: Sender,
     entry: Entry,
-    /// Closes when the order that this one replaces has its fate. Overtaking that one would leave neither on the book.
-    predecessor: Option<watch::Receiver<()>>,
+    /// Set while the order that this one replaces has no fate.
+    turn: Option<Turn>,
+    /// The gateway that called the last copy in doubt, and when.
+    doubted: Option<(Arc<Connection>, Instant)>,
     /// Whether some copy may have entered a batch.
     in_doubt: bool,
     last_refusal: Refusal,
@@ -62,19 +65,15 @@ impl Copy {
 
 impl Tracker {
     /// Sends the first copy at once if it can, so that messages leave in the order of their keys.
-    pub fn start(
-        sender: Sender,
-        entry: Entry,
-        in_doubt: bool,
-        predecessor: Option<watch::Receiver<()>>,
-    ) -> Self {
+    pub fn start(sender: Sender, entry: Entry, in_doubt: bool, turn: Option<Turn>) -> Self {
         let (client, now) = (sender.client(), Instant::now());
         let life_ms = entry.key.deadline().saturating_sub(client.now()).min(KEY_LIFETIME_MS + KEY_FUTURE_MS);
         let deadline = now + Duration::from_millis(life_ms);
         let connection = client.link.current(Some(entry.sender));
         let mut tracker = Self {
             in_doubt,
-            predecessor,
+            turn,
+            doubted: None,
             last_refusal: Refusal::Unavailable,
             in_flight: None,
             extra: None,
@@ -87,15 +86,17 @@ impl Tracker {
         if borsh::object_length(&tracker.entry).is_ok_and(|n| n + SUBMIT_HEADER_BYTES > MAX_REQUEST_BYTES) {
             // The gateway would close the connection, on every other message too.
             tracker.last_refusal = Refusal::Invalid(format!("the message is over {MAX_REQUEST_BYTES} bytes"));
-        } else if tracker.predecessor.is_none() && tracker.sender.pause_for(&tracker.entry.action).is_none() {
+        } else if tracker.turn.is_none() && tracker.sender.pause_for(&tracker.entry.action).is_none() {
             tracker.in_flight = connection.and_then(|connection| tracker.send(connection));
         }
         tracker
     }
 
     pub async fn settle(mut self) -> Result<Explained, Failure> {
-        if let Some(mut predecessor) = self.predecessor.take() {
-            _ = timeout_at(self.retry_until, predecessor.changed()).await;
+        if let Some(turn) = self.turn.take()
+            && timeout_at(self.retry_until, turn.wait(&self.sender.client().shared.chains)).await.is_err()
+        {
+            self.last_refusal = Refusal::Invalid("the order that it replaces had no fate in time".into());
         }
         let mut backoff = Backoff::new();
         let mut not_before = Instant::now();
@@ -107,7 +108,8 @@ impl Tracker {
             not_before = Instant::now() + backoff.next_wait();
             match verdict {
                 Verdict::Outcome { outcome, .. } => {
-                    self.sender.client().link.ran(&self.entry.action, outcome.effect, copy.sent.elapsed());
+                    self.sender.client().link.ran(&self.entry, outcome.effect, copy.sent.elapsed());
+                    self.leave_doubted_for(&copy.connection);
                     return Ok((outcome, copy.details));
                 }
                 Verdict::Expired => return Err(Failure::Expired),
@@ -116,7 +118,10 @@ impl Tracker {
                     let may_have_run = self.in_doubt || self.in_flight.is_some();
                     return Err(if may_have_run { Failure::Unknown } else { Failure::Expired });
                 }
-                Verdict::Ack | Verdict::InDoubt => self.in_doubt = true,
+                Verdict::Ack | Verdict::InDoubt => {
+                    self.in_doubt = true;
+                    self.doubted = (!copy.connection.is_closed()).then(|| (copy.connection, Instant::now()));
+                }
                 Verdict::Refused(refusal) => {
                     if let Refusal::Throttled { class, retry_after_ms, .. } = refusal {
                         let wait = Duration::from_millis(retry_after_ms.into());
@@ -136,6 +141,16 @@ impl Tracker {
         }
         let give_up = self.deadline.max(Instant::now()) + self.sender.client().link.options.patience;
         timeout_at(give_up, self.look_up()).await.unwrap_or(Err(Failure::Unknown)).map(|it| (it, Vec::new()))
+    }
+
+    /// `other` has delivered. The gateway that could not is left, unless it has delivered something else since.
+    fn leave_doubted_for(&self, other: &Arc<Connection>) {
+        if let Some((doubted, since)) = &self.doubted
+            && !Arc::ptr_eq(doubted, other)
+            && doubted.newest_outcome().is_none_or(|(_, at)| at < *since)
+        {
+            doubted.unavailable.notify_one();
+        }
     }
 
     /// The verdict on `copy` or on an extra one, whichever comes first. The other stays in flight.
@@ -191,6 +206,12 @@ impl Tracker {
             return None;
         }
         sleep_until(due).await;
+        if let Some((doubted, _)) = &self.doubted {
+            let other = self.sender.client().link.other_than(doubted, self.entry.sender);
+            if let Some(copy) = timeout_at(self.retry_until, other).await.ok()?.and_then(|it| self.send(it)) {
+                return Some(copy);
+            }
+        }
         loop {
             let connection = self.sender.client().link.connection(Some(self.entry.sender));
             let connection = timeout_at(self.retry_until, connection).await;

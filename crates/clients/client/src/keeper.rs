@@ -31,7 +31,7 @@ struct Slot {
     gateway: usize,
     task: tokio::task::AbortHandle,
     began: Instant,
-    /// Set once every sender is logged in.
+    /// Set once it has taken the first logins.
     connection: Option<Arc<Connection>>,
     /// The newest block that it has shown, and when it first did.
     newest: (Height, Instant),
@@ -131,14 +131,15 @@ impl Keeper {
         let newest = &mut self.slots[line as usize].as_mut().expect("just found").newest;
         if height > newest.0 {
             *newest = (height, now);
-        } else if now - newest.1 > self.link.options.silence && self.gateways.len() > 1 && self.is_alone() {
+        } else if now - newest.1 > self.link.options.silence && self.gateways.len() > 1 {
             self.leave(line, "it shows no new blocks");
         }
     }
 
-    /// With a second gateway to compare with, a lack of blocks at both is the venue's.
-    fn is_alone(&self) -> bool {
-        self.connection(Line::Second).is_none()
+    /// Pongs wait behind a long reply, and the next gateway would have to send it again from its start.
+    fn is_delivering(&self, line: Line) -> bool {
+        let arriving = self.connection(line).and_then(|connection| connection.arriving());
+        arriving.is_some_and(|at| at.elapsed() < self.link.options.silence / 2)
     }
 
     fn leave(&mut self, line: Line, why: &str) {
@@ -200,7 +201,8 @@ impl Keeper {
         while let Some(first) = self.connection(Line::First) {
             let mut judgement = lock(&link.judgement);
             judgement.pair.heard(link.micros(first.heard()));
-            if judgement.resting > 0 || judgement.pair.wants_second(link.micros(now)) {
+            let has_doubted = std::mem::take(&mut judgement.has_doubted);
+            if has_doubted || judgement.resting.any() || judgement.pair.wants_second(link.micros(now)) {
                 self.second_until = Some(now + LINGER);
             }
             let (step, due_us) = (judgement.pair.poll(link.micros(now)), judgement.pair.due_us());
@@ -215,6 +217,9 @@ impl Keeper {
                     Box::pin(async move { Pong { reading: ping.await, asked: now, connection } })
                         as BoxFuture<_>
                 })),
+                Some(Step::Leave(line, _)) if self.is_delivering(line) => {
+                    lock(&link.judgement).pair.excuse(PAUSED.as_micros() as u64);
+                }
                 Some(Step::Leave(line, why)) => self.leave(line, why),
                 Some(Step::Swap) => self.slots.swap(0, 1),
             }
@@ -236,6 +241,10 @@ impl Keeper {
     fn publish(&mut self) {
         let (first, second) = (self.connection(Line::First), self.connection(Line::Second));
         let (diverted, trouble) = (lock(&self.link.judgement).pair.is_diverted(), self.trouble.take());
+        // A spare gateway is not watched closely enough to carry feeds.
+        if let (Some(_), Some(spare), false) = (&first, &second, diverted) {
+            spare.end_feeds();
+        }
         let names = |route: &Route| {
             ([&route.first, &route.second].map(|it| it.as_ref().map(Arc::as_ptr)), route.diverted)
         };

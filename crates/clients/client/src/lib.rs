@@ -6,6 +6,7 @@
 //! fate: an [`Outcome`](tidewater_types::Outcome) or a [`Failure`].
 
 mod backoff;
+mod chains;
 mod client;
 mod clock;
 mod connection;
@@ -17,6 +18,7 @@ mod market;
 mod options;
 mod past;
 mod queries;
+mod resting;
 mod sender;
 mod session;
 mod subscription;

@@ -5,17 +5,23 @@ use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use ed25519_dalek::SigningKey;
+use tidewater_types::client::NOT_REGISTERED;
 use tidewater_types::failover::{Advice, Pair};
-use tidewater_types::{Action, Class, Effect, Micros, SenderId, Size};
+use tidewater_types::{Action, Class, Effect, Entry, Micros, SenderId};
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout};
 
+use crate::backoff::Backoff;
 use crate::clock::Clock;
 use crate::connection::Connection;
+use crate::resting::Resting;
 use crate::{Error, Options};
 
 /// The gateway that gave an outcome shows it in its answers at once. Others may need this long.
 const CATCH_UP: Duration = Duration::from_secs(1);
+
+/// How long a copy waits for another gateway to be dialled.
+const LONGEST_DETOUR: Duration = Duration::from_secs(2);
 
 pub fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no holder of this lock panics")
@@ -40,8 +46,9 @@ pub struct Keys {
 
 pub struct Judgement {
     pub pair: Pair,
-    /// Orders that may be resting. Fills go unseen here, so it errs on the high side.
-    pub resting: u32,
+    pub resting: Resting,
+    /// A copy has come back in doubt since the keeper last looked, so a second gateway is wanted.
+    pub has_doubted: bool,
 }
 
 pub struct Link {
@@ -64,7 +71,7 @@ impl Link {
             route: watch::Sender::new(Route { trouble: "still connecting".into(), ..Route::default() }),
             clock: Mutex::default(),
             keys: watch::Sender::default(),
-            judgement: Mutex::new(Judgement { pair, resting: 0 }),
+            judgement: Mutex::new(Judgement { pair, resting: Resting::default(), has_doubted: false }),
             review: Notify::new(),
             began: Instant::now(),
         }
@@ -91,14 +98,55 @@ impl Link {
         choices.into_iter().flatten().find(|it| self.carries(it, sender)).cloned()
     }
 
+    /// A sender that has something to send does not wait for its turn among the others' logins.
     pub async fn connection(&self, sender: Option<SenderId>) -> Arc<Connection> {
-        let mut route = self.route.subscribe();
+        let (mut route, mut backoff) = (self.route.subscribe(), Backoff::new());
         loop {
-            if let Some(connection) = self.current(sender) {
-                return connection;
+            match (self.current(sender), self.current(None).zip(sender)) {
+                (Some(connection), _) => return connection,
+                (None, Some((connection, sender))) => tokio::select! {
+                    login = self.log_in(&connection, sender) => if login.is_err() {
+                        backoff.wait().await;
+                    },
+                    _ = route.changed() => {}
+                },
+                (None, None) => route.changed().await.expect("`self` holds the sending end"),
             }
-            route.changed().await.expect("`self` holds the sending end");
         }
+    }
+
+    /// Logs a sender in again. The error is why this gateway would not have it.
+    pub async fn log_in(&self, connection: &Connection, sender: SenderId) -> Result<(), String> {
+        let key = self.keys.borrow().by_sender.get(&sender).cloned();
+        let Some(key) = key.filter(|_| !connection.has(sender)) else { return Ok(()) };
+        match connection.login(&key).await {
+            Some(Ok(identity)) if identity.sender == sender => {}
+            Some(Err(reason)) if reason != NOT_REGISTERED => return Err(reason),
+            // It was replaced or retired, or a restore took its number. That must not keep the other senders out.
+            Some(_) => self.keys.send_modify(|keys| {
+                if keys.by_sender.get(&sender) == Some(&key) {
+                    keys.by_sender.remove(&sender);
+                }
+            }),
+            None => {}
+        }
+        Ok(())
+    }
+
+    /// Another connection than `doubted`, if one can be had soon. That one may be cut off from the workers.
+    pub async fn other_than(&self, doubted: &Arc<Connection>, sender: SenderId) -> Option<Arc<Connection>> {
+        if self.options.gateways.len() == 1 {
+            return None;
+        }
+        lock(&self.judgement).has_doubted = true;
+        self.review.notify_one();
+        let is_other = |it: &&Arc<Connection>| !Arc::ptr_eq(it, doubted) && !it.is_closed();
+        let other = |route: &Route| route.first.iter().chain(&route.second).find(is_other).cloned();
+        let finding = async {
+            let other = other(&*self.route.subscribe().wait_for(|it| other(it).is_some()).await.ok()?)?;
+            self.log_in(&other, sender).await.ok().map(|()| other)
+        };
+        timeout(LONGEST_DETOUR.min(self.options.silence), finding).await.ok()?
     }
 
     /// The connection for a query: the second, if that has just given this client's newest outcome.
@@ -153,20 +201,14 @@ impl Link {
     }
 
     /// Learns from an outcome: how long the venue takes, and whether orders rest.
-    pub fn ran(&self, action: &Action, effect: Effect, waited: Duration) {
-        let Judgement { pair, resting } = &mut *lock(&self.judgement);
-        if matches!(action.class(), Some(Class::Cancel | Class::Make)) {
+    pub fn ran(&self, entry: &Entry, effect: Effect, waited: Duration) {
+        let Judgement { pair, resting, .. } = &mut *lock(&self.judgement);
+        if matches!(entry.action.class(), Some(Class::Cancel | Class::Make)) {
             pair.waited(waited.as_micros() as Micros);
         }
-        let before = *resting;
-        *resting = match effect {
-            Effect::Placed { resting: Size(1..), .. } if action.predecessor().is_some() => before.max(1),
-            Effect::Placed { resting: Size(1..), .. } | Effect::Quoted { .. } => before.saturating_add(1),
-            Effect::Cancelled { size: Size(1..), .. } => before.saturating_sub(1),
-            Effect::Swept { orders } => before.saturating_sub(orders),
-            _ => before,
-        };
-        if before == 0 && *resting > 0 {
+        let rested = resting.any();
+        resting.ran(entry, effect);
+        if !rested && resting.any() {
             self.review.notify_one();
         }
     }

@@ -31,8 +31,8 @@ impl Sender {
     /// Asks any query. The result is never [`Answer::Error`].
     pub async fn query(&self, query: Query) -> Result<Answer, Error> {
         let link = &self.client().link;
-        let _room = self.client().shared.queries.acquire().await;
         let asking = async {
+            let _room = self.client().shared.queries.acquire().await;
             let mut backoff = Backoff::new();
             loop {
                 let connection = link.reader(self.id()).await;

@@ -5,12 +5,13 @@ use std::pin::Pin;
 use std::sync::{Arc, Mutex};
 use std::task::{Context, Poll};
 
+use futures_util::future::join_all;
 use tidewater_types::venue::Identity;
 use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
-use tokio::sync::watch;
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
+use crate::chains::cancelled;
 use crate::fate::{Explained, Tracker};
 use crate::link::lock;
 use crate::{Client, Failure};
@@ -75,36 +76,48 @@ impl Sender {
 
     /// Sends a message under a fresh key. It waits only for room in the window.
     pub async fn submit(&self, action: Action) -> Pending {
-        self.start(None, action).await
+        self.start(None, false, action).await
+    }
+
+    /// Sends a message under a key from [`Client::fresh_key`] or [`Client::dated_key`] that has never been sent.
+    pub async fn submit_under(&self, key: Key, action: Action) -> Pending {
+        self.start(Some(key), false, action).await
     }
 
     /// Sends a message under a key that may have been sent before, as after a crash of this program.
     /// If it ran then, its fate is that first outcome.
     pub async fn resubmit(&self, key: Key, action: Action) -> Pending {
-        self.start(Some(key), action).await
+        self.start(Some(key), true, action).await
     }
 
-    async fn start(&self, used_key: Option<Key>, action: Action) -> Pending {
+    async fn start(&self, key: Option<Key>, is_resent: bool, action: Action) -> Pending {
         let window = action.class().map_or(Class::ALL.len(), |class| class as usize);
         let room = self.client.shared.windows[window].clone().acquire_owned().await;
         // The key is made after the wait, which would otherwise use up its lifetime.
-        let key = used_key.unwrap_or_else(|| self.client.fresh_key());
+        let key = key.unwrap_or_else(|| self.client.fresh_key());
         let shared = self.client.shared.clone();
-        let (predecessor, settled) = action.order().map_or((None, None), |_| {
-            let (mut unsettled, (settled, waiter)) = (lock(&shared.unsettled), watch::channel(()));
-            let predecessor = action.predecessor().and_then(|old| unsettled.get(&old.key()).cloned());
-            unsettled.insert(key, waiter);
-            (predecessor, Some(settled))
-        });
-        let entry = Entry { sender: self.id(), key, action };
-        let tracker = Tracker::start(self.clone(), entry, used_key.is_some(), predecessor);
+        let (is_order, old) = (action.order().is_some(), action.predecessor().map(|old| old.key()));
+        let (turn, earlier) = {
+            let mut chains = lock(&shared.chains);
+            let turn = if is_order { chains.add(key, old, is_resent) } else { None };
+            (turn, chains.cancel(cancelled(self.id(), &action)))
+        };
+        let track = |key, action, is_resent, turn| {
+            Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, is_resent, turn)
+        };
+        let tracker = track(key, action, is_resent, turn);
+        let cancel = |&order: &Key| track(self.client.fresh_key(), Action::Cancel { order }, false, None);
+        let others: Vec<Tracker> = earlier.orders.iter().map(cancel).collect();
         let task = tokio::spawn(async move {
             let _room = room;
-            let fate = tracker.settle().await;
-            if settled.is_some() {
-                lock(&shared.unsettled).remove(&key);
+            let (fate, others) =
+                tokio::join!(tracker.settle(), join_all(others.into_iter().map(Tracker::settle)));
+            drop(earlier);
+            if is_order {
+                lock(&shared.chains).settle(key, fate.as_ref().map(|(outcome, _)| outcome));
             }
-            fate
+            // A cancel is not reported as done while an earlier order of its chain may rest.
+            fate.and_then(|done| others.iter().all(Result::is_ok).then_some(done).ok_or(Failure::Unknown))
         });
         Pending { key, task }
     }

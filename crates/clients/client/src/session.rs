@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use futures_util::{StreamExt, stream};
-use tidewater_types::client::{NOT_REGISTERED, PROTOCOL_VERSION, Reply, login_message};
+use tidewater_types::client::{PROTOCOL_VERSION, Reply, login_message};
 use tokio::time::{Instant, timeout};
 
 use crate::connection::Connection;
@@ -15,7 +15,7 @@ use crate::{Endpoint, wire};
 
 const LOGINS_IN_FLIGHT: usize = 64;
 
-/// Calls `ready` once every sender is logged in. The error says why the connection ended.
+/// Calls `ready` once the first senders are logged in. The error says why the connection ended.
 pub async fn run(
     link: &Link,
     gateway: &Endpoint,
@@ -74,31 +74,23 @@ async fn keep_logged_in(
     let (mut keys, mut ready) = (link.keys.subscribe(), Some(ready));
     let mut checked = 0;
     loop {
-        let missing: Vec<_> = {
-            let keys = keys.borrow_and_update();
-            let new = keys.order.get(std::mem::replace(&mut checked, keys.order.len())..).unwrap_or_default();
-            let new = new.iter().filter(|&&sender| !connection.has(sender));
-            new.filter_map(|sender| Some((*sender, keys.by_sender.get(sender)?.clone()))).collect()
-        };
-        let any = !missing.is_empty();
-        let mut logins = stream::iter(missing)
-            .map(|(sender, key)| async move { (connection.login(&key).await, sender, key) })
+        let new = keys.borrow_and_update().order[checked..].to_vec();
+        checked += new.len();
+        let mut logins = stream::iter(new)
+            .map(|sender| link.log_in(connection, sender))
             .buffer_unordered(LOGINS_IN_FLIGHT);
-        while let Some((result, sender, key)) = while_alive(link, connection, logins.next()).await? {
-            match result {
-                // It was replaced or retired, which must not keep this client's other senders out.
-                Some(Err(reason)) if reason == NOT_REGISTERED => link.keys.send_modify(|keys| {
-                    if keys.by_sender.get(&sender) == Some(&key) {
-                        keys.by_sender.remove(&sender);
-                    }
-                }),
-                Some(Err(reason)) => return Err(io::Error::other(format!("login failed: {reason}"))),
-                _ => {}
+        let mut done = 0;
+        while let Some(login) = while_alive(link, connection, logins.next()).await? {
+            login.map_err(|reason| io::Error::other(format!("login failed: {reason}")))?;
+            done += 1;
+            // Thousands of logins take seconds, which no cancel may wait for.
+            if let Some(ready) = ready.take_if(|_| done == LOGINS_IN_FLIGHT) {
+                ready(connection.clone());
             }
         }
         if let Some(ready) = ready.take() {
             ready(connection.clone());
-        } else if any {
+        } else if done > 0 {
             link.route.send_modify(|_| {});
         }
         keys.changed().await.expect("the link holds the sending end");

@@ -15,6 +15,8 @@ pub struct Subscription {
     /// The first block not delivered yet. `None` while a book waits for its snapshot.
     cursor: Option<Height>,
     feed: Option<Feed>,
+    /// It has run, or has lost a connection, whose subscriptions may count against the limit for a while yet.
+    is_resuming: bool,
     backoff: Backoff,
     /// Kept here, or a caller that keeps cancelling `next` would keep restarting the wait.
     resume_at: Instant,
@@ -33,6 +35,7 @@ impl Sender {
             topic,
             cursor,
             feed: None,
+            is_resuming: false,
             backoff: Backoff::new(),
             resume_at: Instant::now(),
         };
@@ -61,20 +64,22 @@ impl Subscription {
             match feed.replies.recv().await {
                 Some(Reply::Feed { height, update, .. }) => {
                     self.cursor = Some(Height(height.0 + 1));
-                    self.backoff = Backoff::new();
+                    (self.backoff, self.is_resuming) = (Backoff::new(), true);
                     return Ok((height, update));
                 }
                 Some(Reply::FeedEnded { next, reason, .. }) => match reason {
                     QueryError::Busy | QueryError::Unavailable => {
                         self.cursor = self.cursor.map(|cursor| cursor.max(next));
                         if reason == QueryError::Unavailable {
+                            self.is_resuming = true;
                             feed.connection.unavailable.notify_one();
                         }
                     }
                     QueryError::TooOld if matches!(self.topic, Topic::Book(_)) => self.cursor = None,
+                    QueryError::TooManySubscriptions if self.is_resuming => {}
                     _ => return Err(reason.into()),
                 },
-                _ => {}
+                _ => self.is_resuming = true,
             }
             self.feed = None;
             self.resume_at = Instant::now() + self.backoff.next_wait();

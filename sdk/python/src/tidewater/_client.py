@@ -3,6 +3,7 @@ from collections import defaultdict
 from typing import Self
 from uuid import UUID
 
+from ._chains import Chains
 from ._fate import Shared
 from ._keeper import Keeper
 from ._keys import SigningKey
@@ -11,6 +12,7 @@ from ._options import Options
 from ._reader import Reader
 from ._sender import Sender
 from ._wire import PUBLIC
+from .errors import Unreachable
 
 _QUERIES_IN_FLIGHT = 32
 
@@ -24,27 +26,34 @@ class Client:
             windows=defaultdict(lambda: asyncio.Semaphore(options.window)),
             queries=asyncio.Semaphore(_QUERIES_IN_FLIGHT),
             tasks=set(),
-            unsettled={},
+            chains=Chains(),
         )
 
     async def connect(self) -> Self:
-        """Connects to the first gateway that answers."""
-        if not self._shared.tasks:
+        """Connects to the first gateway that answers. After a failure, it may be called again."""
+        if self._link.closed:
+            raise Unreachable("the client is closed")
+        if is_first := not self._shared.tasks:
             self._shared.tasks.add(asyncio.create_task(Keeper(self._link).run()))
         try:
             async with self._link.patiently():
                 await self._link.connection()
         except BaseException:
-            await self.close()
+            if is_first:
+                await self._stop()
             raise
         return self
 
     async def close(self) -> None:
         """Disconnects for good. A message that has no fate yet gets `FateUnknown`."""
         self._link.closed = True
+        await self._stop()
+
+    async def _stop(self) -> None:
         for task in self._shared.tasks:
             task.cancel()
         await asyncio.gather(*self._shared.tasks, return_exceptions=True)
+        self._shared.tasks.clear()
         self._link.announce()
 
     async def __aenter__(self) -> Self:
@@ -63,7 +72,7 @@ class Client:
         return Reader(self._link, self._shared.queries, PUBLIC)
 
     async def height(self) -> int:
-        """The newest block that the gateway has published."""
+        """The newest block that the gateway has published. It waits for a gateway that knows of one."""
         return await self._link.height()
 
     def now_ms(self) -> int:

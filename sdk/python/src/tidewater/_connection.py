@@ -24,8 +24,17 @@ class LeaveGateway(Exception):
     """This gateway is of no use now."""
 
 
+class Socket(ClientConnection):
+    received_s = 0.0
+    """When bytes last came, whether or not they completed a message."""
+
+    def data_received(self, data: bytes) -> None:
+        self.received_s = self.loop.time()
+        super().data_received(data)
+
+
 class Connection:
-    def __init__(self, socket: ClientConnection, challenge: str) -> None:
+    def __init__(self, socket: Socket, challenge: str) -> None:
         self.closed = False
         self.heard_s = self._read_s = asyncio.get_running_loop().time()
         """When a request was last answered. A feed does not show that the gateway reads."""
@@ -72,16 +81,24 @@ class Connection:
             feed.put_nowait(None)
             self._send({"type": "unsubscribe", "id": feed_id})
 
+    def end_feeds(self) -> None:
+        """Makes every subscriber resume from its cursor, at the gateway that is then in use."""
+        for feed_id in list(self._feeds):
+            self.unsubscribe(feed_id)
+
+    def arriving_s(self) -> float:
+        """When bytes last came, if they left a reply incomplete."""
+        return self._socket.received_s if self._socket.received_s > self._read_s else -math.inf
+
     def close(self) -> None:
         self.closed = True
         for name in list(self._calls):
             self._finish(name, None)
-        for feed_id in list(self._feeds):
-            self.unsubscribe(feed_id)
+        self.end_feeds()
 
     async def read(self) -> NoReturn:
         while True:
-            replies = wire.decoder.decode(await self._socket.recv(decode=False))
+            replies = wire.decode(await self._socket.recv(decode=False))
             self._read_s = asyncio.get_running_loop().time()
             for reply in replies:
                 self._deliver(reply)

@@ -13,16 +13,27 @@ from uuid import UUID
 import msgspec
 
 from . import _wire as wire
+from ._chains import ChainLink, Chains, cancelled
 from ._connection import Connection
 from ._link import Link
 from ._reader import Reader
 from ._second_copy import SecondCopy
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, Amend, Place, Replace, TrafficClass, traffic_class
-from .errors import Expired, Failure, FateUnknown, KeyReused, Refused, TidewaterError, Unreachable
+from .actions import Action, Amend, Cancel, CancelAll, Place, Replace, TrafficClass, traffic_class
+from .errors import (
+    Expired,
+    Failure,
+    FateUnknown,
+    KeyReused,
+    QueryFailed,
+    Refused,
+    TidewaterError,
+    Unreachable,
+)
 from .outcomes import NeverRan, Outcome, Problem, Ran, TooOld
 
 _NEVER_SENT = Problem("unavailable", "no gateway could be reached")
+_NO_TURN = Problem("invalid", "the order that it replaces had no fate in time")
 _WORTH_RETRYING = ("throttled", "unavailable", "key_in_future")
 _IN_DOUBT = wire.Verdict("in_doubt")
 # The most that a submit adds to its action's JSON.
@@ -36,8 +47,7 @@ class Shared(NamedTuple):
     """One for each class, so that no cancel waits for room behind orders."""
     queries: asyncio.Semaphore
     tasks: set[asyncio.Task[Any]]
-    unsettled: dict[UUID, asyncio.Future[Outcome | Failure]]
-    """The fates that orders wait for, by key."""
+    chains: Chains
 
 
 class Pause(NamedTuple):
@@ -63,41 +73,67 @@ class Tracker:
         shared: Shared,
         pauses: Pauses,
         action: Action,
-        used_key: UUID | None,
+        used_key: UUID | None = None,
+        window: asyncio.Semaphore | None = None,
     ) -> None:
         """Sends the first copy at once if it can, so that messages leave in the order of their keys.
 
-        The caller has taken room in the action's window, which is given back with its fate."""
+        The caller has taken room in `window`, which is given back with the fate."""
         self.key = used_key or link.clock.fresh_key()
         self._link, self._reader, self._shared, self._pauses = link, reader, shared, pauses
         self._class = traffic_class(action)
         # Encoded once, so that no later change to `action` can make a retry differ.
         encoded = msgspec.Raw(wire.encode(action))
         self._request = {"type": "submit", "sender": reader.id, "key": self.key, "action": encoded}
-        self._replaces = isinstance(action, Replace | Amend)
+        self._window = window
+        old = action.old if isinstance(action, Replace | Amend) else None
+        self._cancels = cancelled(reader.id, action)
+        self._removes = [old] if old else self._cancels
+        self._removes_all = isinstance(action, CancelAll) and action == CancelAll()
+        self._doubted: tuple[Connection, float] | None = None
+        """The gateway that called the last copy in doubt, and when."""
         self._key_was_used = used_key is not None
         self._in_doubt = self._key_was_used
         self._last_refusal = _NEVER_SENT
         self._loop = asyncio.get_running_loop()
         self.fate: asyncio.Future[Outcome | Failure] = self._loop.create_future()
-        # A replace that overtook its order would stop it and be rejected too, and so leave no order.
-        self._predecessor = shared.unsettled.get(action.old) if isinstance(action, Replace | Amend) else None
+        self._turn: asyncio.Event | None = None
         if isinstance(action, Place | Replace | Amend):
-            shared.unsettled[self.key] = self.fate
+            shared.chains.add(self.key, chain_link := ChainLink(old, self._key_was_used, self.fate))
+            self._turn = chain_link.turn
         life_ms = KEY_LIFETIME_MS + min(created_ms(self.key) - link.clock.now_ms(), KEY_FUTURE_MS)
         self._deadline_s = (now_s := self._loop.time()) + life_ms / 1000
         self._retry_until_s = min(now_s + link.options.retry_for_s, self._deadline_s)
         self._in_flight: _Copy | None = None
         self._sent_s = now_s
-        if len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES:
+        self._is_too_long = len(encoded) + _ENVELOPE_BYTES > wire.MAX_MESSAGE_BYTES
+        if self._is_too_long:
             self._last_refusal = Problem("invalid", f"the message is over {wire.MAX_MESSAGE_BYTES} bytes")
-        elif (connection := link.current(reader.id)) and self._pause() is None and not self._predecessor:
+        elif (connection := link.current(reader.id)) and self._pause() is None and not self._turn:
             self._in_flight = self._send(connection)
         link.pair.sent()
         if self._in_flight:
             self._in_flight[1].add_done_callback(self._proceed)
         else:
             self._proceed(None)
+
+    def with_earlier_orders(self) -> asyncio.Future[Outcome | Failure]:
+        """Cancels what comes before a cancel's orders in their chains. Returns the fate to report."""
+        orders, held = self._shared.chains.cancel(self._cancels)
+        if not orders and not held:
+            return self.fate
+        others = [Tracker(self._link, self._reader, self._shared, self._pauses, Cancel(it)) for it in orders]
+        reported: asyncio.Future[Outcome | Failure] = self._loop.create_future()
+
+        def report(_all: object) -> None:
+            for chain_link in held:
+                chain_link.release()
+            # A cancel is not reported as done while an earlier order of its chain may rest.
+            fate, are_gone = self.fate.result(), all(isinstance(it.fate.result(), Outcome) for it in others)
+            reported.set_result(fate if are_gone or isinstance(fate, Failure) else FateUnknown(self.key))
+
+        asyncio.gather(self.fate, *(other.fate for other in others)).add_done_callback(report)
+        return reported
 
     def _send(self, connection: Connection) -> _Copy:
         self._sent_s, reply = self._loop.time(), connection.call(self._request, self._deadline_s)
@@ -125,16 +161,24 @@ class Tracker:
 
     def _report(self, fate: Outcome | Failure) -> None:
         if isinstance(fate, Outcome):
-            self._link.count_resting(fate.effect, self._replaces)
+            rested = bool(resting := self._link.resting)
+            resting.ran(self._reader.id, self.key, fate.effect, self._removes, self._removes_all)
+            if resting and not rested:
+                self._link.review.set()
             if self._class in ("cancel", "make"):
                 self._link.pair.waited(self._loop.time() - self._sent_s)
-        self._shared.windows[self._class].release()
-        self._shared.unsettled.pop(self.key, None)
+        if self._window:
+            self._window.release()
+        self._shared.chains.settle(self.key, fate)
         self.fate.set_result(fate)
 
     async def _settle_with_details(self) -> Outcome | Failure:
-        if self._predecessor:
-            await asyncio.wait([self._predecessor], timeout=self._retry_until_s - self._loop.time())
+        if self._turn:
+            try:
+                async with asyncio.timeout_at(self._retry_until_s):
+                    await self._turn.wait()
+            except TimeoutError:
+                self._last_refusal = _NO_TURN
         fate = await self._settle()
         if isinstance(fate, Outcome) and fate.lacks_details():
             # The outcome is known by now, and stands even if the client is closed meanwhile.
@@ -149,10 +193,12 @@ class Tracker:
             connection, reply = copy
             verdict = _verdict_of(await reply)
             if fate := self._fate_of(verdict):
+                self._leave_doubted_for(connection)
                 return fate
             due_s = self._loop.time() + backoff.next_wait_s()
             if verdict.error is None:
                 self._in_doubt = True
+                self._doubted = None if connection.closed else (connection, self._loop.time())
                 continue
             self._last_refusal = verdict.error
             if throttle := verdict.error.throttle:
@@ -169,6 +215,13 @@ class Tracker:
                 return await self._look_up()
         except TimeoutError:
             return FateUnknown(self.key)
+
+    def _leave_doubted_for(self, other: Connection) -> None:
+        """`other` has delivered. The gateway that could not is left, unless it has delivered since."""
+        if self._doubted:
+            doubted, since_s = self._doubted
+            if doubted is not other and doubted.newest_outcome[1] < since_s:
+                doubted.unavailable.set()
 
     def _pause(self) -> Pause | None:
         pause = self._pauses.get(self._class)
@@ -189,7 +242,8 @@ class Tracker:
         await asyncio.sleep(due_s - self._loop.time())
         try:
             async with asyncio.timeout_at(self._retry_until_s):
-                connection = await self._link.connection(self._reader.id)
+                other = self._doubted and await self._link.other_than(self._doubted[0], self._reader.id)
+                connection = other or await self._link.connection(self._reader.id)
         except (TimeoutError, Unreachable):
             return None
         return self._send(connection)
@@ -202,6 +256,8 @@ class Tracker:
                 return Expired(self.key)
             case "key_reused":
                 return KeyReused(self.key)
+            case wire.UNREADABLE:
+                return FateUnknown(self.key)
             case "too_old":
                 return FateUnknown(self.key) if self._in_doubt else Expired(self.key)
         return None
@@ -221,15 +277,19 @@ class Tracker:
                         return Expired(self.key)
                     case TooOld():
                         return FateUnknown(self.key)
+            except QueryFailed as failed:
+                if failed.problem.code == wire.UNREADABLE:
+                    return FateUnknown(self.key)
             except TidewaterError:
                 pass
             await asyncio.sleep(backoff.next_wait_s())
 
     async def _compare_content(self) -> Outcome | Failure | None:
         """The key has run, so one more copy can do nothing but show whether it ran with this action."""
-        verdict = _IN_DOUBT
-        if self._last_refusal.code != "invalid":
-            verdict = _verdict_of(await (await self._link.connection(self._reader.id)).call(self._request))
-        if (verdict.error or self._last_refusal).code == "invalid":
+        if self._is_too_long:
+            return KeyReused(self.key)
+        verdict = _verdict_of(await (await self._link.reader(self._reader.id)).call(self._request))
+        # This gateway knows that the key ran, and so knows whatever market it ran in.
+        if verdict.error and verdict.error.code == "invalid":
             return KeyReused(self.key)
         return self._fate_of(verdict)

@@ -32,7 +32,7 @@ class _Slot:
     began_s: float
     task: asyncio.Task[None] | None = None
     connection: Connection | None = None
-    """Set once every sender is logged in."""
+    """Set once it has taken the first logins."""
     height: int = 0
     stuck_since_s: float = math.inf
     """When it was first asked for a block that it has yet to show."""
@@ -74,8 +74,8 @@ class Keeper:
         due_s = now_s + self._options.silence_s / 8
         while first := self._link.first:
             self._pair.heard(first.heard_s)
-            if self._link.resting or self._pair.wants_second(now_s):
-                self._second_until_s = now_s + _LINGER_S
+            if self._link.has_doubted or self._link.resting or self._pair.wants_second(now_s):
+                self._link.has_doubted, self._second_until_s = False, now_s + _LINGER_S
             step_s, step = self._pair.next()
             if step_s > now_s:
                 due_s = min(due_s, step_s)
@@ -96,6 +96,9 @@ class Keeper:
             self._publish()
         elif step.startswith("ping") and slot.connection:
             slot.connection.call({"type": "ping"}).add_done_callback(partial(self._pong, slot, now_s))
+        elif slot.connection and now_s < slot.connection.arriving_s() + self._options.silence_s / 2:
+            # Pongs wait behind a long reply, and the next gateway would have to send it again from its start.
+            self._pair.excuse(_PAUSED_S)
         else:
             self._leave(slot, "another gateway keeps beating it" if "limps" in step else "it went silent")
 
@@ -108,9 +111,7 @@ class Keeper:
         answered(now_s, pong.height)
         if pong.height > slot.height:
             slot.height, slot.stuck_since_s = pong.height, now_s
-        # With a second gateway to compare with, a lack of blocks at both is the venue's.
-        is_alone = self._link.second is None and len(self._gateways) > 1
-        if is_alone and asked_s > slot.stuck_since_s + self._options.silence_s:
+        if len(self._gateways) > 1 and asked_s > slot.stuck_since_s + self._options.silence_s:
             self._leave(slot, "it shows no new blocks")
         self._publish()
 
@@ -171,6 +172,9 @@ class Keeper:
     def _publish(self) -> None:
         link = self._link
         link.first, link.second, *_ = [*(slot.connection for slot in self._slots), None, None]
+        if link.first and link.second and not self._pair.diverted:
+            # A spare gateway is not watched closely enough to carry feeds.
+            link.second.end_feeds()
         link.announce()
         link.review.set()
         while self._pair.diverted and link.on_diversion:

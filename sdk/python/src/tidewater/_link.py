@@ -2,19 +2,21 @@
 
 import asyncio
 from collections.abc import AsyncIterator, Callable
-from contextlib import asynccontextmanager
+from contextlib import asynccontextmanager, suppress
 
 from . import _wire as wire
 from ._connection import Connection
 from ._keys import SigningKey
 from ._options import Options
 from ._pair import Pair
-from ._time import Clock
+from ._resting import Resting
+from ._time import Backoff, Clock
 from .errors import LoginFailed, Unreachable
-from .outcomes import Cancelled, Effect, Placed, Quoted, Swept
 
 # The gateway that gave an outcome shows it in its answers at once. Others may need this long.
 _CATCH_UP_S = 1
+# How long a copy waits for another gateway to be dialled.
+_LONGEST_DETOUR_S = 2
 
 
 class Link:
@@ -27,8 +29,9 @@ class Link:
         self.second: Connection | None = None
         self.trouble = "still connecting"
         self.closed = False
-        self.resting = 0
-        """Orders that may be resting. Fills go unseen here, so it errs on the high side."""
+        self.resting = Resting()
+        self.has_doubted = False
+        """A copy has come back in doubt since the keeper last looked, so a second gateway is wanted."""
         self.keys: dict[int, SigningKey] = {}
         """Every connection logs these in."""
         self.review = asyncio.Event()
@@ -54,11 +57,45 @@ class Link:
         return None
 
     async def connection(self, sender: int | None = None) -> Connection:
+        """A sender that has something to send does not wait for its turn among the others' logins."""
+        backoff = Backoff()
         while (connection := self.current(sender)) is None:
             if self.closed:
                 raise Unreachable("the client is closed")
-            await self._changed.wait()
+            if sender is None or (connection := self.current()) is None:
+                await self._changed.wait()
+            elif await self.log_in(connection, sender):
+                await asyncio.sleep(backoff.next_wait_s())
         return connection
+
+    async def log_in(self, connection: Connection, sender: int) -> str | None:
+        """Logs a sender in again. Returns why this gateway would not have it, if so."""
+        if sender in connection.senders or (key := self.keys.get(sender)) is None:
+            return None
+        match await connection.login(key):
+            case wire.LoggedIn(sender=number) if number == sender:
+                pass
+            case wire.LoginFailed(reason=reason) if reason != "this public key is not registered":
+                return reason
+            case wire.LoggedIn() | wire.LoginFailed() if self.keys.get(sender) is key:
+                # It was replaced or retired, or a restore took its number. That must not keep the others out.
+                del self.keys[sender]
+        return None
+
+    async def other_than(self, doubted: Connection, sender: int) -> Connection | None:
+        """Another connection, if one can be had soon. The `doubted` one may be cut off from the workers."""
+        if len(set(self.options.gateways)) == 1:
+            return None
+        self.has_doubted = True
+        self.review.set()
+        with suppress(TimeoutError):
+            async with asyncio.timeout(min(_LONGEST_DETOUR_S, self.options.silence_s)):
+                while not self.closed:
+                    for other in (self.first, self.second):
+                        if other and other is not doubted and not other.closed:
+                            return None if await self.log_in(other, sender) or other.closed else other
+                    await self._changed.wait()
+        return None
 
     async def reader(self, sender: int) -> Connection:
         """The connection for a query: the second, if that has just given this client's newest outcome."""
@@ -90,19 +127,10 @@ class Link:
         return reply
 
     async def height(self) -> int:
+        backoff = Backoff()
         async with self.patiently():
             while True:
                 pong = await (await self.connection()).call({"type": "ping"})
-                if isinstance(pong, wire.Pong):
+                if isinstance(pong, wire.Pong) and pong.height > 0:
                     return pong.height
-
-    def count_resting(self, effect: Effect, replaces: bool) -> None:
-        before = self.resting
-        if isinstance(effect, Quoted) or (isinstance(effect, Placed) and effect.resting):
-            self.resting = max(before, 1) if replaces else before + 1
-        elif isinstance(effect, Cancelled) and effect.size:
-            self.resting = max(before - 1, 0)
-        elif isinstance(effect, Swept):
-            self.resting = max(before - effect.orders, 0)
-        if self.resting and not before:
-            self.review.set()
+                await asyncio.sleep(backoff.next_wait_s())

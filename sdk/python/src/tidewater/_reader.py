@@ -172,7 +172,7 @@ class Reader:
     async def _ask(self, kind: str, **fields: object) -> wire.AnswerBody:
         request = {"type": "query", "sender": self.id, "query": {"type": kind, **fields}}
         backoff = Backoff()
-        async with self._queries, self._link.patiently():
+        async with self._link.patiently(), self._queries:
             while True:
                 connection = await self._link.reader(self.id)
                 if isinstance(reply := await connection.call(request), wire.Answer):

@@ -67,12 +67,14 @@ class Sender(Reader):
 
         Pass `key` to send again what may have been sent before, as after a crash of this program. If it
         ran then, its fate is that first outcome."""
+        if not isinstance(key, UUID | None):
+            raise TypeError(f"a key is a UUID, not a {type(key).__name__}")
         window = self._shared.windows[traffic_class(action)]
         await window.acquire()
         try:
             # The key is made after the wait, which would otherwise use up its lifetime.
-            tracker = Tracker(self._link, self, self._shared, self._pauses, action, key)
+            tracker = Tracker(self._link, self, self._shared, self._pauses, action, key, window)
         except BaseException:
             window.release()
             raise
-        return Pending(tracker.key, tracker.fate)
+        return Pending(tracker.key, tracker.with_earlier_orders())

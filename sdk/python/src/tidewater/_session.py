@@ -3,20 +3,21 @@
 import asyncio
 import time
 from collections.abc import Callable
-from typing import NoReturn
+from typing import NoReturn, cast
 
 from websockets.asyncio.client import connect
 
 from . import _wire as wire
-from ._connection import Connection, LeaveGateway
+from ._connection import Connection, LeaveGateway, Socket
 from ._link import Link
 
 _MAX_REPLY_BYTES = 256 << 20
 _PINGS_PER_SILENCE = 4
+_LOGINS_IN_FLIGHT = 64
 
 
 async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> None:
-    """Calls `ready` once every sender is logged in. The exception says why the connection ended."""
+    """Calls `ready` once the first senders are logged in. The exception says why the connection ended."""
     began_s = time.monotonic()
     socket = await connect(
         f"wss://{gateway}/v1/ws?batch=true",
@@ -26,14 +27,15 @@ async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> 
         ping_interval=None,
         open_timeout=link.options.silence_s,
         max_size=_MAX_REPLY_BYTES,
+        create_connection=Socket,
     )
     try:
         async with asyncio.timeout(link.options.silence_s):
-            hello = wire.decoder.decode(await socket.recv())[0]
+            hello = wire.decode(await socket.recv())[0]
         if not isinstance(hello, wire.Hello) or hello.version != wire.PROTOCOL_VERSION:
             raise LeaveGateway(f"it began with {hello}")
         link.clock.observe(hello.height, hello.time_ms, time.monotonic() - began_s)
-        await _serve(link, Connection(socket, hello.challenge), ready)
+        await _serve(link, Connection(cast(Socket, socket), hello.challenge), ready)
     finally:
         # A closing handshake would wait for a gateway that may be frozen.
         socket.transport.abort()
@@ -46,7 +48,8 @@ async def _serve(link: Link, connection: Connection, ready: Callable[[Connection
             tasks.create_task(connection.write())
             tasks.create_task(connection.give_up_on_overdue_calls())
             watch = tasks.create_task(_watch(connection, link.options.silence_s))
-            await _log_in(link, connection)
+            # Thousands of logins take seconds, which no cancel may wait for.
+            await _log_in(link, connection, list(link.keys)[:_LOGINS_IN_FLIGHT])
             watch.cancel()
             ready(connection)
             tasks.create_task(_keep_logged_in(link, connection))
@@ -72,19 +75,15 @@ async def _watch(connection: Connection, silence_s: float) -> NoReturn:
 
 async def _keep_logged_in(link: Link, connection: Connection) -> NoReturn:
     while True:
-        await connection.lacks_logins.wait()
         connection.lacks_logins.clear()
-        await _log_in(link, connection)
+        missing = [sender for sender in link.keys if sender not in connection.senders]
+        for start in range(0, len(missing), _LOGINS_IN_FLIGHT):
+            await _log_in(link, connection, missing[start : start + _LOGINS_IN_FLIGHT])
         link.announce()
+        await connection.lacks_logins.wait()
 
 
-async def _log_in(link: Link, connection: Connection) -> None:
-    while missing := {sender: key for sender, key in link.keys.items() if sender not in connection.senders}:
-        replies = await asyncio.gather(*map(connection.login, missing.values()))
-        for (sender, key), reply in zip(missing.items(), replies, strict=True):
-            if isinstance(reply, wire.LoginFailed) and reply.reason == "this public key is not registered":
-                # It was replaced or retired, which must not keep this client's other senders out.
-                if link.keys.get(sender) is key:
-                    del link.keys[sender]
-            elif not isinstance(reply, wire.LoggedIn) or reply.sender != sender:
-                raise LeaveGateway(f"a login got {reply}")
+async def _log_in(link: Link, connection: Connection, senders: list[int]) -> None:
+    for refusal in await asyncio.gather(*(link.log_in(connection, sender) for sender in senders)):
+        if refusal:
+            raise LeaveGateway(f"login failed: {refusal}")

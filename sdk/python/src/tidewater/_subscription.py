@@ -27,6 +27,8 @@ class Subscription(Generic[U]):
         self._is_book = topic["type"] == "book"
         self._stream: tuple[Connection, int, Feed] | None = None
         self._closed = False
+        self._is_resuming = False
+        """It has run, or has lost a connection, whose subscriptions may still count against the limit."""
         # Kept here, or a caller that keeps cancelling its wait would keep restarting the back-off.
         self._backoff, self._resume_at_s = Backoff(), 0.0
 
@@ -62,6 +64,8 @@ class Subscription(Generic[U]):
                 continue
             connection, _, feed = self._stream
             reply = await feed.get()
+            if not isinstance(reply, wire.FeedEnded) or reply.error.code == "unavailable":
+                self._is_resuming = True
             if isinstance(reply, wire.Feed):
                 self.cursor, self._backoff = reply.height + 1, Backoff()
                 return reply.height, cast(U, reply.update)
@@ -74,6 +78,8 @@ class Subscription(Generic[U]):
     def _heed(self, ended: wire.FeedEnded, connection: Connection) -> None:
         if ended.error.code == "too_old" and self._is_book:
             self.cursor = None
+        elif ended.error.code == "too_many_subscriptions" and self._is_resuming:
+            pass
         elif ended.error.code not in ("busy", "unavailable"):
             raise QueryFailed(ended.error)
         elif self.cursor is not None and ended.next is not None:

@@ -7,7 +7,7 @@ from uuid import UUID
 
 KEY_LIFETIME_MS = 10_000
 KEY_FUTURE_MS = 1_000
-# The local clock is used while it is this near the venue's, so that the keys of two processes on one
+# Keys take the local clock while it is this near the venue's, so that the keys of two processes on one
 # host stay in order. A cancel-all relies on that order.
 _TOLERANCE_MS = KEY_FUTURE_MS // 2
 # Keys that are ahead of the venue by up to this much are kept, and retried until it takes them.
@@ -37,15 +37,21 @@ class Clock:
             self._bounds_ms = (min(max(low, least), most), min(max(high, least), most))
 
     def now_ms(self) -> int:
-        local = time.time_ns() // 1_000_000
+        """The local clock, moved as little as the bounds allow."""
+        local, low, high = self._read_ms()
+        return min(max(local, low), high)
+
+    def _read_ms(self) -> tuple[int, int, int]:
+        """The local clock, and the bounds of the venue's."""
+        local, monotonic = time.time_ns() // 1_000_000, time.monotonic_ns() // 1_000_000
         if self._bounds_ms is None:
-            return local
-        (low, high), monotonic = self._bounds_ms, time.monotonic_ns() // 1_000_000
-        return local if low - _TOLERANCE_MS <= local - monotonic <= high + _TOLERANCE_MS else low + monotonic
+            return local, local, local
+        return local, self._bounds_ms[0] + monotonic, self._bounds_ms[1] + monotonic
 
     def fresh_key(self) -> UUID:
         """A UUIDv7 above every earlier key, except any so far ahead that the venue would never take it."""
-        now = self.now_ms()
+        local, low, high = self._read_ms()
+        now = local if low - _TOLERANCE_MS <= local <= high + _TOLERANCE_MS else low
         if now <= self._last_key >> 80 <= now + _MOST_AHEAD_MS:
             self._last_key += 1
         else:

@@ -13,6 +13,8 @@ PROTOCOL_VERSION = 1
 PUBLIC = 2**32 - 2
 """The sender that needs no login."""
 MAX_MESSAGE_BYTES = 64 * 1024
+UNREADABLE = "unreadable"
+"""The SDK's own code for a reply whose form it does not know."""
 
 
 class Verdict(Plain):
@@ -109,7 +111,45 @@ class Goodbye(Tagged):
 
 Reply: TypeAlias = Hello | LoggedIn | LoginFailed | Copy | Answer | Feed | FeedEnded | Pong | Error | Goodbye
 
-decoder: msgspec.json.Decoder[list[Reply]] = msgspec.json.Decoder(list[Reply])
+_decoder: msgspec.json.Decoder[list[Reply]] = msgspec.json.Decoder(list[Reply])
+
+
+class _Envelope(Plain):
+    type: str
+    id: int | None = None
+
+
+def decode(message: bytes | str) -> list[Reply]:
+    """A reply that this SDK cannot read becomes the failure of its own call, and spoils no other."""
+    try:
+        return _decoder.decode(message)
+    except msgspec.ValidationError:
+        replies = msgspec.json.decode(message, type=list[msgspec.Raw])
+        return [reply for raw in replies for reply in _decode_one(raw)]
+
+
+def _decode_one(raw: msgspec.Raw) -> list[Reply]:
+    try:
+        return _decoder.decode(b"[" + raw + b"]")
+    except msgspec.ValidationError as error:
+        problem = outcomes.Problem(UNREADABLE, f"this SDK cannot read the gateway's reply: {error}")
+        match msgspec.json.decode(raw, type=_Envelope):
+            case _Envelope("answer", int(call_id)):
+                return [Answer(call_id, AnswerBody(error=problem))]
+            case _Envelope("feed" | "feed_ended", int(feed_id)):
+                return [FeedEnded(feed_id, None, problem)]
+            case _Envelope("copy", int(call_id)):
+                return [Copy(call_id, Verdict(UNREADABLE, error=problem))]
+            case _Envelope(kind) if kind not in (
+                "hello",
+                "logged_in",
+                "login_failed",
+                "pong",
+                "error",
+                "goodbye",
+            ):
+                return []
+        raise
 
 
 def _as_text(value: object) -> str:

@@ -195,6 +195,18 @@ class Transfer(Tagged, rename={"source": "from", "target": "to"}):
         self.amount = _plain(self.amount)
 
 
+class Signer(Plain):
+    address: str
+    name: str | None = None
+    expires_ms: int | None = None
+
+
+class SetSigner(Tagged):
+    """A gateway sends it for a link, when the link's wallet approves an agent."""
+
+    signer: Signer
+
+
 class MintAgent(Tagged):
     """Registers an agent key that draws on the sender's own share. `SigningKey.mint` makes one."""
 
@@ -387,7 +399,7 @@ Action: TypeAlias = (
     Place | Cancel | Replace | CancelAll | DeadMan | Grant | Revoke | MintAgent | Withdraw | Prices
     | Onboard | OpenAccount | Deposit | FundInsurance | ListMarket | Halt | Resume | SetWeight
     | SetCapacity | SetBudgets | StopTrading | StartTrading | Reopen | SetTerms | Delist | RetireKey | Admin
-    | SetClock
+    | SetClock | SetSigner
     | Amend | CancelMany | Quote | Protect | CancelLabel | AddAccount | Transfer
 )  # fmt: skip
 
@@ -404,6 +416,6 @@ def traffic_class(action: Action) -> TrafficClass | None:
             return "make" if spelling in ("post_only", "alo") else "take"
         case Revoke() | RetireKey() | CancelAll() | DeadMan() | Protect():
             return "exit"
-        case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer():
+        case Grant() | MintAgent() | Withdraw() | AddAccount() | Transfer() | SetSigner():
             return "take"
     return None

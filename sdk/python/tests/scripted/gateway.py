@@ -44,11 +44,12 @@ class Peer:
 
     def __init__(self, gateway: int, socket: ServerConnection) -> None:
         self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
+        self.height = HEIGHT
         self.requests: asyncio.Queue[Json] = asyncio.Queue()
 
-    async def serve(self, ahead_ms: int) -> None:
+    async def serve(self, ahead_ms: int, crowd: list[str]) -> None:
         def clock() -> Json:
-            return {"time_ms": time.time_ns() // 10**6 + ahead_ms, "height": HEIGHT}
+            return {"time_ms": time.time_ns() // 10**6 + ahead_ms, "height": self.height}
 
         logged_in = False
         await self.reply("hello", version=1, challenge="00" * 32, **clock())
@@ -57,7 +58,11 @@ class Peer:
                 continue
             if request["type"] == "login":
                 logged_in = True
-                await self.reply("logged_in", public_key=request["public_key"], sender=5, holder=5)
+                key = request["public_key"]
+                sender = 6 + crowd.index(key) if key in crowd else 5
+                # Of a crowd, the second gateway takes for ever over some.
+                if self.gateway == 0 or sender not in range(76, 196):
+                    await self.reply("logged_in", public_key=key, sender=sender, holder=5)
             elif request["type"] == "ping":
                 if self.answers_pings:
                     await self.reply("pong", id=request["id"], **clock())
@@ -88,7 +93,13 @@ class Peer:
 class Venue:
     def __init__(self, stack: contextlib.AsyncExitStack, options: Options) -> None:
         self.stack, self.options, self.ahead_ms = stack, options, 0
+        self.crowd: list[str] = []
+        """The public keys of senders 6, 7 and so on. Any other is sender 5."""
         self.peers: asyncio.Queue[Peer] = asyncio.Queue()
+
+    async def login_alone(self) -> tuple[Sender, Peer]:
+        """With one gateway, which then gets every copy."""
+        return await self.login(gateways=self.options.gateways[:1])
 
     async def login(self, **changes: Any) -> tuple[Sender, Peer]:
         self.client = await self.stack.enter_async_context(
@@ -105,7 +116,7 @@ async def two_gateways(folder: Path) -> AsyncIterator[Venue]:
     async def accept(gateway: int, socket: ServerConnection) -> None:
         venue.peers.put_nowait(peer := Peer(gateway, socket))
         with contextlib.suppress(ConnectionClosed):
-            await peer.serve(venue.ahead_ms)
+            await peer.serve(venue.ahead_ms, venue.crowd)
 
     async with contextlib.AsyncExitStack() as stack:
         servers = [

@@ -62,7 +62,7 @@ async def test_a_copy_lost_with_its_gateway_is_sent_again_unchanged_at_the_next(
 async def test_a_key_in_doubt_is_looked_up_and_never_called_refused(
     venue: Venue, last_refusal: Json, fate: str, expected: type
 ) -> None:
-    sender, peer = await venue.login()
+    sender, peer = await venue.login_alone()
     pending = await sender.submit(CANCEL)
     await peer.judge({"type": "in_doubt"})
     await peer.judge(last_refusal)
@@ -101,7 +101,7 @@ async def test_a_long_throttle_refuses_the_key_and_holds_back_its_own_class_only
 
 
 async def test_cancelling_the_wait_does_not_stop_the_message(venue: Venue) -> None:
-    sender, peer = await venue.login()
+    sender, peer = await venue.login_alone()
     pending = await sender.submit(CANCEL)
     with pytest.raises(TimeoutError):
         await asyncio.wait_for(pending, 0.01)
@@ -232,14 +232,80 @@ async def test_a_subscription_over_the_limit_fails(venue: Venue) -> None:
         await anext(trades)
 
 
-async def test_a_replace_never_overtakes_the_order_that_it_replaces(venue: Venue) -> None:
+async def test_a_key_that_a_lagging_gateway_called_invalid_is_still_compared(venue: Venue) -> None:
     sender, peer = await venue.login()
-    order = tw.Order(0, "A", "buy", Decimal(1), Decimal(1))
-    first = await sender.submit(tw.Place(order))
-    second = await sender.submit(tw.Replace(first.key, order))
-    third = await sender.submit(tw.Amend(second.key, order))
-    for pending in (first, second, third):
-        # Each link needs a second copy, which the next link would have passed.
-        for verdict in ({"type": "in_doubt"}, RAN):
-            assert (await peer.judge(verdict))["key"] == str(pending.key)
-        assert await pending == DONE
+    pending = await sender.submit(CANCEL, key=venue.client.fresh_key())
+    await peer.judge(refused("invalid"))
+    await peer.answer_look_up({"type": "ran", "outcome": OUTCOME})
+    judging = asyncio.create_task(peer.judge(RAN))
+    assert await pending == DONE
+    await judging
+
+
+async def test_a_reply_that_cannot_be_read_fails_only_its_own_call(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    blocks, odd, plain = (
+        await sender.watch_blocks(1),
+        await sender.submit(CANCEL),
+        await sender.submit(CANCEL),
+    )
+    query = asyncio.create_task(sender.block(1))
+    ids = [(await peer.request(kind))["id"] for kind in ("subscribe", "submit", "submit", "query")]
+    new = {"type": "from_the_future"}
+    replies = [
+        new,
+        {"type": "feed", "id": ids[0], "height": 1, "update": new},
+        {"type": "copy", "id": ids[1], "verdict": {**RAN, "outcome": {"height": 1, "effect": new}}},
+        {"type": "copy", "id": ids[2], "verdict": RAN},
+        {"type": "answer", "id": ids[3], "answer": {"type": "block", "block": new}},
+    ]
+    await peer.socket.send(json.dumps(replies))
+    assert (await plain, type(await odd.fate())) == (DONE, tw.FateUnknown)
+    for call in (anext(blocks), query):
+        with pytest.raises(tw.QueryFailed, match="cannot read"):
+            await call
+
+
+async def test_queries_that_wait_for_room_share_one_patience(venue: Venue) -> None:
+    sender, _ = await venue.login(patience_s=2)
+    # In turns of 32, these would take two minutes.
+    answers = asyncio.gather(*(sender.markets() for _ in range(2000)), return_exceptions=True)
+    assert {type(it) for it in await asyncio.wait_for(answers, 50)} == {tw.Unreachable}
+
+
+async def test_a_cancel_does_not_wait_for_all_the_other_senders_to_log_in_again(venue: Venue) -> None:
+    _, first = await venue.login()
+    keys = [tw.SigningKey.generate() for _ in range(200)]
+    venue.crowd += [key.public_key for key in keys]
+    crowd = [await venue.client.login(key) for key in keys]
+    first.socket.transport.abort()
+    judging = asyncio.create_task((await venue.peers.get()).judge(RAN))
+    assert await crowd[-1].execute(CANCEL) == DONE
+    await judging
+
+
+async def test_connecting_may_be_tried_again(venue: Venue) -> None:
+    client = tw.Client(venue.options)
+    attempt = asyncio.create_task(client.connect())
+    await asyncio.sleep(0)
+    attempt.cancel()
+    await asyncio.wait([attempt])
+    async with client:
+        assert await client.height() == HEIGHT
+
+
+async def test_now_is_not_taken_from_a_gateway_that_has_no_block_yet(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    peer.height = 0
+    asyncio.get_running_loop().call_later(0.2, setattr, peer, "height", HEIGHT)
+    assert (await sender.watch_trades("A")).cursor == HEIGHT + 1
+
+
+async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds(venue: Venue) -> None:
+    sender, first = await venue.login()
+    update = asyncio.ensure_future(anext(await sender.watch_trades("A", 1)))
+    first.socket.transport.abort()
+    peer, error = await venue.peers.get(), {"code": "too_many_subscriptions", "message": "too many"}
+    await peer.reply("feed_ended", id=(await peer.request("subscribe"))["id"], next=1, error=error)
+    await send_trades(peer, await asyncio.wait_for(peer.request("subscribe"), 50), range(1, 2))
+    assert (await update)[0] == 1

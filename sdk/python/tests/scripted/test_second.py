@@ -2,7 +2,9 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import itertools
+import json
 import time
 from decimal import Decimal
 from pathlib import Path
@@ -10,11 +12,13 @@ from uuid import UUID
 
 import pytest
 from gateway import HEIGHT, Json, Peer, Venue, two_gateways
-from websockets import ConnectionClosed
+from websockets import ConnectionClosed, Frame, Opcode
 
 import tidewater as tw
 from tidewater._pair import Pair
+from tidewater._resting import Resting
 from tidewater._time import Clock
+from tidewater.outcomes import Quoted, Swept
 
 CANCEL = tw.Cancel(UUID(int=9))
 
@@ -69,6 +73,78 @@ async def test_a_gateway_that_sends_its_feed_but_reads_nothing_is_left(tmp_path:
         pending = await sender.submit(tw.actions.Withdraw(account=0, amount=Decimal(1)))
         await feed(first, feed_id)
         assert (await (await venue.peers.get()).request("submit"))["key"] == str(pending.key)
+
+
+async def test_a_copy_in_doubt_is_followed_by_one_at_another_gateway(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first = await venue.login()
+        pending = await sender.submit(tw.actions.AddAccount())
+        sent = await first.judge({"type": "in_doubt"})
+        second = await asyncio.wait_for(venue.peers.get(), 50)
+        assert await second.judge(outcome(type="done")) == sent
+        await pending
+        await first.socket.wait_closed()
+
+
+async def test_two_gateways_that_show_no_new_block_are_not_kept(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        venue.options = dataclasses.replace(venue.options, silence_s=1)
+        _, first, _ = await resting(venue)
+        await asyncio.wait_for(first.socket.wait_closed(), 50)
+
+
+async def test_a_gateway_is_not_left_while_an_update_is_arriving(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first, _ = await resting(venue)
+        trades = await sender.watch_trades("A", HEIGHT)
+        reply = {"type": "feed", "id": (await first.request("subscribe"))["id"], "height": HEIGHT}
+        text = json.dumps([{**reply, "update": {"type": "trades", "market": "A", "trades": []}}])
+        first.frozen = True
+        for number, byte in enumerate(Frame(Opcode.TEXT, text.encode()).serialize(mask=False)):
+            first.socket.transport.write(bytes([byte]))
+            await asyncio.sleep(0.02)
+            if number == 0:
+                # The late cancel has the two gateways compared.
+                await sender.submit(CANCEL)
+        assert (await asyncio.wait_for(anext(trades), 50))[0] == HEIGHT
+
+
+async def test_a_feed_follows_a_swap_of_the_gateways(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first = await venue.login()
+        update = asyncio.ensure_future(anext(await sender.watch_trades("A", HEIGHT)))
+        await first.request("subscribe")
+        pending = await sender.submit(tw.DeadMan(None))
+        await first.judge(outcome(type="placed", market="A", filled="0", resting="1"))
+        await pending
+        second, link = await venue.peers.get(), venue.client._link
+        while link.second is None:
+            await link._changed.wait()
+        # As if the second had answered many pings sooner than the first can.
+        link.pair._first.least_s, link.pair._nearer = 3600, 100
+        link.review.set()
+        assert (await asyncio.wait_for(second.request("subscribe"), 50))["from"] == HEIGHT
+        update.cancel()
+
+
+def test_a_sweep_of_other_orders_leaves_ours_resting() -> None:
+    resting = Resting()
+    resting.ran(5, UUID(int=1), Quoted([0], [0]), [], removes_all=False)
+    resting.ran(5, UUID(int=2), Swept(2), [], removes_all=False)
+    assert resting
+    resting.ran(5, UUID(int=3), Swept(2), [], removes_all=True)
+    assert not resting
+
+
+def test_the_time_is_the_venues_when_the_local_clock_is_a_little_out_or_the_venues_is_set_back() -> None:
+    clock = Clock()
+    for height, ahead_ms in enumerate((400, -400, 3_600_000, -3_600_000), 1):
+        began_s, venue_ms = time.monotonic(), time.time_ns() // 10**6 + ahead_ms
+        clock.observe(height, venue_ms, 0)
+        now_ms, created_ms = clock.now_ms(), clock.fresh_key().int >> 80
+        latest_ms = venue_ms + (time.monotonic() - began_s) * 1000 + 1
+        assert venue_ms <= now_ms <= latest_ms
+        assert venue_ms - 500 <= created_ms <= latest_ms + 500
 
 
 def test_a_slow_venue_gets_few_extra_copies() -> None:

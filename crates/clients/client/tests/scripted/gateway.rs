@@ -1,14 +1,14 @@
 //! A gateway whose lines the test writes. It answers logins and pings by itself.
 
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::PrivateKeyDer;
 use tidewater_client::{Client, Endpoint, Options, Sender, SigningKey};
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
 use tidewater_types::venue::Identity;
-use tidewater_types::{Entry, GatewayId, Height, HolderId, SenderId, UnixMillis};
+use tidewater_types::{Entry, GatewayId, Height, HolderId, PublicKey, SenderId, UnixMillis};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
@@ -20,6 +20,8 @@ pub const HEIGHT: Height = Height(100);
 pub struct Venue {
     pub options: Options,
     connections: mpsc::UnboundedReceiver<Peer>,
+    /// The keys of senders 6, 7 and so on. Any other is sender 5.
+    pub crowd: Arc<Mutex<Vec<PublicKey>>>,
 }
 
 /// The gateway's end of one connection. Dropping it hangs up.
@@ -30,6 +32,10 @@ pub struct Peer {
     tasks: JoinSet<Option<()>>,
     reader: tokio::task::AbortHandle,
     pongs: Arc<AtomicBool>,
+    /// What its pongs say.
+    pub height: Arc<AtomicU64>,
+    /// How long it takes between the bytes that it writes, in milliseconds.
+    pub byte_ms: Arc<AtomicU64>,
 }
 
 pub fn local_ms() -> UnixMillis {
@@ -62,17 +68,18 @@ impl Venue {
             .with_no_client_auth();
 
         let ((accepted, connections), mut gateways) = (mpsc::unbounded_channel(), Vec::new());
+        let crowd = Arc::<Mutex<Vec<PublicKey>>>::default();
         for gateway in 0..count {
             let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
             gateways.push(Endpoint {
                 address: listener.local_addr().unwrap().to_string(),
                 server_name: "gateway".into(),
             });
-            let (acceptor, accepted) = (acceptor.clone(), accepted.clone());
+            let (acceptor, accepted, crowd) = (acceptor.clone(), accepted.clone(), crowd.clone());
             tokio::spawn(async move {
                 while let Ok((socket, _)) = listener.accept().await {
                     if let Ok(stream) = acceptor.accept(socket).await {
-                        accepted.send(Peer::new(gateway, stream, ahead_ms)).ok();
+                        accepted.send(Peer::new(gateway, stream, ahead_ms, crowd.clone())).ok();
                     }
                 }
             });
@@ -82,6 +89,7 @@ impl Venue {
         Self {
             options: Options { silence, preferred: 1, ..Options::new(gateways, Arc::new(tls)) },
             connections,
+            crowd,
         }
     }
 
@@ -100,6 +108,7 @@ impl Peer {
         gateway: usize,
         stream: tokio_rustls::server::TlsStream<tokio::net::TcpStream>,
         ahead_ms: i64,
+        numbers: Arc<Mutex<Vec<PublicKey>>>,
     ) -> Self {
         let (mut input, mut output) = tokio::io::split(stream);
         let ((replies, mut unsent), (read, requests)) =
@@ -114,12 +123,20 @@ impl Peer {
         };
         replies.send(hello).unwrap();
         let (mut tasks, automatic) = (JoinSet::new(), replies.clone());
+        let (height, byte_ms) = (Arc::new(AtomicU64::new(HEIGHT.0)), Arc::new(AtomicU64::new(0)));
+        let (shown, pace) = (height.clone(), byte_ms.clone());
         tasks.spawn(async move {
             loop {
                 let mut frame = Vec::new();
                 append_frame(&mut frame, &unsent.recv().await?);
-                output.write_all(&frame).await.ok()?;
-                output.flush().await.ok()?;
+                let wait_ms = pace.load(Relaxed);
+                for piece in frame.chunks(if wait_ms == 0 { frame.len() } else { 1 }) {
+                    output.write_all(piece).await.ok()?;
+                    output.flush().await.ok()?;
+                    if wait_ms > 0 {
+                        tokio::time::sleep(Duration::from_millis(wait_ms)).await;
+                    }
+                }
             }
         });
         let pongs = Arc::new(AtomicBool::new(true));
@@ -131,13 +148,19 @@ impl Peer {
                 input.read_exact(&mut frame).await.ok()?;
                 match borsh::from_slice(&frame).unwrap() {
                     Request::Login { public_key, .. } => {
-                        let identity = Identity { sender: SenderId(5), holder: HolderId(5) };
+                        let number = numbers.lock().unwrap().iter().position(|it| *it == public_key);
+                        let sender = SenderId(number.map_or(5, |number| 6 + number as u32));
+                        // Of a crowd, the gateway takes for ever over some.
+                        if gateway > 0 && number.is_some_and(|number| (70..190).contains(&number)) {
+                            continue;
+                        }
+                        let identity = Identity { sender, holder: HolderId(5) };
                         logged_in = automatic.send(Reply::LoggedIn { public_key, identity }).is_ok();
                     }
                     Request::Ping { .. } if !ponging.load(Relaxed) => {}
-                    Request::Ping { id } => {
-                        automatic.send(Reply::Pong { id, time: now(), height: HEIGHT }).ok()?
-                    }
+                    Request::Ping { id } => automatic
+                        .send(Reply::Pong { id, time: now(), height: Height(shown.load(Relaxed)) })
+                        .ok()?,
                     Request::Extend | Request::Explain => {}
                     request => {
                         assert!(logged_in, "{request:?} came before a login");
@@ -146,7 +169,7 @@ impl Peer {
                 }
             }
         });
-        Self { gateway, requests, replies, tasks, reader, pongs }
+        Self { gateway, requests, replies, tasks, reader, pongs, height, byte_ms }
     }
 
     pub fn ignore_pings(&self) {
@@ -167,6 +190,12 @@ impl Peer {
         let (id, entry) = self.copy().await;
         self.reply(Reply::Copy { id, arrived: HEIGHT, verdict });
         entry
+    }
+
+    pub async fn run_all(&mut self) {
+        loop {
+            self.judge(crate::RAN).await;
+        }
     }
 
     pub async fn copy(&mut self) -> (u32, Entry) {

@@ -1,5 +1,7 @@
 //! The client against gateways that follow a script.
 
+mod chains;
+mod feeds;
 mod gateway;
 mod second;
 
@@ -9,10 +11,7 @@ use gateway::{HEIGHT, Peer, Venue, local_ms};
 use tidewater_client::{Client, Error, Failure};
 use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::query::{Answer, BookView, Query, QueryError};
-use tidewater_types::{
-    Action, Class, Effect, Fate, Height, Key, MarketId, Order, Outcome, Price, Refusal, Side, Size,
-    TimeInForce,
-};
+use tidewater_types::{Action, Class, Effect, Fate, Height, Key, MarketId, Outcome, Price, Refusal};
 
 const CANCEL: Action = Action::Cancel { order: Key([9; 16]) };
 const DONE: Outcome = Outcome { height: Height(101), effect: Effect::Done };
@@ -65,7 +64,7 @@ async fn a_key_in_doubt_is_looked_up_and_never_called_refused() {
     ];
     for (fate, expected) in cases {
         for last_refusal in [throttled(60_000), Refusal::Invalid("no".into())] {
-            let (sender, mut peer) = Venue::new(0).await.login().await;
+            let (sender, mut peer) = Venue::of(1, 0).await.login().await;
             let pending = sender.submit(CANCEL).await;
             peer.judge(Verdict::InDoubt).await;
             peer.judge(Verdict::Refused(last_refusal)).await;
@@ -270,26 +269,27 @@ async fn clients_with_the_same_list_spread_over_it() {
 }
 
 #[tokio::test]
-async fn a_replace_never_overtakes_the_order_that_it_replaces() {
-    let order = Order {
-        account: Default::default(),
-        market: MarketId(0),
-        side: Side::Buy,
-        time_in_force: TimeInForce::PostOnly,
-        reduce_only: false,
-        self_trade: Default::default(),
-        price: Price(1),
-        size: Size(1),
-    };
-    let (sender, mut peer) = Venue::new(0).await.login().await;
-    let first = sender.submit(Action::Place(order)).await;
-    let second = sender.submit(Action::Replace { old: first.key(), order }).await;
-    let third = sender.submit(Action::Replace { old: second.key(), order }).await;
-    for pending in [first, second, third] {
-        // Each link needs a second copy, which the next link would have passed.
-        for verdict in [Verdict::InDoubt, RAN] {
-            assert_eq!(peer.judge(verdict).await.key, pending.key());
-        }
-        assert_eq!(pending.await, Ok(DONE));
+async fn queries_that_wait_for_room_share_one_patience() {
+    let mut venue = Venue::new(0).await;
+    venue.options.patience = Duration::from_secs(2);
+    let (sender, _peer) = venue.login().await;
+    // In turns of 32, these would take two minutes.
+    let answers = futures_util::future::join_all((0..2_000).map(|_| sender.markets()));
+    assert!(tokio::time::timeout(feeds::FOR_EVER, answers).await.unwrap().iter().all(Result::is_err));
+}
+
+#[tokio::test]
+async fn a_cancel_does_not_wait_for_all_the_other_senders_to_log_in_again() {
+    let mut venue = Venue::new(0).await;
+    let (sender, first) = venue.login().await;
+    let mut crowd = Vec::new();
+    for seed in 2..202 {
+        let key = tidewater_client::SigningKey::from_bytes(&[seed; 32]);
+        venue.crowd.lock().unwrap().push(tidewater_types::PublicKey(key.verifying_key().to_bytes()));
+        crowd.push(sender.client().login(key).await.unwrap());
     }
+    first.hang_up().await;
+    let mut second = venue.accept().await;
+    let pending = crowd.last().unwrap().submit(CANCEL).await;
+    assert_eq!(tokio::select! { fate = pending => fate, () = second.run_all() => unreachable!() }, Ok(DONE));
 }

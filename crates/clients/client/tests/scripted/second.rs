@@ -12,7 +12,7 @@ use crate::{CANCEL, DONE, RAN, feed, subscribed, throttled};
 const OTHER: Action = Action::Withdraw { account: AccountId(0), amount: Money(1) };
 
 /// A sender whose order rests, and its two connections.
-async fn resting(venue: &mut Venue) -> (Sender, Peer, Peer) {
+pub async fn resting(venue: &mut Venue) -> (Sender, Peer, Peer) {
     let (sender, mut first) = venue.login().await;
     let pending = sender.submit(OTHER).await;
     let effect = Effect::Placed { market: MarketId(0), filled: Size(0), resting: Size(1) };
@@ -69,4 +69,29 @@ async fn a_gateway_that_sends_its_feed_but_reads_nothing_is_left() {
         (_, entry) = async { venue.accept().await.copy().await } => assert_eq!(entry.key, pending.key()),
         () = feeding => {}
     }
+}
+
+#[tokio::test]
+async fn a_copy_in_doubt_is_followed_by_one_at_another_gateway() {
+    let mut venue = Venue::new(0).await;
+    let (sender, mut first) = venue.login().await;
+    let pending = sender.submit(OTHER).await;
+    let sent = first.judge(Verdict::InDoubt).await;
+    let mut second = tokio::select! {
+        second = venue.accept() => second,
+        copy = first.copy() => panic!("{copy:?} went to the same gateway"),
+    };
+    assert_eq!(second.judge(RAN).await, sent);
+    assert_eq!(pending.await, Ok(DONE));
+    // The first is left, and so can be dialled as the spare.
+    assert_eq!(venue.accept().await.gateway, 0);
+}
+
+#[tokio::test]
+async fn two_gateways_that_show_no_new_block_are_left_for_a_third() {
+    let mut venue = Venue::of(3, 0).await;
+    (venue.options.silence, venue.options.preferred) = (Duration::from_secs(1), 3);
+    let _held = resting(&mut venue).await;
+    let third = async { while venue.accept().await.gateway != 2 {} };
+    tokio::time::timeout(crate::feeds::FOR_EVER, third).await.unwrap();
 }

@@ -1,0 +1,74 @@
+//! Orders that replace one another, and the cancels of them.
+
+use tidewater_client::{Failure, Pending, Sender};
+use tidewater_types::client::Verdict;
+use tidewater_types::{Action, MarketId, Order, Price, Refusal, Side, Size, TimeInForce};
+
+use crate::gateway::Venue;
+use crate::{DONE, RAN};
+
+async fn chain_of_three(sender: &Sender) -> [Pending; 3] {
+    let order = Order {
+        account: Default::default(),
+        market: MarketId(0),
+        side: Side::Buy,
+        time_in_force: TimeInForce::PostOnly,
+        reduce_only: false,
+        self_trade: Default::default(),
+        price: Price(1),
+        size: Size(1),
+    };
+    let first = sender.submit(Action::Place(order)).await;
+    let second = sender.submit(Action::Replace { old: first.key(), order }).await;
+    let third = sender.submit(Action::Replace { old: second.key(), order }).await;
+    [first, second, third]
+}
+
+fn refused() -> Verdict {
+    Verdict::Refused(Refusal::Invalid("no".into()))
+}
+
+#[tokio::test]
+async fn a_replace_never_overtakes_the_order_that_it_replaces() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    for pending in chain_of_three(&sender).await {
+        // Each link needs a second copy, which the next link would have passed.
+        for verdict in [Verdict::InDoubt, RAN] {
+            assert_eq!(peer.judge(verdict).await.key, pending.key());
+        }
+        assert_eq!(pending.await, Ok(DONE));
+    }
+}
+
+#[tokio::test]
+async fn a_cancel_of_an_unsent_link_cancels_the_one_that_was_sent() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let [first, _, third] = chain_of_three(&sender).await;
+    let cancel = sender.submit(Action::Cancel { order: third.key() }).await;
+    assert_eq!(peer.judge(RAN).await.key, first.key());
+    assert_eq!(peer.judge(RAN).await.key, cancel.key());
+    // No link goes out while this one is in doubt.
+    for verdict in [Verdict::InDoubt, RAN] {
+        assert_eq!(peer.judge(verdict).await.action, Action::Cancel { order: first.key() });
+    }
+    assert_eq!(cancel.await, Ok(DONE));
+}
+
+#[tokio::test]
+async fn a_cancel_is_not_done_while_an_order_that_its_chain_failed_to_replace_may_rest() {
+    let (sender, mut peer) = Venue::of(1, 0).await.login().await;
+    let [first, _, third] = chain_of_three(&sender).await;
+    for verdict in [RAN, refused(), RAN] {
+        peer.judge(verdict).await;
+    }
+    let order = third.key();
+    third.await.unwrap();
+    let cancel = sender.submit(Action::Cancel { order }).await;
+    peer.judge(RAN).await;
+    let fate = tokio::select! {
+        biased;
+        other = peer.judge(refused()) => other.action,
+        () = tokio::time::sleep(crate::feeds::FOR_EVER) => panic!("nothing else was cancelled"),
+    };
+    assert_eq!((fate, cancel.await), (Action::Cancel { order: first.key() }, Err(Failure::Unknown)));
+}

@@ -1,0 +1,99 @@
+"""Chains of orders, each of which replaces the one before.
+
+A link waits for its predecessor's fate, since overtaking it would leave neither on the book. So the venue may
+never have heard of the link that a cancel names, while an earlier one rests. The cancel then takes those with
+it."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import Iterator
+from dataclasses import dataclass
+from uuid import UUID
+
+from .actions import Action, Cancel, CancelMany
+from .errors import Failure, FateUnknown
+from .outcomes import Outcome, Placed
+
+# Links that are remembered after they have failed to replace their order. The oldest are forgotten first.
+_MOST_FAILED = 1 << 16
+
+
+@dataclass(slots=True)
+class ChainLink:
+    predecessor: UUID | None
+    is_resent: bool
+    """Its key may have been sent before this client had it."""
+    fate: asyncio.Future[Outcome | Failure]
+    turn: asyncio.Event | None = None
+    """Set once it may be sent. `None` if it never had to wait."""
+    is_held: bool = False
+    """It waits until the orders before it have been cancelled, and it can no longer place anything."""
+
+    def is_waiting(self) -> bool:
+        return self.turn is not None and not self.turn.is_set()
+
+    def follow(self, _predecessors_fate: object) -> None:
+        if not self.is_held:
+            self.release()
+
+    def release(self) -> None:
+        if self.turn:
+            self.turn.set()
+
+
+def cancelled(sender: int, action: Action) -> list[UUID]:
+    """The keys of the sender's own that `action` cancels by name."""
+    if isinstance(action, CancelMany):
+        return [name.key for name in action.orders if name.sender == sender]
+    return [action.order] if isinstance(action, Cancel) else []
+
+
+class Chains:
+    def __init__(self) -> None:
+        self._unsettled: dict[UUID, ChainLink] = {}
+        self._failed: OrderedDict[UUID, list[UUID]] = OrderedDict()
+        """By the key of a link that placed nothing: the orders of its chain that may still rest."""
+
+    def add(self, key: UUID, link: ChainLink) -> None:
+        if link.predecessor and (before := self._unsettled.get(link.predecessor)):
+            link.turn = asyncio.Event()
+            before.fate.add_done_callback(link.follow)
+        self._unsettled[key] = link
+
+    def settle(self, key: UUID, fate: Outcome | Failure) -> None:
+        link = self._unsettled.pop(key, None)
+        if link and link.predecessor and not (isinstance(fate, Outcome) and isinstance(fate.effect, Placed)):
+            self._failed[key] = self._live_from(link.predecessor) + [key] * isinstance(fate, FateUnknown)
+            if len(self._failed) > _MOST_FAILED:
+                self._failed.popitem(last=False)
+
+    def cancel(self, named: list[UUID]) -> tuple[list[UUID], list[ChainLink]]:
+        """What else to cancel with these keys, and the unsent links that are held until that is done."""
+        orders: list[UUID] = []
+        held: list[ChainLink] = []
+        for key in named:
+            if key in self._unsettled or key in self._failed:
+                orders += [order for order in self._live_from(key) if order != key]
+                for _, link in self._back_from(key):
+                    if link and link.is_waiting() and not link.is_held:
+                        link.is_held = True
+                        held.append(link)
+        return orders, held
+
+    def _live_from(self, newest: UUID) -> list[UUID]:
+        """What may rest or be on its way, of this order and those before it."""
+        live: list[UUID] = []
+        for key, link in self._back_from(newest):
+            if link is None:
+                live += self._failed.get(key, [key])
+            elif link.is_resent or not link.is_waiting():
+                live.append(key)
+        return live
+
+    def _back_from(self, key: UUID) -> Iterator[tuple[UUID, ChainLink | None]]:
+        """The chain back to the first order that has its fate. Callers choose keys, so it may be a loop."""
+        for _ in range(len(self._unsettled) + 1):
+            yield key, (link := self._unsettled.get(key))
+            if link is None or link.predecessor is None:
+                return
+            key = link.predecessor

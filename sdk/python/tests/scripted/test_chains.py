@@ -1,0 +1,55 @@
+"""Orders that replace one another, and the cancels of them."""
+
+import asyncio
+from decimal import Decimal
+from pathlib import Path
+
+from gateway import Json, two_gateways
+
+import tidewater as tw
+
+RAN: Json = {"type": "outcome", "outcome": {"height": 101, "effect": {"type": "done"}}}
+REFUSED: Json = {"type": "refused", "error": {"code": "invalid", "message": "no"}}
+IN_DOUBT: Json = {"type": "in_doubt"}
+
+
+async def chain_of_three(sender: tw.Sender) -> list[tw.Pending]:
+    order = tw.Order(0, "A", "buy", Decimal(1), Decimal(1))
+    first = await sender.submit(tw.Place(order))
+    second = await sender.submit(tw.Replace(first.key, order))
+    return [first, second, await sender.submit(tw.Amend(second.key, order))]
+
+
+async def test_a_replace_never_overtakes_the_order_that_it_replaces(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        for pending in await chain_of_three(sender):
+            # Each link needs a second copy, which the next link would have passed.
+            for verdict in (IN_DOUBT, RAN):
+                assert (await peer.judge(verdict))["key"] == str(pending.key)
+            assert (await pending).height == 101
+
+
+async def test_a_cancel_of_an_unsent_link_cancels_the_one_that_was_sent(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        first, _, third = await chain_of_three(sender)
+        cancel = await sender.submit(tw.Cancel(third.key))
+        assert [(await peer.judge(RAN))["key"] for _ in range(2)] == [str(first.key), str(cancel.key)]
+        # No link goes out while this one is in doubt.
+        for verdict in (IN_DOUBT, RAN):
+            assert (await peer.judge(verdict))["action"] == {"type": "cancel", "order": str(first.key)}
+        assert (await cancel).height == 101
+
+
+async def test_a_cancel_is_not_done_while_an_order_of_its_chain_may_rest(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, peer = await venue.login_alone()
+        first, _, third = await chain_of_three(sender)
+        for verdict in (RAN, REFUSED, RAN):
+            await peer.judge(verdict)
+        await third
+        cancel = await sender.submit(tw.Cancel(third.key))
+        await peer.judge(RAN)
+        assert (await asyncio.wait_for(peer.judge(REFUSED), 50))["action"]["order"] == str(first.key)
+        assert isinstance(await cancel.fate(), tw.FateUnknown)
