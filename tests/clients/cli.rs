@@ -137,3 +137,31 @@ async fn an_operator() {
 fn without_a_venue_it_says_how_to_start_one() {
     assert_says(run(tempfile::tempdir().unwrap().path(), "markets", 2), "tidewater up");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn exit_codes_tell_what_ran() {
+    let venue = Venue::start().await;
+    let ok = |line: &str| run(venue.path(), line, 0);
+    let twice = |line: &str| {
+        let first = ok(line);
+        assert_eq!(ok(&format!("{line} --key {}", key_of(&first))), first);
+        first
+    };
+    twice("grant agent --expires-in 3600");
+    twice("dead-man 3600");
+    let own = twice("place buy 0.1 BTC-PERP 49000 --within-ms 60000");
+    let agents = [49_001, 49_002].map(|price| ok(&format!("place buy 0.1 BTC-PERP {price} --as agent")));
+    let keys = [&own, &agents[0], &agents[1]].map(|said| key_of(said)).join(" ");
+    assert_says(twice(&format!("cancel {keys}")), "orders cancelled: 3");
+    assert_says(ok("orders --json"), r#""orders":[]"#);
+
+    ok("quote BTC-PERP --bids 0.1@49000 --asks 0.1@51000");
+    assert_says(run(venue.path(), "quote BTC-PERP --bids 0.1@49000,0.1@90000", 1), "slots bid 1.");
+
+    ok("keygen bot");
+    ok("mint-agent bot");
+    twice("retire-key bot");
+
+    ok("place buy 0.1 btc-perp 49000");
+    assert_says(run(venue.path(), "operator list-market btc-perp 2000 --tick 1 --lot 1", 1), "already");
+}

@@ -6,11 +6,13 @@ use std::process::ExitCode;
 
 use clap::builder::{PossibleValue, PossibleValuesParser, TypedValueParser};
 use serde::de::DeserializeOwned;
+use tidewater_client::Error;
 use tidewater_config::keys;
 use tidewater_json::{self as json, Action, Decimal, SelfTrade, Side, TimeInForce};
 use tidewater_types::label::Label;
-use tidewater_types::{Key, UnixMillis};
+use tidewater_types::{Fate, Key, UnixMillis};
 
+use super::message::Keyed;
 use super::session::{DEFAULT_TRADER, Venue};
 
 #[derive(clap::Subcommand)]
@@ -206,7 +208,7 @@ pub struct Order {
     #[arg(long, value_parser = word::<SelfTrade>(&["cancel-resting", "cancel-incoming", "cancel-both"]))]
     self_trade: Option<SelfTrade>,
     /// Reject it unless it runs within this many milliseconds
-    #[arg(long, value_name = "MS", conflicts_with = "key")]
+    #[arg(long, value_name = "MS")]
     within_ms: Option<u32>,
     /// Your own name for it, which passes to the order that replaces it
     #[arg(long)]
@@ -286,19 +288,19 @@ impl Command {
 pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
     let Sending { key, venue } = command.sending();
     let (key, session) = (*key, venue.clone().login(DEFAULT_TRADER).await?);
-    let after = |seconds: u32| session.sender.client().now() + u64::from(seconds) * 1000;
-    let made = session.sender.client().now();
+    let key = key.map_or_else(|| Keyed::Fresh(session.sender.client().dated_key()), Keyed::Again);
+    // Times count from the key's, so that the same line with `--key` is the same message.
+    let made = key.key().created();
+    let after = |seconds: u32| made + u64::from(seconds) * 1000;
     let action = match command {
         Command::Place { order, .. } => Action::Place { order: order.describe(made) },
         Command::Cancel { label: Some(label), .. } => Action::CancelLabel { label: json::Label(label) },
         Command::Cancel { orders, sender: None, .. } if orders.len() == 1 => {
             Action::Cancel { order: json::Key(orders[0]) }
         }
-        Command::Cancel { orders, sender, .. } => {
-            let sender = match sender {
-                Some(name) => session.sender_number(&name).await?,
-                None => session.sender.id().0,
-            };
+        Command::Cancel { orders, sender: None, .. } => return session.cancel_each(orders, key).await,
+        Command::Cancel { orders, sender: Some(sender), .. } => {
+            let sender = session.sender_number(&sender).await?;
             let name = |key| json::OrderName { sender, key: json::Key(key) };
             Action::CancelMany { orders: orders.into_iter().map(name).collect() }
         }
@@ -345,7 +347,16 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             let mint = keys::mint(&keys::read(&session.venue.dir.key_file(&agent))?, session.sender.id());
             Action::describe(&mint, &Default::default())?
         }
-        Command::RetireKey { agent, .. } => Action::RetireKey { agent: session.sender_number(&agent).await? },
+        Command::RetireKey { agent, .. } => match (session.sender_number(&agent).await, key) {
+            (Ok(agent), _) => Action::RetireKey { agent },
+            // A key that has been retired can no longer be asked for its number.
+            (Err(error), Keyed::Again(key)) if matches!(error.downcast_ref(), Some(Error::Login(_))) => {
+                let Fate::Ran { outcome, .. } = session.sender.fate(key).await? else { return Err(error) };
+                session.announce_key(key);
+                return Ok(session.report(key, Ok((outcome, Vec::new())), &[]).await);
+            }
+            (Err(error), _) => return Err(error),
+        },
         Command::AddAccount(_) => Action::AddAccount {},
         Command::Transfer { amount, to, on, .. } => {
             Action::Transfer { from: on.account, to, amount: Decimal(amount) }
@@ -354,5 +365,5 @@ pub async fn run(command: Command) -> anyhow::Result<ExitCode> {
             Action::Withdraw { account: on.account, amount: Decimal(amount) }
         }
     };
-    session.send(action, key).await
+    session.send_under(action, key).await
 }

@@ -1,12 +1,15 @@
 //! `tidewater link`: lets clients that were written for Hyperliquid trade an account.
 
+use std::process::ExitCode;
+
 use anyhow::{Context, bail, ensure};
 use serde_json::json;
+use tidewater_client::Failure;
 use tidewater_hyperliquid::{PATH, Token, Wallet};
 use tidewater_types::{AccountId, Action, Effect};
 
 use super::actions::OnAccount;
-use super::session::{DEFAULT_TRADER, Venue};
+use super::session::{DEFAULT_TRADER, UNKNOWN_FATE, Venue};
 use crate::commands::table::{print, remark};
 
 #[derive(clap::Args)]
@@ -17,7 +20,18 @@ pub struct Args {
     venue: Venue,
 }
 
-pub async fn run(Args { on, venue }: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args) -> anyhow::Result<ExitCode> {
+    let Err(error) = link(args).await else { return Ok(ExitCode::SUCCESS) };
+    let code = match error.downcast_ref() {
+        Some(Failure::Unknown) => ExitCode::from(UNKNOWN_FATE),
+        Some(_) => ExitCode::FAILURE,
+        None => return Err(error),
+    };
+    remark(format_args!("{error}. Nobody holds the link's secrets, so make another"));
+    Ok(code)
+}
+
+async fn link(Args { on, venue }: Args) -> anyhow::Result<()> {
     let (session, account) = (venue.login(DEFAULT_TRADER).await?, AccountId(on.account));
     let owner =
         session.sender.account(account).await.with_context(|| format!("reading account {account}"))?.owner;

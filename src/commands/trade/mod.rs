@@ -5,6 +5,7 @@ mod history;
 mod key_files;
 mod link;
 mod market;
+mod message;
 mod operator;
 mod session;
 mod show;
@@ -46,7 +47,7 @@ pub fn run(command: Command) -> anyhow::Result<ExitCode> {
             Command::Action(command) => actions::run(command).await,
             Command::View(command) => views::run(command).await.map(|()| ExitCode::SUCCESS),
             Command::Operator { command, sending } => operator::run(command, sending).await,
-            Command::Link(args) => link::run(args).await.map(|()| ExitCode::SUCCESS),
+            Command::Link(args) => link::run(args).await,
             Command::Keygen { name, dir } => {
                 let (key, path) = (keys::generate(), dir.key_file(&name));
                 keys::write(&path, &key)?;

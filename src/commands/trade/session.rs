@@ -1,24 +1,19 @@
-//! Finds the venue and the user's key, logs in, and sends one message.
+//! Finds the venue and the user's key, and logs in.
 
 use std::path::PathBuf;
-use std::process::ExitCode;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use serde_json::json;
-use tidewater_client::{Client, Endpoint, Error, Failure, Options, Sender};
+use tidewater_client::{Client, Endpoint, Error, Options, Sender};
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_json as json;
+use tidewater_types::PublicKey;
 use tidewater_types::admin::{AdminAnswer, AdminQuery, SenderView};
 use tidewater_types::client::NOT_REGISTERED;
-use tidewater_types::detail::Detail;
 use tidewater_types::query::QueryError;
 use tidewater_types::units::Catalog;
-use tidewater_types::{Effect, Key, Outcome, PublicKey};
 
 use super::key_files;
-use super::show::detail_lines;
-use crate::commands::table::{announce, remark};
 
 /// The first demo key that `tidewater up` makes.
 pub const DEFAULT_TRADER: &str = "alice";
@@ -196,53 +191,6 @@ impl Session {
             self.sender.markets().await?.into_iter().map(|market| market.spec).collect();
         catalog.is_current = true;
         Ok(catalog)
-    }
-
-    /// Sends a message and prints its fate. The exit code is 0 if it did what was asked.
-    pub async fn send(&self, action: json::Action, key: Option<Key>) -> anyhow::Result<ExitCode> {
-        let symbols = action.priced_symbols();
-        let action = self.translate(|catalog| action.resolve(catalog)).await?;
-        let pending = match key {
-            Some(key) => self.sender.resubmit(key, action).await,
-            None => self.sender.submit(action).await,
-        };
-        let key = json::Key(pending.key());
-        if !self.venue.json {
-            // Before the wait, so that a user who gives up can still look the key up.
-            announce(format_args!("key {}", key.0));
-        }
-        let fate = self.sender.explained(pending).await;
-        match &fate {
-            Ok((outcome, details)) => self.print_outcome(key, *outcome, details, &symbols).await,
-            Err(failure) if self.venue.json => {
-                announce(json!({ "key": key, "failure": failure.to_string() }))
-            }
-            Err(failure) => announce(failure),
-        }
-        Ok(match fate {
-            Ok((outcome, _)) if !matches!(outcome.effect, Effect::Rejected(_)) => ExitCode::SUCCESS,
-            Err(Failure::Unknown) => ExitCode::from(UNKNOWN_FATE),
-            _ => ExitCode::FAILURE,
-        })
-    }
-
-    async fn print_outcome(&self, key: json::Key, outcome: Outcome, details: &[Detail], symbols: &[String]) {
-        let describe = |catalog: &_| {
-            let mut described = json::Outcome::describe(outcome, catalog)?;
-            described.explain(details, symbols, catalog).map(|()| described)
-        };
-        match self.translate(describe).await {
-            Ok(outcome) if self.venue.json => announce(json!({ "key": key, "outcome": outcome })),
-            Ok(outcome) => {
-                announce(format_args!("block {}: {}", outcome.height, explain(&outcome.effect)));
-                outcome.details.into_iter().flat_map(|details| detail_lines(*details)).for_each(announce);
-            }
-            // Not an error, whose exit code would say that nothing was sent.
-            Err(error) => remark(format_args!(
-                "{} ran in block {}, and its sizes cannot be shown: {error}",
-                key.0, outcome.height
-            )),
-        }
     }
 }
 
