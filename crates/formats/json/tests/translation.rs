@@ -101,7 +101,7 @@ fn a_mistake_in_an_order_is_named() {
         ("price", json!(100.5), "decimal string"),
         ("price", Value::Null, "takes a price"),
         ("size", json!("0.0001"), "lot, 0.001"),
-        ("market", json!("m0"), "no market \"m0\""),
+        ("market", json!("m 0"), "no market \"m 0\""),
         ("side", json!("long"), "`buy` or `sell`"),
         ("time_in_force", json!("market"), "max_slippage_bps and no price"),
         ("reduceOnly", json!(true), "unknown field `reduceOnly`"),
