@@ -204,10 +204,11 @@ impl Executor {
 
     fn seal(&mut self, now_us: Micros) -> Result<BlockHeader, Halt> {
         let (parent, retired_until) = (self.runner.anchor.height, self.runner.retired_until());
-        let (block, replay) =
+        let (mut block, mut replay) =
             self.runner.seal(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
+        self.given.check(&mut self.runner.engine, &mut block, &self.history)?;
         let header = block.header;
-        self.given.check(header, &self.history)?;
+        replay.header = header;
         if header.height.epoch() > parent.epoch() {
             self.history.begin_epoch(&mut *self.disk, header.height, retired_until)?;
         }

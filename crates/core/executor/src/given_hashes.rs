@@ -12,7 +12,8 @@ use std::io;
 
 use borsh::BorshDeserialize;
 use tidewater_archive::Kind;
-use tidewater_types::block::BlockHeader;
+use tidewater_engine::Engine;
+use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, SECTOR_BYTES, Ticket};
 use tidewater_types::machine::Halt;
 use tidewater_types::{Height, Micros, codec};
@@ -50,14 +51,21 @@ impl GivenHashes {
         Self { disk: disk.second_queue(), slots, has_file, unwritten: BTreeSet::new(), written: (0, 0) }
     }
 
-    /// Call before anything of a new block is stored or served.
-    pub fn check(&mut self, header: BlockHeader, history: &History) -> Result<(), Halt> {
+    /// Call before anything of a new block is stored or served. Where old rules left a choice, `engine` first makes
+    /// `block` the one that was archived.
+    pub fn check(&mut self, engine: &mut Engine, block: &mut Block, history: &History) -> Result<(), Halt> {
+        // A block of another epoch with the same number has been undone.
+        let archived = archived(block.header.height, history).filter(|it| it.height == block.header.height);
+        if let Some(known) = archived.filter(|&known| known != block.header) {
+            let whole = history.archive().block(known.height).ok();
+            engine.conform(block, &known, whole.as_ref().map(|it| &it.body[..]));
+        }
+        let header = block.header;
         let (height, digest) = (header.height, header.digest());
         let made: Slot = (height, *digest.0.first_chunk().expect("32 bytes"));
         let place = height.number() as usize % self.slots.len();
         let served = self.slots[place];
-        // A block of another epoch with the same number has been undone.
-        let given = match archived(height, history).filter(|archived| archived.height == height) {
+        let given = match archived {
             Some(archived) if archived != header => Some("archived"),
             _ if served.0 == height && served != made => Some("served"),
             _ => None,

@@ -72,7 +72,7 @@ pub struct World {
     /// For the next node to start.
     pub set_aside: Option<Box<dyn SetAside>>,
     set_back_ms: u64,
-    next: Anchor,
+    pub next: Anchor,
     links: BTreeSet<(NodeId, NodeId)>,
     dials: BTreeSet<(NodeId, NodeId)>,
     wire: VecDeque<(NodeId, NodeId, Message)>,
