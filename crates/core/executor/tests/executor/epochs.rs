@@ -109,8 +109,8 @@ fn an_archive_that_was_long_away_takes_all_back_if_only_the_clock_was_set() {
     assert!(matches!(told, query::Answer::Block(_)), "{told:?}");
 }
 
-#[test]
-fn what_cannot_be_shown_to_be_true_stays_aside() {
+/// The oldest block of an archive that stayed away after a restore, until no node had the blocks around the fork.
+fn oldest_after_a_long_absence() -> u64 {
     let (mut world, _) = venue_with_an_archive();
     let backup = back_up(&mut world);
     world.trade_ms(2_000, 1);
@@ -119,7 +119,18 @@ fn what_cannot_be_shown_to_be_true_stays_aside() {
     world.trade_ms(30_000, 20);
     start_archive(&mut world, Some(former));
     world.run_ms(3_000);
-    assert!(oldest_input(&world, ARCHIVE) > 2_700);
+    oldest_input(&world, ARCHIVE)
+}
+
+#[test]
+fn what_cannot_be_shown_to_be_true_stays_aside() {
+    assert!(oldest_after_a_long_absence() > 2_700);
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing records where a restore forked")]
+fn known_issue_an_archive_that_was_long_away_takes_back_what_a_restore_did_not_undo() {
+    assert_eq!(oldest_after_a_long_absence(), 1, "known issue: nothing records where a restore forked");
 }
 
 #[test]
