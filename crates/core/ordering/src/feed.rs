@@ -23,7 +23,7 @@ pub struct Feed {
     told_newest: bool,
     executed: u64,
     snapshot: Stored,
-    has_reported: bool,
+    reported: Option<u64>,
     disk_low: bool,
     /// When each run of anchors that the executor has yet to finish was committed.
     unexecuted: VecDeque<(u64, Micros)>,
@@ -41,12 +41,13 @@ impl Feed {
 
     pub fn record(&mut self, index: u64, snapshot: Stored, disk_low: bool) {
         (self.executed, self.snapshot, self.disk_low) = (index, snapshot, disk_low);
-        self.has_reported = true;
+        self.reported = Some(index);
         while self.unexecuted.pop_front_if(|(last, _)| *last <= index).is_some() {}
     }
 
-    pub fn has_reported(&self) -> bool {
-        self.has_reported
+    /// The anchor that the executor last said it had run.
+    pub fn reported(&self) -> Option<u64> {
+        self.reported
     }
 
     pub fn is_disk_low(&self) -> bool {

@@ -14,6 +14,7 @@ use tidewater_types::{Micros, REPLICAS, ReplicaId, UnixMillis};
 
 use crate::deadline::Deadline;
 use crate::load::spare_factor;
+use crate::outage;
 use crate::overlap::Overlap;
 use crate::view::View;
 
@@ -36,6 +37,8 @@ pub struct Leader {
     deadline: Deadline,
     successors: [ReplicaId; REPLICAS],
     proposed_us: Option<Micros>,
+    /// How much of the open block passed while the venue was starting. Its watermarks get their time after that.
+    starting_us: Micros,
 }
 
 impl Leader {
@@ -60,6 +63,7 @@ impl Leader {
             is_first: true,
             successors: successors(now_us, view),
             proposed_us: None,
+            starting_us: 0,
         }
     }
 
@@ -91,7 +95,7 @@ impl Leader {
 
     /// When time alone may next make for an anchor.
     pub fn wake_us(&self, now_us: Micros, view: &View) -> Micros {
-        let (timers, sealed_us) = (&view.timers, self.sequencer.sealed_us());
+        let (timers, sealed_us) = (&view.timers, self.sequencer.sealed_us() + self.starting_us);
         let times_us = [
             self.proposed_us.unwrap_or(0) + timers.pace_us,
             if self.overlap.is_holding() { now_us + timers.pace_us } else { 0 },
@@ -140,24 +144,28 @@ impl Leader {
         let cancels = &self.overlap.advance(now_us, view, &linked, pressure, overdue);
         let load = self.load(pressure, view);
         let capacity = self.capacity.step(now_us, load);
-        let longest_block_us =
-            self.deadline.longest_block_us(now_us.saturating_sub(self.sequencer.sealed_us()), view);
+        let age_us = now_us.saturating_sub(self.sequencer.sealed_us());
+        let is_starting = outage::is_starting(now_us, view);
+        self.starting_us = if is_starting { age_us } else { self.starting_us };
+        let is_held = is_starting || outage::would_be_hidden(now_us, time, view);
+        let added_us = if is_held { age_us } else { self.starting_us };
+        let longest_block_us = self.deadline.longest_block_us(age_us - self.starting_us, view);
         let constants = Constants {
             overlap: view.overlaps(),
             passes_heavy: self.overlap.is_overloaded(),
             lane_patience_us: timers.lane_patience_us,
-            shortest_block_us: timers.shortest_block_us.min(longest_block_us),
-            idle_block_us: timers.idle_block_us.min(longest_block_us),
-            longest_block_us,
+            shortest_block_us: added_us + timers.shortest_block_us.min(longest_block_us),
+            idle_block_us: added_us + timers.idle_block_us.min(longest_block_us),
+            longest_block_us: added_us + longest_block_us,
             outage_us: view.outage_us,
         };
         let choices = Choices { time, constants, successors: self.successors, capacity, cancels };
         let mut sequencer = self.sequencer.clone();
         let anchor = sequencer.next(parent, &history, own, &linked, choices);
         let gist = |it: &Anchor| (it.height, it.members, it.start, it.rules);
-        // A cold start seals nothing, and must still show that its anchors commit.
-        let is_recent =
-            |proposed_us| anchor.start == Start::Warm || now_us < proposed_us + timers.idle_block_us;
+        // A leader that seals nothing, as in a cold start, must still show that its anchors commit.
+        let seals = anchor.start == Start::Warm && added_us == 0;
+        let is_recent = |proposed_us| seals || now_us < proposed_us + timers.idle_block_us;
         if self.proposed_us.is_some_and(is_recent)
             && anchor.cut == parent.cut
             && gist(&anchor) == gist(parent)
@@ -175,7 +183,7 @@ impl Leader {
         if self.is_first {
             let trailing_ms = anchor.time.saturating_sub(anchor.seal.complete);
             tracing::debug!(height = anchor.height.0, trailing_ms, absent = ?anchor.absent, timers.round_trip_us, "sealing");
-            (self.writer, self.written) = Default::default();
+            (self.writer, self.written, self.starting_us) = Default::default();
             (self.successors, self.deadline) = (successors(now_us, view), Deadline::new(view));
         }
         Some(Arc::new(Anchor { proof, ..anchor }))

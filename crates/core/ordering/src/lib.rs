@@ -50,6 +50,7 @@ mod history;
 mod holdings;
 mod leader;
 mod load;
+mod outage;
 mod overlap;
 mod pacer;
 mod peers;

@@ -436,12 +436,14 @@ impl Machine for Primary {
         self.rejoin()?;
         self.salvage(now_us);
         let floor = self.snapshot_needed();
-        let trading = self.is_trading();
+        self.watch_for_outages(now_us);
+        // However few anchors an executor has left to run, it may have given their outcomes before it restarted.
+        let replayed = self.has_replayed();
+        let trading = self.is_trading() && replayed;
         while let Some(message) = self.feed.next(now_us, &self.view, floor, trading) {
             out.send(NodeId::Executor(self.view.me), message);
         }
         // A replay after a restart is no sign of load, and no gateway waits for it.
-        let replayed = self.joined.as_ref().is_some_and(|joined| self.feed.executed() >= joined.id.index);
         self.view.load.note_backlog(now_us, self.feed.backlog_us(now_us).filter(|_| replayed));
         self.elect(now_us, out);
         let mut wake_us = self.speak(now, out);

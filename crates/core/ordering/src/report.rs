@@ -5,6 +5,7 @@ use tidewater_types::machine::Status;
 use tidewater_types::{Micros, QUORUM, REPLICAS, Shard};
 
 use crate::primary::{Primary, Role};
+use crate::{outage, stranded};
 
 /// Far longer than a busy worker keeps its primary waiting.
 const WORKER_SILENCE_US: Micros = 1_000_000;
@@ -69,6 +70,12 @@ impl Primary {
                  once four replicas are in reach, and every worker and executor of those in reach runs"
             ));
         }
+        if let Some(workers) = stranded::awaited_workers(now_us, view) {
+            return Some(format!(
+                "{workers} to start. Only their replicas voted for the newest anchors, so they may hold the only copies \
+                 of batches that were committed"
+            ));
+        }
         if self.election.suspects(now_us, view) {
             let standings = others.map(|it| it.standing).chain([view.standing]);
             let count = |standing| standings.clone().filter(|&other| other == standing).count();
@@ -89,6 +96,9 @@ impl Primary {
             ));
         }
         let lacks_snapshot = self.feed.snapshot() < self.snapshot_needed();
+        if view.standing == Standing::Active && outage::is_starting(now_us, view) {
+            return Some("an executor that has caught up, and four workers of each shard".into());
+        }
         if view.standing == Standing::Active {
             return lacks_snapshot
                 .then(|| "a snapshot that covers what its workers or its peers have dropped".into());

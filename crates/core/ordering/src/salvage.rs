@@ -70,7 +70,7 @@ impl Primary {
             self.view.holdings.follow(&self.view.chain);
         }
         let others = self.view.peers.heard(now_us).map(|it| (it.gossip.has_executor, it.gossip.snapshot));
-        let mut snapshots = others.chain([(self.feed.has_reported(), own)]);
+        let mut snapshots = others.chain([(self.feed.reported().is_some(), own)]);
         snapshots.all(|(is_known, index)| is_known && index <= self.view.chain.committed().id.index)
     }
 

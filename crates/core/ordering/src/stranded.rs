@@ -11,8 +11,10 @@
 //! takes back that vote and all later ones. It then takes a new incarnation, and counts as a replica with a
 //! damaged disk.
 
-use tidewater_types::Micros;
+use tidewater_dag::quorum_reaches;
 use tidewater_types::batch::Tip;
+use tidewater_types::dag::Standing;
+use tidewater_types::{Micros, NodeId, QUORUM, REPLICAS, Shard};
 
 use crate::view::View;
 
@@ -32,4 +34,21 @@ pub fn first(now_us: Micros, view: &View) -> Option<u64> {
             .filter(|(lane, _)| running.contains(&lane.shard) && !on_trust.contains(lane));
         lost.any(|(lane, tip)| !held_elsewhere(lane, tip)).then_some(anchor.id.index)
     })
+}
+
+/// The workers that are down, and whose replicas have votes that hold a cold start up. Those anchors may have been
+/// committed with two replicas that now have old disks, so nobody may drop them.
+pub fn awaited_workers(now_us: Micros, view: &View) -> Option<String> {
+    let own = view.holdings.incarnations(view.me, &view.chain.tip().cut, 0);
+    let others = view.peers.heard(now_us).map(|it| (it.author, it.vote, &it.workers));
+    let replicas = others.chain([(view.me, view.ballot().vote, &own)]);
+    let is_cold = view.standing != Standing::Active
+        && view.peers.active(now_us).count() < QUORUM
+        && replicas.clone().count() >= REPLICAS - 1;
+    let shared = quorum_reaches(replicas.clone().map(|(_, vote, _)| vote)).filter(|_| is_cold)?;
+    let down = replicas.filter(|&(_, vote, _)| vote > shared).flat_map(|(replica, _, workers)| {
+        let shards = (0..).zip(workers).filter(|(_, run)| run.0 == 0);
+        shards.map(move |(shard, _)| NodeId::Worker(replica, Shard(shard)).to_string())
+    });
+    Some(Vec::from_iter(down).join(" or ")).filter(|names| !names.is_empty())
 }

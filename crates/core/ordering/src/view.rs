@@ -12,6 +12,7 @@ use crate::commits::{Commits, round_trip_us};
 use crate::history::History;
 use crate::holdings::Holdings;
 use crate::load::Load;
+use crate::outage::Outage;
 use crate::peers::Peers;
 use crate::quorum::{Ballot, commits};
 use crate::stalls::Stalls;
@@ -29,6 +30,7 @@ pub struct View {
     pub timers: Timers,
     /// A longer gap between blocks is an outage. Only slow links and disks at four replicas excuse one.
     pub outage_us: Micros,
+    pub outage: Outage,
     pub commits: Commits,
     pub stalls: Stalls,
     /// How long this replica's disks take to sync: the primary's, or the quickest worker's if that is longer.
@@ -62,6 +64,7 @@ impl View {
             waits_for_disks: false,
             timers,
             outage_us: timers.outage_us(),
+            outage: Outage::default(),
             commits: Commits::new(0, &chain),
             stalls: Stalls::default(),
             sync_us: 0,

@@ -126,6 +126,8 @@ pub struct Gossip {
     pub has_executor: bool,
     /// All its workers run.
     pub has_workers: bool,
+    /// Since it started, it has yet to see its executor catch up while each shard has four workers.
+    pub is_starting: bool,
     pub pressure: Pressure,
     /// A recent block and the hash of its header.
     pub checkpoint: (Height, Digest),

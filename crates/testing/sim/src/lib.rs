@@ -51,9 +51,9 @@
 //!
 //! | part | faults |
 //! |---|---|
-//! | Processes | Kills, pauses, power cuts of any part or of everything, replicas lost for good |
+//! | Processes | Kills, pauses, power cuts of any part or of everything, workers that start late, replicas lost for good |
 //! | Links | Jitter, lag, cuts one way or both, resets that lose what is in flight, late messages from dead processes |
-//! | Disks | Slow, full, wiped, rolled back or damaged; writes torn or lost at a crash |
+//! | Disks | Slow, full, wiped or rolled back; damaged bytes and headers; files lost, emptied, zeroed or cut short; writes torn or lost at a crash |
 //! | Clocks | Wrong by up to an hour |
 //!
 //! The ambushes include an anchor whose batches are lost with two workers' disks, a cut-off replica with the

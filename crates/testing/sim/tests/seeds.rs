@@ -79,6 +79,16 @@ fn a_cold_start_by_six_waits_for_no_seal() {
 }
 
 #[test]
+fn a_venue_whose_workers_start_late_answers_nothing_from_the_past_and_sees_the_outage() {
+    assert_all_pass(0..12, |seed| run_ambush(Ambush::StartEveryWorkerLate, seed));
+}
+
+#[test]
+fn seals_that_commit_late_do_not_hide_an_outage() {
+    assert_all_pass(0..12, |seed| run_ambush(Ambush::FreezeFourFollowers, seed));
+}
+
+#[test]
 fn a_quorum_that_meets_only_at_a_hub_serves() {
     assert_all_pass(0..12, |seed| run_ambush(Ambush::LeaveOnlyAHub, seed));
 }
@@ -91,12 +101,14 @@ fn a_takeover_on_slow_disks_ends_within_five_seconds_and_breaks_nothing_but_stal
     }
 }
 
+/// About one seed in four shows it, so no reshuffling of them hides it.
 #[test]
-#[ignore = "known to fail: the takeover's three syncs can make one gap too long"]
-fn a_takeover_on_slow_disks_keeps_every_promise() {
-    for seed in 0..50 {
+#[should_panic(expected = "known issue: a takeover on slow disks breaks `stalled`")]
+fn known_issue_a_takeover_on_slow_disks_keeps_every_promise() {
+    for seed in 0..100 {
         let outcome = run_ambush(Ambush::SlowTheDisksAndKill, seed);
-        assert!(outcome.failure.is_none(), "{outcome}");
+        let is_stalled = outcome.failure.as_ref().is_some_and(|failure| failure.contains("stalled"));
+        assert!(!is_stalled, "known issue: a takeover on slow disks breaks `stalled`\n{outcome}");
     }
 }
 

@@ -6,6 +6,7 @@ mod cold_start;
 mod holes;
 mod hub;
 mod mild;
+mod outages;
 mod sick;
 mod siege;
 mod storm;

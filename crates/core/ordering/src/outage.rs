@@ -1,0 +1,89 @@
+//! Makes the gap between two seals show an outage as clients saw it. The engine reopens for makers by that gap, and
+//! knows only when seals were written, not when they committed or ran.
+//!
+//! | the leader seals nothing | because |
+//! |---|---|
+//! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers |
+//! | While a seal of its own waits, and nothing commits | Those seals would fill the gap in afterwards |
+//! | After an outage, for one long block at most | A seal that was written as it began has made the gap too short |
+
+use tidewater_types::dag::Standing;
+use tidewater_types::{Height, Micros, QUORUM, UnixMillis};
+
+use crate::primary::Primary;
+use crate::view::View;
+
+pub struct Outage {
+    /// Since this primary started, it has yet to see its executor catch up while each shard has four workers.
+    pub is_starting: bool,
+    /// The newest committed block, and when it committed here.
+    newest: Option<(Height, Micros)>,
+    /// The last gap between two such commits that was long enough for an outage, and when it ended.
+    last: (Micros, Micros),
+}
+
+impl Default for Outage {
+    fn default() -> Self {
+        Self { is_starting: true, newest: None, last: (0, 0) }
+    }
+}
+
+impl Primary {
+    /// Whether the executor has run all that was committed before this replica started.
+    pub(crate) fn has_replayed(&self) -> bool {
+        self.joined.as_ref().is_some_and(|joined| self.feed.reported() >= Some(joined.id.index))
+    }
+
+    pub(crate) fn watch_for_outages(&mut self, now_us: Micros) {
+        let view = &self.view;
+        let has_quorum = |shard: usize| {
+            let own = view.holdings.heard_since(0).any(|it| usize::from(it.0) == shard);
+            view.peers.heard(now_us).filter(|it| it.workers[shard].0 != 0).count() + usize::from(own)
+                >= QUORUM
+        };
+        let is_starting = view.outage.is_starting
+            && !(view.standing == Standing::Active
+                && self.has_replayed()
+                && (0..view.layout.shards.into()).all(has_quorum));
+        let height = view.chain.committed().height;
+        let (limit_us, outage) = (limit_us(view), &mut self.view.outage);
+        outage.is_starting = is_starting;
+        if let Some((_, at_us)) = outage.newest.take_if(|(newest, _)| *newest != height)
+            && now_us - at_us > limit_us
+        {
+            outage.last = (now_us - at_us, now_us);
+        }
+        outage.newest.get_or_insert((height, now_us));
+    }
+}
+
+/// A longer gap is an outage. A pause itself makes links seem slow, so this goes by the last seal.
+fn limit_us(view: &View) -> Micros {
+    1_000 * Micros::from(view.chain.committed().seal.outage_ms)
+}
+
+/// Whether no replica in reach could yet take a cancel and answer it.
+pub fn is_starting(now_us: Micros, view: &View) -> bool {
+    view.outage.is_starting && view.peers.heard(now_us).all(|it| it.gossip.is_starting)
+}
+
+/// Whether a seal at `time` would make an outage look shorter than it is.
+pub fn would_be_hidden(now_us: Micros, time: UnixMillis, view: &View) -> bool {
+    let (chain, timers) = (&view.chain, &view.timers);
+    let Some((_, committed_us)) = view.outage.newest else { return false };
+    let (tip, is_waiting) = (chain.tip(), chain.tip().height != chain.committed().height);
+    let last_seal = || {
+        let block = (0..=tip.id.index).rev().map_while(|index| chain.get(index));
+        block.take_while(|anchor| anchor.height == tip.height).last().unwrap_or(tip)
+    };
+    let is_stuck = view.commits.waited_us(now_us, 0, timers) > timers.absence_us + 2 * timers.round_trip_us;
+    if is_waiting && is_stuck && last_seal().id.term == chain.term() {
+        return true;
+    }
+    let (gap_us, ended_us) = view.outage.last;
+    let running_us = if is_waiting { now_us - committed_us } else { 0 };
+    let seen_us = running_us.max(if now_us < ended_us + timers.longest_block_us { gap_us } else { 0 });
+    // A much shorter gap means that only this replica was out of touch.
+    seen_us > limit_us(view)
+        && (limit_us(view) / 2..seen_us).contains(&(1_000 * time.saturating_sub(last_seal().time)))
+}
