@@ -117,6 +117,22 @@ fn slow_links_that_deliver_in_lumps_do_not_stop_the_venue() {
     assert_all_pass(0..12, |seed| run_ambush(Ambush::SlowTheLinksIntoLumps, seed));
 }
 
+/// About one seed in fifty shows it. The run ends at the first.
+#[test]
+#[should_panic(expected = "known issue: a takeover on links that deliver in lumps can take over 5 s")]
+fn known_issue_slow_links_that_deliver_in_lumps_never_stop_the_venue_for_five_seconds() {
+    let mut stopped = None;
+    run_many_of(
+        |seed| run_ambush(Ambush::SlowTheLinksIntoLumps, seed),
+        12..1_000,
+        |outcome| {
+            stopped = outcome.failure.filter(|failure| failure.starts_with("no block for 5 s"));
+            stopped.is_none()
+        },
+    );
+    assert!(stopped.is_none(), "known issue: a takeover on links that deliver in lumps can take over 5 s");
+}
+
 #[test]
 fn a_seed_replays_exactly() {
     for seed in [0, 2, 5, 11, 12, 13] {

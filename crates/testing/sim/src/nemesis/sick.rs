@@ -98,9 +98,12 @@ impl Nemesis {
                 self.kill(world, &leader, Disk::Kept, false, 2 * TAKEOVER_US);
                 world.run_for(TAKEOVER_US / 2)?;
             }
+            // Blocks whose votes were on their way as the links slowed prove nothing.
+            let draining_us = if turn == 0 { 3 * delay_us } else { 0 };
+            world.run_for(draining_us)?;
             let before = world.witness.newest.height;
-            world.run_for(TAKEOVER_US)?;
-            if world.witness.newest.height.0 <= before.0 + u64::from(turn == 0) {
+            world.run_for(TAKEOVER_US - draining_us)?;
+            if world.witness.newest.height <= before {
                 return Err("no block for 5 s, with every link slow".into());
             }
         }
