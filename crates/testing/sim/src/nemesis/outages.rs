@@ -48,6 +48,14 @@ impl Nemesis {
         self.compare_gaps(world, |_| Ok(()))
     }
 
+    /// The primaries go on sealing blocks that nobody runs.
+    pub(super) fn freeze_every_executor(&mut self, world: &mut World) -> Result<(), Failure> {
+        let executors =
+            Target::of(world, "the executors".into(), |node| matches!(node.id, NodeId::Executor(_)));
+        self.pause(world, &executors, 3000 * MS);
+        self.compare_gaps(world, |_| Ok(()))
+    }
+
     /// Runs until well after the faults, with `check` at each step. The longest gap in which no executor made a block,
     /// if it is an outage, must show in the blocks' times.
     fn compare_gaps(
