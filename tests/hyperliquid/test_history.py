@@ -44,6 +44,36 @@ def test_all_fills_of_a_large_block_can_be_read(link: Link, other: Link) -> None
     assert link.info.user_fills(link.address) == page[::-1][:2_000]
 
 
+def test_an_order_is_shown_as_its_channel_last_showed_it(link: Link, other: Link) -> None:
+    other.rest(False, 0.002, 50_100)
+    link.exchange.order("BTC", True, 0.002, 50_100, IOC)
+    socket = link.socket()
+    socket.send(json.dumps({"method": "subscribe", "subscription": {"type": "orderUpdates", "user": link.address}}))
+    assert json.loads(socket.recv())["channel"] == "subscriptionResponse"
+
+    oid = link.rest(False, 0.005, 50_200, reduce_only=True)
+    for wanted in [("open", "0.002", "0.002"), ("open", "0.001", "0.002"), ("filled", "0", "0.002")]:
+        [update] = json.loads(socket.recv())["data"]
+        assert (update["status"], update["order"]["sz"], update["order"]["origSz"]) == wanted
+        assert link.info.query_order_by_oid(link.address, oid)["order"] == update == link.info.historical_orders(link.address)[0]
+        other.exchange.order("BTC", True, 0.001, 50_200, IOC)
+
+
+def test_an_old_order_that_has_just_filled_is_in_the_history(link: Link, other: Link) -> None:
+    oid = link.rest(True, 0.001, 49_000)
+    rest_many(link, 3_001, 48_000)
+    other.exchange.order("BTC", False, 0.001, 49_000, IOC)
+    assert [it["order"]["oid"] for it in link.info.historical_orders(link.address) if it["status"] == "filled"] == [oid]
+
+
+@pytest.mark.xfail(strict=True, reason="known issue: the history is indexed by when an order was placed")
+def test_known_issue_an_old_order_that_has_just_been_cancelled_is_in_the_history(link: Link) -> None:
+    oid = link.rest(True, 0.001, 49_000)
+    rest_many(link, 3_001, 48_000)
+    link.exchange.cancel("BTC", oid)
+    assert oid in [it["order"]["oid"] for it in link.info.historical_orders(link.address)]
+
+
 def test_an_option_that_is_not_offered_is_refused(link: Link) -> None:
     for kind, option in [
         ("clearinghouseState", {"dex": "other"}),
@@ -58,5 +88,5 @@ def test_an_option_that_is_not_offered_is_refused(link: Link) -> None:
 
 @pytest.mark.xfail(strict=True, reason="known issue: the venue does not publish how many orders make up a level")
 def test_known_issue_a_level_counts_its_orders(link: Link) -> None:
-    rest_many(link, 2, 49_000)
+    rest_many(link, 2, 49_900)
     assert link.info.l2_snapshot("BTC")["levels"][0][0]["n"] == 2

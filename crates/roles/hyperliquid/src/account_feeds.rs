@@ -7,8 +7,8 @@ use axum::extract::ws::Utf8Bytes;
 use serde_json::json;
 use tidewater_types::block::{OrderRef, Record};
 use tidewater_types::client::{Topic, Update};
-use tidewater_types::orders::Quoted;
-use tidewater_types::query::past::OrderStatus;
+use tidewater_types::orders::{Predecessor, Quoted};
+use tidewater_types::query::past::{OrderStatus, Page};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{Action, Effect, Height, Size};
 use tokio::time::sleep;
@@ -17,6 +17,7 @@ use crate::accounts::Account;
 use crate::channel::unpack;
 use crate::failure::{Failure, Result};
 use crate::feed::Feed;
+use crate::history::shown;
 use crate::http::Caller;
 use crate::shapes::Standing;
 use crate::socket::{Outbox, RESUME_AFTER, error, message};
@@ -55,13 +56,15 @@ impl Private {
                 }
             }
             Self::Fills => {
-                let mut fills = account.recent_fills().await?;
+                let Page { rows: mut fills, more, incomplete } = account.recent_fills().await?;
                 fills.retain(|row| row.cursor.height <= height);
                 fills.reverse();
                 let fills = account.show_fills(fills).await?;
                 let user = account.link.token.wallet;
-                snapshot =
-                    Some(message("userFills", &json!({ "isSnapshot": true, "user": user, "fills": fills })));
+                snapshot = Some(message(
+                    "userFills",
+                    &json!({ "isSnapshot": true, "user": user, "fills": fills, "incomplete": incomplete && !more }),
+                ));
             }
             Self::Events => {}
         }
@@ -119,9 +122,20 @@ impl Follower {
         let coins = self.account.coins(traded).await?;
         let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
         let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
+        let mut amended = HashMap::new();
+        for record in records {
+            // No record says what an amendment has inherited, and so whether one that did not rest is complete.
+            if let Record::Ran { entry, effect: Effect::Placed { resting: Size(0), .. }, .. } = record
+                && let Some(Predecessor::Amend(_)) = entry.action.predecessor()
+            {
+                let name = OrderRef { sender: entry.sender, key: entry.key };
+                amended.extend(self.account.order(name).await?.map(|state| (name, shown(state))));
+            }
+        }
         let changes = self.open.apply(height, records).into_iter();
         let updates: Vec<_> = changes
-            .filter_map(|(order, status)| self.account.update(&coins, &(order, status, time)).ok())
+            .map(|(order, status)| amended.remove(&order.name).unwrap_or((order, status, time)))
+            .filter_map(|change| self.account.update(&coins, &change).ok())
             .collect();
         Ok((!updates.is_empty()).then(|| message("orderUpdates", &updates)))
     }
@@ -153,15 +167,17 @@ impl Open {
                 Record::Ran { ref entry, effect, .. } if let Some(order) = entry.action.order() => {
                     let name = OrderRef { sender: entry.sender, key: entry.key };
                     let label = labelled.filter(|(of, _)| *of == name).map(|(_, label)| label);
-                    Some(self.place(Standing::of(name, order, Size(0), label), effect))
+                    Some(self.place(Standing::of(name, order, label), effect))
                 }
                 Record::Quoted(Quoted { name, ref order, rejection }) => {
                     let rested =
                         Effect::Placed { market: order.market, filled: Size(0), resting: order.size };
-                    Some(self.place(
-                        Standing::of(name, order, Size(0), None),
-                        rejection.map_or(rested, Effect::Rejected),
-                    ))
+                    Some(
+                        self.place(
+                            Standing::of(name, order, None),
+                            rejection.map_or(rested, Effect::Rejected),
+                        ),
+                    )
                 }
                 Record::Ran { ref entry, effect: Effect::Cancelled { .. }, .. }
                     if let Action::Cancel { order: key } = entry.action =>
@@ -186,7 +202,7 @@ impl Open {
     fn place(&mut self, mut order: Standing, effect: Effect) -> (Standing, OrderStatus) {
         let status = match effect {
             Effect::Placed { filled, resting: resting @ Size(1..), .. } => {
-                (order.size, order.unfilled) = (Size(filled.0 + resting.0), resting);
+                order = order.with(filled, resting);
                 self.0.insert(order.name, (order, Height(0)));
                 OrderStatus::Open
             }

@@ -36,6 +36,8 @@ pub(crate) use unpack;
 pub const PING_EVERY: Duration = Duration::from_secs(1);
 /// One that has been idle for this long is not used again, since the gateway will soon close it.
 const IDLE_TIME: Duration = Duration::from_secs(240);
+/// The queries that one request may have under way. A holder has room for 64.
+pub const QUERIES_AT_ONCE: usize = 16;
 /// The pauses between tries, while a block or its index is on its way.
 const WAITS_MS: [u64; 12] = [2, 5, 10, 10, 20, 20, 50, 100, 200, 500, 1_000, 1_000];
 
@@ -231,6 +233,11 @@ impl Channel {
         Ok(timeout(ANSWER_TIME, reply).await.ok().and_then(Result::ok))
     }
 
+    fn note(&self, outcome: Outcome) {
+        let mut shared = lock(&self.shared);
+        shared.answered = shared.answered.max(outcome.height);
+    }
+
     pub async fn submit(
         &self,
         key: Key,
@@ -241,8 +248,7 @@ impl Channel {
         match self.call(|id| self.requests.submit(id, entry, agent.map(|it| it.0))).await {
             Ok(Some((Reply::Copy { verdict, .. }, traded))) => {
                 if let Verdict::Outcome { outcome, .. } = verdict {
-                    let mut shared = lock(&self.shared);
-                    shared.answered = shared.answered.max(outcome.height);
+                    self.note(outcome);
                 }
                 (verdict, traded)
             }
@@ -270,7 +276,10 @@ impl Channel {
     pub async fn outcome_of(&self, key: Key) -> Result<Option<(Fingerprint, Outcome)>> {
         for wait_ms in WAITS_MS {
             match self.fate(key).await? {
-                Fate::Ran { content, outcome } => return Ok(Some((content, outcome))),
+                Fate::Ran { content, outcome } => {
+                    self.note(outcome);
+                    return Ok(Some((content, outcome)));
+                }
                 Fate::NeverRan => return Ok(None),
                 Fate::TooOld => return Err(QueryError::TooOld.into()),
                 Fate::Unseen | Fate::Committed { .. } => {
@@ -287,11 +296,7 @@ impl Channel {
     /// Waits until the blocks of all outcomes so far are sealed. Cancels and post-only orders are answered before that,
     /// and the history has only sealed blocks.
     pub async fn sealed(&self) -> Result<()> {
-        let answered = lock(&self.shared).answered;
-        self.sealed_up_to(answered).await
-    }
-
-    pub async fn sealed_up_to(&self, wanted: Height) -> Result<()> {
+        let wanted = lock(&self.shared).answered;
         for wait_ms in WAITS_MS {
             if unpack!(self.query_patiently(Query::Header { height: None }).await?, Answer::Header(it) => it.height)
                 >= wanted

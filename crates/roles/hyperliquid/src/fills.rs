@@ -1,15 +1,21 @@
 //! The fills of a link's account.
 
+use axum::http::StatusCode;
 use serde_json::{Value, json};
 use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::query::past::{Lines, Page, PastAnswer, PastFill, PastQuery, Row, Span};
 use tidewater_types::{Height, UnixMillis};
 
 use crate::accounts::Account;
-use crate::failure::Result;
+use crate::failure::{Failure, Result};
 use crate::pages::{MOST_SHOWN, newest_first, of_blocks, oldest_first, pages};
 
 type FillRow = Row<PastFill>;
+
+fn not_all_kept() -> Failure {
+    let why = "some of that history was not kept, so fills may be missing. Ask userFillsByTime, from a later startTime";
+    Failure::new(StatusCode::GONE, why)
+}
 
 impl Account {
     pub async fn fills(&self, span: Span) -> Result<Page<PastFill>> {
@@ -18,8 +24,14 @@ impl Account {
     }
 
     /// Newest first.
-    pub async fn recent_fills(&self) -> Result<Vec<FillRow>> {
-        Ok(pages(newest_first(), |span| self.fills(span), |rows| rows.len() >= MOST_SHOWN).await?.rows)
+    pub async fn recent_fills(&self) -> Result<Page<PastFill>> {
+        pages(newest_first(), |span| self.fills(span), |rows| rows.len() >= MOST_SHOWN).await
+    }
+
+    /// As [`Self::recent_fills`], for an answer that has no room to say that some may be missing.
+    pub async fn all_recent_fills(&self) -> Result<Vec<FillRow>> {
+        let page = self.recent_fills().await?;
+        if page.incomplete && !page.more { Err(not_all_kept()) } else { Ok(page.rows) }
     }
 
     /// Both times are included. A client goes on from the last time that it got, so the answer has all of that time.
@@ -30,7 +42,8 @@ impl Account {
             let end = (MOST_SHOWN..rows.len()).find(|&at| rows[at].time != rows[at - 1].time);
             end.inspect(|&end| rows.truncate(end)).is_some()
         };
-        Ok(pages(span, |span| self.fills(span), enough).await?.rows)
+        let page = pages(span, |span| self.fills(span), enough).await?;
+        if page.incomplete { Err(not_all_kept()) } else { Ok(page.rows) }
     }
 
     /// The `count` fills of one block.

@@ -1,110 +1,162 @@
 //! Answers about the past orders of a link's account.
 
+use std::collections::BTreeSet;
+
+use axum::http::StatusCode;
+use futures_util::{StreamExt, TryStreamExt, stream};
 use serde_json::{Value, json};
 use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
-use tidewater_types::query::past::{OrderStatus, Page, PastAnswer, PastOrder, PastQuery, Row, Span};
-use tidewater_types::{Height, Key, Rejection, UnixMillis};
+use tidewater_types::orders::QuoteSlot;
+use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
+use tidewater_types::{Rejection, UnixMillis};
 
 use crate::accounts::Account;
+use crate::channel::QUERIES_AT_ONCE;
 use crate::failure::{Failure, Result};
 use crate::names::{Cloid, OrderName, key_of, oid};
 use crate::pages::{MOST_SHOWN, back_from, newest_first, pages};
 use crate::shapes::{Standing, text};
 
-type OrderRow = Row<(PastOrder, Option<Label>)>;
+/// A look-up by cloid mostly wants the newest order, and each further one may cost the reading of a block.
+const LABELLED_ROWS: u16 = 4;
 
 /// A modify that came too late carries the cloid of its order, and says nothing of what became of that.
-fn is_missed_modify(order: &PastOrder) -> bool {
-    matches!(order.status, OrderStatus::Rejected(Rejection::OrderGone | Rejection::UnknownOrder))
+fn is_missed_modify(state: &OrderState) -> bool {
+    matches!(state.order.status, OrderStatus::Rejected(Rejection::OrderGone | Rejection::UnknownOrder))
+}
+
+fn is_quote(name: OrderRef) -> bool {
+    QuoteSlot::of(name.key).is_some()
 }
 
 impl Account {
-    /// They show every outcome that the link has had.
-    async fn orders(
+    async fn orders(&self, which: Which, span: Span) -> Result<Page<OrderState>> {
+        let page_of = |answer| if let PastAnswer::OrderStates(page) = answer { Some(page) } else { None };
+        self.link.channel.past(PastQuery::OrderStates { account: self.id(), which, span }, page_of).await
+    }
+
+    /// The first order that `is_wanted`. A client that is told of none may place it again, so a search that was cut
+    /// short fails.
+    async fn search(
         &self,
+        which: Which,
         span: Span,
-        enough: impl FnMut(&mut Vec<OrderRow>) -> bool,
-    ) -> Result<Page<(PastOrder, Option<Label>)>> {
-        let channel = &self.link.channel;
-        channel.sealed().await?;
-        let page_of = |answer| if let PastAnswer::LabelledOrders(page) = answer { Some(page) } else { None };
-        pages(
-            span,
-            |span| channel.past(PastQuery::LabelledOrders { account: self.id(), span }, page_of),
-            enough,
-        )
-        .await
-    }
-
-    /// The order that the link's key placed in this block, if it placed one.
-    pub async fn order_at(&self, key: Key, height: Height) -> Result<Option<OrderRow>> {
-        self.link.channel.sealed_up_to(height).await?;
-        let name = OrderRef { sender: self.sender(), key };
-        let page = self.orders(back_from(height), |rows| {
-            rows.iter().any(|it| it.item.0.name == name || it.cursor.height < height)
-        });
-        Ok(page.await?.rows.into_iter().find(|row| row.item.0.name == name))
-    }
-
-    /// The newest order that `is_named`.
-    async fn search(&self, is_named: impl Fn(&PastOrder, Option<Label>) -> bool) -> Result<Option<OrderRow>> {
-        let page = self.orders(newest_first(), |rows| {
-            rows.retain(|row| is_named(&row.item.0, row.item.1));
+        is_wanted: impl Fn(&OrderState) -> bool,
+    ) -> Result<Option<OrderState>> {
+        let found = |rows: &mut Vec<Row<OrderState>>| {
+            rows.retain(|row| is_wanted(&row.item));
             !rows.is_empty()
-        });
-        let Page { rows, more, .. } = page.await?;
-        if rows.is_empty() && more {
-            return Err(Failure::invalid(
-                "that order is not open, and the account has too many others to search",
-            ));
+        };
+        let Page { rows, more, incomplete } = pages(span, |span| self.orders(which, span), found).await?;
+        match rows.first() {
+            None if more => Err(Failure::new(
+                StatusCode::SERVICE_UNAVAILABLE,
+                "that order is not open, and the account has too many others to tell whether it ever was",
+            )),
+            None if incomplete => Err(Failure::new(
+                StatusCode::GONE,
+                "that order is not in the history that is kept, and may be in what is not",
+            )),
+            row => Ok(row.map(|row| row.item)),
         }
-        Ok(rows.into_iter().next())
     }
 
+    /// The order with this name, if it has run on the account. It must be no quote.
+    pub async fn order(&self, name: OrderRef) -> Result<Option<OrderState>> {
+        self.search(Which::Named(name), newest_first(), |_| true).await
+    }
+
+    async fn order_by_cloid(&self, label: Label) -> Result<Option<OrderState>> {
+        let (which, span) = (
+            Which::Labelled { sender: self.sender(), label },
+            Span { limit: LABELLED_ROWS, ..newest_first() },
+        );
+        self.search(which, span, |it| !is_missed_modify(it)).await
+    }
+
+    /// Another key's order has a hash for an id. Its name is in its fills, if it has any.
+    async fn foreign_order(&self, wanted: u64) -> Result<Option<OrderState>> {
+        let is_wanted = |name: OrderRef| oid(name, self.sender()) == wanted;
+        let fills = pages(
+            newest_first(),
+            |span| self.fills(span),
+            |rows| {
+                rows.retain(|row| row.item.order.is_some_and(is_wanted));
+                !rows.is_empty()
+            },
+        );
+        let span = match fills.await?.rows.first().map(|row| (row.item.order, row.cursor.height)) {
+            Some((Some(name), _)) if !is_quote(name) => return self.order(name).await,
+            Some((_, height)) => back_from(height),
+            None => newest_first(),
+        };
+        self.search(Which::All, span, |it| is_wanted(it.order.name)).await
+    }
+
+    /// It shows every outcome that the link has had.
     pub async fn order_status(&self, name: OrderName) -> Result<Value> {
-        let is_named = |order: OrderRef, label: Option<Label>| match name {
-            OrderName::Oid(wanted) => oid(order, self.sender()) == wanted,
-            OrderName::Cloid(Cloid(wanted)) => label == Some(wanted) && order.sender == self.sender(),
+        let (channel, sender) = (&self.link.channel, self.sender());
+        let is_named = |order: &Standing| match name {
+            OrderName::Oid(wanted) => oid(order.name, sender) == wanted,
+            OrderName::Cloid(Cloid(wanted)) => order.label == Some(wanted) && order.name.sender == sender,
         };
         let found = match name {
-            OrderName::Oid(oid) if let Some(key) = key_of(oid) => {
-                match self.link.channel.outcome_of(key).await? {
-                    Some((_, outcome)) => self.order_at(key, outcome.height).await?.as_ref().map(of_row),
-                    None => None,
+            OrderName::Oid(oid) if let Some(key) = key_of(oid) => match channel.outcome_of(key).await? {
+                Some(_) => {
+                    channel.sealed().await?;
+                    self.order(OrderRef { sender, key }).await?.map(shown)
+                }
+                None => None,
+            },
+            _ if let Some(open) = self.open().await?.into_iter().find(is_named) => {
+                Some((open, OrderStatus::Open, open.name.key.created()))
+            }
+            _ => {
+                channel.sealed().await?;
+                match name {
+                    OrderName::Oid(oid) => self.foreign_order(oid).await?.map(shown),
+                    OrderName::Cloid(Cloid(label)) => self.order_by_cloid(label).await?.map(shown),
                 }
             }
-            _ => match self.open().await?.into_iter().find(|it| is_named(it.name, it.label)) {
-                Some(open) => Some((open, OrderStatus::Open, open.name.key.created())),
-                None => self
-                    .search(|it, label| {
-                        is_named(it.name, label)
-                            && (matches!(name, OrderName::Oid(_)) || !is_missed_modify(it))
-                    })
-                    .await?
-                    .as_ref()
-                    .map(of_row),
-            },
         };
         let Some(found) = found else { return Ok(json!({ "status": "unknownOid" })) };
         let coins = self.coins([found.0.market].into_iter()).await?;
         Ok(json!({ "status": "order", "order": self.update(&coins, &found)? }))
     }
 
+    /// The orders that were placed before all of `newest`, and have filled since the first of those.
+    async fn filled_since(&self, newest: &[Row<OrderState>]) -> Result<Vec<OrderState>> {
+        let Some(first) = newest.last() else { return Ok(Vec::new()) };
+        let mut known: BTreeSet<_> = newest.iter().map(|row| row.item.order.name).collect();
+        let fills = self.recent_fills().await?.rows.into_iter().take_while(|row| row.cursor > first.cursor);
+        let names: Vec<_> = fills
+            .filter_map(|row| row.item.order)
+            .filter(|&name| !is_quote(name) && known.insert(name))
+            .collect();
+        let found = stream::iter(names).map(|name| self.order(name)).buffered(QUERIES_AT_ONCE);
+        Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
+    }
+
+    /// The newest change comes first.
     pub async fn past_orders(&self) -> Result<String> {
-        let rows = self.orders(newest_first(), |rows| rows.len() >= MOST_SHOWN).await?.rows;
-        let coins = self.coins(rows.iter().map(|row| row.item.0.order.market)).await?;
+        self.link.channel.sealed().await?;
+        let page =
+            pages(newest_first(), |span| self.orders(Which::All, span), |rows| rows.len() >= MOST_SHOWN)
+                .await?;
+        let mut orders = if page.more { self.filled_since(&page.rows).await? } else { Vec::new() };
+        orders.splice(..0, page.rows.into_iter().map(|row| row.item));
+        orders.sort_by_key(|it| std::cmp::Reverse(it.changed));
+        let coins = self.coins(orders.iter().map(|it| it.order.order.market)).await?;
         // Another key's order may have been rejected for naming no market.
         Ok(text(
-            &rows
-                .iter()
-                .filter_map(|row| self.update(&coins, &of_row(row)).ok())
-                .take(MOST_SHOWN)
-                .collect::<Vec<_>>(),
+            &orders.into_iter().filter_map(|it| self.update(&coins, &shown(it)).ok()).collect::<Vec<_>>(),
         ))
     }
 }
 
-fn of_row(&Row { time, item: (ref past, label), .. }: &OrderRow) -> (Standing, OrderStatus, UnixMillis) {
-    (Standing::of(past.name, &past.order, past.filled, label), past.status, time)
+pub fn shown(
+    OrderState { order: past, label, unfilled, changed }: OrderState,
+) -> (Standing, OrderStatus, UnixMillis) {
+    (Standing::of(past.name, &past.order, label).with(past.filled, unfilled), past.status, changed)
 }

@@ -105,7 +105,7 @@ impl Caller {
             Question::HistoricalOrders { user } => self.account(user).await?.past_orders().await?,
             Question::UserFills { user } => {
                 let account = self.account(user).await?;
-                text(&account.show_fills(account.recent_fills().await?).await?)
+                text(&account.show_fills(account.all_recent_fills().await?).await?)
             }
             Question::UserFillsByTime { user, start_time, end_time } => {
                 let account = self.account(user).await?;

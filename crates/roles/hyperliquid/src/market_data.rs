@@ -57,7 +57,7 @@ impl MarketData<'_> {
         let (coins, tickers) =
             (self.markets.coins(self.channel).await?, self.markets.tickers(self.channel).await?);
         let both = coins.list.iter().zip(tickers.iter()).take(universe.len());
-        let contexts: Vec<_> = both.map(|(coin, ticker)| coin.context(ticker, days.get(&coin.id))).collect();
+        let contexts: Vec<_> = both.map(|(coin, ticker)| coin.context(ticker, (*days).as_ref())).collect();
         universe.truncate(contexts.len());
         Ok(json!([{ "universe": universe, "marginTables": [] }, contexts]))
     }
@@ -66,7 +66,7 @@ impl MarketData<'_> {
         let (days, tickers) =
             (self.markets.days(self.channel).await?, self.markets.tickers(self.channel).await?);
         let ticker = tickers.get(usize::from(coin.id.0)).ok_or_else(Failure::unavailable)?;
-        Ok(coin.context(ticker, days.get(&coin.id)))
+        Ok(coin.context(ticker, (*days).as_ref()))
     }
 
     /// The mark stands in where a side of the book is empty.
@@ -108,8 +108,9 @@ impl MarketData<'_> {
     ) -> Result<Vec<Value>> {
         let (minutes, coins) = (minutes(interval)?, self.markets.coins_named(self.channel, name).await?);
         let (coin, until) = (coins.named(name)?, last.map(|last| last.saturating_add(1)));
+        let since = since.filter(|&since| since > 0);
         let mut candles = self.last_candles(coin.id, minutes, since, until).await?;
-        if let Some(since @ 1..) = since
+        if let Some(since) = since
             && candles.len() == usize::from(MOST_CANDLES)
         {
             candles = self.candles_before(coin.id, minutes, since, candles).await?;

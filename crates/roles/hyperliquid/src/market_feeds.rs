@@ -127,7 +127,9 @@ async fn publish(
             }
         };
         let Err(failure) = publishing.await;
-        next = next.filter(|_| failure.is_passing());
+        if !failure.is_passing() {
+            (next, since) = (None, None);
+        }
         *lock(&board.newest) = None;
         _ = board.messages.send(error(&failure));
         sleep(RESUME_AFTER).await;

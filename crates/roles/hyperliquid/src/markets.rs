@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
+use axum::http::StatusCode;
 use tidewater_types::query::market::{Candle, MarketAnswer, MarketQuery, Ticker};
 use tidewater_types::query::{Answer, MarketView, Query};
 use tidewater_types::risk::MarketRisk;
@@ -157,7 +158,7 @@ pub struct Markets {
     coins: Recent<Coins>,
     risks: Recent<Vec<MarketRisk>>,
     tickers: Recent<Vec<Ticker>>,
-    days: Recent<HashMap<MarketId, Candle>>,
+    days: Recent<Option<HashMap<MarketId, Candle>>>,
 }
 
 impl Markets {
@@ -215,10 +216,15 @@ impl Markets {
         self.tickers.get(age, fetch).await
     }
 
-    pub async fn days(&self, channel: &Channel) -> Result<Arc<HashMap<MarketId, Candle>>> {
+    /// `None` if some of the last day's blocks were not kept.
+    pub async fn days(&self, channel: &Channel) -> Result<Arc<Option<HashMap<MarketId, Candle>>>> {
         let fetch = async {
-            let answer = channel.query_patiently(Query::Market(MarketQuery::Days { market: None })).await?;
-            Ok(unpack!(answer, Answer::Market(MarketAnswer::Days(days)) => days.into_iter().collect()))
+            match channel.query_patiently(Query::Market(MarketQuery::Days { market: None })).await {
+                Err(failure) if failure.status == StatusCode::GONE => Ok(None),
+                answer => Ok(
+                    unpack!(answer?, Answer::Market(MarketAnswer::Days(days)) => Some(days.into_iter().collect())),
+                ),
+            }
         };
         self.days.get(DAYS_FRESH_FOR, fetch).await
     }

@@ -38,7 +38,7 @@ pub async fn pages<T, F: Future<Output = Result<Page<T>>>>(
     for _ in 0..MOST_PAGES {
         let page = read(span).await?;
         span.after = page.rows.last().map(|row| row.cursor).or(span.after);
-        (all.more, all.incomplete) = (page.more, page.incomplete);
+        (all.more, all.incomplete) = (page.more, all.incomplete || page.incomplete);
         all.rows.extend(page.rows);
         if enough(&mut all.rows) || !all.more {
             break;

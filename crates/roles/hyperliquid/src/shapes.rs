@@ -1,5 +1,7 @@
 //! Books, trades, orders and fills in Hyperliquid's JSON, which queries and feeds share.
 
+use std::collections::HashMap;
+
 use serde::Serialize;
 use serde_json::{Value, json};
 use tidewater_types::balance::FillKind;
@@ -88,10 +90,25 @@ pub struct Standing {
 }
 
 impl Standing {
-    pub fn of(name: OrderRef, order: &Order, filled: Size, label: Option<Label>) -> Self {
+    /// As it was sent.
+    pub fn of(name: OrderRef, order: &Order, label: Option<Label>) -> Self {
         let Order { market, side, price, size, reduce_only, time_in_force, .. } = *order;
-        let (unfilled, time_in_force) = (Size(size.0.saturating_sub(filled.0)), Some(time_in_force));
-        Self { name, market, side, price, size, unfilled, reduce_only, time_in_force, label }
+        Self {
+            name,
+            market,
+            side,
+            price,
+            size,
+            unfilled: size,
+            reduce_only,
+            time_in_force: Some(time_in_force),
+            label,
+        }
+    }
+
+    /// Clients take the size less what is unfilled for what has filled, so a cut counts as neither.
+    pub fn with(self, filled: Size, unfilled: Size) -> Self {
+        Self { size: Size(filled.0.saturating_add(unfilled.0)), unfilled, ..self }
     }
 
     pub fn of_open(LabelledOrder { open, label, filled }: LabelledOrder) -> Self {
@@ -156,7 +173,9 @@ impl Coin {
         Some(self.spec.format_average(u128::from(bid.0) + u128::from(ask.0), 2))
     }
 
-    pub fn context(&self, ticker: &Ticker, day: Option<&Candle>) -> Value {
+    /// The day's figures are null where `days` are not known.
+    pub fn context(&self, ticker: &Ticker, days: Option<&HashMap<MarketId, Candle>>) -> Value {
+        let day = days.map(|days| days.get(&self.id));
         let price = |price| self.spec.format_price(price);
         json!({
             "markPx": price(ticker.mark),
@@ -166,9 +185,9 @@ impl Coin {
             "premium": null,
             "funding": format_fixed(ticker.next_funding_rate_ppb.into(), 9),
             "openInterest": self.spec.format_lots(ticker.open_interest),
-            "prevDayPx": price(day.map_or(ticker.mark, |day| day.open)),
-            "dayBaseVlm": self.spec.format_lots(day.map_or(0, |day| day.lots)),
-            "dayNtlVlm": self.spec.value_of(day.map_or(0, |day| day.turnover)).to_decimal(),
+            "prevDayPx": day.map(|day| price(day.map_or(ticker.mark, |day| day.open))),
+            "dayBaseVlm": day.map(|day| self.spec.format_lots(day.map_or(0, |day| day.lots))),
+            "dayNtlVlm": day.map(|day| self.spec.value_of(day.map_or(0, |day| day.turnover)).to_decimal()),
         })
     }
 

@@ -7,24 +7,31 @@ use std::time::Duration;
 
 use serde_json::Value;
 use tidewater_bridge::{Bridge, Event};
+use tidewater_types::balance::FillKind;
+use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::client::{Reply, Request, Verdict};
 use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
-use tidewater_types::query::past::{Page, Row};
+use tidewater_types::query::past::{
+    OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
+};
 use tidewater_types::query::{Answer, MarketView, Query, QueryError};
-use tidewater_types::venue::MarketSpec;
+use tidewater_types::venue::{Identity, MarketSpec};
 use tidewater_types::{
-    Action, Effect, GatewayId, Height, Key, MarketId, Outcome, Price, Side, Size, UnixMillis,
+    AccountId, Action, Effect, GatewayId, Height, HolderId, Key, MarketId, Money, Order, Outcome, Price,
+    SenderId, Side, Size, TimeInForce, UnixMillis,
 };
 use tokio::sync::{Notify, mpsc};
 
+use crate::accounts::Account;
 use crate::channel::Channel;
 use crate::market_data::MarketData;
 use crate::market_feeds::{Public, follow};
 use crate::markets::Markets;
-use crate::names::Keys;
+use crate::names::{Cloid, Keys, OrderName, oid};
 use crate::submit::Signed;
-use crate::{Address, Service};
+use crate::{Address, Service, Token};
 
+const LINK: SenderId = SenderId(3);
 const START: UnixMillis = 30_000_000 * MINUTE_MS;
 
 /// A gateway whose clock is `time`, and which has `reply` answer each copy and query.
@@ -42,6 +49,10 @@ fn gateway(time: Arc<AtomicU64>, mut reply: impl FnMut(Request) -> Reply + Send 
                         connections.insert(connection, replies);
                         Reply::Hello { version: 1, gateway: GatewayId(0), challenge: [0; 32], time, height }
                     }
+                    Event::Vouched(public_key) => Reply::LoggedIn {
+                        public_key,
+                        identity: Identity { sender: LINK, holder: HolderId(2) },
+                    },
                     Event::Request(Request::Ping { id }) => Reply::Pong { id, time, height },
                     Event::Request(request @ (Request::Submit { .. } | Request::Query { .. })) => {
                         reply(request)
@@ -123,13 +134,7 @@ fn market_answer(trades: &[UnixMillis], query: Query) -> Answer {
             Answer::Market(MarketAnswer::Candles { market, candles })
         }
         Query::Market(MarketQuery::Trades { span, .. }) => {
-            let item = Trade {
-                market,
-                side: Side::Buy,
-                price,
-                size: Size(1),
-                kind: tidewater_types::balance::FillKind::Trade,
-            };
+            let item = Trade { market, side: Side::Buy, price, size: Size(1), kind: FillKind::Trade };
             let first = trades.iter().find(|&&time| Some(time) >= span.since);
             let rows = Vec::from_iter(first.map(|&time| Row { cursor: Default::default(), time, item }));
             Answer::Market(MarketAnswer::Trades(Page { rows, more: true, incomplete: false }))
@@ -160,6 +165,11 @@ pub fn spec(symbol: &str, tick: &str, lot: &str) -> MarketSpec {
         taker_fee_ppm: 0,
         price: Price(1_000),
     }
+}
+
+fn service(bridge: Bridge) -> Arc<Service> {
+    let (links, gates, markets, feeds) = Default::default();
+    Arc::new(Service { bridge, links, gates, markets, feeds })
 }
 
 fn answering(time: Arc<AtomicU64>, answer: impl Fn(Query) -> Answer + Send + 'static) -> Bridge {
@@ -194,8 +204,7 @@ async fn the_candle_channel_resumes_with_the_candle_that_it_left() {
         60_000..70_000 => Answer::Error(QueryError::Unavailable),
         now => market_answer(&trades[..trades.partition_point(|&it| it <= START + now)], query),
     });
-    let (links, gates, markets, feeds) = Default::default();
-    let service = Arc::new(Service { bridge, links, gates, markets, feeds });
+    let service = service(bridge);
     let coins =
         service.markets.coins(&Channel::open(&service.bridge, None, || ()).await.unwrap()).await.unwrap();
     let (out, mut messages) = mpsc::channel(16);
@@ -209,4 +218,50 @@ async fn the_candle_channel_resumes_with_the_candle_that_it_left() {
         .filter_map(|it| Some((it["data"]["t"].as_u64()? - START, it["data"]["v"].as_str()?.to_owned())))
         .collect();
     assert_eq!(volumes, [(0, "1".into()), (0, "2".into()), (MINUTE_MS, "1".into())]);
+}
+
+fn page<T>(item: Option<T>, more: bool) -> Page<T> {
+    let rows = Vec::from_iter(item.map(|item| Row { cursor: Default::default(), time: START, item }));
+    Page { rows, more, incomplete: false }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_it_was_cut_short() {
+    let (account, market, side, price, size) = (AccountId(0), MarketId(0), Side::Buy, Price(1), Size(1));
+    let (time_in_force, self_trade) = (TimeInForce::GoodTillCancelled, Default::default());
+    let order = Order { account, market, side, time_in_force, reduce_only: false, self_trade, price, size };
+    let [old, newer] = [0, 1].map(|at| OrderRef { sender: SenderId(2), key: Key::new(START + at, 0) });
+    let state = move |name| {
+        let order = PastOrder { name, order, filled: size, status: OrderStatus::Filled };
+        OrderState { order, label: None, unfilled: Size(0), changed: START }
+    };
+    let [used, unused] = [1, 2].map(|it| Cloid::parse(&format!("0x{it:032x}")).unwrap());
+    let bridge = answering(Arc::new((START + 3_600_000).into()), move |query| match query {
+        Query::Past(PastQuery::OrderStates { which, .. }) => {
+            Answer::Past(PastAnswer::OrderStates(match which {
+                Which::All => page(Some(state(newer)), true),
+                Which::Labelled { label, .. } => page((label == used.0).then(|| state(old)), false),
+                Which::Named(name) => page(Some(state(name)), false),
+            }))
+        }
+        Query::Past(PastQuery::Fills { .. }) => {
+            let (kind, order, fee) = (FillKind::Trade, Some(old), Money(0));
+            let fill =
+                PastFill { market, side, price, size, is_maker: true, kind, order, fee, realised: None };
+            Answer::Past(PastAnswer::Fills(page(Some(fill), false)))
+        }
+        Query::LabelledOrders { .. } => {
+            Answer::LabelledOrders { height: Height(1), orders: vec![], more: false }
+        }
+        Query::Header { .. } => Answer::Header(BlockHeader::default()),
+        query => market_answer(&[], query),
+    });
+    let (service, token) = (service(bridge), Token::generate(account, Address::default()));
+    let account = Account { link: service.link(token, ([127, 0, 0, 1], 1).into()).await.unwrap(), service };
+    for name in [OrderName::Oid(oid(old, LINK)), OrderName::Cloid(used)] {
+        assert_eq!(account.order_status(name).await.unwrap()["order"]["order"]["oid"], oid(old, LINK));
+    }
+    assert_eq!(account.order_status(OrderName::Cloid(unused)).await.unwrap()["status"], "unknownOid");
+    let failure = account.order_status(OrderName::Oid(oid(old, LINK) ^ 1)).await.unwrap_err();
+    assert!(failure.message.contains("too many others"), "{failure:?}");
 }

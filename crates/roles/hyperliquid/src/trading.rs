@@ -16,14 +16,11 @@ use tokio::sync::{OnceCell, Semaphore};
 
 use crate::accounts::Account;
 use crate::actions::{self, Kind, Modify};
-use crate::channel::unpack;
+use crate::channel::{QUERIES_AT_ONCE, unpack};
 use crate::failure::{Failure, Result, phrase};
 use crate::markets::Coins;
 use crate::names::{Cloid, OrderName, TRIES, Void, key_of, oid};
 use crate::submit::{Ran, Signed, nonce_is_taken};
-
-/// The items of a request that may have a query under way. A holder has room for 64.
-const QUERIES_AT_ONCE: usize = 16;
 
 #[derive(Serialize)]
 #[serde(rename_all = "camelCase", rename_all_fields = "camelCase")]
@@ -214,11 +211,15 @@ impl<'a> Trader<'a> {
         if content == self.signed.keys.void(Void::Gone).fingerprint() {
             return Ok(None);
         }
-        let first = self.account.order_at(key, outcome.height).await.map_err(|_| Failure::in_doubt())?;
+        let first = async {
+            self.signed.channel.sealed().await?;
+            self.account.order(OrderRef { sender: self.account.sender(), key }).await
+        };
+        let first = first.await.map_err(|_| Failure::in_doubt())?;
         // A rejected order may have been denied its label.
         let is_rejected = matches!(outcome.effect, Effect::Rejected(_));
-        match first.map(|row| row.item) {
-            Some((past, its)) if past.order == order && (is_rejected || its == Some(label)) => {
+        match first {
+            Some(first) if first.order.order == order && (is_rejected || first.label == Some(label)) => {
                 Ok(Some(Ran { key, effect: outcome.effect, traded: None }))
             }
             _ => Err(nonce_is_taken()),
