@@ -144,7 +144,8 @@ impl Client {
                 read = socket.recv(), if has_room => {
                     idle.as_mut().reset(Instant::now() + IDLE_TIME);
                     let Message::Text(text) = read?.ok()? else { continue };
-                    Vec::from_iter(handle(&self.caller, &mut self.posts, &self.changes, &text).unwrap_or_else(|failure| Some(error(&failure))))
+                    let handled = handle(&self.caller, &mut self.posts, &self.changes, &text).await;
+                    Vec::from_iter(handled.unwrap_or_else(|failure| Some(error(&failure))))
                 }
                 () = &mut idle => break Some(Failure::declined("nothing was sent for 300 s")),
                 () = closing.no_requests.cancelled() => break None,
@@ -169,8 +170,8 @@ impl Client {
     }
 }
 
-/// Nothing here waits, so that no subscription holds up a cancel.
-fn handle(
+/// Nothing here waits for a replica, so that no subscription holds up a cancel.
+async fn handle(
     caller: &Caller,
     posts: &mut JoinSet<Vec<Utf8Bytes>>,
     changes: &mpsc::Sender<Change>,
@@ -184,7 +185,9 @@ fn handle(
             posts.spawn(answer(caller.clone(), id, post));
         }
         Method::Subscribe | Method::Unsubscribe => {
-            let change = Change::new(matches!(method, Method::Subscribe), subscription)?;
+            let change =
+                Change::new(&caller.service.bridge, matches!(method, Method::Subscribe), subscription)
+                    .await?;
             changes.try_send(change).map_err(|_| Failure::unavailable())?;
         }
     }

@@ -6,10 +6,11 @@ use std::convert::Infallible;
 use futures_util::future::BoxFuture;
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tidewater_bridge::Bridge;
 use tidewater_types::Height;
 use tokio::sync::mpsc;
 use tokio::task::{AbortHandle, JoinSet};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::Address;
 use crate::account_feeds::Private;
@@ -53,16 +54,19 @@ pub struct Change {
     subscription: Subscription,
     /// As the client wrote it.
     asked: Value,
+    /// The gateway's newest block when it was read. The channel begins after that, however long it takes to set up.
+    height: Option<Height>,
 }
 
 impl Change {
-    pub fn new(is_start: bool, asked: Value) -> Result<Self> {
+    pub async fn new(bridge: &Bridge, is_start: bool, asked: Value) -> Result<Self> {
         if asked.to_string().len() > MAX_BYTES {
             return Err(Failure::invalid(format!("a subscription has at most {MAX_BYTES} bytes")));
         }
         let subscription = Subscription::deserialize(&asked)?;
         Options::deserialize(&asked)?.check()?;
-        Ok(Self { is_start, subscription, asked })
+        let height = connect(bridge, None).await.ok().and_then(|it| it.height);
+        Ok(Self { is_start, subscription, asked, height })
     }
 }
 
@@ -72,14 +76,12 @@ struct Subscriptions {
     followed: HashMap<Name, AbortHandle>,
     /// One ends only if it cannot go on, and the connection then ends with it.
     followers: JoinSet<Failure>,
-    /// When the changes that now wait began to, and the gateway's newest block then.
-    waiting_since: Option<(Instant, Height)>,
 }
 
 /// Makes the `changes`, until a channel cannot go on.
 pub async fn serve(caller: Caller, changes: mpsc::Receiver<Change>, out: Outbox) -> Failure {
-    let (followed, followers, waiting_since) = Default::default();
-    let Err(failure) = Subscriptions { caller, out, followed, followers, waiting_since }.serve(changes).await;
+    let (followed, followers) = Default::default();
+    let Err(failure) = Subscriptions { caller, out, followed, followers }.serve(changes).await;
     failure
 }
 
@@ -93,10 +95,6 @@ impl Subscriptions {
                     Err(_unsubscribed) => continue,
                 },
             };
-            if self.waiting_since.is_none() {
-                let newest = connect(&self.caller.service.bridge, None).await.ok().and_then(|it| it.height);
-                self.waiting_since = newest.map(|height| (Instant::now(), height));
-            }
             // No client asks again, since the same error from a running channel means that it will resume.
             while let Err(failure) = self.make(&change).await {
                 _ = self.out.send(error(&failure)).await;
@@ -105,11 +103,10 @@ impl Subscriptions {
                 }
                 sleep(RESUME_AFTER).await;
             }
-            self.waiting_since = self.waiting_since.filter(|_| !changes.is_empty());
         }
     }
 
-    async fn make(&mut self, Change { is_start, subscription, asked }: &Change) -> Result<()> {
+    async fn make(&mut self, Change { is_start, subscription, asked, height }: &Change) -> Result<()> {
         let name = self.resolve(subscription).await?;
         let confirm =
             |method| message("subscriptionResponse", &json!({ "method": method, "subscription": asked }));
@@ -126,7 +123,7 @@ impl Subscriptions {
         if self.followed.len() >= most {
             return Err(Failure::declined(format!("this connection may have {most} subscriptions")));
         }
-        let follower = self.follower(&name).await?;
+        let follower = self.follower(&name, *height).await?;
         _ = self.out.send(confirm("subscribe")).await;
         self.followed.insert(name, self.followers.spawn(follower));
         Ok(())
@@ -153,23 +150,19 @@ impl Subscriptions {
         })
     }
 
-    /// A channel that had to wait for the venue begins where it was asked for, and not at the present.
-    fn held_up_at(&self) -> Option<Height> {
-        self.waiting_since.filter(|(since, _)| since.elapsed() >= RESUME_AFTER).map(|(_, height)| height)
-    }
-
-    async fn follower(&self, name: &Name) -> Result<BoxFuture<'static, Failure>> {
+    async fn follower(&self, name: &Name, height: Option<Height>) -> Result<BoxFuture<'static, Failure>> {
         let (service, out) = (&self.caller.service, self.out.clone());
         Ok(match *name {
             Name::Public(ref public) => {
                 let coins = service.markets.coins_with(&*self.caller.channel().await?, |_| true).await?;
-                let from = self.waiting_since.map(|(_, height)| Height(height.0 + 1));
+                let from = height.map(|height| Height(height.0 + 1));
                 Box::pin(market_feeds::follow(service, coins, public.clone(), from, out))
             }
             Name::Private(private, user) => {
                 let account = self.caller.account(user).await?;
+                // It also fails for a link that has lost its grant.
                 let present = account.view().await?.height;
-                let follower = private.start(account, self.held_up_at().unwrap_or(present)).await?;
+                let follower = private.start(account, height.unwrap_or(present)).await?;
                 Box::pin(follower.follow(self.caller.clone(), out))
             }
         })
