@@ -28,6 +28,8 @@ pub struct Connection {
     /// What senders sign to log in here.
     login_message: Vec<u8>,
     opened: Instant,
+    /// The block that the gateway's hello showed.
+    pub first_height: Height,
     state: Mutex<State>,
     unsent: Notify,
     /// Signalled when the gateway says that it cannot serve.
@@ -114,13 +116,14 @@ impl State {
 }
 
 impl Connection {
-    pub fn new(login_message: Vec<u8>) -> Arc<Self> {
+    pub fn new(login_message: Vec<u8>, first_height: Height) -> Arc<Self> {
         // It goes out with the first request.
         let mut state = State::default();
         append_frame(&mut state.frames, &Request::Explain);
         Arc::new(Self {
             login_message,
             opened: Instant::now(),
+            first_height,
             state: Mutex::new(state),
             unsent: Notify::new(),
             unavailable: Notify::new(),

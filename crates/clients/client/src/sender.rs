@@ -126,7 +126,11 @@ impl Sender {
         lock(&self.pauses)[class as usize] = Some(pause);
     }
 
+    /// A ladder is never held back: even one that is over its share pulls the old quotes.
     pub(crate) fn pause_for(&self, action: &Action) -> Option<Pause> {
+        if matches!(action, Action::Quote(_)) {
+            return None;
+        }
         lock(&self.pauses)[action.class()? as usize].clone().filter(|pause| pause.until > Instant::now())
     }
 }

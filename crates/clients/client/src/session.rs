@@ -30,7 +30,7 @@ pub async fn run(
     let connection = match hello {
         Reply::Hello { version: PROTOCOL_VERSION, challenge, time, height, .. } => {
             lock(&link.clock).observe(height, time, began.elapsed());
-            Connection::new(login_message(&challenge, certificate))
+            Connection::new(login_message(&challenge, certificate), height)
         }
         Reply::Hello { version, .. } => {
             return Err(io::Error::other(format!("it speaks version {version}, not {PROTOCOL_VERSION}")));

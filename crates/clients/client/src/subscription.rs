@@ -28,7 +28,7 @@ impl Sender {
         // "Now" is pinned here: a connection may end before the first update tells us where we are.
         let cursor = match (from, topic) {
             (Some(_), _) | (None, Topic::Book(_)) => from,
-            (None, _) => Some(Height(self.client().height().await?.0 + 1)),
+            (None, _) => Some(Height(self.present_height().await?.0 + 1)),
         };
         let mut subscription = Subscription {
             sender: self.clone(),
@@ -41,6 +41,27 @@ impl Sender {
         };
         subscription.feed = self.client().link.patiently(async { Ok(subscription.open().await) }).await?;
         Ok(subscription)
+    }
+
+    /// The newest block of a gateway that is seen to get new ones, since one that is cut off shows an old block as its
+    /// newest. If none gets any, the venue stands at the highest that was shown.
+    async fn present_height(&self) -> Result<Height, Error> {
+        let (link, mut highest) = (&self.client().link, Height(0));
+        let asking = async {
+            let mut backoff = Backoff::new();
+            loop {
+                let connection = link.connection(None).await;
+                match connection.ping().await {
+                    Some((height, _)) if height > connection.first_height => return Ok(height),
+                    Some((height, _)) => highest = highest.max(height),
+                    None => {}
+                }
+                backoff.wait().await;
+            }
+        };
+        link.patiently(asking)
+            .await
+            .or_else(|error| if highest > Height(0) { Ok(highest) } else { Err(error) })
     }
 }
 

@@ -34,8 +34,9 @@ class Socket(ClientConnection):
 
 
 class Connection:
-    def __init__(self, socket: Socket, challenge: str) -> None:
+    def __init__(self, socket: Socket, hello: wire.Hello) -> None:
         self.closed = False
+        self.first_height = hello.height
         self.heard_s = self._read_s = asyncio.get_running_loop().time()
         """When a request was last answered. A feed does not show that the gateway reads."""
         self.newest_outcome = (0, 0.0)
@@ -45,7 +46,7 @@ class Connection:
         self.unavailable = asyncio.Event()
         """Set when the gateway says that it cannot serve."""
         self._socket = socket
-        self._challenge = challenge
+        self._challenge = hello.challenge
         self._certificate = socket.transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
         self._last_id = 0
         # Bounded by the client's windows, since each message has a caller that waits for its reply.

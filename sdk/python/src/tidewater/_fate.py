@@ -19,7 +19,7 @@ from ._link import Link
 from ._reader import Reader
 from ._second_copy import SecondCopy
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, Amend, Cancel, CancelAll, Place, Replace, TrafficClass, traffic_class
+from .actions import Action, Amend, Cancel, CancelAll, Place, Quote, Replace, TrafficClass, traffic_class
 from .errors import (
     Expired,
     Failure,
@@ -86,6 +86,7 @@ class Tracker:
         encoded = msgspec.Raw(wire.encode(action))
         self._request = {"type": "submit", "sender": reader.id, "key": self.key, "action": encoded}
         self._window = window
+        self._is_ladder = isinstance(action, Quote)
         old = action.old if isinstance(action, Replace | Amend) else None
         self._cancels = cancelled(reader.id, action)
         self._removes = [old] if old else self._cancels
@@ -224,7 +225,8 @@ class Tracker:
                 doubted.unavailable.set()
 
     def _pause(self) -> Pause | None:
-        pause = self._pauses.get(self._class)
+        """A ladder is never held back: even one that is over its share pulls the old quotes."""
+        pause = None if self._is_ladder else self._pauses.get(self._class)
         return pause if pause and pause.until_s > self._loop.time() else None
 
     async def _next_copy(self, due_s: float) -> _Copy | None:

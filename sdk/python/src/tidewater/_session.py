@@ -35,7 +35,7 @@ async def run(link: Link, gateway: str, ready: Callable[[Connection], None]) -> 
         if not isinstance(hello, wire.Hello) or hello.version != wire.PROTOCOL_VERSION:
             raise LeaveGateway(f"it began with {hello}")
         link.clock.observe(hello.height, hello.time_ms, time.monotonic() - began_s)
-        await _serve(link, Connection(cast(Socket, socket), hello.challenge), ready)
+        await _serve(link, Connection(cast(Socket, socket), hello), ready)
     finally:
         # A closing handshake would wait for a gateway that may be frozen.
         socket.transport.abort()

@@ -52,7 +52,7 @@ class Peer:
             return {"time_ms": time.time_ns() // 10**6 + ahead_ms, "height": self.height}
 
         logged_in = False
-        await self.reply("hello", version=1, challenge="00" * 32, **clock())
+        await self.reply("hello", version=1, challenge="00" * 32, **clock() | {"height": HEIGHT - 1})
         async for request in (request async for message in self.socket for request in json.loads(message)):
             if self.frozen:
                 continue

@@ -294,9 +294,10 @@ async def test_connecting_may_be_tried_again(venue: Venue) -> None:
         assert await client.height() == HEIGHT
 
 
-async def test_now_is_not_taken_from_a_gateway_that_has_no_block_yet(venue: Venue) -> None:
+@pytest.mark.parametrize("stuck_at", [0, HEIGHT - 1])
+async def test_now_is_not_taken_from_a_gateway_that_gets_no_blocks(venue: Venue, stuck_at: int) -> None:
     sender, peer = await venue.login()
-    peer.height = 0
+    peer.height = stuck_at
     asyncio.get_running_loop().call_later(0.2, setattr, peer, "height", HEIGHT)
     assert (await sender.watch_trades("A")).cursor == HEIGHT + 1
 
@@ -309,3 +310,14 @@ async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds
     await peer.reply("feed_ended", id=(await peer.request("subscribe"))["id"], next=1, error=error)
     await send_trades(peer, await asyncio.wait_for(peer.request("subscribe"), 50), range(1, 2))
     assert (await update)[0] == 1
+
+
+async def test_a_ladder_does_not_wait_behind_a_throttled_order(venue: Venue) -> None:
+    sender, peer = await venue.login()
+    quote = tw.Quote(tw.actions.Ladder(0, "A", [tw.actions.Slot(Decimal(1), Decimal(1))], []))
+    first = await sender.submit(quote)
+    await peer.judge(throttled(60_000))
+    assert isinstance(await first.fate(), tw.Refused)
+    judging = asyncio.create_task(peer.judge(RAN))
+    assert await sender.execute(quote) == DONE
+    await judging

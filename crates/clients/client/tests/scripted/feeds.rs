@@ -15,15 +15,17 @@ use crate::{CANCEL, TRADES, feed, subscribed};
 pub const FOR_EVER: Duration = Duration::from_secs(50);
 
 #[tokio::test]
-async fn now_is_not_taken_from_a_gateway_that_has_no_block_yet() {
-    let (sender, peer) = Venue::new(0).await.login().await;
-    peer.height.store(0, Relaxed);
-    let learning = async {
-        tokio::time::sleep(Duration::from_millis(200)).await;
-        peer.height.store(HEIGHT.0, Relaxed);
-    };
-    let (trades, ()) = tokio::join!(sender.subscribe(TRADES, None), learning);
-    assert_eq!(trades.unwrap().cursor(), Some(Height(HEIGHT.0 + 1)));
+async fn now_is_not_taken_from_a_gateway_that_gets_no_blocks() {
+    for stuck_at in [0, HEIGHT.0 - 1] {
+        let (sender, peer) = Venue::new(0).await.login().await;
+        peer.height.store(stuck_at, Relaxed);
+        let learning = async {
+            tokio::time::sleep(Duration::from_millis(200)).await;
+            peer.height.store(HEIGHT.0, Relaxed);
+        };
+        let (trades, ()) = tokio::join!(sender.subscribe(TRADES, None), learning);
+        assert_eq!(trades.unwrap().cursor(), Some(Height(HEIGHT.0 + 1)));
+    }
 }
 
 #[tokio::test]

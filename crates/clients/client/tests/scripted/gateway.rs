@@ -119,7 +119,7 @@ impl Peer {
             gateway: GatewayId(0),
             challenge: [0; 32],
             time: now(),
-            height: HEIGHT,
+            height: Height(HEIGHT.0 - 1),
         };
         replies.send(hello).unwrap();
         let (mut tasks, automatic) = (JoinSet::new(), replies.clone());

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use gateway::{HEIGHT, Peer, Venue, local_ms};
 use tidewater_client::{Client, Error, Failure};
 use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
+use tidewater_types::orders::Ladder;
 use tidewater_types::query::{Answer, BookView, Query, QueryError};
 use tidewater_types::{Action, Class, Effect, Fate, Height, Key, MarketId, Outcome, Price, Refusal};
 
@@ -292,4 +293,20 @@ async fn a_cancel_does_not_wait_for_all_the_other_senders_to_log_in_again() {
     let mut second = venue.accept().await;
     let pending = crowd.last().unwrap().submit(CANCEL).await;
     assert_eq!(tokio::select! { fate = pending => fate, () = second.run_all() => unreachable!() }, Ok(DONE));
+}
+
+#[tokio::test]
+async fn a_ladder_does_not_wait_behind_a_throttled_order() {
+    let (sender, mut peer) = Venue::new(0).await.login().await;
+    let (bids, asks) = (vec![(Price(1), tidewater_types::Size(1))], Vec::new());
+    let ladder = Ladder { account: Default::default(), market: MarketId(0), bids, asks, cancels_only: false };
+    let quote = Action::Quote(Box::new(ladder));
+    let first = sender.submit(quote.clone()).await;
+    let throttle = Refusal::Throttled { class: Class::Make, rate_per_s: 0, retry_after_ms: 60_000 };
+    peer.judge(Verdict::Refused(throttle)).await;
+    first.await.unwrap_err();
+    assert_eq!(
+        tokio::select! { fate = sender.execute(quote) => fate, () = peer.run_all() => unreachable!() },
+        Ok(DONE)
+    );
 }
