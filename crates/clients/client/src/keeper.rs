@@ -242,7 +242,9 @@ impl Keeper {
         let (first, second) = (self.connection(Line::First), self.connection(Line::Second));
         let (diverted, trouble) = (lock(&self.link.judgement).pair.is_diverted(), self.trouble.take());
         // A spare gateway is not watched closely enough to carry feeds.
-        if let (Some(_), Some(spare), false) = (&first, &second, diverted) {
+        if let (Some(_), Some(spare), false) = (&first, &second, diverted)
+            && !self.is_delivering(Line::Second)
+        {
             spare.end_feeds();
         }
         let names = |route: &Route| {

@@ -96,11 +96,14 @@ class Keeper:
             self._publish()
         elif step.startswith("ping") and slot.connection:
             slot.connection.call({"type": "ping"}).add_done_callback(partial(self._pong, slot, now_s))
-        elif slot.connection and now_s < slot.connection.arriving_s() + self._options.silence_s / 2:
-            # Pongs wait behind a long reply, and the next gateway would have to send it again from its start.
+        elif slot.connection and self._is_delivering(slot.connection):
             self._pair.excuse(_PAUSED_S)
         else:
             self._leave(slot, "another gateway keeps beating it" if "limps" in step else "it went silent")
+
+    def _is_delivering(self, connection: Connection) -> bool:
+        """Pongs wait behind a long reply, and the next gateway would have to send it again from its start."""
+        return self._loop.time() < connection.arriving_s() + self._options.silence_s / 2
 
     def _pong(self, slot: _Slot, asked_s: float, ping: asyncio.Future[wire.Reply | None]) -> None:
         pong, now_s = ping.result(), self._loop.time()
@@ -172,7 +175,7 @@ class Keeper:
     def _publish(self) -> None:
         link = self._link
         link.first, link.second, *_ = [*(slot.connection for slot in self._slots), None, None]
-        if link.first and link.second and not self._pair.diverted:
+        if link.first and link.second and not self._pair.diverted and not self._is_delivering(link.second):
             # A spare gateway is not watched closely enough to carry feeds.
             link.second.end_feeds()
         link.announce()

@@ -52,6 +52,7 @@ async fn a_subscription_waits_for_the_place_that_its_lost_connection_holds() {
 async fn a_gateway_is_not_left_while_an_update_is_arriving() {
     let mut venue = Venue::new(0).await;
     let (sender, mut first, mut second) = resting(&mut venue).await;
+    first.ignore_pings();
     let mut trades = sender.subscribe(TRADES, Some(HEIGHT)).await.unwrap();
     let (id, _) = subscribed(&mut first).await;
     first.byte_ms.store(120, Relaxed);
