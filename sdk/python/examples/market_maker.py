@@ -13,7 +13,18 @@ import signal
 from decimal import Decimal
 from pathlib import Path
 
-from tidewater import CancelAll, Client, DeadMan, Options, Order, Place, Sender, SigningKey, streams
+from tidewater import (
+    CancelAll,
+    Client,
+    DeadMan,
+    Options,
+    Order,
+    Place,
+    Sender,
+    SigningKey,
+    Unreachable,
+    streams,
+)
 from tidewater.actions import Action, MarketSpec
 
 HALF_SPREAD_TICKS = 5
@@ -35,7 +46,9 @@ class Maker:
             fills = tasks.create_task(self.follow_fills(account.height + 1))
             try:
                 for number in range(rounds):
-                    print(f"round {number}: {await self.quote(spec)} orders ran", flush=True)
+                    # An outage costs rounds, and no more.
+                    with contextlib.suppress(Unreachable):
+                        print(f"round {number}: {await self.quote(spec)} orders ran", flush=True)
                     await asyncio.sleep(QUOTE_EVERY_S)
             finally:
                 # If the cancel-all fails, this raises, and the switch stays armed.

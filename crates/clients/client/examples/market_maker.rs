@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use clap::Parser;
-use tidewater_client::{Client, Options};
+use tidewater_client::{Client, Error, Options};
 use tidewater_config::{ClusterFile, Folder, keys};
 use tidewater_types::block::Record;
 use tidewater_types::client::{Topic, Update};
@@ -77,8 +77,11 @@ pub async fn make_market(args: Args, stop: impl Future) -> Result<i64> {
                 // A cancel-all removes any quote that overtakes it, so the quotes wait for its outcome.
                 let guards = [Action::DeadMan { at: Some(client.now() + DEAD_MAN_MS) }, cancel_all.clone()];
                 sender.execute_all(guards).await;
-                let quotes = quotes(account, &sender.tickers(Some(market)).await?[0], spec.min_size, position);
-                sender.execute_all(quotes).await;
+                match sender.tickers(Some(market)).await {
+                    // An outage costs rounds, and no more.
+                    Err(Error::Unreachable(_)) => {}
+                    tickers => _ = sender.execute_all(quotes(account, &tickers?[0], spec.min_size, position)).await,
+                }
             }
         }
     }
