@@ -5,6 +5,7 @@ mod epochs;
 mod failed_reads;
 mod followers;
 mod history;
+mod order_states;
 mod past;
 mod repairs;
 mod replays;
