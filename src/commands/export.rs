@@ -12,7 +12,7 @@ use tidewater_types::units::Catalog;
 use tidewater_types::{Height, SenderId};
 
 use super::archive::Blocks;
-use super::table::print;
+use super::table::{print, remark};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -34,6 +34,15 @@ fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
     let last = blocks.to().map_or(held.last().context("it holds no archive")?.end - 1, Height::number);
     let first = blocks.from().map_or_else(|| archive.first_to_read(held, last), |from| Ok(from.number()))?;
     ensure!(first <= last, "there is no block from {first} to {last}");
+    let height = |number| anyhow::Ok(archive.header(Height(number))?.height);
+    let (start, end) = (height(first)?, height(last)?);
+    // An export may go on from the height after the last one's end, which may have ended an epoch.
+    let goes_on = |from: &Height| first == 1 || height(first - 1).is_ok_and(|before| before.0 + 1 == from.0);
+    for (given, found) in [(blocks.from().filter(|from| !goes_on(from)), start), (blocks.to(), end)] {
+        if let Some(given) = given {
+            ensure!(given == found, "no block has the height {given}: a new epoch has {found} in its place");
+        }
+    }
     let (markets, listed_by) = markets(&archive)?;
     // Markets that were listed after that snapshot are learnt from their blocks.
     let mut markets = tidewater_export::Markets(markets);
@@ -41,7 +50,12 @@ fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
     let read =
         (first..=last).progress_count(last - first + 1).map(|number| Ok(archive.block(Height(number))?));
     let [fills, lines] = tidewater_export::export(read, markets, out)?;
-    Ok(print(format_args!("blocks {first} to {last}: {fills} sides of fills and {lines} ledger lines"))?)
+    if blocks.from().is_none() && held.first().is_some_and(|oldest| oldest.start < first) {
+        remark(
+            "blocks before a gap in the archive are left out. Give --from and --to for each stretch of them",
+        );
+    }
+    Ok(print(format_args!("blocks {start} to {end}: {fills} sides of fills and {lines} ledger lines"))?)
 }
 
 /// The markets in the newest snapshot, and the number of its block.

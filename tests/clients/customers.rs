@@ -188,6 +188,23 @@ async fn a_trace_finds_every_take_of_the_order_that_a_message_names() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_trace_keeps_apart_two_senders_that_use_one_key() {
+    let (venue, key) = (Venue::start().await, fresh_key());
+    let ok = |line: &str| run(venue.path(), line, 0);
+    ok(&format!("place buy 0.1 BTC-PERP 49000 --key {key}"));
+    ok(&format!("place buy 0.2 BTC-PERP 49001 --key {key} --as bob --account 1"));
+    let cancelled = ok(&format!("cancel {key} --as bob"));
+    let senders = |key: &str| {
+        let trace: Vec<Value> = serde_json::from_str(&ok(&format!("operator trace {key} --json"))).unwrap();
+        trace.iter().map(|story| story["sender"].as_u64()).collect::<Vec<_>>()
+    };
+    eventually("the cancel's block", async || senders(key_of(&cancelled)).len() == 2).await;
+    assert_eq!(senders(key_of(&cancelled)), [Some(3), Some(3)]);
+    assert_eq!(senders(&key.to_string()), [Some(2), Some(3)]);
+    assert_says(run(venue.path(), &format!("fate {key} --as operator"), 2), "2 senders");
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn names_and_weights_are_not_guessed() {
     let venue = Venue::start().await;
     let ok = |line: &str| run(venue.path(), line, 0);

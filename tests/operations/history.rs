@@ -310,4 +310,20 @@ fn a_venue_that_was_started_a_year_ahead_says_so_and_one_command_corrects_it() {
     });
     assert_eq!(venue.account().0, "97");
     assert!(succeed(&dir, &format!("fate {key} --as ann --json")).contains("\"ran\""));
+
+    let ran = serde_json::from_str::<Value>(&succeed(&dir, "withdraw 3 --as ann --json")).unwrap();
+    for key in [&key, ran["key"].as_str().unwrap()] {
+        assert!(succeed(&dir, &format!("fate {key} --as operator --json")).contains("\"ran\""));
+        assert!(succeed(&dir, &format!("operator trace {key}")).contains("withdraw"));
+    }
+
+    // The same number in the epoch before names no block.
+    let height = Height(ran["outcome"]["height"].as_u64().unwrap());
+    let host = venue.folder_of(primary(0));
+    let export = |from: Height| format!("export data/executor-0 --from {from} --to {height} --out tables");
+    eventually("the block in the archive", || {
+        command(host.path(), &export(height)).output().unwrap().status.success()
+    });
+    let undone = command(host.path(), &export(height.in_epoch(Epoch(0)))).output().unwrap();
+    assert!(String::from_utf8_lossy(&undone.stderr).contains("no block has the height"), "{undone:?}");
 }

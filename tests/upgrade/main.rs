@@ -77,6 +77,11 @@ async fn a_young_venue_that_was_stopped_is_started_node_by_node() {
     Given::read(folder.path()).check(&venue).await;
     trade_on(&venue).await;
     venue.await_agreement().await;
+
+    let mut command = Command::new(env!("CARGO_BIN_EXE_tidewater"));
+    let log = command.args(["operator", "log"]).env("TIDEWATER_DIR", folder.path()).output().unwrap();
+    let places = ["list_market", "onboard", "reopen"].map(|it| String::from_utf8_lossy(&log.stdout).find(it));
+    assert!(places[..2].iter().all(|released| released.is_some() && *released < places[2]), "{log:?}");
 }
 
 /// Replica 6 is further behind than the logs reach, and replica 5 is wiped.

@@ -6,6 +6,7 @@ use tidewater_types::admin::AdminAnswer;
 use tidewater_types::login::Generation;
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::{ToExecutor, ToWorker};
+use tidewater_types::query::market::MarketAnswer;
 use tidewater_types::query::past::PastAnswer;
 use tidewater_types::query::usage::Usage;
 use tidewater_types::query::{Answer, Query, QueryError};
@@ -51,6 +52,8 @@ struct Asked {
     forgotten: bool,
     /// The first and the last node that could not answer it for now.
     lacking: Option<(NodeId, NodeId)>,
+    /// An answer that lacked blocks, and its node. It is given if no node has a better.
+    partial: Option<Box<(Answer, NodeId)>>,
 }
 
 #[derive(Default)]
@@ -75,6 +78,15 @@ pub struct Queries {
 
 fn is_lookup(query: &Query) -> bool {
     matches!(query, Query::Fate { .. })
+}
+
+fn lacks_blocks(query: &Query, answer: &Answer) -> bool {
+    match answer {
+        Answer::Past(page) => page.is_incomplete(),
+        Answer::Market(MarketAnswer::Trades(page)) => page.incomplete,
+        Answer::Error(QueryError::TooOld) => matches!(query, Query::Market(_) | Query::Fills { .. }),
+        _ => false,
+    }
 }
 
 /// Whether `answer` holds however far behind its source is.
@@ -143,7 +155,15 @@ impl Queries {
         }
         self.asked.insert(
             self.next_id,
-            Asked { question, seen, since_us: now_us, sent_to: None, forgotten: false, lacking: None },
+            Asked {
+                question,
+                seen,
+                since_us: now_us,
+                sent_to: None,
+                forgotten: false,
+                lacking: None,
+                partial: None,
+            },
         );
         self.next_id += 1;
         self.next_id - 1
@@ -199,6 +219,25 @@ impl Queries {
             self.route_from = self.route_from.min(id);
         }
         has_next
+    }
+
+    /// As [`Self::pass_on`], if `answer` is from an index that lacks blocks. One that was made earlier may have them.
+    pub fn seek_better(&mut self, id: u64, node: NodeId, answer: &Answer, routes: &Routes) -> bool {
+        let Some(asked) = self.asked.get_mut(&id).filter(|it| lacks_blocks(&it.question.query, answer))
+        else {
+            return false;
+        };
+        asked.partial.get_or_insert_with(|| Box::new((answer.clone(), node)));
+        self.pass_on(id, node, routes)
+    }
+
+    /// `answer`, unless one that lacked blocks is all that can be had.
+    pub fn best(&mut self, id: u64, answer: Answer) -> Answer {
+        let has_failed = matches!(answer, Answer::Error(QueryError::Unavailable | QueryError::Busy));
+        let Some(asked) = self.asked.get_mut(&id).filter(|_| has_failed) else { return answer };
+        let Some((partial, node)) = asked.partial.take().map(|it| *it) else { return answer };
+        asked.sent_to = Some(node);
+        partial
     }
 
     /// The oldest query, if it has waited too long: `unsent_us` for a node to ask, or else the timeout.

@@ -20,6 +20,7 @@ pub enum Event {
     Ended(OrderRef, MarketId, OrderStatus),
     /// A resting order lost this much of its size.
     Reduced(OrderRef, MarketId, Size),
+    Opened,
     /// A message of the operator's ran. It comes under [`Party::HIDDEN`]'s account, which nobody has.
     Operated,
     /// A large sweep began. It comes under the same account, since it may be of many.
@@ -94,6 +95,9 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
             Record::Sweep(sweep) if sweep.pending > 0 => emit(Party::HIDDEN.account, Event::Swept(sweep)),
             Record::Labelled { label, .. } => labelled = Some(label),
             Record::Ran { entry, account, effect } => {
+                if let Effect::Opened { account } = effect {
+                    emit(account, Event::Opened);
+                }
                 if entry.sender == SenderId::OPERATOR {
                     emit(Party::HIDDEN.account, Event::Operated);
                 }

@@ -240,6 +240,7 @@ impl Index {
                         );
                     }
                 }
+                Event::Opened => lists.push(List::Opened(account), (number, 0), &number),
                 Event::Operated if self.listed.insert(List::Operator) => {
                     lists.push(List::Operator, (number, 0), &start)
                 }

@@ -19,6 +19,8 @@ pub enum List {
     Withdrawals,
     /// Where the withdrawal with this number is.
     Withdrawal(u64),
+    /// One value: the block in which the account was opened.
+    Opened(AccountId),
     Fills(AccountId),
     Funding(AccountId),
     Transfers(AccountId),
@@ -102,6 +104,7 @@ impl List {
             Self::Labelled(hash) => (25, hash),
             Self::AccountSweeps(account) => (26, of(account)),
             Self::SenderSweeps(sender) => (27, sender.0.into()),
+            Self::Opened(account) => (28, of(account)),
             Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };
         ListId(u128::from(tag) << 64 | u128::from(id))

@@ -41,27 +41,29 @@ impl Index {
     pub fn answer(&mut self, blocks: &dyn Blocks, query: PastQuery) -> Result<PastAnswer, QueryError> {
         self.serve(blocks, |index| match query {
             PastQuery::Fills { account, span } => {
-                let reach = index.reach(blocks, span)?;
+                let reach = index.reach_of(blocks, account, span)?;
                 index.page(&reach, index.rows(List::Fills(account), &reach)?).map(PastAnswer::Fills)
             }
             PastQuery::Orders { account, span } => {
-                let page = index.orders(blocks, account, Which::All, &index.reach(blocks, span)?)?;
+                let page =
+                    index.orders(blocks, account, Which::All, &index.reach_of(blocks, account, span)?)?;
                 Ok(PastAnswer::Orders(page.map(|it| it.order)))
             }
             PastQuery::LabelledOrders { account, span } => {
-                let page = index.orders(blocks, account, Which::All, &index.reach(blocks, span)?)?;
+                let page =
+                    index.orders(blocks, account, Which::All, &index.reach_of(blocks, account, span)?)?;
                 Ok(PastAnswer::LabelledOrders(page.map(|it| (it.order, it.label))))
             }
-            PastQuery::OrderStates { account, which, span } => {
-                index.orders(blocks, account, which, &index.reach(blocks, span)?).map(PastAnswer::OrderStates)
-            }
+            PastQuery::OrderStates { account, which, span } => index
+                .orders(blocks, account, which, &index.reach_of(blocks, account, span)?)
+                .map(PastAnswer::OrderStates),
             PastQuery::OperatorBlocks { span } => {
                 let reach = index.reach(blocks, span)?;
                 index.page(&reach, index.rows(List::Operator, &reach)?).map(PastAnswer::Blocks)
             }
             PastQuery::KeyBlocks { key } => index.blocks_of_key(blocks, key).map(PastAnswer::Blocks),
             PastQuery::Ledger { account, lines, span } => {
-                index.ledger(account, lines, &index.reach(blocks, span)?).map(PastAnswer::Ledger)
+                index.ledger(account, lines, &index.reach_of(blocks, account, span)?).map(PastAnswer::Ledger)
             }
             PastQuery::Certificate { .. } | PastQuery::Certificates { .. } => {
                 Err(QueryError::NotFound.into())
@@ -81,7 +83,7 @@ impl Index {
     ) -> Result<PastAnswer, QueryError> {
         let numbers = height.map_or(0..0, |height| height.number()..height.number() + 1);
         self.serve(blocks, |index| {
-            let reach = index.reach(blocks, span)?.within((numbers.start, 0)..(numbers.end, 0));
+            let reach = index.reach_of(blocks, account, span)?.within((numbers.start, 0)..(numbers.end, 0));
             index.orders(blocks, account, which, &reach).map(PastAnswer::OrderStates)
         })
     }

@@ -3,12 +3,12 @@
 use std::io;
 use std::ops::Range;
 
-use tidewater_types::Height;
 use tidewater_types::query::QueryError;
 use tidewater_types::query::past::{MOST_ROWS, Span};
+use tidewater_types::{AccountId, Height};
 
 use crate::clock::block_from;
-use crate::lists::{EVERYWHERE, Spot, spot};
+use crate::lists::{EVERYWHERE, List, Spot, spot};
 use crate::pages::Failure;
 use crate::{Blocks, Index};
 
@@ -22,6 +22,8 @@ pub struct Reach {
     pub limit: usize,
     /// The span may go on into blocks that have yet to be filed.
     pub is_cut_short: bool,
+    /// No block before this one can have a row.
+    born: u64,
 }
 
 impl Reach {
@@ -32,7 +34,7 @@ impl Reach {
 
     /// Whether these blocks, whose times are not known, may be in it.
     pub fn touches(&self, (start, end): (u64, u64)) -> bool {
-        self.spots.iter().any(|spots| spots.start < (end, 0) && (start, 0) <= spots.end)
+        end > self.born && self.spots.iter().any(|spots| spots.start < (end, 0) && (start, 0) <= spots.end)
     }
 }
 
@@ -68,7 +70,21 @@ impl Index {
             return Err(QueryError::Unavailable.into());
         }
         let limit = span.limit.clamp(1, MOST_ROWS).into();
-        Ok(Reach { spots, newest_first: span.newest_first, limit, is_cut_short }.within(bounds))
+        Ok(Reach { spots, newest_first: span.newest_first, limit, is_cut_short, born: 0 }.within(bounds))
+    }
+
+    /// For one account's rows, which no block that was lost before its opening can have held.
+    pub(crate) fn reach_of(
+        &self,
+        blocks: &dyn Blocks,
+        account: AccountId,
+        span: Span,
+    ) -> Result<Reach, Failure> {
+        let mut reach = self.reach(blocks, span)?;
+        if !self.progress.holes.is_empty() {
+            self.lists.each(List::Opened(account), |number| reach.born = number)?;
+        }
+        Ok(reach)
     }
 
     /// `None` if that block is not filed.

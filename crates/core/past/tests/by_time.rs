@@ -12,6 +12,8 @@ use tidewater_types::query::{Answer, QueryError};
 use tidewater_types::*;
 
 const ACCOUNT: AccountId = AccountId(0);
+const LATE: AccountId = AccountId(2);
+const LATE_OPENING: u64 = 50;
 const MARKET: MarketId = MarketId(0);
 const START: UnixMillis = 1_800_000_012_345;
 const HOUR: u64 = 3_600_000;
@@ -118,7 +120,10 @@ impl Blocks for Chain {
                 effect: Effect::Done,
             },
         ];
-        Ok(Block { header, body: records.iter().flat_map(codec::encode).collect() })
+        let (entry, effect) =
+            (Entry { sender, key, action: Action::Place(order) }, Effect::Opened { account: LATE });
+        let opening = (number == LATE_OPENING).then_some(Record::Ran { entry, account: None, effect });
+        Ok(Block { header, body: records.iter().chain(&opening).flat_map(codec::encode).collect() })
     }
 
     fn first_from(&self, number: u64) -> Option<u64> {
@@ -306,4 +311,14 @@ fn no_candle_is_given_that_may_lack_trades() {
     let days = MarketQuery::Days { market: None };
     assert_eq!(index.market_data(&early, days), Err(QueryError::TooOld));
     assert_eq!(chain.index().market_data(&chain, days), whole.index().market_data(&whole, days));
+}
+
+#[test]
+fn an_account_lacks_nothing_of_blocks_that_were_lost_before_it_was_opened() {
+    for (lost, incomplete) in [(1..LATE_OPENING, false), (LATE_OPENING + 1..99, true)] {
+        let (chain, span) = (Chain { lost, ..Chain::of(&[(START, 100)]) }, Span::default());
+        for query in [PastQuery::Fills { account: LATE, span }, PastQuery::Orders { account: LATE, span }] {
+            assert_eq!(page(&mut chain.index(), &chain, Ok(query)).incomplete, incomplete);
+        }
+    }
 }

@@ -24,6 +24,7 @@ impl Gateway {
     }
 
     fn answer(&mut self, now: Now, id: u64, answer: Answer) {
+        let answer = self.queries.best(id, answer);
         let Some((Question { waiter, query, .. }, source)) = self.queries.take(id) else { return };
         let is_current = match source.and_then(|node| Some(self.routes.executors_of(node)?.time(node))) {
             Some(time) => self.venue.is_current(now, time),
@@ -224,6 +225,8 @@ impl Machine for Gateway {
             }
             ToGateway::Answer { id, answer: Answer::Error(QueryError::Unavailable) }
                 if self.queries.pass_on(id, from, &self.routes) => {}
+            ToGateway::Answer { id, ref answer }
+                if self.queries.seek_better(id, from, answer, &self.routes) => {}
             ToGateway::Answer { id, answer } => self.answer(now, id, answer),
             ToGateway::Block(block) => self.feeds.cache.streamed(from, block, out),
             ToGateway::BlocksEnded { next, reason } => {

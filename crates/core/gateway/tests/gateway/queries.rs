@@ -3,6 +3,7 @@
 use tidewater_gateway::ConnectionId;
 use tidewater_gateway::limits::*;
 use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::query::past::{Page, PastAnswer, PastQuery, Span};
 use tidewater_types::query::{Answer, Query, QueryError};
 use tidewater_types::*;
 
@@ -80,6 +81,24 @@ fn what_one_node_is_getting_back_is_read_from_any_other_that_has_it() {
         rig.submit(2, &entry);
         rig.run_ms(3_000);
         assert_eq!(rig.verdicts(), [(2, Verdict::Refused(Refusal::Unavailable))]);
+    }
+}
+
+#[test]
+fn a_page_is_incomplete_only_if_no_node_has_it_whole() {
+    let mut rig = Rig::new();
+    rig.run_ms(100);
+    let readers: Vec<_> =
+        rig.dialled.iter().copied().filter(|it| matches!(it, NodeId::Executor(_))).collect();
+    let query = Query::Past(PastQuery::Fills { account: AccountId(0), span: Span::default() });
+    for &other in &readers {
+        for incomplete in [false, true] {
+            rig.forgetful = readers.iter().copied().filter(|&node| node != other).collect();
+            rig.repairing = incomplete.then_some(other).into_iter().collect();
+            rig.send(CLIENT, ask(ALICE, query.clone()));
+            let answer = Answer::Past(PastAnswer::Fills(Page { rows: Vec::new(), more: false, incomplete }));
+            assert_eq!(rig.take_replies(), [Reply::Answer { id: 1, answer }], "{other}");
+        }
     }
 }
 

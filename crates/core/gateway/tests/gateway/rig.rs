@@ -14,6 +14,7 @@ use tidewater_types::machine::{Command, Machine, Now, Outbox};
 use tidewater_types::peer::{
     Decline, Message, Notice, Shed, Submission, Throttle, ToExecutor, ToGateway, ToWorker,
 };
+use tidewater_types::query::past::{Page, PastAnswer};
 use tidewater_types::query::usage::{ClassUsage, Usage};
 use tidewater_types::query::{AccountView, Answer, BookView, GrantView, Query, QueryError};
 use tidewater_types::venue::{Identity, Layout};
@@ -110,6 +111,8 @@ pub struct Rig {
     pub archived: BTreeMap<(SenderId, Key), Fate>,
     /// Nodes that have yet to get their archives back.
     pub repairing: BTreeSet<NodeId>,
+    /// Nodes whose index lacks blocks for good.
+    pub forgetful: BTreeSet<NodeId>,
     pub submissions: Vec<(NodeId, Submission)>,
     pub shed: Vec<(NodeId, Shed)>,
     pub watermarks: BTreeMap<NodeId, Option<Height>>,
@@ -176,6 +179,7 @@ impl Rig {
             fates: BTreeMap::new(),
             archived: BTreeMap::new(),
             repairing: BTreeSet::new(),
+            forgetful: BTreeSet::new(),
             submissions: Vec::new(),
             shed: Vec::new(),
             watermarks: BTreeMap::new(),
@@ -475,6 +479,10 @@ impl Rig {
             _ if self.repairing.contains(&node) => return Err(QueryError::Unavailable),
             Query::Account { .. } | Query::Book { .. } if height < self.opened => {
                 return Err(QueryError::NotFound);
+            }
+            Query::Past(_) => {
+                let page = Page { rows: Vec::new(), more: false, incomplete: self.forgetful.contains(&node) };
+                Answer::Past(PastAnswer::Fills(page))
             }
             Query::Fate { key } => Answer::Fate(self.fate(node, asker, key)),
             Query::Header { height: wanted } => Answer::Header(block(wanted.unwrap_or(height))?.header),

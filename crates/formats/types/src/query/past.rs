@@ -167,6 +167,20 @@ pub enum PastAnswer {
     Blocks(Page<()>),
 }
 
+impl PastAnswer {
+    pub fn is_incomplete(&self) -> bool {
+        match *self {
+            Self::Fills(Page { incomplete, .. })
+            | Self::Orders(Page { incomplete, .. })
+            | Self::Ledger(Page { incomplete, .. })
+            | Self::LabelledOrders(Page { incomplete, .. })
+            | Self::OrderStates(Page { incomplete, .. })
+            | Self::Blocks(Page { incomplete, .. }) => incomplete,
+            Self::Certificate(_) | Self::Certificates(_) => false,
+        }
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
 pub struct Page<T> {
     pub rows: Vec<Row<T>>,
