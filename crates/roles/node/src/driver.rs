@@ -8,7 +8,7 @@ use tidewater_types::machine::{Halt, Machine, Now, Outbox, Status};
 use tidewater_types::{Micros, NodeId};
 use tokio::sync::{oneshot, watch};
 
-use crate::epochs::Epochs;
+use crate::epochs::{Epochs, is_outdated};
 use crate::guard::Guard;
 use crate::stop::Stop;
 
@@ -146,7 +146,9 @@ impl Driver {
         for event in events {
             match event {
                 Event::Message(from, mut message) => {
-                    if self.guard.admit(from, &mut message, &mut self.out) {
+                    if !is_outdated(&message, self.epochs.lineage.epoch)
+                        && self.guard.admit(from, &mut message, &mut self.out)
+                    {
                         machine.handle_message(now, from, message, &mut self.out);
                     }
                 }
