@@ -5,4 +5,4 @@
 - **Cause:** The index compared an order's own fills with its whole size. No record says what an amendment inherits.
 - **Fix:** It adds up the fills of the orders that were amended. That also works for blocks that are already stored.
 - **Cost:** A row in the index for each order that rests partly filled, and for some amendments.
-- **Test:** `an_amendment_that_completes_its_order_at_once_is_filled`, `an_amendment_of_a_quote_inherits_too`.
+- **Test:** `an_amendment_that_completes_its_order_at_once_is_filled`, and the others in order_states.rs.

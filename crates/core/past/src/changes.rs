@@ -1,17 +1,17 @@
 //! What became of orders after they ran, in a few bytes for each change.
 
-use std::collections::BTreeSet;
 use std::collections::btree_map::{BTreeMap, Entry};
 use std::io;
 
 use borsh::{BorshDeserialize, BorshSerialize};
-use tidewater_types::block::{OrderRef, Removal};
+use tidewater_types::block::OrderRef;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{OrderState, OrderStatus, PastOrder, Row};
-use tidewater_types::{AccountId, Key, MarketId, Rejection, Size, UnixMillis, codec};
+use tidewater_types::{AccountId, Key, MarketId, Size, UnixMillis, codec};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::Placed;
+use crate::amendments::{Removed, inherited_by};
 use crate::lists::{EVERYWHERE, List, Lists, Spot, spot};
 
 /// Changes are filed by when their order's key was made, in periods of 16 s.
@@ -28,15 +28,13 @@ pub struct Moment {
     pub time: UnixMillis,
 }
 
-#[derive(Clone, Copy, PartialEq, BorshSerialize, BorshDeserialize)]
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
 pub enum Change {
     Filled(Size),
     Ended(OrderStatus),
     Reduced(Size),
     /// This much of its size was done with when it began to rest. An amendment of it inherits that.
     Began(Size),
-    /// It also inherited all that the order with this key had filled or inherited.
-    Inherited(Key),
 }
 
 /// An order's short name, and its change.
@@ -44,21 +42,19 @@ type Noted = (u64, Moment, Change);
 
 impl Change {
     /// What an amendment of this order will need to know. For most orders that is nothing.
-    pub fn on_entry(&Placed { order, resting, amends, .. }: &Placed) -> impl Iterator<Item = Self> {
-        let (done, inherits) = match order.status {
-            OrderStatus::Open if !order.order.reduce_only => (Size(order.order.size.0 - resting.0), None),
-            // An amendment cancels an order that is still queued, and inherits from that too.
-            OrderStatus::Open | OrderStatus::Rejected(Rejection::CancelledFirst) => (order.filled, amends),
-            _ => (Size(0), None),
-        };
-        (done.0 > 0).then_some(Self::Began(done)).into_iter().chain(inherits.map(Self::Inherited))
+    pub fn on_entry(
+        &Placed { order: PastOrder { order, filled, status, .. }, resting, .. }: &Placed,
+    ) -> Option<Self> {
+        // A reduce-only order may also have been cut, so its resting size does not show what it inherited.
+        let done = if order.reduce_only { filled } else { Size(order.size.0 - resting.0) };
+        (status == OrderStatus::Open && done.0 > 0).then_some(Self::Began(done))
     }
 
     fn apply(self, moment: Moment, OrderState { order, unfilled, changed, .. }: &mut OrderState) {
         match self {
             // The last fill of an order that was cut is followed by a removal of nothing.
             _ if order.status != OrderStatus::Open => return,
-            Self::Began(_) | Self::Inherited(_) => return,
+            Self::Began(_) => return,
             Self::Ended(status) => order.status = status,
             Self::Reduced(size) => unfilled.0 = unfilled.0.saturating_sub(size.0),
             Self::Filled(size) => {
@@ -72,7 +68,7 @@ impl Change {
     }
 }
 
-fn period(key: Key) -> u32 {
+pub fn period(key: Key) -> u32 {
     (key.created() >> PERIOD_BITS) as u32
 }
 
@@ -112,7 +108,7 @@ pub struct Changes<'a> {
     lists: &'a Lists,
     account: AccountId,
     /// Each in order of name, and then of age.
-    periods: BTreeMap<u32, Vec<Noted>>,
+    periods: BTreeMap<(AccountId, u32), Vec<Noted>>,
 }
 
 impl<'a> Changes<'a> {
@@ -131,12 +127,12 @@ impl<'a> Changes<'a> {
                 if let Some(list) = slot_list(self.account, name, order.market) {
                     self.follow_slot(list, spot(cursor), &mut state)?;
                 } else {
-                    let changes = of_order(self.period(name.key)?, short_name(name));
+                    let changes = of_order(self.period(self.account, name.key)?, short_name(name));
                     changes.iter().for_each(|&(_, moment, change)| change.apply(moment, &mut state));
                 }
             }
-            (OrderStatus::Lapsed, Some(old)) => {
-                let inherited = self.inherited_by(name, old, (order.market, spot(cursor)))?;
+            (OrderStatus::Lapsed, Some(_)) => {
+                let inherited = inherited_by(self.lists, self, name)?;
                 state.unfilled.0 = state.unfilled.0.saturating_sub(inherited);
                 if state.unfilled.0 == 0 {
                     state.order.status = OrderStatus::Filled;
@@ -147,9 +143,9 @@ impl<'a> Changes<'a> {
         Ok(Row { cursor, time, item: state })
     }
 
-    fn period(&mut self, key: Key) -> io::Result<&[Noted]> {
-        let (account, period) = (self.account, period(key));
-        Ok(match self.periods.entry(period) {
+    fn period(&mut self, account: AccountId, key: Key) -> io::Result<&[Noted]> {
+        let period = period(key);
+        Ok(match self.periods.entry((account, period)) {
             Entry::Occupied(rows) => rows.into_mut(),
             Entry::Vacant(place) => {
                 let mut rows: Vec<Noted> = Vec::new();
@@ -176,49 +172,22 @@ impl<'a> Changes<'a> {
         Ok(())
     }
 
-    /// How much of `amendment`'s size the order with the key `old`, and those that it amends in turn, had filled.
-    fn inherited_by(&mut self, amendment: OrderRef, old: Key, ran: (MarketId, Spot)) -> io::Result<u32> {
-        let (mut total, mut link, mut met) = (0u32, Some((amendment, old)), BTreeSet::new());
-        // A sender may name its keys in a circle.
-        while let Some((heir, key)) = link.take().filter(|&(_, key)| met.insert(key)) {
-            let old = OrderRef { key, ..heir };
-            for (.., change) in self.of_predecessor(old, heir.key, ran)? {
-                match change {
-                    Change::Filled(size) | Change::Began(size) => total = total.saturating_add(size.0),
-                    Change::Inherited(key) => link = Some((old, key)),
-                    Change::Ended(_) | Change::Reduced(_) => {}
-                }
-            }
-        }
-        Ok(total)
-    }
-
-    /// The changes of the order that the amendment with the key `by` took over from, before the spot `ran`.
-    fn of_predecessor(
-        &mut self,
-        old: OrderRef,
-        by: Key,
-        (market, ran): (MarketId, Spot),
-    ) -> io::Result<Vec<Noted>> {
-        let name = short_name(old);
-        let Some(list) = slot_list(self.account, old, market) else {
-            let rows = self.period(old.key)?;
-            let end = Change::Ended(OrderStatus::Removed(Removal::Replaced { by }));
-            let own = of_order(rows, name);
-            // An owner may amend its agent's order, which only that order's end shows.
-            let agents = own.is_empty().then(|| rows.iter().find(|(.., change)| *change == end)).flatten();
-            return Ok(agents.map_or(own, |&(name, ..)| of_order(rows, name)).to_vec());
+    /// What an order had filled or begun with, by the time that it was removed.
+    pub fn filled_of(&mut self, Removed { name, account, market, spot }: Removed) -> io::Result<u32> {
+        let size = |&(.., change): &Noted| match change {
+            Change::Filled(size) | Change::Began(size) => size.0,
+            Change::Ended(_) | Change::Reduced(_) => 0,
         };
-        let (mut own, mut until) = (Vec::new(), ran);
+        let Some(list) = slot_list(account, name, market) else {
+            return Ok(of_order(self.period(account, name.key)?, short_name(name)).iter().map(size).sum());
+        };
+        let (mut filled, mut until) = (0, spot);
         loop {
             let rows: Vec<(Spot, Noted)> =
                 self.lists.rows(list, &(EVERYWHERE.start..until), true, SLOT_ROWS)?;
-            let count = own.len();
-            own.extend(rows.iter().map(|&(_, row)| row).filter(|&(of, ..)| of == name));
-            match rows.last() {
-                Some(&(oldest, _)) if own.len() > count => until = oldest,
-                _ => return Ok(own),
-            }
+            let own: Vec<_> = rows.iter().filter(|(_, (of, ..))| *of == short_name(name)).collect();
+            let Some(&&(oldest, _)) = own.last() else { return Ok(filled) };
+            (filled, until) = (filled + own.iter().map(|(_, row)| size(row)).sum::<u32>(), oldest);
         }
     }
 }

@@ -9,6 +9,7 @@ use tidewater_types::query::QueryError;
 use tidewater_types::query::market::Trade;
 use tidewater_types::query::past::{Cursor, PastFill, Row};
 
+use crate::amendments::{Removed, Successions};
 use crate::candles::Candles;
 use crate::changes::{self, Change, Moment};
 use crate::clock::Clock;
@@ -41,6 +42,8 @@ pub(crate) struct Progress {
     /// The newest block with a fill of the first rules, which wrote no ledger.
     pub last_without_ledger: u64,
     pub clock: Clock,
+    #[borsh(skip)]
+    pub successions: Successions,
     pub candles: Candles,
 }
 
@@ -108,6 +111,7 @@ impl Index {
     fn try_advance(&mut self, blocks: &dyn Blocks, mut budget_bytes: usize) -> io::Result<bool> {
         if self.flushed.is_none() {
             self.lists.each(List::Progress, |progress| self.progress = progress)?;
+            self.progress.successions = Successions::load(&self.lists, self.progress.last)?;
             (self.flushed, self.unconfirmed) = (Some(self.progress.last), self.progress.last);
         }
         self.lists.settle()?;
@@ -137,6 +141,7 @@ impl Index {
             if self.lists.pending_bytes() >= self.flush_bytes
                 || Some(self.progress.last.saturating_sub(FLUSH_BLOCKS)) > self.flushed
             {
+                self.progress.successions.store(&mut self.lists, self.progress.last);
                 self.lists.flush(&self.progress)?;
                 (self.flushed, self.flush_bytes) = (Some(self.progress.last), FLUSH_BYTES);
             }
@@ -230,7 +235,8 @@ impl Index {
                             lists.push(list, (number, 0), &number);
                         }
                     }
-                    for change in Change::on_entry(&placed) {
+                    self.progress.successions.placed(lists, spot, &placed);
+                    if let Some(change) = Change::on_entry(&placed) {
                         changes::note(
                             lists,
                             account,
@@ -247,6 +253,7 @@ impl Index {
                 Event::Operated => {}
                 Event::Swept(item) => sweeps::note(lists, &Row { cursor, time, item }),
                 Event::Ended(order, market, status) => {
+                    self.progress.successions.ended(Removed { name: order, account, market, spot }, status);
                     changes::note(lists, account, (spot, moment), (order, market), Change::Ended(status))
                 }
                 Event::Reduced(order, market, size) => {

@@ -4,6 +4,7 @@
 //! thrown away. Rows gather in memory, and each list's new rows go to a sorted [`Store`] as one value. So the
 //! store sees a write for each active account every few seconds, not one for each message.
 
+mod amendments;
 mod batch;
 mod candles;
 mod changes;

@@ -40,6 +40,10 @@ pub enum List {
     AccountSweeps(AccountId),
     /// Those of the sender on all accounts.
     SenderSweeps(SenderId),
+    /// What some of a sender's amendments amend, by the period in which their keys were made.
+    Amendments(SenderId, u32),
+    /// The orders whose successors had yet to run, at each write.
+    Successions,
     Trades(MarketId),
     /// By their length in minutes.
     Candles(MarketId, u32),
@@ -105,6 +109,8 @@ impl List {
             Self::AccountSweeps(account) => (26, of(account)),
             Self::SenderSweeps(sender) => (27, sender.0.into()),
             Self::Opened(account) => (28, of(account)),
+            Self::Amendments(sender, period) => (29, u64::from(period) << 32 | u64::from(sender.0)),
+            Self::Successions => (30, 0),
             Self::OrderChanges(account, period) => (u8::MAX, u64::from(!period) << 32 | u64::from(account.0)),
         };
         ListId(u128::from(tag) << 64 | u128::from(id))

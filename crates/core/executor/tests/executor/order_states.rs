@@ -99,6 +99,36 @@ fn an_amendment_of_a_quote_inherits_too() {
 }
 
 #[test]
+fn an_amendment_that_moves_to_another_account_and_completes_is_filled() {
+    let world = &mut world();
+    let opening = action::Operation::OpenAccount { owner: ALICE, deposit: Money(1 << 50) };
+    world.operate(opening);
+    world.run_ms(20);
+    let old = run(world, ALICE, Action::Place(Order { account: AccountId(2), ..bid(990, 10, RESTS) }));
+    trade(world, Side::Sell, 990, 6);
+    trade(world, Side::Sell, 1_000, 4);
+    let new = run(world, ALICE, amend(old, bid(1_000, 10, RESTS)));
+    assert_eq!(state(world, new), (OrderStatus::Filled, 4, 0));
+}
+
+#[test]
+fn a_chain_of_reduce_only_amendments_inherits_its_fills_and_not_its_cuts() {
+    for (size, expected) in [(4, (OrderStatus::Filled, 1, 0)), (5, (OrderStatus::Lapsed, 1, 1))] {
+        let world = &mut world();
+        trade(world, Side::Sell, 1_000, 9);
+        run(world, ALICE, Action::Place(bid(1_000, 9, LAPSES)));
+        let ask = |price, size, how| Order { side: Side::Sell, reduce_only: true, ..bid(price, size, how) };
+        let old = run(world, ALICE, Action::Place(ask(1_010, 50, RESTS)));
+        trade(world, Side::Buy, 1_010, 1);
+        let old = run(world, ALICE, amend(old, ask(1_009, 50, RESTS)));
+        trade(world, Side::Buy, 1_009, 2);
+        trade(world, Side::Buy, 1_000, 1);
+        let new = run(world, ALICE, amend(old, ask(1_000, size, LAPSES)));
+        assert_eq!(state(world, new), expected);
+    }
+}
+
+#[test]
 fn a_reduce_only_order_has_the_size_that_rests_and_the_time_of_its_last_change() {
     let world = &mut world();
     trade(world, Side::Sell, 1_000, 5);
