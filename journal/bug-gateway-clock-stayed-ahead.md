@@ -11,3 +11,8 @@
 - **Cost:** five small messages a second from each worker that a gateway uses.
 - **Test:** `clients_are_told_the_venues_time_while_that_is_steered_either_way` of the gateway, and
   `trading_goes_on_while_all_clocks_step_back_and_forward` of the simulator.
+- **A bug in the first fix:** after a `set-clock` back, a worker or an executor could still give the old time for a
+  moment. The gateway kept it, took every executor for stale, and refused all queries. A test of the operator's commands
+  showed it in about one run of eight. Now a gateway forgets the time at a new epoch, and a worker tells none that is far
+  beyond its newest commit: `a_time_from_before_a_set_back_is_forgotten_in_the_new_epoch` and
+  `gateways_are_not_told_a_time_from_before_a_set_back`.

@@ -3,7 +3,7 @@
 use tidewater_types::failover::{LONGEST_WAIT_US, UsualWait};
 use tidewater_types::machine::Now;
 use tidewater_types::timers::Timers;
-use tidewater_types::{Height, Micros, UnixMillis};
+use tidewater_types::{Epoch, Height, Micros, UnixMillis};
 
 use crate::clock::Clock;
 
@@ -20,6 +20,7 @@ pub struct Venue {
     has_moved: bool,
     /// The time of the newest anchor that any executor has run.
     time: UnixMillis,
+    epoch: Epoch,
     clock: Clock,
     /// How old `time` was when it came.
     lag_us: Micros,
@@ -43,6 +44,7 @@ impl Venue {
             published_at_us: 0,
             has_moved: false,
             time: 0,
+            epoch: Epoch(0),
             clock: Clock::default(),
             lag_us: 0,
             calm_lag: (0, 0),
@@ -107,9 +109,12 @@ impl Venue {
         self.has_moved = true;
     }
 
-    /// An executor has run the anchor of this time.
-    pub fn hear_time(&mut self, now: Now, time: UnixMillis) {
-        if time > self.time {
+    /// An executor has run the anchor of this time, in this epoch. A new one may have set the clock back.
+    pub fn hear_time(&mut self, now: Now, epoch: Epoch, time: UnixMillis) {
+        if epoch > self.epoch {
+            (self.epoch, self.time, self.clock) = (epoch, 0, Clock::default());
+        }
+        if epoch == self.epoch && time > self.time {
             if self.has_moved {
                 self.clock.hear(now.mono_us, time);
             }

@@ -33,9 +33,16 @@ impl Arrivals {
     }
 
     /// Tells the gateways that use this worker the time, now and then. They hear it from executors too, but as late
-    /// as those are behind.
-    pub fn tell_clock(&mut self, now_us: Micros, out: &mut Outbox) {
-        if now_us >= self.tell_clock_at_us && !self.heard_us.is_empty() {
+    /// as those are behind. A clock that is far beyond the newest commit may have yet to follow a set-back.
+    pub fn tell_clock(
+        &mut self,
+        now_us: Micros,
+        committed_time: UnixMillis,
+        timers: &Timers,
+        out: &mut Outbox,
+    ) {
+        let is_plausible = self.time(now_us) < committed_time + timers.outage_us() / 1_000;
+        if is_plausible && now_us >= self.tell_clock_at_us && !self.heard_us.is_empty() {
             self.tell_clock_at_us = now_us + TELL_CLOCK_EVERY_US;
             out.multicast(
                 self.heard_us.keys().copied().map(NodeId::Gateway),
@@ -90,6 +97,18 @@ impl Arrivals {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn gateways_are_not_told_a_time_from_before_a_set_back() {
+        let (mut arrivals, timers) = (Arrivals::default(), Timers::new(2_000, 24_000));
+        arrivals.note(0, GatewayId(0), Some(Height(1)));
+        arrivals.clock.set(0, 60_000_000);
+        for (committed_time, told) in [(57_000, 0), (59_950, 1)] {
+            let mut out = Outbox::default();
+            arrivals.tell_clock(0, committed_time, &timers, &mut out);
+            assert_eq!(out.0.len(), told);
+        }
+    }
 
     #[test]
     fn a_watermark_stays_at_the_last_cut_while_a_batch_is_being_filled() {

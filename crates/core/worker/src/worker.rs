@@ -200,10 +200,11 @@ impl Worker {
                     let gateways = self.gateways.iter().copied().map(NodeId::Gateway);
                     out.multicast(gateways, ToGateway::CutOff(progress.cut_off));
                 }
+                let committed_time = progress.time;
                 let knows_the_time = progress.active && !progress.cut_off;
                 self.follow(now_us, *progress)?;
                 if knows_the_time {
-                    self.intake.arrivals.tell_clock(now_us, out);
+                    self.intake.arrivals.tell_clock(now_us, committed_time, &self.timers, out);
                 }
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);

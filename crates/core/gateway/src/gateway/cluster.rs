@@ -74,11 +74,11 @@ impl Gateway {
                 self.venue.note_move();
             }
             executors.heard(now.mono_us, from, height, time);
+            self.venue.hear_time(now, executors.height(from).epoch(), time);
         }
         if height.is_some() {
             self.queries.node_advanced();
         }
-        self.venue.hear_time(now, time);
     }
 
     fn review_routes(&mut self, now: Now, out: &mut Outbox) {

@@ -90,3 +90,15 @@ fn a_gateway_that_starts_in_an_outage_takes_neither_the_last_block_nor_its_time_
     rig.run_ms(250);
     assert!(matches!(rig.take_replies()[..], [Reply::LoggedIn { .. }]));
 }
+
+#[test]
+fn a_time_from_before_a_set_back_is_forgotten_in_the_new_epoch() {
+    let mut rig = Rig::new();
+    let (old, time) = (rig.height(), rig.venue_ms());
+    let new = Height(old.0 + 1).in_epoch(Epoch(1));
+    for (replica, height, time) in [(1, old, time + 60_000), (0, new, time), (3, old, time + 60_000)] {
+        rig.hear(executor(replica), peer::ToGateway::Heartbeat { serving: true, height, time });
+    }
+    rig.send(CLIENT, Request::Ping { id: 0 });
+    assert_eq!(rig.take_replies(), [Reply::Pong { id: 0, time, height: new }]);
+}
