@@ -1,0 +1,100 @@
+# Seven checks that were said to have been loosened
+
+**Found by** a reading of the project's history. **Judged by** a model that had written neither the checks nor the
+changes, from the code and `git log -S`. It ran nothing, and changed no check. Lines are those of `9566f8f`.
+
+The rule is that a check may be eased only if it was wrong, and that what replaces it must be as strict as the contract.
+
+| check | was easing it justified? | today | to put back |
+|---|---|---|---|
+| A gateway's silence, 6 s | No | Put back in `e677754` | Nothing |
+| 750 ms for restarted primaries | Yes, and it was a narrowing | A stand-in for the contract's term | Nothing. It should be made exact |
+| A slow disk counted four times | No | Put back in `e879f73` | The killed leader, in the random seeds |
+| Resent keys left out of `priority` | The check was wrong, but too much went | Replaced in `04c0027` | Nothing |
+| A cold start's blocks as outage | No | Put back in `bd97331` | Nothing |
+| `Unavailable` for `TooOld` | Yes | Stricter than before | Nothing |
+| A delay ends with its last packet | Yes | As strict as the contract | Nothing |
+
+## A gateway's silence
+
+The contract says that a venue that cannot serve says so promptly, and the manual gives 2 s for a first verdict.
+`4cba74e` let the gateway's property test wait 6 s once the venue had been slow, and `c480615` widened what counted as
+slow. The test was right, and the gateway was wrong. `e677754` fixed the gateway and removed the exception:
+`crates/core/gateway/tests/gateway/properties.rs:16` and `:141` hold every copy to 2 s.
+
+The 6 s in `audit/checks/service.py:22` is another bound, on the wait after an ack. `fae3e95` added it where there had
+been none, and cut the first verdict's bound from 3 s to 2.
+
+## Restarted primaries
+
+Release 0.1.0 allowed 750 ms more for any failed primary. `4ac09fc` kept that only for the end of a lost quorum, and
+`85d9b67` only where primaries end it by restarting (`crates/testing/check/src/headers.rs:15` and `:82`). A failure that
+leaves a quorum gets nothing, as the contract demands. `crates/testing/check/tests/planted/service.rs:210` and `:222`
+to `:224` pin those cases.
+
+Some allowance is right. `stalled` holds with a quorum of replicas that are caught up, and a run's record says only when
+their processes were started. But 750 ms is not in the contract, and it errs both ways. A venue that catches up in 100 ms
+may then make no block for 900, and pass. One that needs over 1 s to load its snapshots fails. An exact check would
+record when the fourth primary says that it has caught up, and allow the usual gap from then. The bound of 1 s on the
+whole start should stay beside it, since the manual promises that and a node's own word could otherwise excuse anything.
+The allowance must not be raised to make `fault-kill-all` pass.
+
+## A slow disk in the simulator
+
+`985296e` told the checker that a slow disk adds four times its delay to the round trip. The checker multiplies by four
+again, so it allowed gaps of sixteen delays where the contract allows four. Nothing justified that. `e879f73` counts it
+once (`crates/testing/sim/src/nemesis/sick.rs:145`, and `nemesis/mod.rs:315`), as `bench` does
+(`crates/testing/bench/src/facts.rs:116`).
+
+The venue does not always meet the true bound. So the random seeds never kill the leader while disks are slow
+(`sick.rs:31` passes `false`), though they do on slow links (`:34`). **That kill must be put back** once the takeover is
+fixed. Until then `known_issue_a_takeover_on_slow_disks_keeps_every_promise` shows the failure, and a count of failing
+seeds leaves it out.
+
+The factor of five at `sick.rs:94` is no such easing. That ambush really adds the delay in each direction, and up to two
+more in each for a lump. The checker is told the worst case, and judges no service promise there.
+
+## Resent keys in the audit's `priority`
+
+A key can have a stamp for each copy, and its certificate shows only one. So the check was wrong to hold a key to that
+stamp. `2c895ba` answered by leaving out keys that a gateway had sent twice, as those that a client had sent twice already
+were. None of them could then fail.
+
+`04c0027` judges them again (`audit/checks/timing.py:47` to `:53`). Such a key's stamp may count as earlier by the time
+from its first send to its first ack. No copy can have arrived before the one, and the certified copy arrived before the
+other, so the bound is sound. A resent key that jumps the queue by less than that still passes, and by up to 10 s if it
+was never acknowledged. A client's record cannot tell more, unless certificates come to show every stamp.
+
+## A cold start's blocks
+
+The contract ties a reopening to a gap between blocks. The venue sealed blocks during a cold start and counted them as
+part of the outage. The checker allowed that, and `7912e89` allowed more. In `99a99a8` the audit allowed `Reopening` for
+the whole of any such fault, and as long again. Both checks had been bent to the venue.
+
+`bd97331` makes no block in a cold start, and removed both allowances. `crates/testing/check/src/chain/reopening.rs:123`
+to `:133` and `audit/checks/timing.py:109` now go by the gap between two blocks alone.
+
+One small leniency remains. At `reopening.rs:131` a reopening is allowed after any gap of over 1 s, also one within
+`stalled`'s limit, where the contract calls for none. That can arise only with round trips of over 250 ms.
+
+## `Unavailable` for `TooOld`
+
+Three of the executor's tests expected `TooOld` for a fate whose file was missing or damaged. That answer is final, and
+`forgotten` rules it out for history that peers still hold, so the tests pinned a bug. `32c9f5e` fixed it, and they now
+demand `Unavailable` and nothing else in its place (`crates/core/executor/tests/executor/history.rs:66`, `:87` and
+`:135`).
+
+"Unavailable for ever" would not pass: the test at `:87` goes on to demand that the gap is filled, and `:117` and `:118`
+that a look-up is never `TooOld` meanwhile and ends with the outcome. `:258` demands `TooOld` where history was discarded.
+
+## The end of a delay
+
+`sick-slow` broke `stalled` just as its delay was lifted, and `447201f` then moved the fault's end later by one delay
+(`crates/testing/bench/src/local/faults.rs:111`). The contract counts the delay that a workload adds, and the workload is
+still adding it then: a packet keeps the due time that it was given (`crates/io/net/src/emulation.rs:55`), those behind it
+wait, and a sync that has begun sleeps to its end (`crates/io/store/src/real.rs:206`). With 300 ms added, no venue can
+promise a block within 250 ms of that moment. So the check was wrong.
+
+One delay is the longest that anything can still be held, so the new end is no later than it must be. The second that is
+excused on each side of it moves with it, and does not grow. The simulator needs no such tail, since its lag lets go of all
+that it holds as it ends (`crates/testing/sim/src/network.rs:90`).
