@@ -22,7 +22,7 @@ pub struct Args {
     json: bool,
 }
 
-/// Exits with 1 unless every node is ready and all hashes agree.
+/// Exits with 1 unless every node is ready and has its whole archive, most clocks are right, and all hashes agree.
 pub fn run(args: Args) -> anyhow::Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(args.dir).cluster_file())?;
     let before = Sample::take(&cluster, PATIENCE);

@@ -106,7 +106,7 @@ pub enum Command {
         holder: String,
         weight: u32,
     },
-    /// Set how many messages a second the whole venue admits
+    /// Set the ceiling on the cost that the whole venue admits a second
     Capacity { per_second: u32 },
     /// Set each class's guaranteed percentage of capacity. They must sum to 100
     Budgets { exit: u8, cancel: u8, make: u8, take: u8 },

@@ -37,6 +37,7 @@ const WRITES_PER_MERGE: u64 = 16;
 pub struct OnDisk {
     folder: PathBuf,
     era_bytes: usize,
+    keeps_other_versions: bool,
     tree: OnceCell<Tree>,
     /// `None` during a write, and before the first.
     era: Option<Era>,
@@ -48,11 +49,26 @@ pub struct OnDisk {
 impl OnDisk {
     pub fn new(folder: PathBuf) -> Self {
         let tree = OnceCell::new();
-        Self { folder, era_bytes: ERA_BYTES, tree, era: None, writes: 0, writing: None, merging: None }
+        Self {
+            folder,
+            era_bytes: ERA_BYTES,
+            keeps_other_versions: false,
+            tree,
+            era: None,
+            writes: 0,
+            writing: None,
+            merging: None,
+        }
     }
 
     pub fn with_era_bytes(mut self, bytes: usize) -> Self {
         self.era_bytes = bytes;
+        self
+    }
+
+    /// For a node that discards blocks: an earlier release's index may be all that is left of them.
+    pub fn keeping_other_versions(mut self, keeps: bool) -> Self {
+        self.keeps_other_versions = keeps;
         self
     }
 
@@ -61,8 +77,14 @@ impl OnDisk {
             return Ok(tree);
         }
         fs::create_dir_all(&self.folder)?;
-        if fs::read_dir(&self.folder)?.flatten().any(|entry| entry.file_name() != VERSION) {
-            return Err(io::Error::other("it is of another version"));
+        for entry in fs::read_dir(&self.folder)?.flatten() {
+            if !self.keeps_other_versions && entry.file_name() != VERSION {
+                if entry.path().is_dir() {
+                    fs::remove_dir_all(entry.path())
+                } else {
+                    fs::remove_file(entry.path())
+                }?;
+            }
         }
         let tree = Tree::open(&self.folder.join(VERSION))?;
         Ok(self.tree.get_or_init(|| tree))
@@ -133,6 +155,7 @@ impl Store for OnDisk {
 
     fn clear(&mut self) -> io::Result<()> {
         self.close();
-        if self.folder.exists() { fs::remove_dir_all(&self.folder) } else { Ok(()) }
+        let own = self.folder.join(VERSION);
+        if own.exists() { fs::remove_dir_all(own) } else { Ok(()) }
     }
 }

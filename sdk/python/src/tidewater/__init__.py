@@ -1,8 +1,8 @@
 """The async SDK of a Tidewater venue.
 
-A `Client` keeps one WebSocket up, moving to another gateway when its own fails. Any number of `Sender`s
-log in on it. Each message is retried under the same key until it has exactly one fate: an `Outcome`, or
-a `Failure`.
+A `Client` keeps a WebSocket up, and a second while its orders may rest, moving to another gateway when its
+own fails. Any number of `Sender`s log in on it. Each message is retried under the same key until it has
+exactly one fate: an `Outcome`, or a `Failure`.
 """
 
 from . import actions, market, outcomes, past, streams, views

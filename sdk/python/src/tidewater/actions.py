@@ -136,7 +136,10 @@ class Protect(Tagged):
 
 
 class CancelAll(Tagged):
-    """Cancels the sender's earlier orders. On an `account` that it owns, its agents' too, or `agent`'s."""
+    """Cancels the sender's resting orders, and earlier ones on their way.
+
+    On an `account` that it owns, its agents' too, or `agent`'s.
+    """
 
     account: int | None = None
     market: str | None = None

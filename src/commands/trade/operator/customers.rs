@@ -36,7 +36,8 @@ pub enum Command {
         /// A sender's number, a public key, or the name of a key file
         sender: String,
     },
-    /// Give the operator, the oracle, the reader or a customer a new key. The old one never works again
+    /// Give the operator, the oracle, the reader or a customer a new key. The old one never works again,
+    /// unless a restore undoes this
     ReplaceKey {
         /// operator, oracle, reader, a sender's number, a public key, or the name of a key file
         sender: String,
@@ -61,7 +62,7 @@ pub enum Command {
         #[arg(long)]
         to_insurance: bool,
     },
-    /// Hold a holder to so many orders a second. With 0 it can only cancel
+    /// Hold a holder to so many messages a second, besides cancels and exits
     Restrict {
         /// A holder's number, a public key, or the name of a key file
         holder: String,
