@@ -3,6 +3,8 @@
 Each entry records one design decision: the problem, the options that were tried, their figures and commits, and what went wrong.
 Entries describe the build of their day, in its words. [The manual](../README.md#documentation) describes today's.
 
+[bugs.md](bugs.md) lists the bugs, each of which has an entry of its own.
+
 ## Ordering and recovery
 
 | decision | entry |
@@ -70,6 +72,7 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Stopping a node, and replacing the authority, while trading | [planned-changes](planned-changes.md) |
 | Who may speak for the operator | [operator-authority](operator-authority.md) |
 | Opening the data of 0.1.0 | [upgrade](upgrade.md) |
+| Changing the rules of a released engine | [rules-3](rules-3.md) |
 
 ## Speed
 
@@ -99,3 +102,4 @@ Entries describe the build of their day, in its words. [The manual](../README.md
 | Generating load without distorting it | [load-generator](load-generator.md) |
 | How the benchmark's makers quote after a price jump | [requoting](requoting.md) |
 | What reviews found, and what was left as it is | [review](review.md) |
+| Whether seven eased checks were rightly eased | [loosened-checks](loosened-checks.md) |

@@ -1,0 +1,158 @@
+# Bugs
+
+Each entry says who found the bug, how it showed, its cause, its fix and its test. The
+[README](../README.md#known-issues) lists those that are still open.
+
+| what went wrong | entry |
+|---|---|
+| A host that missed a change of the number of workers exited in a loop | [absent-host-after-resharding](bug-absent-host-after-resharding.md) |
+| One `clearinghouseState` mixed two marks | [account-at-two-marks](bug-account-at-two-marks.md) |
+| An acknowledged order survived a cancel-all that was sent after its ack | [acknowledged-order-survives-cancel-all](bug-acknowledged-order-survives-cancel-all.md) |
+| A minted key with 10,000 connections kept its owner from logging in to revoke it | [agent-locked-its-owner-out](bug-agent-locked-its-owner-out.md) |
+| An agent could build a position of any size past its grant's limit | [agent-passes-position-limit](bug-agent-passes-position-limit.md) |
+| An agent's amendment revived a queued order that the owner had cancelled | [amendment-revives-cancelled-order](bug-amendment-revives-cancelled-order.md) |
+| A gateway that was cut off answered queries from the past | [answers-from-the-past](bug-answers-from-the-past.md) |
+| A backup taken during the upgrade got a snapshot of an empty venue | [backup-during-upgrade](bug-backup-during-upgrade.md) |
+| The backup of a lagging replica could lack the last answers | [backup-of-lagging-replica](bug-backup-of-lagging-replica.md) |
+| A node with an empty cluster file, authority or key was restarted for ever | [bad-file-restarts-for-ever](bug-bad-file-restarts-for-ever.md) |
+| A modify that was rejected for its tick or lot left the old order live | [bad-modify-left-old-order](bug-bad-modify-left-old-order.md) |
+| When two markets jumped together, a bankrupt account was closed against another, and the fund or a bystander paid | [bankrupt-closed-against-bankrupt](bug-bankrupt-closed-against-bankrupt.md) |
+| The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](bug-browser-example-placed-twice.md) |
+| Cancel-alls that found nothing stopped the venue for 3 s | [cancel-all-scans](bug-cancel-all-scans.md) |
+| After the clock was set back, cancel-many could not cancel resting orders | [cancel-many-after-set-back](bug-cancel-many-after-set-back.md) |
+| A cancel was told that a key would never run, and the key withdrew money | [cancel-of-a-withdrawal](bug-cancel-of-a-withdrawal.md) |
+| `tidewater cancel KEY KEY` exited 0 and left an agent's orders live | [cancel-of-several-keys](bug-cancel-of-several-keys.md) |
+| Retiring one key stopped a large client's cancels | [cancel-waited-for-all-logins](bug-cancel-waited-for-all-logins.md) |
+| A backfill of candles through ccxt skipped all but the last 1,000 | [candle-backfill-skipped](bug-candle-backfill-skipped.md) |
+| Gateways gave different days and candles, with no mark, if one index lacked blocks | [candles-over-a-gap](bug-candles-over-a-gap.md) |
+| A fast chain of amendments outlived its cancel | [chain-outlived-its-cancel](bug-chain-outlived-its-cancel.md) |
+| After an outage the `candle` channel had a gap, and trades had the wrong time | [channels-after-an-outage](bug-channels-after-an-outage.md) |
+| A trader could give its equity away before the hour's funding reached it | [closing-ahead-of-funding](bug-closing-ahead-of-funding.md) |
+| A cold start waited for a snapshot that only a seal would bring | [cold-start-waits-for-a-seal](bug-cold-start-waits-for-a-seal.md) |
+| A cold start waited for two workers, and did not say so | [cold-start-waits-for-two-workers](bug-cold-start-waits-for-two-workers.md) |
+| An amendment that completed its order at once was listed as `lapsed` | [complete-amendment-was-lapsed](bug-complete-amendment-was-lapsed.md) |
+| A worker that read a damaged batch exited with 78, so systemd never restarted it | [damaged-batch-exits-78](bug-damaged-batch-exits-78.md) |
+| Orders that were already cancelled set the funding rate | [dead-orders-set-funding](bug-dead-orders-set-funding.md) |
+| Ended subscriptions blocked their owner's and all visitors' reads for minutes | [dead-queries-blocked-reads](bug-dead-queries-blocked-reads.md) |
+| `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](bug-deadlines-followed-the-local-clock.md) |
+| When deleveraging took more than one block, a hedged account could spend profit that was about to be taken back | [delayed-deleveraging](bug-delayed-deleveraging.md) |
+| Rounding to a tick, or a deficit from funding, closed positions further from the mark than their market had moved | [deleveraging-past-the-move](bug-deleveraging-past-the-move.md) |
+| ccxt showed a delisted market as active | [delisted-market-was-active](bug-delisted-market-was-active.md) |
+| Outcomes came without their details when a gateway changed its executor | [details-lost-in-a-failover](bug-details-lost-in-a-failover.md) |
+| `disconnect` left a link's WebSocket open | [disconnect-left-link-socket](bug-disconnect-left-link-socket.md) |
+| `operator disconnect` missed a gateway whose links were down for a moment | [disconnect-was-lost](bug-disconnect-was-lost.md) |
+| Doubt spread through only three markets in a block, and the winner of the next could leave | [doubt-stops-at-the-fourth-market](bug-doubt-stops-at-the-fourth-market.md) |
+| A replaced key could log in again and withdraw | [ended-keys-still-ran](bug-ended-keys-still-ran.md) |
+| Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](bug-ended-orders-still-counted.md) |
+| `enrol` exited 0 although a holder's weight was not the file's | [enrol-ignores-weight](bug-enrol-ignores-weight.md) |
+| `enrol` credited 25.000 as 25 in a file with decimal commas | [enrol-mixes-conventions](bug-enrol-mixes-conventions.md) |
+| `enrol` passed over rows and amounts, and exited 0 | [enrol-passes-over-rows](bug-enrol-passes-over-rows.md) |
+| Two histories could have one epoch, and were mixed in the store | [epoch-chosen-twice](bug-epoch-chosen-twice.md) |
+| Any new epoch made an archive follower drop its history | [epoch-dropped-history](bug-epoch-dropped-history.md) |
+| A resent request was told that it had expired, and then ran | [expired-request-then-ran](bug-expired-request-then-ran.md) |
+| Python's `submit(key=…)` said `KeyReused` of the very action that had run | [false-key-reused-in-a-new-market](bug-false-key-reused-in-a-new-market.md) |
+| A feed was refused for an account, grant or market that the client had just been given | [feed-refused-by-a-follower](bug-feed-refused-by-a-follower.md) |
+| After a swap of gateways, a feed stayed on the spare, and was silent for 10 s when that froze | [feed-stayed-on-the-spare-gateway](bug-feed-stayed-on-the-spare-gateway.md) |
+| The `fills` query and `export` went on across a restore, and skipped fills | [fills-across-a-restore](bug-fills-across-a-restore.md) |
+| Fills beyond 2,000 in one block could not be read through Hyperliquid's API | [fills-of-a-large-block](bug-fills-of-a-large-block.md) |
+| A ccxt limit order filled 3.8% beyond its limit in a market with a fine tick | [fine-tick-rounded-by-ccxt](bug-fine-tick-rounded-by-ccxt.md) |
+| At a long pace, a copy's first verdict came after the promised 2 s | [first-verdict-late-at-a-long-pace](bug-first-verdict-late-at-a-long-pace.md) |
+| A gateway stayed with a follower that was seconds behind | [follower-fell-behind-by-degrees](bug-follower-fell-behind-by-degrees.md) |
+| A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](bug-forced-start-lacks-a-batch.md) |
+| After the clock was set back, an hour's funding could pass its cap | [funding-past-its-cap](bug-funding-past-its-cap.md) |
+| Putting the hosts' clocks back by a few seconds stopped trading | [gateway-clock-stayed-ahead](bug-gateway-clock-stayed-ahead.md) |
+| Deleting a gateway from the cluster file left it in, and shut out another | [gateway-deleted-by-hand](bug-gateway-deleted-by-hand.md) |
+| After `set-clock`, a restarted gateway could hear the old time from an executor | [gateway-heard-the-old-clock](bug-gateway-heard-the-old-clock.md) |
+| A gateway that started during an outage took the last block for the present | [gateway-started-in-an-outage](bug-gateway-started-in-an-outage.md) |
+| The `Goodbye` after a logout had none of the documented prefixes | [goodbye-prefix](bug-goodbye-prefix.md) |
+| Narrowing a grant made replicas diverge, and a cold start rewrote that block | [grant-cost-diverges](bug-grant-cost-diverges.md) |
+| At a public gateway the `Headers` feed stopped for good after a failover | [headers-feed-at-public-gateways](bug-headers-feed-at-public-gateways.md) |
+| After the upgrade, replicas never fetched what only the archive follower held | [history-only-on-follower](bug-history-only-on-follower.md) |
+| One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](bug-hole-in-a-log.md) |
+| Over HTTP, one public read made a connection forget its outcomes | [http-forgot-its-outcomes](bug-http-forgot-its-outcomes.md) |
+| A cancel expired at a gateway that could not reach the workers, while two others were well | [in-doubt-went-to-the-same-gateway](bug-in-doubt-went-to-the-same-gateway.md) |
+| `/info` ignored `dex` and `aggregateByTime` | [info-options-ignored](bug-info-options-ignored.md) |
+| An interrupted `backup` verified, and `restore` dropped its logs in silence | [interrupted-backup](bug-interrupted-backup.md) |
+| A key file named by a number sent `open-account`'s money to another customer | [key-file-named-by-number](bug-key-file-named-by-number.md) |
+| The SDKs held a ladder back behind a throttled order, so old quotes were pulled late | [ladder-waited-behind-a-throttle](bug-ladder-waited-behind-a-throttle.md) |
+| Large messages, sent to each replica in turn, got twice the share | [large-messages-bought-share](bug-large-messages-bought-share.md) |
+| A feed update that took over a second to arrive was never delivered | [large-update-never-arrived](bug-large-update-never-arrived.md) |
+| Large weights turned admission off | [large-weights-lifted-the-capacity](bug-large-weights-lifted-the-capacity.md) |
+| `orderStatus` called a filled order rejected after a modify that came too late | [late-modify-hid-a-fill](bug-late-modify-hid-a-fill.md) |
+| A second change of leverage put off the first cut's maintenance margin | [leverage-notice-restarts](bug-leverage-notice-restarts.md) |
+| A gateway stayed with a limping executor for longer than a fault excuses | [limping-executor-left-too-late](bug-limping-executor-left-too-late.md) |
+| After the clock was set back, a link's requests were called expired | [link-clock-after-set-back](bug-link-clock-after-set-back.md) |
+| Hyperliquid's clients saw no liquidation, no penalty and no liquidation price | [liquidation-looked-like-a-trade](bug-liquidation-looked-like-a-trade.md) |
+| After the upgrade, `operator log` left out all that the operator had done under 0.1.0 | [log-omitted-the-release](bug-log-omitted-the-release.md) |
+| 64 gaps that nobody could fill stopped a node from fetching anything older | [many-gaps-hid-older-history](bug-many-gaps-hid-older-history.md) |
+| Other holders' mass quotes got cancels within their share throttled | [mass-quotes-crowded-out-cancels](bug-mass-quotes-crowded-out-cancels.md) |
+| A modify by cloid called an order gone while it rested | [modify-called-open-order-gone](bug-modify-called-open-order-gone.md) |
+| After a power cut with late workers, messages that ran had no certificate | [no-certificate-after-late-workers](bug-no-certificate-after-late-workers.md) |
+| Restoring a backup of 0.1.0 without logs kept undone blocks, and never archived the real ones | [old-backup-kept-undone-blocks](bug-old-backup-kept-undone-blocks.md) |
+| One holder's retries of old keys got another's refused | [old-retries-starved-others](bug-old-retries-starved-others.md) |
+| One block whose input nobody had stopped the index for good | [one-lost-input-stopped-index](bug-one-lost-input-stopped-index.md) |
+| When none of the oracle's JSON prices could be read, only the first was named | [only-first-bad-price-named](bug-only-first-bad-price-named.md) |
+| `orderStatus` lost a busy account's orders within half a minute | [order-status-lost-orders](bug-order-status-lost-orders.md) |
+| `orderStatus` gave the wrong size of a reduce-only order that was cut | [order-status-of-a-cut-order](bug-order-status-of-a-cut-order.md) |
+| With `discard_beyond_mb`, one old order made the whole order history fail | [orders-after-discard](bug-orders-after-discard.md) |
+| Some outages had no reopening, and stale quotes were hit at once | [outage-without-a-reopening](bug-outage-without-a-reopening.md) |
+| When an epoch began, outcomes named a block that never existed | [outcome-names-no-block](bug-outcome-names-no-block.md) |
+| A damaged piece that its neighbours overlapped was never removed | [overlapped-piece-never-removed](bug-overlapped-piece-never-removed.md) |
+| The page left out recent trades, called a delisted market halted, and kept its first cluster file | [page-trades-and-markets](bug-page-trades-and-markets.md) |
+| After the clock was set back, pages by time left out rows and said that they were complete | [pages-after-set-back](bug-pages-after-set-back.md) |
+| After a gateway's freeze, a sender within its share was throttled | [pause-throttled-a-quiet-sender](bug-pause-throttled-a-quiet-sender.md) |
+| Market-maker protection did not stop a block's liquidations from filling the maker | [protection-ignored-by-liquidations](bug-protection-ignored-by-liquidations.md) |
+| A proxy in front of a loopback gateway made it public, while the venue trusted it as private | [proxy-before-private-gateway](bug-proxy-before-private-gateway.md) |
+| One `approveAgent` hung the Python SDK's `watch_blocks` for ever | [python-could-not-read-a-block](bug-python-could-not-read-a-block.md) |
+| A query lacked an outcome that a look-up had just given | [query-missed-a-looked-up-outcome](bug-query-missed-a-looked-up-outcome.md) |
+| A venue restored from a read-only backup traded for a minute, and then all primaries exited | [read-only-backup](bug-read-only-backup.md) |
+| A mark that fell and came back while liquidation waited took another market's deficit | [rebound-blames-the-wrong-market](bug-rebound-blames-the-wrong-market.md) |
+| A removed gateway went on reading through a follower | [removed-gateway-reads-follower](bug-removed-gateway-reads-follower.md) |
+| `replace-key operator` destroyed the key that every earlier backup needs | [replace-key-destroys-old-key](bug-replace-key-destroys-old-key.md) |
+| `replace-key` trusted a left-over file, and could destroy the only operator key | [replace-key-left-over-file](bug-replace-key-left-over-file.md) |
+| A cold start could rewrite blocks that clients had read, and nothing noticed | [replay-with-another-hash](bug-replay-with-another-hash.md) |
+| Editing the host list renumbered the replicas, and an empty venue began in the old one's place | [replicas-renumbered](bug-replicas-renumbered.md) |
+| A resent `batchModify` by cloid reported modifies that had run as failed | [resent-modify-called-failed](bug-resent-modify-called-failed.md) |
+| 6,000 post-only orders stopped the venue for over 5 s | [resorted-level-stalls](bug-resorted-level-stalls.md) |
+| `restore` set the live data aside before it had tried the backup | [restore-before-trying](bug-restore-before-trying.md) |
+| On a host with a `secrets/` folder, `restore` chose an epoch of its own | [restore-planned-on-a-host](bug-restore-planned-on-a-host.md) |
+| A retry of a key that had run could be throttled | [retry-throttled-under-a-ration](bug-retry-throttled-under-a-ration.md) |
+| The documented retry with `--key` exited 1 for a message that had run | [retry-with-key-was-another-message](bug-retry-with-key-was-another-message.md) |
+| Both SDKs closed the second gateway while orders rested | [second-gateway-closed-while-orders-rested](bug-second-gateway-closed-while-orders-rested.md) |
+| An order that was made smaller twice in one block lost its place in the queue | [second-reduction-loses-place](bug-second-reduction-loses-place.md) |
+| No alert fired while nodes differed in `[history]`, the store or their private gateways | [settings-differ-unseen](bug-settings-differ-unseen.md) |
+| A key that had been shut out still read every admin endpoint | [shut-out-key-reads-admin](bug-shut-out-key-reads-admin.md) |
+| On SIGTERM a gateway dropped the verdicts of a client that kept sending | [sigterm-dropped-verdicts](bug-sigterm-dropped-verdicts.md) |
+| A `/` in a symbol hid that market's orders, position and fills from ccxt | [slash-hid-a-market](bug-slash-hid-a-market.md) |
+| Small false answers of the command line, the JSON API and the SDKs | [small-things-in-the-clients](bug-small-things-in-the-clients.md) |
+| An order in doubt was reported as turned down over Hyperliquid's socket | [socket-post-in-doubt](bug-socket-post-in-doubt.md) |
+| After a power cut, executors answered from before outcomes that they had given | [stale-answers-after-a-power-cut](bug-stale-answers-after-a-power-cut.md) |
+| Replacing machines with `status` green at each step lost the archive | [status-before-archive](bug-status-before-archive.md) |
+| `status` and the page said "Orders can run" with four workers of a shard down | [status-ignores-workers](bug-status-ignores-workers.md) |
+| An order's history said that it ended when it was placed | [status-time-was-of-placing](bug-status-time-was-of-placing.md) |
+| A stopping gateway did not answer orders posted over Hyperliquid's socket | [stop-dropped-socket-replies](bug-stop-dropped-socket-replies.md) |
+| The backup of a cleanly stopped replica verified, and the venue never started from it | [stopped-replica-never-restored](bug-stopped-replica-never-restored.md) |
+| After a new epoch, the store's backup lacked most of the history, and verified | [store-forgot-older-epochs](bug-store-forgot-older-epochs.md) |
+| A private subscription that was made in an outage never began | [subscription-in-an-outage](bug-subscription-in-an-outage.md) |
+| After a short network cut, subscriptions failed for good | [subscriptions-failed-after-a-cut](bug-subscriptions-failed-after-a-cut.md) |
+| A lower-case symbol stalled the whole WebSocket | [symbol-in-another-case-stalled-the-socket](bug-symbol-in-another-case-stalled-the-socket.md) |
+| `backup --from` of a live store mixed pages of different moments | [torn-listing](bug-torn-listing.md) |
+| After the clock was set back, `trace` and the operator's `fate` said that keys which ran never had | [trace-after-set-back](bug-trace-after-set-back.md) |
+| `trace` left out the take that filled an order, and said that a quote which traded never ran | [trace-leaves-out-takes](bug-trace-leaves-out-takes.md) |
+| `trace` showed another sender's message that had the same key | [trace-mixed-senders](bug-trace-mixed-senders.md) |
+| One `tid` named different trades in different places | [trade-ids-differed](bug-trade-ids-differed.md) |
+| A client stayed with two gateways that had no blocks, while a third was well | [two-gateways-with-no-blocks](bug-two-gateways-with-no-blocks.md) |
+| Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](bug-two-owners-on-opposite-sides.md) |
+| Two Hyperliquid requests shared one order, and both were told that it filled | [two-requests-shared-an-order](bug-two-requests-shared-an-order.md) |
+| A piece of an unknown version was replaced as damaged | [unknown-version-replaced](bug-unknown-version-replaced.md) |
+| With any `discard_beyond_mb`, a new disk never got the old history | [unreached-limit-lost-history](bug-unreached-limit-lost-history.md) |
+| A snapshot that could not be opened was deleted as damaged | [unreadable-snapshots-deleted](bug-unreadable-snapshots-deleted.md) |
+| Raising the index's version deleted the only list of discarded blocks' fills | [upgrade-deletes-the-index](bug-upgrade-deletes-the-index.md) |
+| `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](bug-verify-passed-on-damage.md) |
+| `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](bug-verify-while-discarding.md) |
+| One visitor's replays kept a trader's feed from resuming | [visitor-starved-a-feed](bug-visitor-starved-a-feed.md) |
+| A node wrote into a volume that was mounted while it ran | [volume-mounted-under-a-node](bug-volume-mounted-under-a-node.md) |
+| A take that waited for its turn lost its key, and every replica crashed for good | [waiting-take-loses-its-key](bug-waiting-take-loses-its-key.md) |
+| A subscription "from now" replayed the venue's whole past | [watch-from-now-replayed-the-past](bug-watch-from-now-replayed-the-past.md) |
+| After a change of executor, a gateway's watermark left before clients could see the block | [watermark-before-the-header](bug-watermark-before-the-header.md) |
+| The manual's loop for paying withdrawals skipped some after a restore | [withdrawals-loop](bug-withdrawals-loop.md) |
