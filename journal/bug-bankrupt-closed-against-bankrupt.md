@@ -12,9 +12,9 @@ no move explained was spread by value, at any price.
 
 **Fix.** Rules 3 have one rule, in `doubt.rs`: with every market at its *settled value*, no account has negative equity.
 A settled value follows the mark only where that stays true. A deficit is then never more than the account's losses since
-those values, so it can always be made up at prices between them and the marks. A forced fill charges a loser at most its
-part of what it has at those values, so the rule holds after each fill, in any order and under any budget. A bankrupt
-account collects its profit on those terms first, and only then is its deficit worked out.
+those values, so it can always be made up at prices between them and the marks. A forced fill charges a loser at most
+what it has at those values, so the rule holds after each fill, in any order and under any budget. The first version of
+this [moved money that was only in doubt](bug-doubt-taken-for-a-deficit.md).
 
 The tests of `money::search` move five markets at once, through rebounds, halts, stale prices, stops, funding, transfers,
 delistings and budgets cut to a few steps. After every block they check, from records and answers alone:
@@ -25,7 +25,7 @@ delistings and budgets cut to a few steps. After every block they check, from re
 4. The fund and the fees together never fall below what the operator put in.
 
 At the end no account is negative, the gang has no more than it brought, and a saver withdraws everything. Under rules 2,
-197 of 4,000 seeds break one of these. Under rules 3 none of 200,000 does (`MONEY_SEEDS=200000`).
+197 of 4,000 seeds break one of these. Under rules 3 none of 100,000 does (`MONEY_SEEDS=100000`).
 
 | option | why not |
 |---|---|

@@ -133,18 +133,42 @@ def fees(history: History) -> Iterator[str]:
         for _, record in history.records("Ran")
         if record.effect.kind == "Listed"
     }
-    for height, record in history.records("Fill"):
-        fill, spec = record.value, specs[record.value.market]
-        value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
-        if not fill.maker.order and (fill.maker.fee or fill.taker.fee):
-            # Deleveraging between two ticks: one side pays the other the rest.
-            fees = fill.maker.fee, fill.taker.fee
-            if abs(sum(fees)) > 1 or max(fees) > value // fill.price or min(fees) > 0:
-                yield f"in block {height}, the two sides of a forced fill paid {fees}"
-            continue
-        for party, ppm in ((fill.maker, spec.maker_fee_ppm), (fill.taker, spec.taker_fee_ppm)):
-            # A liquidation pays no fee, and so no rebate.
-            rate = ppm if fill.taker.order else max(ppm, 0)
-            due = -(-value * rate // 10**6) if party.order else 0
-            if party.fee != due:
-                yield f"in block {height}, account {party.account} paid {party.fee}, not {due}"
+    funding: Counter[int] = Counter()
+    for height, block in history.blocks.items():
+        for place, record in enumerate(block.records):
+            if record.kind == "FundingRate":
+                funding[record.market] = (
+                    record.price * _tick(specs[record.market]) * record.rate_ppb
+                )
+            elif record.kind == "Fill":
+                fill, spec = record.value, specs[record.value.market]
+                following = block.records[place + 1 :][:1]
+                if not _ends_between_ticks(fill, following, funding[fill.market], _tick(spec)):
+                    yield from (f"in block {height}, {how}" for how in _wrong_fees(fill, spec))
+
+
+def _tick(spec: Value) -> int:
+    return int(spec.tick_micros * spec.lot_micros // 10**6)
+
+
+def _ends_between_ticks(fill: Value, following: list[Value], funding: int, tick: int) -> bool:
+    """Whether it deleverages at a price plus `funding`, which is in billionths for a long lot.
+
+    The winner then pays the loser what is left of that after whole ticks.
+    """
+    kinds = [vars(it.value.cause).get("its_kind") for it in following if it.kind == "Balance"]
+    is_deleveraging = any(kind and kind.kind == "Deleveraging" for kind in kinds)
+    sold = 1 if fill.taker_side.kind == "Sell" else -1
+    due = fill.size * (sold * funding % (tick * 10**9))
+    paid = fill.maker.fee, -fill.taker.fee
+    return is_deleveraging and all(abs(amount * 10**9 - due) < 10**9 for amount in paid)
+
+
+def _wrong_fees(fill: Value, spec: Value) -> Iterator[str]:
+    value = fill.size * fill.price * spec.tick_micros * spec.lot_micros // 10**6
+    for party, ppm in ((fill.maker, spec.maker_fee_ppm), (fill.taker, spec.taker_fee_ppm)):
+        # A liquidation pays no fee, and so no rebate.
+        rate = ppm if fill.taker.order else max(ppm, 0)
+        due = -(-value * rate // 10**6) if party.order else 0
+        if party.fee != due:
+            yield f"account {party.account} paid {party.fee}, not {due}"

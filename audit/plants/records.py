@@ -22,6 +22,13 @@ def a_fee_is_rounded_down(history: History) -> None:
     first_fill(history)[1].maker.fee -= 1
 
 
+@breaks(money.fees)
+def a_forced_fill_moves_money_between_its_sides(history: History) -> None:
+    fill = first_fill(history)[1]
+    fill.maker.order = fill.taker.order = None
+    fill.maker.fee, fill.taker.fee = 1, -1
+
+
 @breaks(readers.mirror)
 def a_snapshot_has_a_level_too_many(history: History) -> None:
     next(history.updates("BookSnapshot"))[1].update.value.bids.append((1, 1))

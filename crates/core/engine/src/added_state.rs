@@ -7,12 +7,14 @@ use tidewater_types::seal::Rules;
 use crate::Engine;
 use crate::fences::{Fence, Fences};
 use crate::kept_places::KeptPlace;
+use crate::pledges::Pledges;
 use crate::store::{FrozenTable, Sum, Table};
 use crate::stranded::Stranded;
 
 #[derive(Clone, BorshSerialize)]
 pub struct FrozenAddedState {
     rules: Rules,
+    pledges: Pledges,
     stranded: FrozenTable<Stranded>,
     kept_places: FrozenTable<KeptPlace>,
     arrival_fences: FrozenTable<Fence>,
@@ -23,6 +25,7 @@ pub struct FrozenAddedState {
 #[derive(BorshDeserialize)]
 pub struct AddedState {
     rules: Rules,
+    pledges: Pledges,
     stranded: Table<Stranded>,
     kept_places: Table<KeptPlace>,
     arrival_fences: Table<Fence>,
@@ -32,17 +35,18 @@ pub struct AddedState {
 
 impl AddedState {
     pub fn sum(&self) -> Sum {
-        let Self { rules, stranded, kept_places, arrival_fences, arrivals } = self;
-        Sum::of(&(rules, stranded.sum(), kept_places.sum(), arrival_fences.sum(), arrivals))
+        let Self { rules, pledges, stranded, kept_places, arrival_fences, arrivals } = self;
+        Sum::of(&(rules, pledges, stranded.sum(), kept_places.sum(), arrival_fences.sum(), arrivals))
     }
 }
 
 impl Engine {
     pub(crate) fn added_state_sum(&self) -> Option<Sum> {
-        let Self { rules, stranded, kept_places, arrival_fences, .. } = self;
+        let Self { rules, pledges, stranded, kept_places, arrival_fences, .. } = self;
         (self.rules >= Rules::V3).then(|| {
             Sum::of(&(
                 rules,
+                pledges,
                 stranded.sum(),
                 kept_places.sum(),
                 arrival_fences.table.sum(),
@@ -54,6 +58,7 @@ impl Engine {
     pub(crate) fn freeze_added_state(&mut self) -> Option<FrozenAddedState> {
         (self.rules >= Rules::V3).then(|| FrozenAddedState {
             rules: self.rules,
+            pledges: self.pledges.clone(),
             stranded: self.stranded.freeze(),
             kept_places: self.kept_places.freeze(),
             arrival_fences: self.arrival_fences.table.freeze(),
@@ -63,8 +68,9 @@ impl Engine {
 
     /// Comes before the orders go back on the books. Returns when the takes that wait arrived.
     pub(crate) fn restore_added_state(&mut self, added: AddedState) -> Vec<UnixMillis> {
-        let AddedState { rules, stranded, kept_places, arrival_fences, arrivals } = added;
+        let AddedState { rules, pledges, stranded, kept_places, arrival_fences, arrivals } = added;
         self.rules = rules;
+        self.pledges = pledges;
         self.stranded = stranded;
         self.kept_places = kept_places;
         self.arrival_fences = Fences::restore(&arrival_fences);

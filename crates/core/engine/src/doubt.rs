@@ -2,19 +2,22 @@
 //!
 //! Beside its mark, each market has a *settled value* for a lot. One rule keeps the venue whole:
 //!
-//! > With every market at its settled value, and all funding paid, no account has negative equity.
+//! > With every market at its settled value, and all funding paid, no account lacks more than the fund has pledged to it.
 //!
 //! A seal moves the settled values to the marks wherever that keeps the rule, which is nearly always. Elsewhere the
 //! market is *unsettled*, and what its winners have gained since is *in doubt*. Nothing else can break the rule:
 //!
 //! - Funding moves the settled value by what it charges a lot.
 //! - Initial margin holds back the distance between the two, and a closing trade may not spend profit in doubt.
-//! - Deleveraging closes between the two, and charges neither side more than it has.
+//! - Deleveraging closes between the two, and only as many lots as the bankrupt account can pay for.
 //!
-//! So a deficit can always be made up from profit in doubt, in the markets that moved. Nobody may add to the winning side
-//! of an unsettled market, so those who give that profit back are those who made it.
+//! So a deficit can always be made up from pledges, and from profit in doubt in the markets that moved. Nobody may add to
+//! the winning side of an unsettled market, so those who give that profit back are those who made it.
+//!
+//! Doubt only ever holds money back. What is taken from anyone is a deficit at the marks.
 
-use std::collections::BTreeSet;
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -116,12 +119,29 @@ impl Ledger {
     }
 }
 
+/// A part of an account's loss in a market that it cannot pay without profit in doubt.
+type Need = (AccountId, MarketId, i128);
+
 impl Engine {
-    /// Settles every market that can be. One that may hold a bankrupt loser can't. Nor can one with a loser that needs
-    /// profit in doubt to pay, and so on. If the budget ends before that search does, none is settled.
+    /// What a lot is worth at the market's settled value, in billionths.
+    pub fn settled_value(&self, market: MarketId) -> i128 {
+        self.markets[market].worth() * BILLION - self.markets[market].unsettled_move()
+    }
+
+    /// The account's equity with all funding paid, and with the markets that `counts` picks at their settled values.
+    pub(crate) fn settled_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
+        let positions = self.ledger.open_positions(account).filter(|(_, it)| counts(it.market));
+        self.ledger.appraise(&self.markets, account).equity
+            - self.debtors().owed_by(account, &self.ledger, &self.markets)
+            - positions.map(|(_, it)| self.markets[it.market].unsettled_gain(it.lots)).sum::<i128>()
+    }
+
+    /// Settles every market that can be. One that may hold a bankrupt loser can't. Nor can one whose losers need more
+    /// profit in doubt than its cover can pledge, and so on.
     ///
-    /// Returns the losers of the second kind, if they wait only for markets that cannot liquidate.
-    pub(crate) fn settle_markets(&mut self) -> BTreeSet<AccountId> {
+    /// While liquidation is behind, that search has a budget, and if it runs out no market is settled. A halt may last
+    /// for any time, so then it has none.
+    pub(crate) fn settle_markets(&mut self) {
         let (markets, index) = (&self.markets, &mut self.ledger.risk_index);
         index.catch_up(usize::MAX);
         let moved: Vec<(&Market, Side)> =
@@ -131,16 +151,18 @@ impl Engine {
         let mut held: BTreeSet<MarketId> = with_bankrupt.map(|(market, _)| market.id).collect();
         let is_passing = held.iter().any(|&market| self.liquidates_in(market));
 
-        let (mut steps, mut waiting) = (self.budget(SETTLING_STEPS), BTreeSet::new());
+        let mut steps = if is_passing { self.budget(SETTLING_STEPS) } else { usize::MAX };
         while held.len() < moved.len() {
-            match self.find_unpayable(&held, &mut steps) {
-                None => held.extend(moved.iter().map(|(market, _)| market.id)),
-                Some(losses) if losses.is_empty() => break,
-                Some(losses) => {
-                    held.extend(losses.iter().map(|&(_, market)| market));
-                    waiting.extend(losses.iter().map(|&(account, _)| account).filter(|_| !is_passing));
-                }
+            let Some(needs) = self.find_needs(&held, &mut steps) else {
+                held.extend(moved.iter().map(|(market, _)| market.id));
+                break;
+            };
+            let uncovered = self.uncovered(&needs);
+            if uncovered.is_empty() {
+                needs.into_iter().for_each(|(account, market, need)| self.pledges.add(account, market, need));
+                break;
             }
+            held.extend(uncovered);
         }
         for id in self.markets.ids() {
             let (market, is_unsettled) = (&self.markets[id], held.contains(&id));
@@ -149,16 +171,24 @@ impl Engine {
                 self.markets.change(id, |market| (market.basis, market.is_unsettled) = (basis, is_unsettled));
             }
         }
-        waiting
+        self.release_pledges();
     }
 
-    /// The losing positions, outside the markets in `held`, of the accounts that would have negative equity if all
-    /// other markets were settled. `None` if `steps` run out. The risk index must have caught up.
-    fn find_unpayable(
-        &self,
-        held: &BTreeSet<MarketId>,
-        steps: &mut usize,
-    ) -> Option<Vec<(AccountId, MarketId)>> {
+    /// The markets that cannot pledge all that is needed of them.
+    fn uncovered(&self, needs: &[Need]) -> Vec<MarketId> {
+        let (mut by_market, mut fund) = (BTreeMap::new(), self.unpledged_fund());
+        needs.iter().for_each(|&(_, market, need)| *by_market.entry(market).or_insert(0) += need);
+        by_market.retain(|&market, &mut need| {
+            let is_covered = need <= self.cover(market).min(fund);
+            fund -= if is_covered { need } else { 0 };
+            !is_covered
+        });
+        by_market.into_keys().collect()
+    }
+
+    /// What accounts would lack if all markets but those in `held` were settled. It falls on their greatest losses
+    /// there, and so on as few markets as it can. `None` if `steps` run out. The risk index must have caught up.
+    fn find_needs(&self, held: &BTreeSet<MarketId>, steps: &mut usize) -> Option<Vec<Need>> {
         let withheld =
             |market: &Market, lots| if held.contains(&market.id) { market.unsettled_gain(lots) } else { 0 };
         let mut at_risk = BTreeSet::new();
@@ -173,18 +203,22 @@ impl Engine {
                 }
             }
         }
-        let mut losses = Vec::new();
+        let mut needs = Vec::new();
         for account in at_risk {
-            let positions =
-                || self.ledger.open_positions(account).map(|(_, it)| (it, &self.markets[it.market]));
-            let equity = self.ledger.appraise(&self.markets, account).equity
-                - self.debtors().owed_by(account, &self.ledger, &self.markets)
-                - positions().map(|(it, market)| withheld(market, it.lots)).sum::<i128>();
-            if equity < 0 {
-                let lost = positions().filter(|&(it, market)| it.unsettled_loss(market) > 0);
-                losses.extend(lost.map(|(it, _)| (account, it.market)).filter(|it| !held.contains(&it.1)));
+            let mut lacking =
+                -self.settled_equity(account, |it| held.contains(&it)) - self.pledged_to(account);
+            if lacking > 0 {
+                let mut losses: Vec<(MarketId, i128)> = (self.ledger.open_positions(account))
+                    .map(|(_, it)| (it.market, it.unsettled_loss(&self.markets[it.market])))
+                    .filter(|&(market, loss)| loss > 0 && !held.contains(&market))
+                    .collect();
+                losses.sort_by_key(|&(_, loss)| Reverse(loss));
+                for (market, loss) in losses {
+                    needs.extend((lacking > 0).then_some((account, market, loss.min(lacking))));
+                    lacking -= loss;
+                }
             }
         }
-        Some(losses)
+        Some(needs)
     }
 }

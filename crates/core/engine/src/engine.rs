@@ -37,6 +37,7 @@ use crate::open_block::{Claim, OpenBlock, Phase};
 use crate::order::Resting;
 use crate::order_index::OrderIndex;
 use crate::overdue::Overdue;
+use crate::pledges::Pledges;
 use crate::protection::Guards;
 use crate::reduce_only::ReduceOnlyOrders;
 use crate::registry::Registry;
@@ -98,6 +99,7 @@ pub struct Engine {
     pub(crate) policy: Policy,
     pub(crate) policy_version: u64,
     pub(crate) keys: Keys,
+    pub(crate) pledges: Pledges,
     pub(crate) stranded: Table<Stranded>,
     pub(crate) senders: Senders,
     pub(crate) registry: Registry,
@@ -163,6 +165,7 @@ impl Engine {
             policy: Policy::default(),
             policy_version: 0,
             keys: Keys::default(),
+            pledges: Pledges::default(),
             stranded: Table::default(),
             senders: Senders::default(),
             registry: Registry::default(),

@@ -14,6 +14,8 @@ pub enum ForcedPrice {
     At(Price),
     /// The market's settled value, which funding has left beyond this tick. The rest is booked as the two sides' fees.
     Settled(Price),
+    /// This much beyond the last price that there is, if funding has taken the settled value so far. It is booked likewise.
+    Beyond(Price, i128),
 }
 
 impl Engine {
@@ -68,19 +70,30 @@ impl Engine {
             .expect("longs equal shorts")
     }
 
-    /// Closes what one fill can of a position, against an account that holds the opposite. The venue takes no fee.
-    pub(crate) fn close_against(&mut self, slot: Slot, other: AccountId, at: ForcedPrice, kind: FillKind) {
+    /// Closes what one fill can of `most` lots of a position, against an account that holds the opposite. The venue takes
+    /// no fee.
+    pub(crate) fn close_against(
+        &mut self,
+        slot: Slot,
+        most: u64,
+        other: AccountId,
+        at: ForcedPrice,
+        kind: FillKind,
+    ) {
         let position = self.ledger.positions[slot];
         let (market, taker_side) = (position.market, position.closing_side());
         let other_slot = self.ledger.position(other, market);
-        let lots = position.lots.unsigned_abs().min(self.ledger.positions[other_slot].lots.unsigned_abs());
+        let lots = most.min(self.ledger.positions[other_slot].lots.unsigned_abs());
         let size = Size(lots.try_into().unwrap_or(u32::MAX));
-        let (ForcedPrice::At(price) | ForcedPrice::Settled(price)) = at;
+        let (ForcedPrice::At(price) | ForcedPrice::Settled(price) | ForcedPrice::Beyond(price, _)) = at;
         let [maker, taker] = [(other_slot, taker_side.opposite()), (slot, taker_side)].map(|(slot, side)| {
             let Position { account, lots, .. } = self.ledger.positions[slot];
             let (market, bought) = (&self.markets[market], side.sign() * i64::from(size.0));
             let fee = match at {
                 ForcedPrice::At(_) => 0,
+                ForcedPrice::Beyond(_, each) => {
+                    i128::from(size.0) * if side == taker_side { -each } else { each }
+                }
                 ForcedPrice::Settled(_) => {
                     let by_price = i128::from(bought) * (market.lot_value(price) - market.worth());
                     market.unsettled_gain(lots) - market.unsettled_gain(lots + bought) - by_price

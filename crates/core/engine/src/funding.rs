@@ -66,7 +66,7 @@ impl Market {
     }
 
     /// What `lots` owe at the last rate, in billionths of the smallest unit of money.
-    fn owed(&self, lots: i64) -> i128 {
+    pub fn owed(&self, lots: i64) -> i128 {
         i128::from(lots) * self.lot_value(self.funding.price) * i128::from(self.funding.rate_ppb)
     }
 }

@@ -47,9 +47,13 @@ impl Engine {
         self.totals.cover.reserve += amount / FUND_PARTS;
     }
 
-    /// The most that the fund would pay now towards the market's deficits.
+    pub(crate) fn unpledged_fund(&self) -> i128 {
+        self.totals.insurance - self.pledges.total()
+    }
+
+    /// The most that the fund would pay or pledge now towards the market's deficits.
     pub(crate) fn cover(&self, market: MarketId) -> i128 {
-        self.totals.cover[market].min(self.totals.insurance / FUND_PARTS).max(0)
+        (self.totals.cover[market].min(self.unpledged_fund() / FUND_PARTS) - self.pledges.by(market)).max(0)
     }
 
     pub(crate) fn charge_penalty(&mut self, account: AccountId, market: MarketId, amount: i128) {
@@ -63,15 +67,26 @@ impl Engine {
         let paid = deficit.min(self.cover(market));
         if paid > 0 {
             // Cut to what was available, or else each payment would find a new part of the fund.
-            self.totals.cover[market] = self.cover(market) - paid;
+            self.totals.cover[market] = self.cover(market) + self.pledges.by(market) - paid;
             self.totals.insurance -= paid;
             self.book_insurance(account, paid, Cause::Insurance);
         }
         paid
     }
 
+    /// Pays what is pledged to the account, as far as it has a deficit.
+    pub(crate) fn draw_pledges(&mut self, account: AccountId) {
+        for (market, pledged) in Vec::from_iter(self.pledges.to(account)) {
+            let paid = (-self.ledger.standing(&self.markets, account).equity).clamp(0, pledged);
+            self.pledges.add(account, market, -paid);
+            self.totals.cover[market] = (self.totals.cover[market] - paid).max(0);
+            self.totals.insurance -= paid;
+            self.book_insurance(account, paid, Cause::Insurance);
+        }
+    }
+
     pub(crate) fn draw_reserve(&mut self, account: AccountId, deficit: i128) {
-        let paid = deficit.min(self.totals.cover.reserve).min(self.totals.insurance);
+        let paid = deficit.min(self.totals.cover.reserve).min(self.unpledged_fund());
         self.totals.cover.reserve -= paid;
         self.totals.insurance -= paid;
         self.book_insurance(account, paid, Cause::Insurance);

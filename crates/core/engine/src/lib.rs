@@ -59,6 +59,7 @@ mod overdue;
 mod own_accounts;
 mod place;
 mod placement;
+mod pledges;
 mod prefetch;
 mod protection;
 mod query;

@@ -66,7 +66,8 @@ pub const LIQUIDATION_OVERRUN: usize = 2;
 pub const SHORT_TURN_FILLS: usize = sized(256, 1);
 /// Whatever the budget, each market with a passed trigger gets a turn within this many blocks.
 pub const BLOCKS_PER_TURN: usize = 8;
-/// Positions that are read to find out which markets can be settled. If that takes more, none is.
+/// Positions that are read to find out which markets can be settled, while liquidation is behind. If that takes more,
+/// none is.
 pub const SETTLING_STEPS: usize = sized(65_536, 12);
 /// Positions that pay funding in one block.
 pub const FUNDING_STEPS_PER_BLOCK: usize = sized(1024, 1);

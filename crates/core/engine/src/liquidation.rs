@@ -1,6 +1,7 @@
 //! Closes the positions of accounts below maintenance margin: on the book, or else by deleveraging.
 
 mod deleveraging;
+mod upgrade;
 mod v2;
 
 use std::collections::BTreeSet;
@@ -24,17 +25,38 @@ struct Turn<'a> {
     most: usize,
     orders_left: usize,
     closings_left: usize,
+    sequel: &'a mut Sequel,
+}
+
+/// What turns leave for later in their block.
+#[derive(Default)]
+struct Sequel {
     /// Accounts that were deleveraged against, and have negative equity.
-    bankrupted: &'a mut BTreeSet<AccountId>,
+    bankrupted: BTreeSet<AccountId>,
+    /// Those that were deleveraged while they had profit in doubt.
+    unfinished: BTreeSet<AccountId>,
 }
 
 impl<'a> Turn<'a> {
-    fn new(account: AccountId, most: usize, bankrupted: &'a mut BTreeSet<AccountId>) -> Self {
-        Self { account, most, orders_left: most, closings_left: most, bankrupted }
+    fn new(account: AccountId, most: usize, sequel: &'a mut Sequel) -> Self {
+        Self { account, most, orders_left: most, closings_left: most, sequel }
     }
 
     fn steps(&self) -> usize {
         2 * self.most - self.orders_left - self.closings_left
+    }
+}
+
+/// The lots of a position that are to be closed: all but `kept`.
+#[derive(Clone, Copy)]
+struct Part {
+    slot: Slot,
+    kept: u64,
+}
+
+impl Part {
+    fn all(slot: Slot) -> Self {
+        Self { slot, kept: 0 }
     }
 }
 
@@ -51,37 +73,34 @@ impl Engine {
 
     fn liquidate_and_settle(&mut self, budget: usize) {
         let mut found = Vec::from_iter(self.find_distressed(budget));
-        let mut waiting = self.settle_markets();
+        self.settle_markets();
         if !found.is_empty() {
             // Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
-            let has_doubt =
-                |account| self.ledger.open_positions(account).any(|(slot, _)| self.is_in_doubt(slot));
-            found.sort_by_cached_key(|&(ratio, account)| (ratio >= 0, ratio < 0 && has_doubt(account)));
-            self.take_turns_to_close(found.into_iter().map(|rank| rank.1).collect(), budget);
-            waiting = self.settle_markets();
-        }
-        if self.close_covered(waiting, budget) {
+            found.sort_by_cached_key(|&(ratio, account)| (ratio >= 0, ratio < 0 && self.has_doubt(account)));
+            let unfinished = self.take_turns_to_close(found.into_iter().map(|rank| rank.1).collect(), budget);
             self.settle_markets();
+            self.finish_closing(unfinished, budget);
         }
     }
 
-    fn take_turns_to_close(&mut self, mut accounts: Vec<AccountId>, budget: usize) {
-        let (mut steps, mut served) = (0, BTreeSet::new());
+    /// Returns the bankrupt accounts whose profit in doubt may have kept positions open.
+    fn take_turns_to_close(&mut self, mut accounts: Vec<AccountId>, budget: usize) -> BTreeSet<AccountId> {
+        let (mut steps, mut served, mut sequel) = (0, BTreeSet::new(), Sequel::default());
         // Those whom deleveraging bankrupts follow in the same block, before their counterparties can leave.
         while self.is_liquidating() && !accounts.is_empty() {
-            let mut bankrupted = BTreeSet::new();
             for account in accounts {
                 // Past the budget, each market that has had no turn still gets a short one.
                 let markets = self.ledger.open_positions(account).map(|(_, position)| position.market);
                 let is_first = markets.filter(|&market| served.insert(market)).count() > 0;
                 if steps < LIQUIDATION_OVERRUN * budget {
-                    steps += self.liquidate_account(account, self.budget(MAX_MATCHES), &mut bankrupted);
+                    steps += self.liquidate_account(account, self.budget(MAX_MATCHES), &mut sequel);
                 } else if is_first {
-                    self.liquidate_account(account, self.budget(SHORT_TURN_FILLS), &mut bankrupted);
+                    self.liquidate_account(account, self.budget(SHORT_TURN_FILLS), &mut sequel);
                 }
             }
-            accounts = bankrupted.into_iter().collect();
+            accounts = std::mem::take(&mut sequel.bankrupted).into_iter().collect();
         }
+        sequel.unfinished
     }
 
     fn standing(&mut self, account: AccountId) -> Standing {
@@ -94,19 +113,12 @@ impl Engine {
         self.ledger.without_doubt(&self.markets, account, standing, |_| true)
     }
 
-    /// Without the doubtful profit of positions that have to wait, which can't pay for closing the others.
-    fn closing_standing(&mut self, account: AccountId) -> Standing {
-        let standing = self.standing(account);
-        self.ledger.without_doubt(&self.markets, account, standing, |market| !self.liquidates_in(market))
+    fn lots_in(&self, part: Part) -> u64 {
+        self.ledger.positions[part.slot].lots.unsigned_abs() - part.kept
     }
 
     /// Returns the steps taken. Each leaves a sound state, from which a later block goes on.
-    fn liquidate_account(
-        &mut self,
-        account: AccountId,
-        most: usize,
-        bankrupted: &mut BTreeSet<AccountId>,
-    ) -> usize {
+    fn liquidate_account(&mut self, account: AccountId, most: usize, sequel: &mut Sequel) -> usize {
         self.pay_all_funding(account);
         let open: Vec<Slot> = self.ledger.open_positions(account).map(|(slot, _)| slot).collect();
         let closable: Vec<Slot> = open
@@ -115,20 +127,21 @@ impl Engine {
             .filter(|&slot| self.liquidates_in(self.ledger.positions[slot].market))
             .collect();
         let lots_before = self.ledger.lots_held(account);
-        let mut turn = Turn::new(account, most, bankrupted);
+        let mut turn = Turn::new(account, most, sequel);
         let (standing, mut swept) = (self.standing(account), 0);
         if standing.slack() < 0 && (open.is_empty() || !closable.is_empty()) {
             swept = self.sweep_all(
                 Scope { sender: None, account: Some(account), market: None },
                 Removal::Liquidation,
             );
-            if self.closing_standing(account).equity >= 0 {
+            let is_v2 = self.rules < Rules::V3;
+            if (if is_v2 { self.closing_standing_v2(account) } else { self.standing(account) }).equity >= 0 {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
             } else {
-                if self.rules < Rules::V3 {
+                if is_v2 {
                     self.close_bankrupt_v2(&mut turn, &open, &closable);
                 } else {
-                    self.close_bankrupt(&mut turn, &closable);
+                    self.close_bankrupt(&mut turn, closable);
                 }
                 if self.ledger.lots_held(account) == 0 {
                     let deficit = -self.standing(account).equity;
@@ -146,32 +159,33 @@ impl Engine {
     fn reduce_solvent(&mut self, turn: &mut Turn, slot: Slot) {
         let (before, market) = (self.standing(turn.account), self.ledger.positions[slot].market);
         let is_v2 = self.rules < Rules::V3;
-        let firm = if is_v2 { self.closing_standing(turn.account) } else { self.firm_standing(turn.account) };
+        let firm =
+            if is_v2 { self.closing_standing_v2(turn.account) } else { self.firm_standing(turn.account) };
         // Profit in doubt can neither pay for a bad price nor be handed on to a maker.
         if before.slack() < 0 && (is_v2 || firm.equity >= 0 && !self.is_in_doubt(slot)) {
             let maintenance = i128::from(self.markets[market].maintenance);
             let share = firm.share_of_equity(maintenance);
-            let closed = self.close_on_book(turn, slot, share);
+            let closed = self.close_on_book(turn, Part::all(slot), share);
             let left = closed * share + self.standing(turn.account).equity - before.equity;
             self.charge_penalty(turn.account, market, left.min(closed * maintenance / 2));
         }
     }
 
-    /// Offers a whole position to the book, for at most `loss` a lot against the mark. Returns the lots closed.
-    fn close_on_book(&mut self, turn: &mut Turn, slot: Slot, loss: i128) -> i128 {
-        let position = &self.ledger.positions[slot];
+    /// Offers lots to the book, for at most `loss` a lot against the mark. Returns the lots closed.
+    fn close_on_book(&mut self, turn: &mut Turn, part: Part, loss: i128) -> i128 {
+        let position = &self.ledger.positions[part.slot];
         let (market, side) = (&self.markets[position.market], position.closing_side());
         if market.delisted {
             return 0;
         }
         let taker = Taker {
             account: turn.account,
-            position: slot,
+            position: part.slot,
             order: None,
             market: market.id,
             side,
             limit: market.worse_by(side, loss.div_euclid(market.tick_value.into())),
-            lots: position.lots.unsigned_abs(),
+            lots: self.lots_in(part),
             self_trade: SelfTrade::CancelResting,
         };
         let reach = self.plan(&taker, turn.orders_left);

@@ -103,6 +103,7 @@ impl Engine {
             let short = self.first_opposite(position);
             self.close_against(
                 position,
+                self.ledger.positions[position].lots.unsigned_abs(),
                 short,
                 ForcedPrice::At(self.markets[market].mark),
                 FillKind::Settlement,

@@ -25,8 +25,8 @@ impl Engine {
     /// different snapshots.
     pub fn adopt(&mut self, rules: Rules) {
         if self.rules < rules && rules <= Rules::CURRENT {
-            self.leave_recent_marks();
             self.rules = rules;
+            self.leave_recent_marks();
         }
     }
 }

@@ -8,14 +8,13 @@ use std::collections::BTreeSet;
 
 use tidewater_types::{AccountId, Side};
 
-use super::Turn;
 use super::deleveraging::part_of;
+use super::{Part, Turn};
 use crate::Engine;
-use crate::account::Position;
+use crate::account::Standing;
 use crate::distress::Rank;
 use crate::doubt::Basis;
-use crate::limits::MAX_LOT_VALUE;
-use crate::market::{BILLION, Market, div_up};
+use crate::market::Market;
 use crate::oracle::Range;
 use crate::store::Slot;
 
@@ -57,41 +56,6 @@ impl Market {
 }
 
 impl Engine {
-    /// Gives each market its first settled value: the best recent mark of the side that may be bankrupt, if one may.
-    pub(crate) fn leave_recent_marks(&mut self) {
-        for id in self.markets.ids() {
-            let (market, index) = (&self.markets[id], &mut self.ledger.risk_index);
-            let losers =
-                [Side::Buy, Side::Sell].into_iter().filter(|&side| index.may_hold_bankrupt_on(market, side));
-            let back = losers
-                .map(|side| i128::from(side.sign()) * market.recent_loss(side))
-                .max_by_key(|it| it.abs());
-            let basis = Basis::at(market.worth() + back.unwrap_or(0));
-            self.markets.change(id, |market| market.basis = basis);
-        }
-        let distressed: Vec<Rank> = self.ledger.distressed.iter().copied().collect();
-        distressed.into_iter().for_each(|(_, account)| self.spread_old_deficit(account));
-    }
-
-    /// A deficit that no recent mark explains, such as one from release 0.1.0, was to be split by value. So the settled
-    /// values move away from the marks until they cover it, in the markets where the account is no winner.
-    fn spread_old_deficit(&mut self, account: AccountId) {
-        let positions: Vec<Position> = self.ledger.open_positions(account).map(|(_, it)| *it).collect();
-        let gains: i128 = positions.iter().map(|it| self.markets[it.market].unsettled_gain(it.lots)).sum();
-        let deficit = gains - self.standing(account).equity;
-        let bears = |it: &&Position| deficit > 0 && self.markets[it.market].winners() != it.side();
-        let value = |it: &Position| (*it, i128::from(it.lots.abs()) * self.markets[it.market].worth());
-        let bearers: Vec<_> = positions.iter().filter(bears).map(value).collect();
-        let all = bearers.iter().map(|&(_, value)| value).sum();
-        for (Position { market, lots, .. }, value) in bearers {
-            let each = div_up(part_of(deficit, value, all), lots.abs().into()).min(MAX_LOT_VALUE);
-            self.markets.change(market, |market| {
-                let away = i128::from(lots.signum()) * each - market.unsettled_move() / BILLION;
-                market.basis = Basis::at(market.worth() + away);
-            });
-        }
-    }
-
     pub(super) fn liquidate_v2(&mut self, budget: usize) {
         let mut found = self.find_distressed(budget);
         for _ in 0..DOUBT_PASSES {
@@ -141,6 +105,12 @@ impl Engine {
         has_changed
     }
 
+    /// Without the doubtful profit of positions that have to wait, which can't pay for closing the others.
+    pub(super) fn closing_standing_v2(&mut self, account: AccountId) -> Standing {
+        let standing = self.standing(account);
+        self.ledger.without_doubt(&self.markets, account, standing, |market| !self.liquidates_in(market))
+    }
+
     pub(super) fn close_bankrupt_v2(&mut self, turn: &mut Turn, open: &[Slot], closable: &[Slot]) {
         let (mut all, mut doubted_swing) = (Blame::default(), 0);
         for &slot in open {
@@ -152,10 +122,10 @@ impl Engine {
             all = Blame { recent_loss: all.recent_loss + own.recent_loss, value: all.value + own.value };
         }
         let left_to_wait =
-            (-self.closing_standing(turn.account).equity - all.recent_loss).clamp(0, doubted_swing);
+            (-self.closing_standing_v2(turn.account).equity - all.recent_loss).clamp(0, doubted_swing);
         for &slot in closable {
-            let (own, equity) = (self.blame(slot), self.closing_standing(turn.account).equity);
-            if !self.make_up(turn, slot, own.share(all, -equity - left_to_wait)) {
+            let (own, equity) = (self.blame(slot), self.closing_standing_v2(turn.account).equity);
+            if !self.make_up(turn, Part::all(slot), own.share(all, -equity - left_to_wait)) {
                 return;
             }
             all = Blame { recent_loss: all.recent_loss - own.recent_loss, value: all.value - own.value };

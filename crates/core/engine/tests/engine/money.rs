@@ -1,6 +1,7 @@
 //! The ways in which a trader once could take others' money, and the rules for prices, funding and the fund.
 
 mod deficits;
+mod doubt;
 mod funding;
 mod invariants;
 mod search;

@@ -10,11 +10,11 @@ use super::{RICH, terms};
 use crate::desk::{A, B, Trader};
 use crate::venue::{DOLLAR, Venue, audit, fills, order, post_only, restored};
 
-const FUND: i128 = 1_000_000 * DOLLAR;
-const LOTS: u32 = 10_000;
+pub const FUND: i128 = 1_000_000 * DOLLAR;
+pub const LOTS: u32 = 10_000;
 
 /// With markets at a leverage of 50 and without fees, and accounts with these deposits.
-fn set_up<const N: usize>(rules: Rules, markets: u16, dollars: [i128; N]) -> (Venue, [Trader; N]) {
+pub fn set_up<const N: usize>(rules: Rules, markets: u16, dollars: [i128; N]) -> (Venue, [Trader; N]) {
     let mut venue = Venue::under(rules);
     (1..markets).for_each(|market| venue.list(&format!("M{market}")));
     let free =
@@ -27,7 +27,7 @@ fn set_up<const N: usize>(rules: Rules, markets: u16, dollars: [i128; N]) -> (Ve
 }
 
 /// Waits out any pause and liquidation, and returns what the fund has paid.
-fn fund_pays(venue: &mut Venue) -> i128 {
+pub fn fund_pays(venue: &mut Venue) -> i128 {
     venue.seal();
     venue.wait(2_000);
     (0..10).for_each(|_| drop(venue.seal()));
@@ -40,11 +40,18 @@ fn only_rules_2_pay(play: impl Fn(Rules) -> i128) {
     assert_eq!(play(Rules::V3), 0);
 }
 
-fn place(venue: &mut Venue, trader: Trader, market: MarketId, side: Side, lots: u32, cents: u32) -> Effect {
+pub fn place(
+    venue: &mut Venue,
+    trader: Trader,
+    market: MarketId,
+    side: Side,
+    lots: u32,
+    cents: u32,
+) -> Effect {
     venue.run(trader.0, Action::Place(Order { market, ..order(trader.1, side, lots, cents) }))
 }
 
-fn holds_back(venue: &Venue, market: MarketId) -> bool {
+pub fn holds_back(venue: &Venue, market: MarketId) -> bool {
     let risk = venue.risk(market);
     risk.initial_margin.0 > 2 * risk.maintenance_margin.0
 }
@@ -116,20 +123,6 @@ fn doubt_runs_the_whole_chain_and_its_last_winner_cannot_hand_over_to_an_outside
         venue.operate(Operation::Resume { market: A });
         fund_pays(&mut venue) + 400_000 * DOLLAR - venue.account(outsider).equity.0
     });
-}
-
-#[test]
-fn a_small_account_that_waits_for_a_halted_market_keeps_no_other_unsettled() {
-    for (cover, is_closed) in [(25, false), (26, true)] {
-        let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [2, 4, 2]);
-        venue.operate(terms(B, Terms { cover: Some(Money(cover * DOLLAR)), ..Terms::default() }));
-        venue.trade(A, ann, tom, 1);
-        venue.trade(B, tom, wes, 1);
-        venue.operate(Operation::Halt { market: A });
-        venue.move_marks(&[(A, 7_000), (B, 7_000)]);
-        assert_eq!((venue.lots(tom, B) == 0, holds_back(&venue, B)), (is_closed, !is_closed));
-        assert_eq!((venue.account(wes).equity.0, venue.lots(tom, A)), (32 * DOLLAR, -1));
-    }
 }
 
 #[test]

@@ -3,10 +3,10 @@
 //! A market's *base* is what a lot was worth when the market last held nothing back, plus the funding since.
 //! It is in billionths, as funding is.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use tidewater_engine::Engine;
-use tidewater_types::balance::Cause;
+use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::*;
@@ -95,13 +95,29 @@ impl Watch {
                 _ => {}
             }
         }
+        self.check_relief(&before, records)?;
         self.move_bases(engine);
         self.check_newcomers(&before)?;
-        let can_pay = |account| self.equity_at(account, |market| self.bases[usize::from(market.0)]) >= 0;
+        self.check_solvency(engine)
+    }
+
+    /// Rules 2 kept no such bases, so an upgrade has to choose them.
+    pub fn follow_upgrade(&mut self, engine: &Engine) -> Verdict {
+        self.bases = self.audit.markets.iter().map(|market| engine.settled_value(market.id)).collect();
+        self.check_solvency(engine).or(Err("an upgrade lets profit go that the other side cannot pay"))
+    }
+
+    fn check_solvency(&self, engine: &Engine) -> Verdict {
+        let can_pay = |account| {
+            self.equity_at(account, |market| self.bases[usize::from(market.0)]) + engine.pledged_to(account)
+                >= 0
+        };
         ensure(self.accounts().all(can_pay), "profit is let go that the other side cannot pay")?;
         let unbooked: i128 = self.owed.values().sum();
-        let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked;
-        ensure(kept >= self.fund, "the fund pays more than the traders paid in")
+        let pledged: i128 = self.accounts().map(|account| engine.pledged_to(account)).sum();
+        ensure(pledged <= self.audit.insurance.0, "the fund pledges more than it has")?;
+        let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked - pledged;
+        ensure(kept >= self.fund, "the fund pays or pledges more than the traders paid in")
     }
 
     fn charge(&mut self, holdings: &Audit, market: MarketId, billionths: i128) {
@@ -122,6 +138,63 @@ impl Watch {
         ensure((paid[0] - paid[1]).abs() <= 1, "the venue earns from deleveraging")?;
         let is_within = paid.iter().all(|amount| moved.contains(amount));
         ensure(is_within, "a position is closed further from the mark than its market has moved")
+    }
+
+    /// What a record adds to accounts' equity at the marks. Funding counts from its rate, which comes before liquidation.
+    fn gains(&self, record: &Record) -> Vec<(AccountId, i128)> {
+        match record {
+            Record::Fill(fill) => {
+                let bought = i128::from(fill.taker_side.sign()) * i128::from(fill.size.0);
+                let gain = bought * (value(self.mark(fill.market)) - value(fill.price));
+                [(fill.taker, gain), (fill.maker, -gain)]
+                    .map(|(it, gain)| (it.account, gain - it.fee.0))
+                    .into()
+            }
+            Record::Balance(it) if !matches!(it.cause, Cause::Fill { .. } | Cause::Funding { .. }) => {
+                vec![(it.account, it.amount.0)]
+            }
+            _ => vec![],
+        }
+    }
+
+    /// Deleveraging and the fund act only on accounts with negative equity at the marks, and give them only what they
+    /// lack. A price may be rounded up to a tick, and a size to a lot.
+    fn check_relief(&self, before: &Audit, records: &[Record]) -> Verdict {
+        let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
+        for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
+            *equities.get_mut(&account).unwrap() -= gain;
+        }
+        let (mut bankrupt, mut traded) = (BTreeSet::new(), 0);
+        for (at, record) in records.iter().enumerate() {
+            let gains = self.gains(record);
+            for (account, gain) in &gains {
+                let equity = equities.get_mut(account).unwrap();
+                bankrupt.extend((*equity < 0).then_some(*account));
+                *equity += gain;
+            }
+            match (record, records.get(at + 1)) {
+                (Record::Balance(change), _) if change.cause == Cause::Insurance => {
+                    ensure(equities[&change.account] <= 0, "the fund pays more than a deficit")?;
+                }
+                (Record::Fill(fill), _) if fill.maker.order.is_some() => traded += i128::from(fill.size.0),
+                (Record::Fill(fill), Some(Record::Balance(change)))
+                    if matches!(change.cause, Cause::Fill { kind: FillKind::Deleveraging, .. }) =>
+                {
+                    let [(account, gain), (_, other_gain)] = gains[..] else { panic!() };
+                    ensure(bankrupt.contains(&account), "an account that is not bankrupt is deleveraged")?;
+                    ensure(other_gain <= 1, "the other side gains by deleveraging")?;
+                    let lots = i128::from(lots_in(before, account, fill.market).abs()) + traded;
+                    let moved = exact(self.mark(fill.market)) - self.bases[usize::from(fill.market.0)];
+                    let rounding = lots * TICK_VALUE + ceil(moved.abs(), BILLION);
+                    ensure(
+                        gain <= 1 || equities[&account] <= rounding,
+                        "deleveraging takes more than a deficit",
+                    )?;
+                }
+                _ => {}
+            }
+        }
+        Ok(())
     }
 
     fn move_bases(&mut self, engine: &Engine) {

@@ -300,16 +300,49 @@ impl Search {
         Err("an account stays negative, or profit is held back for good")
     }
 
-    fn run(&mut self) -> Verdict {
+    fn play(&mut self, most_steps: usize) -> Verdict {
         // A chain of hedged accounts, which may close into a ring.
         for link in 0..self.rng.random_range(0..=usize::from(MOVING)) {
             let pair = [link, link + 1].map(|at| self.gang[at % self.gang.len()]);
             let percent = self.pick(&[49, 97]);
             self.open(MarketId(link as u16), pair, percent)?;
         }
-        (0..self.rng.random_range(10..80)).try_for_each(|_| self.step())?;
+        (0..self.rng.random_range(most_steps / 8..most_steps)).try_for_each(|_| self.step())
+    }
+
+    fn run(&mut self) -> Verdict {
+        self.play(80)?;
+        self.finish()
+    }
+
+    /// Prices jump while nobody can be liquidated, and may come back.
+    fn crash(&mut self) -> Verdict {
+        self.control(Control::StopTrading);
+        for _ in 0..self.rng.random_range(0..4) {
+            self.jump();
+            (0..3).try_for_each(|_| self.block(1_100))?;
+        }
+        Ok(())
+    }
+
+    /// No upgrade can call back money that rules 2 have let go, so their mistakes end a seed.
+    fn run_with_upgrade(&mut self) -> Verdict {
+        if self.play(24).and_then(|()| self.crash()).is_err() {
+            return Ok(());
+        }
+        self.venue.engine.adopt(Rules::CURRENT);
+        self.watch.follow_upgrade(&self.venue.engine)?;
+        self.control(Control::StartTrading);
+        self.block(20)?;
+        self.play(24)?;
+        self.finish()
+    }
+
+    fn finish(&mut self) -> Verdict {
         self.drain()?;
         assert_conserved(&self.venue.engine, self.venue.deposits);
+        let is_pledged = |account| self.venue.engine.pledged_to(account) != 0;
+        ensure(!self.watch.accounts().any(is_pledged), "a pledge outlasts its need")?;
         let kept: i128 = self.gang.iter().map(|trader| self.watch.equity(trader.1)).sum();
         ensure(self.is_exposed || kept + self.taken <= 0, "the gang gains")?;
         let withdrawal = Action::Withdraw { account: self.saver.1, amount: Money(SAVINGS) };
@@ -318,9 +351,9 @@ impl Search {
 }
 
 /// For each finding, how many seeds had it, and the first.
-fn search(rules: Rules, seeds: u64) -> BTreeMap<&'static str, (usize, u64)> {
+fn search(rules: Rules, seeds: u64, run: fn(&mut Search) -> Verdict) -> BTreeMap<&'static str, (usize, u64)> {
     let share = |first| {
-        let finding = |seed| Search::new(rules, seed).run().err().map(|finding| (seed, finding));
+        let finding = |seed| run(&mut Search::new(rules, seed)).err().map(|finding| (seed, finding));
         (first..seeds).step_by(THREADS as usize).filter_map(finding).collect::<Vec<_>>()
     };
     let all: BTreeMap<_, _> = std::thread::scope(|scope| {
@@ -333,15 +366,30 @@ fn search(rules: Rules, seeds: u64) -> BTreeMap<&'static str, (usize, u64)> {
 }
 
 /// `MONEY_SEEDS=100000` runs more seeds.
-#[test]
-fn no_gang_takes_money_from_the_fund_or_an_outsider() {
+fn assert_nothing_found(rules: Rules, run: fn(&mut Search) -> Verdict) {
     let seeds = std::env::var("MONEY_SEEDS").map_or(4000, |seeds| seeds.parse().expect("a number of seeds"));
-    let found = search(Rules::CURRENT, seeds);
+    let found = search(rules, seeds, run);
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
 }
 
 #[test]
+fn no_gang_takes_money_from_the_fund_or_an_outsider() {
+    assert_nothing_found(Rules::CURRENT, Search::run);
+}
+
+/// A mark rises 25,000 times over, and the funding at it takes the settled value below 0.
+#[test]
+fn a_settled_value_below_every_price_gives_a_bankrupt_account_only_its_deficit() {
+    assert_eq!(Search::new(Rules::CURRENT, 86_411).run(), Ok(()));
+}
+
+#[test]
+fn no_gang_gains_by_an_upgrade_in_a_crash() {
+    assert_nothing_found(Rules::V2, Search::run_with_upgrade);
+}
+
+#[test]
 fn the_search_finds_the_mistakes_of_rules_2() {
-    let found = search(Rules::V2, 400);
+    let found = search(Rules::V2, 400, Search::run);
     assert!(found.len() >= 3, "{found:#?}");
 }

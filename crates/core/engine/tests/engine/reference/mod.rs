@@ -76,6 +76,7 @@ struct Exchange {
     insurance: i128,
     /// What the fund may pay to accounts with no position.
     reserve: i128,
+    pledges: BTreeMap<(AccountId, MarketId), i128>,
     withdrawals: u64,
     controls: Controls,
     /// The margin that the last check found lacking.

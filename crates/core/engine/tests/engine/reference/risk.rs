@@ -21,6 +21,11 @@ fn floor(a: i128, b: i128) -> i128 {
     a / b - i128::from(a % b < 0)
 }
 
+/// The part of `amount` that falls to a loss of `own` among `all`.
+fn split(amount: i128, own: i128, all: i128) -> i128 {
+    ceil(amount.max(0) * ceil(own * 1_000_000, all.max(1)), 1_000_000).min(own)
+}
+
 impl Market {
     pub fn tick(&self) -> i128 {
         i128::from(self.spec.tick_micros) * i128::from(self.spec.lot_micros) / 1_000_000
@@ -128,41 +133,78 @@ impl Exchange {
         self.size(account, market) * self.market(market).doubted_move() > 0
     }
 
+    fn has_doubt(&self, account: AccountId) -> bool {
+        self.market_ids().into_iter().any(|id| self.is_winner(account, id))
+    }
+
     /// Equity without the doubted profit in the markets that `counts`.
     pub fn firm_equity(&self, account: AccountId, counts: impl Fn(MarketId) -> bool) -> i128 {
         let counted = self.market_ids().into_iter().filter(|&id| counts(id));
         self.equity(account) - counted.map(|id| self.gain(account, id).max(0)).sum::<i128>()
     }
 
-    fn equity_to_liquidate(&self, account: AccountId) -> i128 {
-        self.firm_equity(account, |market| !self.liquidates_in(market))
+    fn pledged(&self, counts: impl Fn(AccountId, MarketId) -> bool) -> i128 {
+        self.pledges.iter().filter(|&(&(account, id), _)| counts(account, id)).map(|(_, amount)| amount).sum()
     }
 
-    /// The losing positions of the accounts that have negative equity, with the markets in `held` at their settled values.
-    fn unpayable_losses(&self, held: &BTreeSet<MarketId>) -> Vec<(AccountId, MarketId)> {
-        let gain = |account, id| floor(self.size(account, id) * self.market(id).moved(), BILLION);
-        let mut accounts = self.account_ids();
-        accounts.retain(|&it| self.equity(it) < held.iter().map(|&id| gain(it, id)).sum());
-        let positions =
-            accounts.into_iter().flat_map(|it| self.market_ids().into_iter().map(move |id| (it, id)));
-        positions.filter(|&(account, id)| gain(account, id) < 0 && !held.contains(&id)).collect()
+    fn free_fund(&self) -> i128 {
+        self.insurance - self.pledged(|_, _| true)
     }
 
-    /// Returns the accounts that keep a market unsettled by waiting for one that can't liquidate.
-    fn settle_markets(&mut self) -> BTreeSet<AccountId> {
-        let with_bankrupt = self.unpayable_losses(&BTreeSet::new());
-        let mut held: BTreeSet<MarketId> = with_bankrupt.into_iter().map(|(_, id)| id).collect();
-        let (is_stuck, mut waiting) = (!held.iter().any(|&id| self.liquidates_in(id)), BTreeSet::new());
-        while let losses @ [_, ..] = &self.unpayable_losses(&held)[..] {
-            held.extend(losses.iter().map(|loss| loss.1));
-            waiting.extend(losses.iter().map(|loss| loss.0).filter(|_| is_stuck));
+    fn settled_equity(&self, account: AccountId) -> i128 {
+        self.equity(account) - self.market_ids().into_iter().map(|id| self.gain(account, id)).sum::<i128>()
+    }
+
+    fn unheld_loss(&self, account: AccountId, id: MarketId) -> i128 {
+        -floor(self.size(account, id) * self.market(id).moved(), BILLION)
+    }
+
+    /// What each account lacks with the markets in `held` at their settled values, on its greatest other losses.
+    fn needs(&self, held: &BTreeSet<MarketId>) -> Vec<(AccountId, MarketId, i128)> {
+        let mut needs = vec![];
+        for account in self.account_ids() {
+            let loss = |id| self.unheld_loss(account, id);
+            let has = self.equity(account) + self.pledged(|to, _| to == account);
+            let mut lacking = -has - held.iter().map(|&id| loss(id)).sum::<i128>();
+            let mut markets = self.market_ids();
+            markets.sort_by_key(|&id| -loss(id));
+            for id in markets.into_iter().filter(|id| !held.contains(id) && loss(*id) > 0) {
+                needs.push((account, id, lacking.clamp(0, loss(id))));
+                lacking -= loss(id);
+            }
         }
+        needs
+    }
+
+    fn settle_markets(&mut self) {
+        let has_bankrupt = |&id: &MarketId| {
+            self.account_ids().into_iter().any(|it| self.equity(it) < 0 && self.unheld_loss(it, id) > 0)
+        };
+        let mut held: BTreeSet<MarketId> = self.market_ids().into_iter().filter(has_bankrupt).collect();
+        let needs = loop {
+            let needs = self.needs(&held);
+            let (before, mut fund) = (held.len(), self.free_fund());
+            for id in self.market_ids() {
+                match needs.iter().filter(|it| it.1 == id).map(|it| it.2).sum::<i128>() {
+                    need if need > self.cover(id).min(fund) => _ = held.insert(id),
+                    need => fund -= need,
+                }
+            }
+            if held.len() == before {
+                break needs;
+            }
+        };
+        needs
+            .into_iter()
+            .for_each(|(account, id, need)| *self.pledges.entry((account, id)).or_default() += need);
         for id in self.market_ids() {
             let market = self.market_mut(id);
             market.is_unsettled = held.contains(&id);
             market.settled = market.lot() * BILLION - market.doubted_move();
         }
-        waiting
+        let mut pledges = std::mem::take(&mut self.pledges);
+        pledges.retain(|&(account, _), _| self.settled_equity(account) < 0);
+        self.pledges = pledges;
     }
 
     /// `equity` in millionths of maintenance margin.
@@ -195,34 +237,37 @@ impl Exchange {
     }
 
     pub fn cover(&self, market: MarketId) -> i128 {
-        self.market(market).cover.min(self.insurance / 4).max(0)
+        (self.market(market).cover.min(self.free_fund() / 4) - self.pledged(|_, id| id == market)).max(0)
     }
 
     pub fn liquidate(&mut self) {
         self.settle_markets();
         let mut accounts = self.account_ids();
-        accounts.retain(|&account| self.slack(account) < 0 && self.is_liquidating());
+        accounts.retain(|&account| self.slack(account) < 0);
+        let (has_distress, mut unfinished) = (!accounts.is_empty(), BTreeSet::new());
+        accounts.retain(|_| self.is_liquidating());
         accounts.sort_by_key(|&account| {
             let equity = self.equity(account);
-            (
-                equity >= 0,
-                equity < 0 && self.market_ids().into_iter().any(|id| self.is_winner(account, id)),
-                self.ratio(account, equity),
-            )
+            (equity >= 0, equity < 0 && self.has_doubt(account), self.ratio(account, equity))
         });
         while !accounts.is_empty() {
-            accounts = accounts.into_iter().flat_map(|account| self.liquidate_account(account)).collect();
+            accounts = accounts
+                .into_iter()
+                .flat_map(|account| self.liquidate_account(account, &mut unfinished))
+                .collect();
             accounts.sort();
             accounts.dedup();
         }
-        for account in self.settle_markets() {
-            let (mut losing, lacking) = (self.market_ids(), -self.firm_equity(account, |_| true));
-            losing.retain(|&id| self.gain(account, id) < 0 && self.liquidates_in(id));
-            if lacking > 0 && losing.iter().all(|&id| self.cover(id) >= lacking) {
-                losing.into_iter().for_each(|id| _ = self.deleverage(account, id));
+        if has_distress {
+            self.settle_markets();
+        }
+        for account in unfinished {
+            for id in self.market_ids() {
+                if self.liquidates_in(id) && !self.market(id).is_unsettled {
+                    self.make_up(account, id, 0, 0);
+                }
             }
         }
-        self.settle_markets();
         for id in self.market_ids() {
             if self.market(id).delisted && !self.controls.disks_full {
                 self.settle(id);
@@ -241,12 +286,16 @@ impl Exchange {
             && let Some(long) = self.most_profitable(market, 1)
         {
             let short = self.most_profitable(market, -1).unwrap();
-            self.close_against(long, short, market, Some(self.market(market).mark), [Settlement; 2]);
+            self.close_against(long, short, market, 0, Some(self.market(market).mark), [Settlement; 2]);
         }
     }
 
     /// Returns the accounts that were deleveraged against and have negative equity.
-    fn liquidate_account(&mut self, account: AccountId) -> Vec<AccountId> {
+    fn liquidate_account(
+        &mut self,
+        account: AccountId,
+        unfinished: &mut BTreeSet<AccountId>,
+    ) -> Vec<AccountId> {
         let mut markets: Vec<MarketId> = self.account(account).positions.keys().copied().collect();
         let is_flat = markets.is_empty();
         markets.retain(|&market| self.liquidates_in(market));
@@ -254,23 +303,30 @@ impl Exchange {
             return vec![];
         }
         self.sweep(Removal::Liquidation, |open| open.order.account == account);
-        if self.equity_to_liquidate(account) >= 0 {
+        if self.equity(account) >= 0 {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
         }
-        let (winning, rest): (Vec<_>, Vec<_>) =
-            markets.into_iter().partition(|&id| self.is_winner(account, id));
-        let mut bankrupted = vec![];
-        for market in winning {
-            while self.size(account, market) != 0 {
-                let loser = self.most_profitable(market, -self.size(account, market).signum()).unwrap();
-                let price = self.price_to_gain(loser, market, self.blame(loser, market));
-                bankrupted.extend(self.force(account, loser, market, price));
-            }
+        for id in self.market_ids() {
+            let paid = (-self.equity(account)).clamp(0, self.pledged(|to, by| (to, by) == (account, id)));
+            self.pledges.entry((account, id)).and_modify(|pledge| *pledge -= paid);
+            self.market_mut(id).cover = (self.market(id).cover - paid).max(0);
+            self.pay_from_fund(account, paid);
         }
-        bankrupted.extend(rest.into_iter().flat_map(|market| self.deleverage(account, market)));
+        if self.has_doubt(account) {
+            unfinished.insert(account);
+            markets.sort_by_key(|&id| self.gain(account, id));
+        }
+        markets.retain(|&id| !self.is_winner(account, id));
+        let mut losses: i128 = self.market_ids().into_iter().map(|id| (-self.gain(account, id)).max(0)).sum();
+        let mut bankrupted = vec![];
+        for market in markets {
+            let loss = -self.gain(account, market);
+            bankrupted.extend(self.deleverage(account, market, split(-self.equity(account), loss, losses)));
+            losses -= loss;
+        }
         if self.account(account).positions.is_empty() {
-            let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.insurance));
+            let paid = (-self.equity(account)).clamp(0, self.reserve.min(self.free_fund()));
             self.reserve -= paid;
             self.pay_from_fund(account, paid);
         }
@@ -278,12 +334,18 @@ impl Exchange {
     }
 
     /// Returns the size filled, and what the account gained by it.
-    fn offer(&mut self, account: AccountId, market: MarketId, loss_per_lot: i128) -> (i128, i128) {
+    fn offer(
+        &mut self,
+        account: AccountId,
+        market: MarketId,
+        kept: i128,
+        loss_per_lot: i128,
+    ) -> (i128, i128) {
         let (size, before, terms) = (self.size(account, market), self.equity(account), self.market(market));
         if terms.delisted {
             return (0, 0);
         }
-        let (side, size) = (if size > 0 { Side::Sell } else { Side::Buy }, size.abs());
+        let (side, size) = (if size > 0 { Side::Sell } else { Side::Buy }, size.abs() - kept);
         let limit =
             (terms.mark + direction(side) * floor(loss_per_lot, terms.tick())).clamp(1, u32::MAX.into());
         let self_trade = SelfTrade::CancelResting;
@@ -297,7 +359,7 @@ impl Exchange {
             && !self.is_winner(account, market)
             && let Some(share) = self.share_of(self.firm_equity(account, |_| true), account, market, 1)
         {
-            let (filled, gain) = self.offer(account, market, share);
+            let (filled, gain) = self.offer(account, market, 0, share);
             let penalty = (filled * self.market(market).maintenance() / 2).min(filled * share + gain);
             self.market_mut(market).cover += penalty;
             self.reserve += penalty / 4;
@@ -305,59 +367,73 @@ impl Exchange {
         }
     }
 
-    /// The part of the account's deficit that falls to this market.
-    fn blame(&self, account: AccountId, market: MarketId) -> i128 {
-        let loss = |id| (-self.gain(account, id)).max(0);
-        let losses: i128 = self.market_ids().into_iter().map(loss).sum();
-        let deficit = (-self.firm_equity(account, |_| true)).max(0);
-        ceil(deficit * ceil(loss(market) * 1_000_000, losses.max(1)), 1_000_000).min(loss(market))
-    }
-
-    /// The price at which the whole position gains `amount` over the mark. `None` if that is past the settled value.
-    fn price_to_gain(&self, account: AccountId, market: MarketId, amount: i128) -> Option<i128> {
+    /// The price at which all but `kept` lots gain `amount` over the mark. `None` if that is past the settled value.
+    fn price_to_gain(&self, account: AccountId, market: MarketId, kept: i128, amount: i128) -> Option<i128> {
         let (size, terms) = (self.size(account, market), self.market(market));
-        let ticks = ceil(amount, size.abs().max(1) * terms.tick());
+        let ticks = ceil(amount, (size.abs() - kept).max(1) * terms.tick());
         (ticks * terms.tick() * BILLION <= terms.doubted_move().abs())
             .then(|| terms.mark + size.signum() * ticks)
     }
 
-    /// Returns `other` if this bankrupts it.
+    /// Closes all but `kept` lots against those whom `next` names. Returns those that this bankrupts.
     fn force(
         &mut self,
-        account: AccountId,
-        other: AccountId,
-        market: MarketId,
+        (account, market, kept): (AccountId, MarketId, i128),
         price: Option<i128>,
-    ) -> Option<AccountId> {
-        self.close_against(account, other, market, price, [Deleveraging, Liquidation]);
-        (self.equity(other) < 0).then_some(other)
+        next: impl Fn(&Self) -> Option<AccountId>,
+    ) -> Vec<AccountId> {
+        let mut bankrupted = vec![];
+        while self.size(account, market).abs() > kept
+            && let Some(other) = next(self)
+        {
+            self.close_against(account, other, market, kept, price, [Deleveraging, Liquidation]);
+            bankrupted.extend((self.equity(other) < 0).then_some(other));
+        }
+        bankrupted
     }
 
-    fn deleverage(&mut self, account: AccountId, market: MarketId) -> Vec<AccountId> {
-        let (deficit, before, mut bankrupted) = (self.blame(account, market), self.equity(account), vec![]);
-        let price = self.price_to_gain(account, market, deficit);
-        for other in self.account_ids() {
-            while self.owner(other) == self.owner(account)
-                && self.size(other, market) * self.size(account, market) < 0
-            {
-                bankrupted.extend(self.force(account, other, market, price));
-            }
-        }
-        let (deficit, size) = ((deficit + before - self.equity(account)).max(0), self.size(account, market));
-        if size == 0 {
-            return bankrupted;
-        }
-        let (_, gain) = self.offer(account, market, -ceil((deficit - self.cover(market)).max(0), size.abs()));
-        let (deficit, cover) = ((deficit - gain).max(0), self.cover(market));
-        let paid = deficit.min(cover);
+    fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
+        let paid = deficit.clamp(0, self.cover(market));
         if paid > 0 {
-            self.market_mut(market).cover = cover - paid;
+            self.market_mut(market).cover = self.cover(market) + self.pledged(|_, id| id == market) - paid;
             self.pay_from_fund(account, paid);
         }
-        let price = self.price_to_gain(account, market, deficit - paid);
-        while self.size(account, market) != 0 {
-            let other = self.most_profitable(market, -size.signum()).unwrap();
-            bankrupted.extend(self.force(account, other, market, price));
+        paid
+    }
+
+    /// Closes the lots that the account can pay for without doubted profit, and one more if the deficit needs it.
+    fn deleverage(&mut self, account: AccountId, market: MarketId, deficit: i128) -> Vec<AccountId> {
+        let (size, moved) = (self.size(account, market), self.market(market).doubted_move().abs());
+        let (means, loss) = (deficit + self.settled_equity(account).max(0), -self.gain(account, market));
+        let kept = if means >= loss { 0 } else { size.abs() - means * BILLION / moved };
+        let goal = self.equity(account) + deficit;
+        let mut bankrupted =
+            self.make_up(account, market, kept, deficit.min(loss - ceil(kept * moved, BILLION)));
+        let left = goal - self.equity(account);
+        if kept > 0 && self.draw_cover(account, market, left) < left {
+            let price = self.price_to_gain(account, market, kept - 1, ceil(moved, BILLION));
+            let next = |it: &Self| it.most_profitable(market, -size.signum());
+            bankrupted.extend(self.force((account, market, kept - 1), price, next));
+        }
+        bankrupted
+    }
+
+    fn make_up(&mut self, account: AccountId, market: MarketId, kept: i128, deficit: i128) -> Vec<AccountId> {
+        let (part, sign) = ((account, market, kept), self.size(account, market).signum());
+        let is_own =
+            |it: &Self, other| it.owner(other) == it.owner(account) && it.size(other, market) * sign < 0;
+        let (before, price) = (self.equity(account), self.price_to_gain(account, market, kept, deficit));
+        let mut bankrupted =
+            self.force(part, price, |it| it.account_ids().into_iter().find(|&other| is_own(it, other)));
+        let (deficit, size) =
+            ((deficit + before - self.equity(account)).max(0), self.size(account, market).abs() - kept);
+        if size > 0 {
+            let (_, gain) =
+                self.offer(account, market, kept, -ceil((deficit - self.cover(market)).max(0), size));
+            let deficit = (deficit - gain).max(0);
+            let paid = self.draw_cover(account, market, deficit);
+            let price = self.price_to_gain(account, market, kept, deficit - paid);
+            bankrupted.extend(self.force(part, price, |it| it.most_profitable(market, -sign)));
         }
         bankrupted
     }
@@ -376,11 +452,12 @@ impl Exchange {
         account: AccountId,
         other: AccountId,
         market: MarketId,
+        kept: i128,
         price: Option<i128>,
         kinds: [FillKind; 2],
     ) {
         let (size, terms) = (self.size(account, market), self.market(market));
-        let lots = size.abs().min(self.size(other, market).abs()).min(u32::MAX.into());
+        let lots = (size.abs() - kept).min(self.size(other, market).abs()).min(u32::MAX.into());
         let paid_at = price.unwrap_or(terms.mark - terms.doubted_move() / BILLION / terms.tick());
         let fee = |party| {
             let held = self.size(party, market);

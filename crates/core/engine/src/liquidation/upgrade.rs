@@ -1,0 +1,109 @@
+//! The first settled values, for a venue that leaves rules 2.
+//!
+//! Those rules kept only the range of each market's recent marks. So this looks for values at which every account is
+//! solvent. Each account that is not moves them its way, most where it holds most, until none needs to.
+
+use std::collections::BTreeSet;
+
+use tidewater_types::{AccountId, MarketId};
+
+use super::deleveraging::part_of;
+use crate::Engine;
+use crate::doubt::Basis;
+use crate::limits::MAX_LOT_VALUE;
+use crate::market::{BILLION, MILLION, Market, div_up};
+
+/// How often the search reads all accounts, and how many more turns those that moved the values then take among themselves.
+const PASSES: u32 = 16;
+const TURNS: usize = 16_384;
+
+/// The least and the most that a lot's settled value may be.
+type Bounds = fn(&Market) -> [i128; 2];
+
+fn recent_marks(market: &Market) -> [i128; 2] {
+    let range = market.prices.recent;
+    [range.low.min(market.mark), range.high.max(market.mark)].map(|price| market.lot_value(price))
+}
+
+fn with_last_funding(market: &Market) -> [i128; 2] {
+    let ([low, high], funding) = (recent_marks(market), market.owed(1));
+    [(low + funding.min(0).div_euclid(BILLION)).max(1), high + div_up(funding.max(0), BILLION)]
+}
+
+/// For a deficit that nothing recent explains, such as one from release 0.1.0.
+fn any_price(market: &Market) -> [i128; 2] {
+    [market.tick_value.into(), MAX_LOT_VALUE]
+}
+
+impl Engine {
+    /// If no values are found at which all are solvent, it takes those that left the least debt.
+    pub(crate) fn leave_recent_marks(&mut self) {
+        let mut best = (i128::MAX, Vec::from_iter(self.markets.table.iter().map(|it| Basis::at(it.worth()))));
+        for bounds in [recent_marks, with_last_funding, any_price] {
+            self.set_bases(&best.1);
+            let mut movers = BTreeSet::new();
+            for pass in 0..PASSES {
+                let all = (0..self.ledger.accounts.len() as u32).map(AccountId);
+                let mut debt = 0;
+                for (account, equity) in
+                    all.map(|it| (it, self.settled_equity(it, |_| true))).filter(|it| it.1 < 0)
+                {
+                    movers.insert(account);
+                    debt -= equity;
+                }
+                if debt < best.0 {
+                    best = (debt, self.markets.table.iter().map(|market| market.basis).collect());
+                }
+                if !self.take_turns_to_move(&movers, bounds, pass) {
+                    break;
+                }
+            }
+        }
+        self.set_bases(&best.1);
+        for id in self.markets.ids() {
+            self.markets.change(id, |market| market.is_unsettled |= market.unsettled_move() != 0);
+        }
+    }
+
+    fn set_bases(&mut self, bases: &[Basis]) {
+        for (id, &basis) in self.markets.ids().zip(bases) {
+            self.markets.change(id, |market| market.basis = basis);
+        }
+    }
+
+    /// Says whether any value moved, as does the next.
+    fn take_turns_to_move(&mut self, movers: &BTreeSet<AccountId>, bounds: Bounds, pass: u32) -> bool {
+        let has_moved =
+            |_: &usize| movers.iter().filter(|&&it| self.move_values_for(it, bounds, pass)).count() > 0;
+        (0..TURNS.div_ceil(movers.len().max(1))).take_while(has_moved).count() > 0
+    }
+
+    /// They go further than is needed, by less in each pass. Otherwise two accounts could take turns for ever.
+    fn move_values_for(&mut self, account: AccountId, bounds: Bounds, pass: u32) -> bool {
+        let deficit = -self.settled_equity(account, |_| true);
+        if deficit <= 0 {
+            return false;
+        }
+        let wanted = deficit + deficit / 2 + (self.standing(account).maintenance >> (pass + 2));
+        let mut bearers: Vec<(MarketId, i128, i128, i128)> = Vec::new();
+        for (_, position) in self.ledger.open_positions(account) {
+            let (market, lots) = (&self.markets[position.market], i128::from(position.lots));
+            let ([low, high], [least, most]) = (bounds(market), recent_marks(market));
+            let value = self.settled_value(market.id) / BILLION;
+            let room = lots.signum() * (if lots > 0 { high } else { low } - value);
+            // Progress is slow where one market outweighs the rest, so passes take turns between two measures.
+            let spans = [most - least + div_up(market.worth(), 100), value];
+            let stake = lots.abs() * spans[pass as usize % spans.len()];
+            bearers.extend((room > 0).then_some((market.id, lots, room, stake)));
+        }
+        let most = bearers.iter().map(|&(.., stake)| stake).max().unwrap_or(1);
+        let weight = |stake| part_of(MILLION, stake, most).pow(2);
+        let all = bearers.iter().map(|&(.., stake)| weight(stake)).sum();
+        for &(id, lots, room, stake) in &bearers {
+            let each = div_up(part_of(wanted, weight(stake), all), lots.abs());
+            let basis = Basis::at(self.settled_value(id) / BILLION + lots.signum() * each.min(room));
+            self.markets.change(id, |market| market.basis = basis);
+        }
+        !bearers.is_empty()
+    }
+}
