@@ -6,10 +6,9 @@
 
 **Cause.** ccxt keeps 6 decimals at most, and the market was offered as it was listed.
 
-**Fix.** Such a market is shown in a larger unit, as `kPEPE`. Where no unit fits, a price that may have been cut is
-refused.
+**Fix.** In such a market a price that may have been cut is refused, since the gateway never sees the one that was
+meant. The SDK does not round limits, and its requests, which always have `vaultAddress`, are taken as they are.
 
-**Cost.** Those coins have new names and units.
+**Cost.** ccxt cannot place orders in such a market. It must be listed in a larger unit.
 
-**Test.** `test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol`, in
-`tests/hyperliquid/test_markets.py`.
+**Test.** `test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded`, in `tests/hyperliquid/test_markets.py`.

@@ -6,7 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 from decimal import Decimal
 
 import ccxt
-from venue import GTC, IOC, Link, status, tidewater
+import pytest
+from venue import ALO, GTC, IOC, Link, status, tidewater
 
 
 def listed(base: str, price: str, tick: str, lot: str) -> str:
@@ -24,16 +25,27 @@ def client(link: Link) -> ccxt.hyperliquid:
     return venue
 
 
+def test_a_fine_tick_keeps_its_unit_and_no_limit_is_rounded(link: Link) -> None:
+    name, venue = listed("PEPE", "0.00001251", "0.00000001", "1000"), client(link)
+    with pytest.raises(ccxt.ExchangeError, match="rounds prices of PEPE"):
+        venue.create_order("PEPE/USDC:USDC", "limit", "buy", 1_000_000, 0.00001251)
+    exchange = link.sdk(link.key)
+    for price in (0.000012, 0.00001251):
+        tidewater("operator", "price", name, "0.00001251")
+        assert "resting" in status(exchange.order("PEPE", True, 1_000_000, price, ALO))
+    assert link.open_prices() == ["0.000012", "0.00001251"]
+    assert "0.00001251" in link.as_owner("orders", "--account", link.account)
+
+
 def test_ccxt_keeps_the_limit_and_sees_the_order_whatever_the_tick_and_symbol(link: Link) -> None:
     for market, symbol, size, price in [
-        (("PEPE", "0.00001251", "0.00000001", "1000"), "KPEPE/USDC:USDC", 1_000, 0.01251),
+        (("kBONK", "0.01251", "0.00001", "1"), "KBONK/USDC:USDC", 1_000, 0.01251),
         (("EUR/USD", "1.1", "0.0001", "1"), "EUR-USD/USDC:USDC", 100, 1.0999),
     ]:
         name, venue = listed(*market), client(link)
         tidewater("operator", "price", name, market[1])
         venue.create_order(symbol, "limit", "buy", size, price, {"postOnly": True})
         assert [(it["amount"], it["price"]) for it in venue.fetch_open_orders(symbol)] == [(size, price)]
-    assert "0.00001251" in link.as_owner("orders", "--account", link.account)
 
 
 def test_a_delisted_market_is_not_active(link: Link) -> None:

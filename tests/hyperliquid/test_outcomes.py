@@ -48,6 +48,39 @@ def test_a_modify_by_cloid_takes_an_order_with_a_later_nonce_unless_it_was_told_
     assert "resting" in status(link.post(earlier).json()) and link.open_prices() == ["48001"]
 
 
+def test_an_order_that_a_modify_has_called_gone_does_not_rest(link: Link) -> None:
+    cloid, nonce = Cloid.from_int(1).to_raw(), now_ms()
+    on_its_way = link.signed({**bid(0), "orders": [{**bid(48_000, ALO)["orders"][0], "c": cloid}]}, nonce - 1)
+    assert "never placed" in status(link.post(link.signed(modifies((cloid, 48_001)), nonce)).json())["error"]
+    link.post(on_its_way)
+    assert link.open_prices() == []
+
+
+def test_order_updates_show_an_end_that_comes_while_they_are_set_up(link: Link) -> None:
+    for _ in range(6):
+        oid, socket = link.rest(True, 0.001, 49_000), link.socket()
+        cancel = link.signed({"type": "cancel", "cancels": [{"a": 0, "o": oid}]})
+        for kind in ("userFills", "orderUpdates"):
+            socket.send(json.dumps({"method": "subscribe", "subscription": {"type": kind, "user": link.address}}))
+        socket.send(json.dumps({"method": "post", "id": 1, "request": {"type": "action", "payload": cancel}}))
+        seen, last = [], None
+        while (last, "open") not in seen:
+            heard = json.loads(socket.recv())
+            if heard["channel"] == "post":
+                last = link.rest(True, 0.001, 48_000)
+            elif heard["channel"] == "orderUpdates":
+                seen += [(it["order"]["oid"], it["status"]) for it in heard["data"]]
+        assert seen.count((oid, "canceled")) == 1
+        socket.close()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a builder's fee is never charged")
+def test_known_issue_a_builders_fee_is_charged_or_refused(link: Link, other: Link) -> None:
+    other.rest(False, 0.001, 50_000)
+    link.post(link.signed({**bid(50_000, IOC), "builder": {"b": other.address.lower(), "f": 100}}))
+    assert all(float(it.get("builderFee", 0)) > 0 for it in link.info.user_fills(link.address))
+
+
 def test_a_modify_with_bad_terms_cancels_the_old_order(link: Link) -> None:
     cloid = Cloid.from_int(1)
     for size, price, is_by_cloid in [(0.001, 49_000.5, False), (0.0015, 49_000, True), (0, 49_000, False)]:

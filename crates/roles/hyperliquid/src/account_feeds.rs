@@ -1,6 +1,6 @@
 //! The private channels: an account's orders and fills, from its feed. They go on after an outage with no gap.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::convert::Infallible;
 
 use axum::extract::ws::Utf8Bytes;
@@ -10,7 +10,7 @@ use tidewater_types::client::{Topic, Update};
 use tidewater_types::orders::{Predecessor, Quoted};
 use tidewater_types::query::past::{OrderStatus, Page};
 use tidewater_types::query::{Answer, Query};
-use tidewater_types::{Action, Effect, Height, Size};
+use tidewater_types::{Action, Effect, Height, Size, UnixMillis};
 use tokio::time::sleep;
 
 use crate::accounts::Account;
@@ -42,15 +42,27 @@ pub struct Follower {
     height: Height,
     snapshot: Option<Utf8Bytes>,
     open: Open,
+    gap: Gap,
+}
+
+/// The blocks between the channel's start and the reading of the open orders, which lack the orders that ended there.
+#[derive(Default)]
+struct Gap {
+    after: Height,
+    last: Height,
+    /// Those whose end has been sent.
+    told: HashSet<OrderRef>,
 }
 
 impl Private {
     /// The channel begins after block `height`.
     pub async fn start(self, account: Account, height: Height) -> Result<Follower> {
         let (mut open, mut snapshot) = (Open::default(), None);
+        let mut gap = Gap { after: height, ..Gap::default() };
         match self {
             Self::Orders => {
                 for (as_of, orders) in account.open_pages().await? {
+                    gap.last = gap.last.max(as_of);
                     open.0
                         .extend(orders.into_iter().map(|it| (it.open.order, (Standing::of_open(it), as_of))));
                 }
@@ -68,7 +80,7 @@ impl Private {
             }
             Self::Events => {}
         }
-        Ok(Follower { private: self, account, height, snapshot, open })
+        Ok(Follower { private: self, account, height, snapshot, open, gap })
     }
 }
 
@@ -119,7 +131,9 @@ impl Follower {
             Record::Quoted(Quoted { order, .. }) => Some(order.market),
             _ => None,
         });
-        let coins = self.account.coins(traded).await?;
+        let ended = self.ended_in_gap(height, records).await?;
+        let known = ended.iter().map(|(order, ..)| order.market);
+        let coins = self.account.coins(traded.chain(known).max().into_iter()).await?;
         let answer = self.account.link.channel.query_patiently(Query::Header { height: Some(height) }).await;
         let time = unpack!(answer.map_err(|_| Failure::unavailable())?, Answer::Header(it) => it.time);
         let mut amended = HashMap::new();
@@ -132,12 +146,69 @@ impl Follower {
                 amended.extend(self.account.order(name).await?.map(|state| (name, shown(state))));
             }
         }
+        self.gap.told.extend(ended.iter().map(|(order, ..)| order.name));
         let changes = self.open.apply(height, records).into_iter();
-        let updates: Vec<_> = changes
-            .map(|(order, status)| amended.remove(&order.name).unwrap_or((order, status, time)))
+        let changes =
+            changes.map(|(order, status)| amended.remove(&order.name).unwrap_or((order, status, time)));
+        let updates: Vec<_> = ended
+            .into_iter()
+            .chain(changes)
             .filter_map(|change| self.account.update(&coins, &change).ok())
             .collect();
         Ok((!updates.is_empty()).then(|| message("orderUpdates", &updates)))
+    }
+
+    /// What became of the orders that this block changes, and that had ended when the open ones were read.
+    async fn ended_in_gap(
+        &self,
+        height: Height,
+        records: &[Record],
+    ) -> Result<Vec<(Standing, OrderStatus, UnixMillis)>> {
+        let (mut seen, mut ended) = (HashSet::new(), Vec::new());
+        if height > self.gap.last {
+            return Ok(ended);
+        }
+        for record in records {
+            let (name, is_new) = match *record {
+                Record::Ran { ref entry, effect: Effect::Cancelled { size: Size(1..), .. }, .. }
+                    if let Action::Cancel { order: key } = entry.action =>
+                {
+                    (OrderRef { sender: entry.sender, key }, false)
+                }
+                Record::Ran { ref entry, .. } => (OrderRef { sender: entry.sender, key: entry.key }, true),
+                Record::Quoted(Quoted { name, rejection: None, .. }) => (name, true),
+                Record::Removed { order, .. } | Record::Reduced { order, .. } => (order, false),
+                Record::Fill(fill)
+                    if fill.maker.account == self.account.id()
+                        && let Some(order) = fill.maker.order =>
+                {
+                    (order, false)
+                }
+                _ => continue,
+            };
+            if !seen.insert(name)
+                || is_new
+                || self.open.0.contains_key(&name)
+                || self.gap.told.contains(&name)
+            {
+                continue;
+            }
+            if ended.is_empty() {
+                self.account.link.channel.sealed().await?;
+            }
+            // To try again could be to search in vain for ever. A client that subscribes again has no such gap.
+            let state = self.account.order_at(name, self.gap.after).await.map_err(|failure| {
+                Failure::declined(format!(
+                    "an order's update is missing, so subscribe again: {}",
+                    failure.message
+                ))
+            })?;
+            if state.is_some_and(|it| it.order.status == OrderStatus::Open) {
+                return Err(Failure::unavailable());
+            }
+            ended.extend(state.map(shown));
+        }
+        Ok(ended)
     }
 
     async fn fills(&self, height: Height, records: &[Record]) -> Result<Option<Utf8Bytes>> {
@@ -224,7 +295,10 @@ impl Open {
         less: Size,
         cut: Size,
     ) -> Option<(Standing, OrderStatus)> {
-        let (order, _) = self.0.get_mut(&name).filter(|(_, as_of)| *as_of < height)?;
+        let (order, as_of) = self.0.get_mut(&name)?;
+        if *as_of >= height {
+            return Some((*order, OrderStatus::Open));
+        }
         (order.unfilled.0, order.size.0) =
             (order.unfilled.0.saturating_sub(less.0), order.size.0.saturating_sub(cut.0));
         match order.unfilled.0 {

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use futures_util::future::join_all;
-use serde::{Deserialize, Serialize};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::json;
 use serde_json::value::RawValue;
 use tidewater_types::link::{MAX_SIGNERS, Signer};
@@ -31,14 +32,20 @@ struct Envelope<'a> {
     action: &'a RawValue,
     nonce: u64,
     signature: Signature,
-    vault_address: Option<&'a RawValue>,
+    /// The SDK always writes it, if only as `null`. ccxt, which rounds prices, leaves it out.
+    #[serde(default, deserialize_with = "written")]
+    vault_address: Option<Option<IgnoredAny>>,
     expires_after: Option<UnixMillis>,
+}
+
+fn written<'de, D: Deserializer<'de>>(field: D) -> std::result::Result<Option<Option<IgnoredAny>>, D::Error> {
+    Option::deserialize(field).map(Some)
 }
 
 /// `None` if the request changes nothing.
 async fn authenticate<'a>(link: &'a Arc<Link>, body: &str) -> Result<Option<(Request, Signed<'a>)>> {
     let Envelope { action, nonce, signature, vault_address, expires_after } = serde_json::from_str(body)?;
-    if vault_address.is_some() {
+    if vault_address.flatten().is_some() {
         return Err(Failure::invalid(
             "vaults and sub-accounts are not offered at this venue: link each account",
         ));
@@ -70,7 +77,10 @@ async fn authenticate<'a>(link: &'a Arc<Link>, body: &str) -> Result<Option<(Req
     };
     let keys = keys.ok_or_else(|| Failure::declined("the nonce must be the time, in Unix milliseconds"))?;
     let agent = (signer != link.token.wallet).then_some(signer);
-    Ok(Some((request, Signed { channel: &link.channel, keys, agent, expires_after })))
+    Ok(Some((
+        request,
+        Signed { channel: &link.channel, keys, agent, expires_after, is_exact: vault_address.is_some() },
+    )))
 }
 
 impl Caller {

@@ -9,7 +9,7 @@ use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::orders::QuoteSlot;
 use tidewater_types::query::past::{OrderState, OrderStatus, Page, PastAnswer, PastQuery, Row, Span, Which};
-use tidewater_types::{Rejection, UnixMillis};
+use tidewater_types::{Height, Key, Rejection, UnixMillis};
 
 use crate::accounts::Account;
 use crate::channel::QUERIES_AT_ONCE;
@@ -94,6 +94,23 @@ impl Account {
         self.search(Which::All, span, |it| is_wanted(it.order.name)).await
     }
 
+    async fn own_order(&self, key: Key) -> Result<Option<OrderState>> {
+        if self.link.channel.outcome_of(key).await?.is_none() {
+            return Ok(None);
+        }
+        self.link.channel.sealed().await?;
+        self.order(OrderRef { sender: self.sender(), key }).await
+    }
+
+    /// The order that had this name after block `height`. Quotes pass their names on.
+    pub async fn order_at(&self, name: OrderRef, height: Height) -> Result<Option<OrderState>> {
+        if is_quote(name) {
+            self.search(Which::All, back_from(height), |it| it.order.name == name).await
+        } else {
+            self.order(name).await
+        }
+    }
+
     /// It shows every outcome that the link has had.
     pub async fn order_status(&self, name: OrderName) -> Result<Value> {
         let (channel, sender) = (&self.link.channel, self.sender());
@@ -101,17 +118,17 @@ impl Account {
             OrderName::Oid(wanted) => oid(order.name, sender) == wanted,
             OrderName::Cloid(Cloid(wanted)) => order.label == Some(wanted) && order.name.sender == sender,
         };
+        let open = async || -> Result<_> {
+            let order = self.open().await?.into_iter().find(is_named);
+            Ok(order.map(|it| (it, OrderStatus::Open, it.name.key.created())))
+        };
         let found = match name {
-            OrderName::Oid(oid) if let Some(key) = key_of(oid) => match channel.outcome_of(key).await? {
-                Some(_) => {
-                    channel.sealed().await?;
-                    self.order(OrderRef { sender, key }).await?.map(shown)
-                }
-                None => None,
+            OrderName::Oid(oid) if let Some(key) = key_of(oid) => match self.own_order(key).await {
+                // An order may outlast the block that placed it.
+                Err(failure) if failure.status == StatusCode::GONE => Some(open().await?.ok_or(failure)?),
+                found => found?.map(shown),
             },
-            _ if let Some(open) = self.open().await?.into_iter().find(is_named) => {
-                Some((open, OrderStatus::Open, open.name.key.created()))
-            }
+            _ if let Some(open) = open().await? => Some(open),
             _ => {
                 channel.sealed().await?;
                 match name {
@@ -144,6 +161,12 @@ impl Account {
         let page =
             pages(newest_first(), |span| self.orders(Which::All, span), |rows| rows.len() >= MOST_SHOWN)
                 .await?;
+        if page.incomplete && page.rows.len() < MOST_SHOWN {
+            return Err(Failure::new(
+                StatusCode::GONE,
+                "some of these orders may be in history that is not kept",
+            ));
+        }
         let mut orders = if page.more { self.filled_since(&page.rows).await? } else { Vec::new() };
         orders.splice(..0, page.rows.into_iter().map(|row| row.item));
         orders.sort_by_key(|it| std::cmp::Reverse(it.changed));

@@ -8,7 +8,7 @@ use axum::http::StatusCode;
 use tidewater_types::query::market::{Candle, MarketAnswer, MarketQuery, Ticker};
 use tidewater_types::query::{Answer, MarketView, Query};
 use tidewater_types::risk::MarketRisk;
-use tidewater_types::units::{UnitError, format_fixed, parse_micros};
+use tidewater_types::units::{UnitError, parse_micros};
 use tidewater_types::venue::MarketSpec;
 use tidewater_types::{MarketId, Price, Side, TimeInForce};
 use tokio::time::Instant;
@@ -21,7 +21,7 @@ const LISTINGS_FRESH_FOR: Duration = Duration::from_millis(100);
 const TICKERS_FRESH_FOR: Duration = Duration::from_millis(10);
 const DAYS_FRESH_FOR: Duration = Duration::from_secs(1);
 
-/// Both clients round a price to this many decimals, less those of a size,
+/// ccxt rounds every price to this many decimals, less those of a size,
 const PRICE_DECIMALS: usize = 6;
 /// and to this many digits.
 const PRICE_DIGITS: usize = 5;
@@ -29,7 +29,6 @@ const PRICE_DIGITS: usize = 5;
 pub struct Coin {
     pub id: MarketId,
     pub name: String,
-    /// With the tick and the lot of the unit that the coin stands for.
     pub spec: MarketSpec,
 }
 
@@ -46,42 +45,32 @@ fn is_too_fine(spec: &MarketSpec) -> bool {
     decimals(&spec.format_price(Price(1))) + size_decimals(spec) > PRICE_DECIMALS
 }
 
-/// A market that is too fine is shown in a larger unit, if its lot has one. This gives the unit's prefix.
-fn scale(spec: &mut MarketSpec) -> String {
-    let lot = spec.format_lots(1);
-    let unit = 10u64.pow((lot.len() - lot.trim_end_matches('0').len()) as u32);
-    let picos = spec.tick_picos().saturating_mul(unit.into());
-    match MarketSpec::parse_tick(&format_fixed(picos, 12)) {
-        Ok(tick) if unit > 1 && is_too_fine(spec) => {
-            (spec.tick_micros, spec.lot_micros) = (tick, spec.lot_micros / unit);
-            if unit == 1_000 { "k".into() } else { unit.to_string() }
-        }
-        _ => String::new(),
-    }
-}
-
 impl Coin {
     /// Clients work out a market order's limit without knowing the tick. It is moved to the next price that is no worse.
     pub fn limit(&self, text: &str, side: Side, time_in_force: TimeInForce) -> Result<Price> {
-        let price = match self.spec.parse_price(text) {
+        Ok(match self.spec.parse_price(text) {
             Err(UnitError::OffTick { .. }) if time_in_force == TimeInForce::ImmediateOrCancel => {
                 self.spec.parse_limit(text, side)
             }
             parsed => parsed,
-        }?;
-        // No unit fits this market. A price that may have lost digits to its decimals may be far from what was meant.
+        }?)
+    }
+
+    /// Where the tick is too fine, a price that may have lost digits to its decimals may be far from what was meant.
+    /// Showing the market in a larger unit is no way out: orders name it by number, and clients read its unit once.
+    pub fn check_uncut(&self, text: &str) -> Result<()> {
         let step = 10u64.pow(size_decimals(&self.spec) as u32);
         let is_cut =
             |micros: u64| micros.is_multiple_of(step) && micros / step < 10u64.pow(PRICE_DIGITS as u32 - 1);
         if parse_micros(text).is_ok_and(is_cut) && is_too_fine(&self.spec) {
             let most = PRICE_DECIMALS - size_decimals(&self.spec);
             return Err(Failure::of_terms(format!(
-                "clients round prices of {} to {most} decimals, which may move them by many ticks. \
-                 Send one that has more",
+                "ccxt rounds prices of {} to {most} decimals, which may move them by many ticks. \
+                 Send one that has more, or say that it is exact with \"vaultAddress\": null, as the SDK does",
                 self.name
             )));
         }
-        Ok(price)
+        Ok(())
     }
 }
 
@@ -96,11 +85,10 @@ impl Coins {
     /// `BTC-PERP` is `BTC`. An earlier market keeps its name, so none ever changes.
     fn new(markets: Vec<MarketView>) -> Self {
         let mut coins = Self::default();
-        for MarketView { id, mut spec, .. } in markets {
+        for MarketView { id, spec, .. } in markets {
             // The SDK takes what comes before a colon for another exchange, and ccxt the others for marks of a spot pair.
-            let base =
+            let mut name =
                 spec.symbol.strip_suffix("-PERP").unwrap_or(&spec.symbol).replace([':', '/', '@'], "-");
-            let mut name = scale(&mut spec) + &base;
             while name.is_empty() || coins.by_name.contains_key(&name.to_lowercase()) {
                 name = format!("{name}-{id}");
             }
@@ -248,10 +236,10 @@ mod tests {
     }
 
     #[test]
-    fn a_coin_has_a_name_and_a_unit_that_the_clients_keep() {
+    fn a_coin_has_its_markets_unit_and_a_name_that_the_clients_keep() {
         for (listed, shown) in [
-            (["PEPE-PERP", "0.00000001", "1000"], ["kPEPE", "0.00001", "1"]),
-            (["DUST", "0.000000000001", "1000000"], ["1000000DUST", "0.000001", "1"]),
+            (["PEPE-PERP", "0.00000001", "1000"], ["PEPE", "0.00000001", "1000"]),
+            (["DUST", "0.000000000001", "1000000"], ["DUST", "0.000000000001", "1000000"]),
             (["DOGE-PERP", "0.000001", "1000"], ["DOGE", "0.000001", "1000"]),
             (["EUR/USD@X:Y-PERP", "0.0001", "1"], ["EUR-USD-X-Y", "0.0001", "1"]),
         ] {
@@ -261,9 +249,11 @@ mod tests {
     }
 
     #[test]
-    fn where_no_unit_fits_a_price_that_may_have_been_cut_is_refused() {
+    fn a_price_that_may_have_been_cut_is_refused() {
         let coin = coin("ODD", "0.00000025", "4");
-        let limit = |text| coin.limit(text, Side::Buy, TimeInForce::GoodTillCancelled).ok();
+        let limit = |text| {
+            coin.check_uncut(text).and(coin.limit(text, Side::Buy, TimeInForce::GoodTillCancelled)).ok()
+        };
         assert_eq!(
             ["0.000013", "0.00001275", "0.013"].map(limit),
             [None, Some(Price(51)), Some(Price(52_000))]

@@ -20,6 +20,8 @@ pub struct Signed<'a> {
     /// Who signed it, unless the wallet did.
     pub agent: Option<Address>,
     pub expires_after: Option<UnixMillis>,
+    /// Its client is known to send prices as it was given them.
+    pub is_exact: bool,
 }
 
 /// What a message did.

@@ -10,11 +10,13 @@ use tidewater_bridge::{Bridge, Event};
 use tidewater_types::balance::FillKind;
 use tidewater_types::block::{BlockHeader, OrderRef};
 use tidewater_types::client::{Reply, Request, Verdict};
+use tidewater_types::label::LabelledOrder;
+use tidewater_types::orders::{Placement, Predecessor};
 use tidewater_types::query::market::{Candle, MINUTE_MS, MarketAnswer, MarketQuery, Trade};
 use tidewater_types::query::past::{
     OrderState, OrderStatus, Page, PastAnswer, PastFill, PastOrder, PastQuery, Row, Which,
 };
-use tidewater_types::query::{Answer, MarketView, Query, QueryError};
+use tidewater_types::query::{Answer, MarketView, OpenOrder, Query, QueryError};
 use tidewater_types::venue::{Identity, MarketSpec};
 use tidewater_types::{
     AccountId, Action, Effect, GatewayId, Height, HolderId, Key, MarketId, Money, Order, Outcome, Price,
@@ -28,6 +30,7 @@ use crate::market_data::MarketData;
 use crate::market_feeds::{Public, follow};
 use crate::markets::Markets;
 use crate::names::{Cloid, Keys, OrderName, oid};
+use crate::signature::keccak;
 use crate::submit::Signed;
 use crate::{Address, Service, Token};
 
@@ -85,7 +88,8 @@ async fn expiring(opened_at: UnixMillis, times: &[UnixMillis]) -> Vec<Result<Eff
     });
     let (channel, mut results) = (Channel::open(&bridge, None, || ()).await.unwrap(), Vec::new());
     let keys = Keys::new(START, &[1; 32], Address::default()).unwrap();
-    let signed = Signed { channel: &channel, keys, agent: None, expires_after: Some(START + 1_000) };
+    let signed =
+        Signed { channel: &channel, keys, agent: None, expires_after: Some(START + 1_000), is_exact: false };
     for (at, &time) in times.iter().enumerate() {
         clock.store(time, Relaxed);
         if at > 0 {
@@ -225,17 +229,30 @@ fn page<T>(item: Option<T>, more: bool) -> Page<T> {
     Page { rows, more, incomplete: false }
 }
 
-#[tokio::test(start_paused = true)]
-async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_it_was_cut_short() {
+fn order() -> Order {
     let (account, market, side, price, size) = (AccountId(0), MarketId(0), Side::Buy, Price(1), Size(1));
     let (time_in_force, self_trade) = (TimeInForce::GoodTillCancelled, Default::default());
-    let order = Order { account, market, side, time_in_force, reduce_only: false, self_trade, price, size };
+    Order { account, market, side, time_in_force, reduce_only: false, self_trade, price, size }
+}
+
+fn cloid(number: u8) -> Cloid {
+    Cloid::parse(&format!("0x{number:032x}")).unwrap()
+}
+
+async fn account(bridge: Bridge) -> Account {
+    let (service, token) = (service(bridge), Token::generate(AccountId(0), Address::default()));
+    Account { link: service.link(token, ([127, 0, 0, 1], 1).into()).await.unwrap(), service }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_it_was_cut_short() {
+    let order @ Order { market, side, price, size, .. } = order();
     let [old, newer] = [0, 1].map(|at| OrderRef { sender: SenderId(2), key: Key::new(START + at, 0) });
     let state = move |name| {
         let order = PastOrder { name, order, filled: size, status: OrderStatus::Filled };
         OrderState { order, label: None, unfilled: Size(0), changed: START }
     };
-    let [used, unused] = [1, 2].map(|it| Cloid::parse(&format!("0x{it:032x}")).unwrap());
+    let [used, unused] = [1, 2].map(cloid);
     let bridge = answering(Arc::new((START + 3_600_000).into()), move |query| match query {
         Query::Past(PastQuery::OrderStates { which, .. }) => {
             Answer::Past(PastAnswer::OrderStates(match which {
@@ -256,12 +273,82 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
         Query::Header { .. } => Answer::Header(BlockHeader::default()),
         query => market_answer(&[], query),
     });
-    let (service, token) = (service(bridge), Token::generate(account, Address::default()));
-    let account = Account { link: service.link(token, ([127, 0, 0, 1], 1).into()).await.unwrap(), service };
+    let account = account(bridge).await;
     for name in [OrderName::Oid(oid(old, LINK)), OrderName::Cloid(used)] {
         assert_eq!(account.order_status(name).await.unwrap()["order"]["order"]["oid"], oid(old, LINK));
     }
     assert_eq!(account.order_status(OrderName::Cloid(unused)).await.unwrap()["status"], "unknownOid");
     let failure = account.order_status(OrderName::Oid(oid(old, LINK) ^ 1)).await.unwrap_err();
     assert!(failure.message.contains("too many others"), "{failure:?}");
+}
+
+/// Answers for an account whose past has no orders, and has been discarded if it is `incomplete`.
+fn without_past(open: Option<OrderRef>, incomplete: bool, query: Query) -> Answer {
+    let Order { market, side, price, size: remaining, reduce_only, .. } = order();
+    match query {
+        Query::Past(PastQuery::OrderStates { .. }) => {
+            Answer::Past(PastAnswer::OrderStates(Page { incomplete, ..page(None, false) }))
+        }
+        Query::LabelledOrders { .. } => {
+            let open = open.map(|order| OpenOrder { order, market, side, price, remaining, reduce_only });
+            let orders =
+                Vec::from_iter(open.map(|open| LabelledOrder { open, label: None, filled: Size(0) }));
+            Answer::LabelledOrders { height: Height(1), orders, more: false }
+        }
+        Query::Fate { .. } => Answer::Fate(tidewater_types::Fate::TooOld),
+        Query::Header { .. } => Answer::Header(BlockHeader::default()),
+        query => market_answer(&[], query),
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_order_that_outlasts_its_block_is_open_and_not_silently_left_out() {
+    let key = Keys::new(START, &[1; 32], Address::default()).unwrap().of_order(0, 0);
+    let name = OrderRef { sender: LINK, key };
+    let account =
+        account(answering(Arc::new(START.into()), move |it| without_past(Some(name), true, it))).await;
+    assert_eq!(
+        account.order_status(OrderName::Oid(oid(name, LINK))).await.unwrap()["order"]["status"],
+        "open"
+    );
+    assert_eq!(account.order_status(OrderName::Oid(oid(name, LINK) + 1)).await.unwrap_err().status, 410);
+    assert_eq!(account.past_orders().await.unwrap_err().status, 410);
+}
+
+#[tokio::test(start_paused = true)]
+#[should_panic(expected = "known issue: an order in doubt is called unknown")]
+async fn known_issue_an_order_in_doubt_is_not_unknown_by_its_cloid() {
+    let account = account(gateway(Arc::new(START.into()), |request| match request {
+        Request::Submit { id, .. } => Reply::Copy { id, arrived: Height(1), verdict: Verdict::InDoubt },
+        Request::Query { id, query, .. } => Reply::Answer { id, answer: without_past(None, false, query) },
+        _ => unreachable!(),
+    }))
+    .await;
+    let (channel, keys) = (&account.link.channel, Keys::new(START, &[1; 32], Address::default()).unwrap());
+    let signed = Signed { channel, keys, agent: None, expires_after: None, is_exact: false };
+    let action = keys.tagged(0, Placement { order: order(), after: None, deadline: None }, Some(cloid(1).0));
+    assert!(signed.claim(keys.of_order(0, 0), &[action]).await.is_err_and(|it| it.is_in_doubt()));
+    let answer = account.order_status(OrderName::Cloid(cloid(1))).await;
+    assert!(
+        !answer.is_ok_and(|it| it["status"] == "unknownOid"),
+        "known issue: an order in doubt is called unknown"
+    );
+}
+
+#[test]
+#[should_panic(expected = "known issue: two requests share an order")]
+fn known_issue_requests_with_one_nonce_deadline_and_cloid_or_old_order_share_no_order() {
+    let replacing = Some(Predecessor::Replace(Key::new(START, 0)));
+    // There are more requests than a millisecond has keys.
+    let requests =
+        (0..5_000u32).map(|it| Keys::new(START, &keccak(&[&it.to_le_bytes()]), Address::default()).unwrap());
+    for (after, label) in [(None, Some(cloid(1).0)), (replacing, None)] {
+        let (placement, mut sent) =
+            (Placement { order: order(), after, deadline: Some(START + 1_000) }, HashMap::new());
+        for keys in requests.clone() {
+            let action = keys.tagged(0, placement, label);
+            let earlier = sent.insert(keys.of_order(0, 0), action.clone());
+            assert!(earlier != Some(action), "known issue: two requests share an order");
+        }
+    }
 }

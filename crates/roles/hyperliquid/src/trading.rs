@@ -104,6 +104,9 @@ impl<'a> Trader<'a> {
             Kind::Limit { tif: actions::TimeInForce::Gtc } => TimeInForce::GoodTillCancelled,
             Kind::Limit { tif: actions::TimeInForce::Ioc } => TimeInForce::ImmediateOrCancel,
         };
+        if !self.signed.is_exact {
+            coin.check_uncut(&asked.price)?;
+        }
         Ok(Order {
             account: self.account.link.token.account,
             market: coin.id,
@@ -197,7 +200,7 @@ impl<'a> Trader<'a> {
             None
             | Some(Ran {
                 effect: Effect::Rejected(Rejection::OrderGone | Rejection::UnknownOrder), ..
-            }) => Err(self.why_missed(label).await),
+            }) => Err(self.why_missed(item, label).await),
             Some(ran) => self.status(ran, asked).await,
         }
     }
@@ -226,18 +229,23 @@ impl<'a> Trader<'a> {
         }
     }
 
-    /// A cloid passes from order to order, so a modify can miss one that is open all along.
-    async fn why_missed(&self, label: Label) -> Failure {
+    /// A cloid passes from order to order, so a modify can miss one that is open all along. It can also miss one that is
+    /// on its way, so it calls its order gone only once a cancel has stopped any such.
+    async fn why_missed(&self, item: usize, label: Label) -> Failure {
         let read = async || {
             self.signed.channel.sealed().await.ok()?;
             labelled(self.account).await.ok()
         };
-        match self.open_after.get_or_init(read).await {
-            Some(open) if !open.contains_key(&label) => gone(),
-            _ => Failure::declined(
-                "this modify changed nothing, and an order with its cloid may be open. Ask orderStatus",
-            ),
+        if self.open_after.get_or_init(read).await.as_ref().is_some_and(|open| !open.contains_key(&label)) {
+            match Box::pin(self.signed.other(item, Action::CancelLabelled(Box::new(label)))).await {
+                Ok(_) => return gone(),
+                Err(failure) if failure.is_in_doubt() => return failure,
+                Err(_) => {}
+            }
         }
+        Failure::declined(
+            "this modify changed nothing, and an order with its cloid may be open. Ask orderStatus",
+        )
     }
 }
 
