@@ -302,6 +302,14 @@ async def test_now_is_not_taken_from_a_gateway_that_gets_no_blocks(venue: Venue,
     assert (await sender.watch_trades("A")).cursor == HEIGHT + 1
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: now is a stuck gateway's block")
+async def test_known_issue_now_is_not_taken_from_a_gateway_that_has_got_stuck(venue: Venue) -> None:
+    # It has had one block since its hello, and gets the others only after a cut has healed.
+    sender, peer = await venue.login()
+    asyncio.get_running_loop().call_later(5, setattr, peer, "height", HEIGHT + 9)
+    assert (await sender.watch_trades("A")).cursor == HEIGHT + 10
+
+
 async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds(venue: Venue) -> None:
     sender, first = await venue.login()
     update = asyncio.ensure_future(anext(await sender.watch_trades("A", 1)))

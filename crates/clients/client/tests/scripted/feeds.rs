@@ -29,6 +29,20 @@ async fn now_is_not_taken_from_a_gateway_that_gets_no_blocks() {
 }
 
 #[tokio::test]
+#[should_panic(expected = "known issue: now is a stuck gateway's block")]
+async fn known_issue_now_is_not_taken_from_a_gateway_that_has_got_stuck() {
+    // It has had one block since its hello, and gets the others only after a cut has healed.
+    let (sender, peer) = Venue::new(0).await.login().await;
+    let height = peer.height.clone();
+    tokio::spawn(async move {
+        tokio::time::sleep(Duration::from_secs(5)).await;
+        height.store(HEIGHT.0 + 9, Relaxed);
+    });
+    let cursor = sender.subscribe(TRADES, None).await.unwrap().cursor();
+    assert_eq!(cursor, Some(Height(HEIGHT.0 + 10)), "known issue: now is a stuck gateway's block");
+}
+
+#[tokio::test]
 async fn a_subscription_waits_for_the_place_that_its_lost_connection_holds() {
     let mut venue = Venue::of(1, 0).await;
     let (sender, first) = venue.login().await;
