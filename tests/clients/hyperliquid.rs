@@ -6,7 +6,7 @@ use futures_util::StreamExt;
 use serde_json::{Value, json};
 use tidewater_cluster::Target;
 use tidewater_types::client::fresh_key;
-use tidewater_types::{GatewayId, NodeId, ReplicaId};
+use tidewater_types::{Action, GatewayId, NodeId, ReplicaId};
 use tokio::process::Command;
 use tokio_tungstenite::tungstenite::Message;
 
@@ -179,6 +179,8 @@ async fn a_socket_is_told_the_truth_through_an_outage_and_a_stop() {
             }
         }
     }
+    // A read reflects only its own connection's outcomes, and this one comes after all of the link's.
+    alice.execute(Action::DeadMan { at: None }).await.unwrap();
     let open = alice.open_orders(ALICE).await.unwrap().iter().filter(|it| it.price.0 == 48_000).count();
     assert!((rested..=rested + doubted).contains(&open), "{open} rest, and {rested} were said to");
 }
