@@ -109,9 +109,9 @@ fn no_number_of_solvent_accounts_lets_a_halt_hold_back_other_markets() {
     let (mut venue, [dee, tom]) = set_up(Rules::CURRENT, 2, [3, 1_000_000]);
     venue.trade(A, dee, tom, 1);
     for _ in 0..20 {
-        let trader = venue.open(220 * DOLLAR);
+        let trader = venue.open(300 * DOLLAR);
         venue.trade(A, tom, trader, 100);
-        venue.trade(B, trader, tom, 1);
+        venue.trade(B, trader, tom, 20);
     }
     venue.engine.halve_budgets(12);
     venue.operate(Operation::Halt { market: A });
