@@ -44,11 +44,12 @@ fn gateway() -> Gateway {
     let (public_key, identity) = (PublicKey([2; 32]), Identity { sender: ALICE, holder: HolderId(2) });
     gateway.open(NOW, CLIENT);
     gateway.vouch(NOW, CLIENT, public_key);
-    let beat = ToGateway::Heartbeat { serving: true, height: Height(9), time: TIME };
+    // It serves once it has seen one block follow another.
+    let beat = |block| ToGateway::Heartbeat { serving: true, height: Height(block), time: TIME + block };
     for message in [
-        beat.clone(),
-        beat,
-        ToGateway::Identified { time: TIME, keys: vec![(public_key, Some(Login::first(identity)))] },
+        beat(8),
+        beat(9),
+        ToGateway::Identified { time: TIME + 9, keys: vec![(public_key, Some(Login::first(identity)))] },
     ] {
         settle(&mut gateway);
         gateway.handle_message(NOW, NodeId::Executor(ReplicaId(0)), message.into(), &mut Outbox::default());
