@@ -1,6 +1,6 @@
 //! The figures of `workloads/calm.toml` and `workloads/takeover.toml`, in virtual time. Real machines add to each.
 
-use tidewater_sim::{Blow, Kind, Timings, time};
+use tidewater_sim::{Blow, Kind, time};
 
 /// The limits are for a quiet host and a crowded one.
 #[track_caller]
@@ -36,19 +36,9 @@ fn the_leader_cannot_send() {
     assert_cancels_within(Blow::MuteTheLeader, [60.0, 90.0]);
 }
 
-/// About 58 of a run's 7,000 cancels meet the frozen replica, give or take 8, so one run's p99 is among them by chance.
 #[test]
 fn another_replica_freezes() {
-    for (is_crowded, limit_ms) in [(false, 35.0), (true, 55.0)] {
-        let mut all = Timings::default();
-        for seed in 0..4 {
-            for (of, waits_us) in time(Some(Blow::FreezeAFarReplica), is_crowded, seed).unwrap().waits_us {
-                all.waits_us.entry(of).or_default().extend(waits_us);
-            }
-        }
-        let p99_ms = all.percentile_ms(Kind::Cancel, 99);
-        assert!(p99_ms <= limit_ms, "{p99_ms} ms, crowded: {is_crowded}");
-    }
+    assert_cancels_within(Blow::FreezeAFarReplica, [35.0, 55.0]);
 }
 
 #[test]
