@@ -15,4 +15,4 @@
   moment. The gateway kept it, took every executor for stale, and refused all queries. A test of the operator's commands
   showed it in about one run of eight. Now a gateway forgets the time at a new epoch, and a worker tells none that is far
   beyond its newest commit: `a_time_from_before_a_set_back_is_forgotten_in_the_new_epoch` and
-  `gateways_are_not_told_a_time_from_before_a_set_back`.
+  `gateways_are_told_no_time_far_beyond_the_newest_commit`.

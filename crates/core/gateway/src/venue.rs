@@ -1,6 +1,7 @@
 //! What a gateway knows of the venue: its height, its clock, and whether it is making blocks.
 
 use tidewater_types::failover::{LONGEST_WAIT_US, UsualWait};
+use tidewater_types::followed_clock::Reading;
 use tidewater_types::machine::Now;
 use tidewater_types::timers::Timers;
 use tidewater_types::{Epoch, Height, Micros, UnixMillis};
@@ -100,9 +101,11 @@ impl Venue {
     }
 
     /// A worker has read the venue's clock. Executors that fall behind must not slow ours down, or honest keys would
-    /// seem to come from the future.
-    pub fn hear_clock(&mut self, now: Now, time: UnixMillis) {
-        self.clock.hear(now.mono_us, time);
+    /// seem to come from the future. Only an executor's word begins an epoch, since a worker's may not be committed.
+    pub fn hear_clock(&mut self, now: Now, reading: Reading) {
+        if reading.epoch == self.epoch && reading.time_us > 0 {
+            self.clock.hear(now.mono_us, reading.time_us / 1_000);
+        }
     }
 
     pub fn note_move(&mut self) {

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use tidewater_types::batch::Batch;
 use tidewater_types::dag::{Anchor, Proof, Standing, Start, Term};
 use tidewater_types::disk::Disk;
-use tidewater_types::followed_clock::FollowedClock;
+use tidewater_types::followed_clock::{FollowedClock, Reading};
 use tidewater_types::machine::{Drain, Halt, Machine, Now, Outbox, Status};
 use tidewater_types::peer::{Message, Progress, ToPrimary, ToWorker};
 use tidewater_types::planted::Bug;
@@ -51,6 +51,8 @@ pub struct Primary {
     pub(crate) clock: Clock,
     /// The leader's is the venue's clock, less a little. Every other follows the leader's.
     pub(crate) stamp_clock: FollowedClock,
+    /// The leader's last reading of that, with no guess added for the time that it took to come.
+    reached: Reading,
     pub(crate) divergence: Divergence,
     pub(crate) pruning: Pruning,
     pub(crate) catch_up: CatchUp,
@@ -93,6 +95,7 @@ impl Primary {
             speaker: Speaker::default(),
             clock: Clock::default(),
             stamp_clock: FollowedClock::default(),
+            reached: Reading::default(),
             divergence: Divergence::new(me),
             pruning: Pruning::default(),
             catch_up: CatchUp::default(),
@@ -204,7 +207,7 @@ impl Primary {
     }
 
     fn receive(&mut self, now_us: Micros, heard: Heard, history: Bytes) -> Result<(), Halt> {
-        let (replica, stamp_clock_us) = (heard.author, heard.gossip.stamp_clock_us);
+        let (replica, reading) = (heard.author, heard.gossip.stamp_clock);
         if heard.workers.len() != usize::from(self.view.layout.shards) {
             return Err(Halt::Unsafe(format!(
                 "replica {replica} is configured with another number of workers"
@@ -227,7 +230,8 @@ impl Primary {
         let is_leading = heard.vote.term == term && replica == term.leader;
         self.view.peers.record(now_us, heard);
         if let Some(one_way_us) = self.view.peers.one_way_us(replica).filter(|_| is_leading) {
-            self.stamp_clock.sample(now_us, stamp_clock_us + one_way_us);
+            self.reached = reading;
+            self.stamp_clock.sample(now_us, Reading { time_us: reading.time_us + one_way_us, ..reading });
         }
         Ok(())
     }
@@ -358,10 +362,16 @@ impl Primary {
         let (now_us, view) = (now.mono_us, &self.view);
         let time_us =
             1_000 * self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
-        let lag_us = time_us.checked_sub(self.stamp_clock.read(now_us));
-        if matches!(self.role, Role::Leading(_)) && lag_us.is_none_or(|lag_us| lag_us > STAMP_LAG_US) {
-            self.stamp_clock.set(now_us, time_us.saturating_sub(STAMP_LAG_US / 2));
+        if !matches!(self.role, Role::Leading(_)) {
+            return;
         }
+        let (epoch, stamp) = (view.chain.tip().height.epoch(), self.stamp_clock.read(now_us));
+        let lag_us = time_us.checked_sub(stamp.time_us).filter(|_| stamp.epoch == epoch);
+        if lag_us.is_none_or(|lag_us| lag_us > STAMP_LAG_US) {
+            self.stamp_clock
+                .set(now_us, Reading { epoch, time_us: time_us.saturating_sub(STAMP_LAG_US / 2) });
+        }
+        self.reached = self.stamp_clock.read(now_us);
     }
 
     fn inform_workers(&self, now_us: Micros, out: &mut Outbox) {
@@ -373,7 +383,8 @@ impl Primary {
                 base: base.map_or(0, |base| base.id.index),
                 committed: view.chain.committed().id.index,
                 time: view.chain.committed().time,
-                stamp_clock_us: self.stamp_clock.read(now_us),
+                stamp_clock: self.stamp_clock.read(now_us),
+                reached: self.reached,
                 idle_us: self.waited_us(now_us),
                 round_trip_us: view.timers.round_trip_us,
                 leading: matches!(self.role, Role::Leading(_)),

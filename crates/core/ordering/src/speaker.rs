@@ -168,7 +168,7 @@ impl Primary {
             stall_us: view.stalls.recent_us(now_us) as u32,
             sync_us: u32::try_from(view.sync_us).unwrap_or(u32::MAX),
             clock: now.wall_ms,
-            stamp_clock_us: self.stamp_clock.read(now_us),
+            stamp_clock: self.stamp_clock.read(now_us),
             snapshot: self.feed.snapshot(),
             has_archive_gap: self.feed.has_archive_gap(&view.chain),
             base: self.dropped(),

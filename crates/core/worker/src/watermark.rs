@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use tidewater_types::followed_clock::FollowedClock;
+use tidewater_types::followed_clock::{FollowedClock, Reading};
 use tidewater_types::machine::Outbox;
 use tidewater_types::peer::ToGateway;
 use tidewater_types::timers::Timers;
@@ -29,25 +29,23 @@ impl Arrivals {
     /// What the venue's clock read at `at_us`.
     #[inline]
     pub fn time(&self, at_us: Micros) -> UnixMillis {
-        self.clock.read(at_us) / 1_000
+        self.clock.read(at_us).time_us / 1_000
     }
 
     /// Tells the gateways that use this worker the time, now and then. They hear it from executors too, but as late
-    /// as those are behind. A clock that is far beyond the newest commit may have yet to follow a set-back.
+    /// as those are behind. A time that is far beyond the newest commit may be a leap that is never committed.
     pub fn tell_clock(
         &mut self,
         now_us: Micros,
+        reached: Reading,
         committed_time: UnixMillis,
         timers: &Timers,
         out: &mut Outbox,
     ) {
-        let is_plausible = self.time(now_us) < committed_time + timers.outage_us() / 1_000;
+        let is_plausible = reached.time_us / 1_000 < committed_time + timers.outage_us() / 1_000;
         if is_plausible && now_us >= self.tell_clock_at_us && !self.heard_us.is_empty() {
             self.tell_clock_at_us = now_us + TELL_CLOCK_EVERY_US;
-            out.multicast(
-                self.heard_us.keys().copied().map(NodeId::Gateway),
-                ToGateway::Clock(self.time(now_us)),
-            );
+            out.multicast(self.heard_us.keys().copied().map(NodeId::Gateway), ToGateway::Clock(reached));
         }
     }
 
@@ -99,21 +97,34 @@ mod tests {
     use super::*;
 
     #[test]
-    fn gateways_are_not_told_a_time_from_before_a_set_back() {
+    fn gateways_are_told_no_time_far_beyond_the_newest_commit() {
         let (mut arrivals, timers) = (Arrivals::default(), Timers::new(2_000, 24_000));
         arrivals.note(0, GatewayId(0), Some(Height(1)));
-        arrivals.clock.set(0, 60_000_000);
+        let reached = Reading { time_us: 60_000_000, ..Reading::default() };
         for (committed_time, told) in [(57_000, 0), (59_950, 1)] {
             let mut out = Outbox::default();
-            arrivals.tell_clock(0, committed_time, &timers, &mut out);
+            arrivals.tell_clock(0, reached, committed_time, &timers, &mut out);
             assert_eq!(out.0.len(), told);
         }
     }
 
     #[test]
+    fn gateways_are_told_the_leaders_reading_and_not_the_guess_that_stamps() {
+        let (mut arrivals, mut out) = (Arrivals::default(), Outbox::default());
+        let [reached, guess] =
+            [60_000_000, 60_100_000].map(|time_us| Reading { time_us, ..Reading::default() });
+        arrivals.note(0, GatewayId(0), Some(Height(1)));
+        arrivals.clock.set(0, guess);
+        arrivals.tell_clock(0, reached, 60_000, &Timers::new(2_000, 24_000), &mut out);
+        let mut expected = Outbox::default();
+        expected.multicast([NodeId::Gateway(GatewayId(0))], ToGateway::Clock(reached));
+        assert_eq!(format!("{:?}", out.0), format!("{:?}", expected.0));
+    }
+
+    #[test]
     fn a_watermark_stays_at_the_last_cut_while_a_batch_is_being_filled() {
         let (mut arrivals, timers) = (Arrivals::default(), Timers::new(2_000, 24_000));
-        arrivals.clock.set(0, 0);
+        arrivals.clock.set(0, Reading::default());
         arrivals.advance(10_000, Some(Height(4)), Some([1, 0, 1]), &timers);
         arrivals.advance(11_000, Some(Height(5)), None, &timers);
         let at_the_cut = Watermark { seqs: [1, 0, 1], time: 10, stamp: 10, height: Some(Height(4)) };

@@ -200,11 +200,11 @@ impl Worker {
                     let gateways = self.gateways.iter().copied().map(NodeId::Gateway);
                     out.multicast(gateways, ToGateway::CutOff(progress.cut_off));
                 }
-                let committed_time = progress.time;
+                let (reached, committed_time) = (progress.reached, progress.time);
                 let knows_the_time = progress.active && !progress.cut_off;
                 self.follow(now_us, *progress)?;
                 if knows_the_time {
-                    self.intake.arrivals.tell_clock(now_us, committed_time, &self.timers, out);
+                    self.intake.arrivals.tell_clock(now_us, reached, committed_time, &self.timers, out);
                 }
                 let slow_us = self.timers.round_trip_us.saturating_sub(self.given_round_trip_us);
                 self.repair.set_lateness(self.lateness.late_us(), slow_us);
@@ -274,7 +274,7 @@ impl Worker {
     fn follow(&mut self, now_us: Micros, progress: Progress) -> Result<(), Halt> {
         self.timers = Timers::new(self.timers.pace_us, progress.round_trip_us);
         self.health.record(now_us, &progress, &self.timers);
-        self.intake.arrivals.clock.sample(now_us, progress.stamp_clock_us);
+        self.intake.arrivals.clock.sample(now_us, progress.stamp_clock);
         self.to_show = progress.leading.then(|| self.to_show.take().unwrap_or_default());
         self.intake.filter.advance(progress.time);
         self.batch_store.prune(&progress)?;

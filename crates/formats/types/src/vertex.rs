@@ -4,6 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::dag::{Anchor, AnchorId, Cut, Link, Standing, Term};
+use crate::followed_clock::Reading;
 use crate::{Digest, Height, Incarnation, Micros, REPLICAS, ReplicaId, UnixMillis, codec};
 
 /// How far one worker's input has reached its lanes.
@@ -112,8 +113,8 @@ pub struct Gossip {
     pub sync_us: u32,
     /// The author's wall clock.
     pub clock: UnixMillis,
-    /// The clock that its workers stamp messages by, in Unix microseconds.
-    pub stamp_clock_us: Micros,
+    /// The clock that its workers stamp messages by.
+    pub stamp_clock: Reading,
     /// The anchor that the author's newest stored snapshot covers.
     pub snapshot: u64,
     /// Its archive lacks a block between `base` and that snapshot, as after a jump by a peer's snapshot.

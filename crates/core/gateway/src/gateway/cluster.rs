@@ -134,7 +134,7 @@ impl Machine for Gateway {
         let (Message::Gateway(message), Some(peers)) = (message, self.routes.peers_of(from)) else { return };
         match message {
             ToGateway::Health { healthy } => peers.set_fit(from, healthy),
-            ToGateway::Clock(time) => self.venue.hear_clock(now, time),
+            ToGateway::Clock(reading) => self.venue.hear_clock(now, reading),
             ToGateway::CutOff(is_cut_off) => {
                 if let Some(workers) = self.routes.shard_of(from) {
                     workers.set_cut_off(now.mono_us, from, is_cut_off);

@@ -102,3 +102,34 @@ fn a_time_from_before_a_set_back_is_forgotten_in_the_new_epoch() {
     rig.send(CLIENT, Request::Ping { id: 0 });
     assert_eq!(rig.take_replies(), [Reply::Pong { id: 0, time, height: new }]);
 }
+
+fn error_ms(rig: &mut Rig) -> u64 {
+    rig.send(CLIENT, Request::Ping { id: 0 });
+    let [Reply::Pong { time, .. }] = rig.take_replies()[..] else { panic!("no pong") };
+    time.abs_diff(rig.venue_ms())
+}
+
+fn hear_two_hours_ahead(rig: &mut Rig, epoch: Epoch) {
+    let reading = followed_clock::Reading { epoch, time_us: (rig.venue_ms() + 7_200_000) * 1_000 };
+    rig.hear(NodeId::Worker(ReplicaId(0), Shard(0)), peer::ToGateway::Clock(reading));
+}
+
+#[test]
+fn a_workers_reading_of_another_epoch_is_not_heard() {
+    let mut rig = Rig::new();
+    let (height, time) = (Height(rig.height().0 + 1).in_epoch(Epoch(1)), rig.venue_ms());
+    rig.hear(executor(0), peer::ToGateway::Heartbeat { serving: true, height, time });
+    for epoch in [Epoch(0), Epoch(2)] {
+        hear_two_hours_ahead(&mut rig, epoch);
+        assert_eq!(error_ms(&mut rig), 0);
+    }
+}
+
+#[test]
+fn a_reading_that_no_other_bears_out_is_soon_dropped() {
+    let mut rig = Rig::new();
+    hear_two_hours_ahead(&mut rig, Epoch(0));
+    rig.run_ms(1_100);
+    assert!(error_ms(&mut rig) < 50);
+    assert!(matches!(ask(&mut rig, ACCOUNT), Answer::Account(_)));
+}

@@ -339,7 +339,8 @@ impl Rig {
                 if self.now.mono_us.is_multiple_of(200_000)
                     && self.watermarks.get(&node).is_some_and(Option::is_some)
                 {
-                    self.hear(node, ToGateway::Clock(self.venue_ms()));
+                    let (epoch, time_us) = (self.height().epoch(), self.venue_ms() * 1_000);
+                    self.hear(node, ToGateway::Clock(followed_clock::Reading { epoch, time_us }));
                 }
             } else if let Some(Fault::StuckAt(height)) = fault {
                 self.hear(node, ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS });

@@ -5,6 +5,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use crate::admin::Logout;
 use crate::block::{Block, BlockHeader, OrderRef};
 use crate::detail::Detail;
+use crate::followed_clock::Reading;
 use crate::login::Login;
 use crate::query::usage::Usage;
 use crate::query::{Answer, QueryError};
@@ -66,8 +67,8 @@ pub enum ToGateway {
     FatesLacking(Vec<(SenderId, Key)>),
     /// The numbers behind outcomes, ahead of those. One may come more than once.
     Details(Vec<(OrderRef, Detail)>),
-    /// From a worker, a few times a second to the gateways that use it: what the venue's clock reads.
-    Clock(UnixMillis),
+    /// From a worker, a few times a second to the gateways that use it: a time that the venue's clock has reached.
+    Clock(Reading),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -4,6 +4,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::batch::{Batch, LaneId, Tip};
+use crate::followed_clock::Reading;
 use crate::login::Signatory;
 use crate::venue::Policy;
 use crate::{Class, Entry, Height, HolderId, Micros, REPLICAS, SenderId, Shard, UnixMillis};
@@ -82,8 +83,10 @@ pub struct Progress {
     pub base: u64,
     pub committed: u64,
     pub time: UnixMillis,
-    /// What the clock that stamps messages reads, in Unix microseconds.
-    pub stamp_clock_us: Micros,
+    /// What the clock that stamps messages reads. It is a guess, and may be ahead of the venue's.
+    pub stamp_clock: Reading,
+    /// The leader's last word on the venue's clock, which has therefore come at least this far.
+    pub reached: Reading,
     /// How long a commit has been waited for.
     pub idle_us: Micros,
     /// The round trip to set timers by.
