@@ -9,14 +9,14 @@ use tidewater_types::block::{OrderRef, Removal};
 use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::orders::MAX_CANCELS;
 use tidewater_types::seal::Rules;
-use tidewater_types::stamp::TICK_MS;
-use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId, UnixMillis};
+use tidewater_types::{AccountId, Effect, Fate, Key, MarketId, Rejection, SenderId};
 
 use crate::Engine;
 use crate::fences::Scope;
 use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::operate::in_range;
 use crate::order::{Resting, order_id};
+use crate::set_back::KEY_LEAD_MS;
 
 impl Engine {
     /// Cancels `order`, which is not one of the sender's own that rests. Unless it is the sender's and queued, the key
@@ -72,6 +72,14 @@ impl Engine {
     fn check_cancellable(&self, key: Key, order: Key) -> Result<(), Rejection> {
         let is_near = order.created().saturating_sub(KEY_FUTURE_MS) <= self.now.max(key.created());
         in_range(order != key && (is_near || self.is_spent(order)))
+    }
+
+    /// For a message that overrules its sender's smaller keys, which it would go on doing until its key's time had come.
+    /// Only a gateway whose clock is wrong lets in a key that fails this.
+    #[inline]
+    pub(crate) fn check_lead(&self, key: Key) -> Result<(), Rejection> {
+        let is_far = key.created() > self.now.saturating_add(KEY_LEAD_MS) && self.rules >= Rules::V3;
+        if is_far { Err(Rejection::KeyInFuture) } else { Ok(()) }
     }
 
     /// Whether the key is from before the clock was set back. It can no longer run, so no cancel of it is remembered.
@@ -142,16 +150,18 @@ impl Engine {
         Ok(Effect::Swept { orders })
     }
 
-    /// Of the orders that have not run, it stops those with smaller keys and those that arrived before it. Keys come from
-    /// clients' clocks, so they can't tell whether an order was acknowledged before this was sent.
+    /// Of the orders that have not run, it stops those with smaller keys and those that are committed. No clock can tell
+    /// what came first, but commits do: an order that was acknowledged before this was sent is committed before it, and
+    /// one that is sent after its outcome is committed after it.
     pub(crate) fn cancel_all(
         &mut self,
         sender: SenderId,
-        (key, arrived): (Key, UnixMillis),
+        key: Key,
         account: Option<AccountId>,
         market: Option<MarketId>,
         agent: Option<SenderId>,
     ) -> Result<Effect, Rejection> {
+        self.check_lead(key)?;
         let is_owner = account.map(|account| self.is_owner_of(sender, account)).transpose()? == Some(true);
         if !is_owner && agent.is_some_and(|agent| agent != sender) {
             return Err(Rejection::NotAuthorised);
@@ -161,7 +171,7 @@ impl Engine {
         let scope = Scope { sender: if is_owner { agent } else { Some(sender) }, account, market };
         self.fences.raise(scope, key);
         if self.rules >= Rules::V3 {
-            self.arrival_fences.raise(scope, Key::new(arrived.min(self.now / TICK_MS * TICK_MS), 0));
+            self.block.cancel_alls.raise(scope);
         }
         Ok(Effect::Swept { orders: self.sweep_all(scope, Removal::CancelAll) as u32 })
     }

@@ -4,7 +4,6 @@ use std::mem;
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::block::{Block, BlockHeader, OrderRef};
-use tidewater_types::key::KEY_FUTURE_MS;
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::{Rules, Seal};
 use tidewater_types::venue::{Genesis, Policy};
@@ -105,8 +104,6 @@ pub struct Engine {
     pub(crate) registry: Registry,
     pub(crate) grants: Grants,
     pub(crate) fences: Fences,
-    /// The same cancel-alls, by keys that are made of their times of arrival.
-    pub(crate) arrival_fences: Fences,
     /// The newest mass quote on each ladder.
     pub(crate) ladders: Fences,
     pub(crate) early_cancels: EarlyCancels,
@@ -171,7 +168,6 @@ impl Engine {
             registry: Registry::default(),
             grants: Grants::default(),
             fences: Fences::default(),
-            arrival_fences: Fences::default(),
             ladders: Fences::default(),
             early_cancels: EarlyCancels::default(),
             guards: Guards::default(),
@@ -246,8 +242,6 @@ impl Engine {
         self.totals.ticks.seal(&terms, self.now);
         self.keys.retire(self.now);
         self.fences.forget(self.now);
-        // A key may be later than its arrival.
-        self.arrival_fences.forget(self.now.saturating_sub(KEY_FUTURE_MS));
         self.ladders.forget(self.now);
         self.early_cancels.forget(self.now);
         self.links.forget(self.now);

@@ -83,9 +83,7 @@ impl Engine {
             self.note_activity();
         }
         let mut claim = Claim::new(gateway, content, ticket, is_cancelled);
-        if self.rules >= Rules::V3 {
-            claim.arrived = stamp.time(self.now);
-        }
+        claim.committed = self.block.cancel_alls.now();
         if is_void {
             return tell(self.judge(entry, claim, (None, Err(Rejection::NotAuthorised))));
         }
@@ -210,6 +208,11 @@ impl Engine {
                 early => (None, early.map(|_| Effect::Cancelled { market: None, size: Size(0) })),
             },
             Action::CancelMany { ref orders } => (None, self.cancel_many(sender, key, orders)),
+            Action::CancelLabelled(_) | Action::DeadMan { .. } | Action::Protect(_)
+                if let Err(rejection) = self.check_lead(key) =>
+            {
+                (None, Err(rejection))
+            }
             Action::CancelLabelled(ref label) => (None, Ok(self.cancel_labelled(sender, key, **label))),
             Action::AddAccount => {
                 let opened = self.add_account(sender);
@@ -225,7 +228,7 @@ impl Engine {
             }
             Action::CancelAll { account, market, agent } => (
                 account.filter(|&account| self.may_read(sender, account)),
-                self.cancel_all(sender, (key, claim.arrived), account, market, agent),
+                self.cancel_all(sender, key, account, market, agent),
             ),
             Action::DeadMan { at } => (None, done(self.senders.set_dead_man(sender, key, at))),
             Action::Grant { account, agent, ref markets, expires } => {

@@ -6,11 +6,10 @@ use tidewater_types::block::{OrderRef, Record, Removal};
 use tidewater_types::detail::{Detail, Traded};
 use tidewater_types::quick::RAN_TAG;
 use tidewater_types::risk::Control;
-use tidewater_types::{
-    AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, Size, TimeInForce, UnixMillis,
-};
+use tidewater_types::{AccountId, Action, Effect, Entry, GatewayId, Order, Rejection, Size, TimeInForce};
 
 use crate::body::Body;
+use crate::fences::{CommitFences, Moment};
 use crate::keys::Ticket;
 use crate::order::Resting;
 use crate::placement::name_of;
@@ -95,8 +94,7 @@ pub struct Claim {
     pub gateway: GatewayId,
     pub content: Fingerprint,
     pub ticket: Ticket,
-    /// The tick of its stamp. Always 0 under rules 2.
-    pub arrived: UnixMillis,
+    pub committed: Moment,
     /// Of an order.
     pub priority: Priority,
     /// What the orders that it amends have filled.
@@ -119,7 +117,7 @@ impl Claim {
             gateway,
             content,
             ticket,
-            arrived: 0,
+            committed: Moment::default(),
             priority: Priority::default(),
             filled: Size(0),
             guesses: Guesses::NONE,
@@ -140,6 +138,8 @@ pub struct OpenBlock {
     pub queues: [Vec<(Entry, Claim)>; 5],
     /// The phase and place of the first so many of each queue. Few messages are looked for, so it is filled on demand.
     places: (HashMap<OrderRef, (usize, usize)>, [usize; 5]),
+    /// None under rules 2.
+    pub cancel_alls: CommitFences,
     /// The priorities that later copies of queued takes would have had.
     pub retries: Vec<(OrderRef, Priority)>,
     /// Later copies of queued keys, whose gateways also want the outcome.
@@ -172,6 +172,12 @@ impl OpenBlock {
     /// Call before the queues run.
     pub fn forget_queued(&mut self) {
         self.places = Default::default();
+    }
+
+    /// Call once the orders have run. The takes that still wait come before all of the next block's cancel-alls.
+    pub fn forget_cancel_alls(&mut self) {
+        self.cancel_alls = CommitFences::default();
+        self.queues.iter_mut().flatten().for_each(|(_, claim)| claim.committed = Moment::default());
     }
 
     #[inline]

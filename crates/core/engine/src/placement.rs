@@ -5,10 +5,11 @@ use tidewater_types::detail::Detail;
 use tidewater_types::orders::Predecessor;
 use tidewater_types::seal::Rules;
 use tidewater_types::{
-    AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce, UnixMillis,
+    AccountId, Effect, Entry, Key, MarketId, Order, Rejection, SenderId, Size, TimeInForce,
 };
 
 use crate::Engine;
+use crate::fences::Moment;
 use crate::kept_places::may_rest;
 use crate::limits::MAX_AGENTS_SEARCHED;
 use crate::notes::Note;
@@ -86,7 +87,7 @@ impl Engine {
             && self.block.queued_order(name).is_some_and(|(Order { account, market, .. }, claim)| {
                 self.senders.check(name.sender).is_ok()
                     && self.ledger.owner(account).is_ok()
-                    && self.is_barred(name, claim.arrived, (account, market))
+                    && self.is_barred(name, claim.committed, (account, market))
             })
     }
 
@@ -163,7 +164,7 @@ impl Engine {
     ) -> Result<Slot, Rejection> {
         let list = self.authorise(entry.sender, order.account, order.market, claim.guesses.list)?;
         claim.veto.map_or(Ok(()), Err)?;
-        self.check_uncancelled(entry, claim.arrived, (order.account, order.market), is_cancelled)?;
+        self.check_uncancelled(entry, claim.committed, (order.account, order.market), is_cancelled)?;
         if order.time_in_force == TimeInForce::PostOnly {
             self.check_unprotected(entry.sender)?;
         }
@@ -178,11 +179,11 @@ impl Engine {
     pub(crate) fn check_uncancelled(
         &self,
         entry: &Entry,
-        arrived: UnixMillis,
+        committed: Moment,
         place: (AccountId, MarketId),
         is_cancelled: bool,
     ) -> Result<(), Rejection> {
-        if is_cancelled || self.is_barred(name_of(entry), arrived, place) {
+        if is_cancelled || self.is_barred(name_of(entry), committed, place) {
             Err(Rejection::CancelledFirst)
         } else {
             Ok(())
@@ -193,12 +194,12 @@ impl Engine {
     fn is_barred(
         &self,
         OrderRef { sender, key }: OrderRef,
-        arrived: UnixMillis,
+        committed: Moment,
         (account, market): (AccountId, MarketId),
     ) -> bool {
         self.senders.overdue_switch(sender).is_some_and(|at| key.created() < at)
             || self.fences.stops(sender, account, market, key)
-            || self.arrival_fences.stops(sender, account, market, Key::new(arrived, 0))
+            || self.block.cancel_alls.stops(sender, account, market, committed)
             || self.early_cancels.stops(key, || self.ledger.accounts[account.0].owner)
     }
 

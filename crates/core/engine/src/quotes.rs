@@ -25,6 +25,7 @@ impl Engine {
         ladder: &Ladder,
     ) -> Result<Effect, Rejection> {
         let (&Entry { sender, key, .. }, &Ladder { account, market, .. }) = (entry, ladder);
+        self.check_lead(key)?;
         in_range(!ladder.is_too_long())?;
         let list = self.authorise(sender, account, market, NONE)?;
         if self.ladders.stops(sender, account, market, key) {
@@ -37,7 +38,7 @@ impl Engine {
             true => Err(Rejection::CancelsOnly),
             false => self.check_uncancelled(
                 entry,
-                claim.arrived,
+                claim.committed,
                 (account, market),
                 self.keys.is_cancelled(claim.ticket),
             ),

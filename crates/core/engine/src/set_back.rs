@@ -17,7 +17,7 @@ use crate::Engine;
 /// Beyond this many, the oldest two runs count as one, with the outage between them.
 const MOST_RUNS: usize = 16;
 /// A gateway's idea of the time may be a little ahead of the newest anchor's.
-const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
+pub const KEY_LEAD_MS: u64 = 2 * KEY_FUTURE_MS;
 /// After a skip, the clock may run slow for this many times its length.
 const EASE_TIMES: u64 = 25;
 
@@ -115,8 +115,7 @@ impl Engine {
         self.totals.ticks.follow(back.to);
         self.totals.controls.set_back(back);
         self.keys.set_back(back.to, self.totals.times.set_backs);
-        (self.fences, self.arrival_fences, self.ladders, self.early_cancels, self.label_fences) =
-            Default::default();
+        (self.fences, self.ladders, self.early_cancels, self.label_fences) = Default::default();
         self.guards.set_back(back);
         self.senders.set_back(back);
         self.grants.set_back(back);

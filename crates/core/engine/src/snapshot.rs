@@ -229,7 +229,7 @@ impl Saved {
             markets,
             ..Engine::empty()
         };
-        let arrivals = self.added.map(|added| engine.restore_added_state(added)).unwrap_or_default();
+        self.added.into_iter().for_each(|added| engine.restore_added_state(added));
         // This sets the horizon. What lies before it was retired before the snapshot.
         engine.keys.shift = shift(engine.totals.times.set_backs);
         engine.keys.retire(engine.now);
@@ -251,6 +251,6 @@ impl Saved {
         engine.books.take_changes().for_each(drop);
         engine.restore_side_tables(self.side_tables);
         engine.note_overdue();
-        engine.restore_waiting(self.waiting, &arrivals).then_some(engine)
+        engine.restore_waiting(self.waiting).then_some(engine)
     }
 }

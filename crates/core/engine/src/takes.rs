@@ -11,7 +11,7 @@ use std::{cmp, mem};
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::peer::Notice;
 use tidewater_types::seal::{Rules, Seal};
-use tidewater_types::{Entry, GatewayId, Rejection, UnixMillis};
+use tidewater_types::{Entry, GatewayId, Rejection};
 
 use crate::Engine;
 use crate::keys::Ticket;
@@ -74,6 +74,7 @@ impl Engine {
         takes.clear();
         takes.append(&mut waiting);
         self.block.queues[Phase::Takes as usize] = takes;
+        self.block.forget_cancel_alls();
     }
 
     /// Whether the order will be rejected whatever the book holds, and so has nothing to wait for.
@@ -96,13 +97,9 @@ impl Engine {
             .collect()
     }
 
-    pub(crate) fn waiting_arrivals(&self) -> Vec<UnixMillis> {
-        self.block.queues[Phase::Takes as usize].iter().map(|(_, claim)| claim.arrived).collect()
-    }
-
     /// False if one of them has no queued key, and is not [stranded](crate::stranded).
-    pub(crate) fn restore_waiting(&mut self, waiting: Vec<Waiting>, arrivals: &[UnixMillis]) -> bool {
-        for (at, Waiting { gateway, priority, waited_ms, entry }) in waiting.into_iter().enumerate() {
+    pub(crate) fn restore_waiting(&mut self, waiting: Vec<Waiting>) -> bool {
+        for Waiting { gateway, priority, waited_ms, entry } in waiting {
             let content = entry.action.fingerprint();
             let is_stranded = self.rules < Rules::V3 && !self.is_queued(entry.sender, entry.key);
             let ticket = self.keys.queued(entry.sender, entry.key, content);
@@ -111,7 +108,6 @@ impl Engine {
                 priority,
                 waited_ms,
                 has_waited: true,
-                arrived: arrivals.get(at).copied().unwrap_or(0),
                 ..Claim::new(gateway, content, ticket, false)
             };
             self.block.queue(Phase::Takes, &entry, claim);

@@ -12,6 +12,7 @@ use tidewater_types::*;
 use crate::venue::{DOLLAR, Venue, fills, open_orders, order, post_only, restored};
 
 const ALL: Action = Action::CancelAll { account: None, market: None, agent: None };
+const STOPPED: Effect = Effect::Rejected(Rejection::CancelledFirst);
 
 fn grant(account: AccountId, agent: SenderId, expires: Option<u64>) -> Action {
     Action::Grant { account, agent, markets: Vec::new(), expires }
@@ -97,12 +98,15 @@ fn the_dead_count_towards_no_limit_and_a_second_sweep_finds_only_the_living() {
 }
 
 #[test]
-fn a_plain_order_that_overtook_a_large_cancel_all_rests_after_it() {
+fn of_two_plain_orders_only_the_one_committed_after_a_large_cancel_all_rests() {
     let (mut venue, _, account, agent) = bidding(10_000);
     let sweep = venue.entry(agent, ALL);
-    let later = venue.send(agent, Action::Place(order(account, Side::Buy, 1, 9900)));
+    let bid = Action::Place(order(account, Side::Buy, 1, 9900));
+    let acknowledged = venue.send(agent, bid.clone());
     venue.commit(sweep);
+    let later = venue.send(agent, bid);
     (0..4).for_each(|_| _ = venue.seal());
+    assert_eq!(venue.effect(agent, acknowledged), STOPPED);
     assert_eq!((open_orders(&venue, account)[0].order.key, venue.engine.resting_orders()), (later, 1));
 }
 
@@ -243,25 +247,48 @@ fn nobody_can_tell_a_dead_order_from_one_that_has_gone() {
 }
 
 #[test]
-fn a_cancel_all_stops_the_orders_that_arrived_before_it_whatever_their_keys() {
-    let (mut venue, owner, account, agent) = bidding(0);
-    let (arrived, bid) = (venue.now, Action::Place(order(account, Side::Buy, 1, 9900)));
-    let [waiting, queued, overtaken, later] =
-        [1, 2, 3, 4].map(|n| Entry { sender: agent, key: Key::new(arrived + 900, n), action: bid.clone() });
-    let waiting = venue.commit(waiting);
-    venue.seal_on(Seal { complete: arrived - 10, ..Venue::SEAL });
-    venue.engine = restored(&venue.engine.snapshot());
-    let queued = venue.commit(queued);
-    venue.wait(2);
-    venue.send(owner, Action::CancelAll { account: Some(account), market: None, agent: None });
-    let later = venue.commit(later);
-    venue.wait(10_500);
-    venue.seal();
-    venue.engine = restored(&venue.engine.snapshot());
-    let overtaken = venue.commit_from(GatewayId(0), arrived, overtaken);
-    venue.seal();
-    for key in [waiting, queued, overtaken] {
-        assert_eq!(venue.effect(agent, key), Effect::Rejected(Rejection::CancelledFirst));
+fn a_cancel_all_stops_what_was_committed_before_it_and_no_greater_key_after_it_whatever_the_stamps() {
+    for skew in [-60, 0, 60] {
+        let (mut venue, owner, account, agent) = bidding(0);
+        let (now, bid) = (venue.now, order(account, Side::Buy, 1, 9900));
+        let entry =
+            |n, order| Entry { sender: agent, key: Key::new(now + 900, n), action: Action::Place(order) };
+        let cancel_all = |venue: &mut Venue, market| {
+            let entry = venue.entry(owner, Action::CancelAll { account: Some(account), market, agent: None });
+            venue.commit_from(GatewayId(1), now.saturating_add_signed(skew), entry);
+        };
+        let incomplete = Seal { complete: now - 100, ..Venue::SEAL };
+        cancel_all(&mut venue, None);
+        let waiting = venue.commit_from(GatewayId(0), now, entry(1, bid));
+        venue.seal_on(incomplete);
+        assert!(matches!(venue.engine.fate(agent, waiting), Fate::Committed { .. }));
+        if skew != 0 {
+            venue.engine = restored(&venue.engine.snapshot());
+        }
+        let queued = venue.commit_from(GatewayId(0), now, entry(2, bid));
+        venue.wait(70);
+        cancel_all(&mut venue, Some(MarketId(0)));
+        let later = [entry(3, bid), entry(4, post_only(account, Side::Buy, 1, 9900))]
+            .map(|entry| venue.commit_from(GatewayId(0), now, entry));
+        venue.seal_on(incomplete);
+        assert_eq!([waiting, queued].map(|key| venue.effect(agent, key)), [STOPPED; 2]);
+        venue.seal();
+        for key in later {
+            assert!(matches!(venue.effect(agent, key), Effect::Placed { resting: Size(1), .. }));
+        }
     }
-    assert!(matches!(venue.effect(agent, later), Effect::Placed { resting: Size(1), .. }));
+}
+
+#[test]
+fn a_key_far_in_the_future_bars_no_orders() {
+    let (mut venue, owner, account, _) = bidding(0);
+    let action = Action::CancelAll { account: None, market: None, agent: None };
+    let [far, near] = [7_200_000, 1_500].map(|lead| Key::new(venue.now + lead, 0));
+    let bid = Action::Place(post_only(account, Side::Buy, 1, 9900));
+    for (key, is_barred) in [(far, false), (near, true)] {
+        venue.commit(Entry { sender: owner, key, action: action.clone() });
+        let order = venue.send(owner, bid.clone());
+        assert_eq!(venue.effect(owner, order) == STOPPED, is_barred);
+    }
+    assert_eq!(venue.effect(owner, far), Effect::Rejected(Rejection::KeyInFuture));
 }

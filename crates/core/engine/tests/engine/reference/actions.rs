@@ -3,6 +3,7 @@
 use tidewater_types::Rejection::*;
 use tidewater_types::action::Operation;
 use tidewater_types::balance::Cause;
+use tidewater_types::batch::Routed;
 use tidewater_types::block::{Record, Removal};
 use tidewater_types::orders::LimitedGrant;
 use tidewater_types::venue::MarketSpec;
@@ -24,6 +25,10 @@ fn in_turns<T: Copy + Ord>(all: Vec<(u64, T)>, holder: impl Fn(T) -> HolderId) -
 impl Exchange {
     pub fn check_sender(&self, sender: SenderId) -> Result<(), Rejection> {
         ensure((sender.0 as usize) < self.senders.len(), UnknownSender)
+    }
+
+    pub fn check_lead(&self, key: Key) -> Result<(), Rejection> {
+        ensure(key.created() <= self.now.saturating_add(2_000), KeyInFuture)
     }
 
     pub fn check_market(&self, market: MarketId) -> Result<(), Rejection> {
@@ -88,6 +93,9 @@ impl Exchange {
 
     pub fn act(&mut self, entry: &Entry, concerned: &mut Option<AccountId>) -> Result<Effect, Rejection> {
         let (sender, key) = (entry.sender, entry.key);
+        if let Action::DeadMan { .. } | Action::Protect(_) = entry.action {
+            self.check_lead(key)?;
+        }
         if let Action::GrantWithin(grant) = &entry.action {
             let LimitedGrant { account, agent, markets, expires, limits } = (**grant).clone();
             let is_negative = |value: Option<Money>| value.is_some_and(|value| value.0 < 0);
@@ -117,6 +125,7 @@ impl Exchange {
         match entry.action.clone() {
             Action::CancelAll { account, market, agent } => {
                 *concerned = account.filter(|&account| self.may_read(sender, account));
+                self.check_lead(key)?;
                 let whose = match account {
                     Some(account) if self.owner(account)? == sender || sender.0 == 0 => agent,
                     _ if agent.unwrap_or(sender) == sender => Some(sender),
@@ -125,11 +134,14 @@ impl Exchange {
                 agent.map_or(Ok(()), |agent| self.check_sender(agent))?;
                 market.map_or(Ok(()), |market| self.check_market(market))?;
                 self.cancel_alls.push((whose, account, market, key));
-                let arrived = self.stamps[&super::name(entry)].min(self.now / 2 * 2);
-                self.cancel_all_arrivals.push(((whose, account, market, Key([255; 16])), arrived));
-                return Ok(self.sweep(Removal::CancelAll, |open| {
-                    open.is_under(&(whose, account, market, Key([255; 16])))
-                }));
+                let scope = (whose, account, market, Key([255; 16]));
+                for Routed { entry, .. } in &self.queue {
+                    let name = super::name(entry);
+                    if entry.action.order().is_some_and(|&order| Open { name, order }.is_under(&scope)) {
+                        self.swept_in_queue.push(name);
+                    }
+                }
+                return Ok(self.sweep(Removal::CancelAll, |open| open.is_under(&scope)));
             }
             Action::Protect(terms) => self.protect(entry, terms.map(|terms| *terms))?,
             Action::DeadMan { at } => {

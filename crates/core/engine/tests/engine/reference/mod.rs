@@ -59,10 +59,8 @@ struct Exchange {
     latest_delegation: BTreeMap<(AccountId, SenderId), Key>,
     dead_men: BTreeMap<SenderId, (Key, Option<u64>)>,
     cancel_alls: Vec<CancelAll>,
-    /// The same without their keys, and when they arrived.
-    cancel_all_arrivals: Vec<(CancelAll, u64)>,
-    /// When each message's first copy arrived.
-    stamps: BTreeMap<OrderRef, u64>,
+    /// The orders that were queued when a cancel-all covered them.
+    swept_in_queue: Vec<OrderRef>,
     limits: BTreeMap<(AccountId, SenderId), Limits>,
     guards: BTreeMap<SenderId, Guard>,
     /// By each order, and by those that it amends.
@@ -167,9 +165,6 @@ impl Reference {
         let mut notices = Vec::new();
         for routed @ Routed { gateway, entry, .. } in batch {
             let name @ OrderRef { sender, key } = name(entry);
-            if self.fate(name) == Fate::Unseen {
-                self.exchange.stamps.insert(name, routed.stamp.time(self.exchange.now));
-            }
             match self.fate(name) {
                 Fate::NeverRan | Fate::TooOld => self.exchange.records.push(Record::Expired { sender, key }),
                 Fate::Ran { .. } => self.exchange.records.push(Record::Duplicate { sender, key }),

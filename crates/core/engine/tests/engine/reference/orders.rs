@@ -158,6 +158,7 @@ impl Reference {
     pub fn quote(&mut self, routed: &Routed, ladder: &Ladder) -> Result<Effect, Rejection> {
         let (message @ OrderRef { sender, key }, &Ladder { account, market, .. }) =
             (name(&routed.entry), ladder);
+        self.exchange.check_lead(key)?;
         ensure(ladder.bids.len() <= 32 && ladder.asks.len() <= 32, OutOfRange)?;
         let blank = Order { market, ..crate::venue::post_only(account, Side::Buy, 0, 0) };
         self.exchange.check_trader(sender, &blank)?;
@@ -211,13 +212,7 @@ impl Reference {
 
     fn check_uncancelled(&self, name: OrderRef, order: Order) -> Result<(), Rejection> {
         let is_swept = self.exchange.cancel_alls.iter().any(|all| Open { name, order }.is_under(all));
-        let arrived = self.exchange.stamps[&name];
-        let is_swept = is_swept
-            || self
-                .exchange
-                .cancel_all_arrivals
-                .iter()
-                .any(|&(all, at)| arrived < at && Open { name, order }.is_under(&all));
+        let is_swept = is_swept || self.exchange.swept_in_queue.contains(&name);
         let switch = self.exchange.dead_men.get(&name.sender).and_then(|&(_, at)| at);
         let is_switched_off = switch.is_some_and(|at| at < self.exchange.now && name.key.created() < at);
         let is_barred =
