@@ -60,10 +60,10 @@ fn neither_a_sweep_nor_its_dead_orders_cost_anything() {
     assert_eq!(venue.engine.extra_work_total(), 10_000);
 }
 
-#[test]
-fn orders_that_a_timer_has_ended_cost_a_taker_nothing_while_they_wait_for_their_removal() {
+/// So many makers have 200 asks each, and switches that fall due at the next seal. Also returns a taker.
+fn switched_off(makers: usize) -> (Venue, (SenderId, AccountId)) {
     let (mut venue, [_, taker, _]) = book(0);
-    let makers: Vec<_> = (0..80).map(|_| venue.open(RICH)).collect();
+    let makers: Vec<_> = (0..makers).map(|_| venue.open(RICH)).collect();
     venue.seal();
     for (maker, account) in makers {
         (0..200)
@@ -72,6 +72,23 @@ fn orders_that_a_timer_has_ended_cost_a_taker_nothing_while_they_wait_for_their_
     }
     venue.seal();
     venue.wait(20);
+    (venue, taker)
+}
+
+#[test]
+fn orders_that_a_timer_ends_cost_a_taker_nothing_in_that_seal() {
+    let (mut venue, taker) = switched_off(40);
+    take(&mut venue, taker, 1);
+    assert_eq!(costs(&venue.seal()), []);
+    // The take fires the timers that it meets, so only a seal without it shows that there were some.
+    let (mut untaken, _) = switched_off(40);
+    untaken.seal();
+    assert!(untaken.engine.resting_orders() > 0);
+}
+
+#[test]
+fn orders_that_a_timer_has_ended_cost_a_taker_nothing_while_they_wait_for_their_removal() {
+    let (mut venue, taker) = switched_off(80);
     venue.seal();
     take(&mut venue, taker, 1);
     assert!(
