@@ -2,7 +2,8 @@
 //!
 //! Those rules also billed for a search of each market in which the agent had only tombstones, and no snapshot holds
 //! these. A replay bills for none. If the block is known to have had another hash, the costs that it could have shown
-//! are tried until one gives that hash. A cost is not state, so nothing else in that block or a later one changes.
+//! are tried until one gives that hash. If no replica knows the hash, they agree on a guess from
+//! [`Engine::likely_costs`]. A cost is not state, so nothing else in that block or a later one changes.
 
 use std::collections::BTreeSet;
 
@@ -38,22 +39,27 @@ struct Part<'a> {
 }
 
 impl DoubtfulCost {
-    /// `bytes` begin at `self.at`. The likeliest costs come first.
-    fn part<'a>(&self, bytes: &'a [u8]) -> Part<'a> {
+    /// The record of the cost, given the steps that are added to it. `bytes` begin at `self.at`.
+    fn written(&self, bytes: &[u8]) -> impl Fn(usize) -> Vec<u8> {
         let ran = |record| if let Ok(Record::Ran { entry, .. }) = record { Some(entry) } else { None };
         let entry = codec::sequence(bytes).find_map(ran).expect("the grant has run");
-        let written = |added: usize| {
+        move |added| {
             extra_cost(self.steps + added).map_or_else(Vec::new, |extra| {
                 let detail = Detail::Cost(entry.action.cost() + extra);
                 codec::encode(&Record::Detail { message: name_of(&entry), detail })
             })
-        };
+        }
+    }
+
+    /// `bytes` begin at `self.at`. The likeliest costs come first.
+    fn part<'a>(&self, bytes: &'a [u8]) -> Part<'a> {
+        let written = self.written(bytes);
         let mut sums = BTreeSet::from([0]);
         for search in &self.searches {
             sums.extend(sums.iter().map(|sum| sum + search).collect::<Vec<_>>());
         }
         let mut seen = BTreeSet::new();
-        let costs = [self.likely, 0].into_iter().chain(sums.into_iter().rev()).map(written);
+        let costs = [self.likely, 0].into_iter().chain(sums.into_iter().rev()).map(&written);
         Part {
             costs: costs.filter(|cost| seen.insert(cost.clone())).collect(),
             rest: &bytes[written(0).len()..],
@@ -102,6 +108,28 @@ fn read(start: &[u8], parts: &[Part], body: &[u8]) -> Option<Vec<usize>> {
 }
 
 impl Engine {
+    /// The steps that this engine's own tombstones would have added to each doubtful cost of the newest block. `None`
+    /// if no tombstones could have changed that block.
+    pub fn likely_costs(&self) -> Option<Vec<u64>> {
+        let doubts = &self.doubtful_costs.sealed;
+        let matters = |it: &DoubtfulCost| extra_cost(it.steps + it.searches.iter().sum::<usize>()).is_some();
+        doubts.iter().any(matters).then(|| doubts.iter().map(|doubt| doubt.likely as u64).collect())
+    }
+
+    /// What `block`, which has just been sealed, would be with these steps `added` to its doubtful costs.
+    pub fn with_costs(&self, block: &Block, added: &[u64]) -> Block {
+        let (mut body, mut copied) = (Vec::new(), 0);
+        for (doubt, &added) in self.doubtful_costs.sealed.iter().zip(added) {
+            let written = doubt.written(&block.body[doubt.at..]);
+            body.extend(&block.body[copied..doubt.at]);
+            body.extend(written(added as usize));
+            copied = doubt.at + written(0).len();
+        }
+        body.extend(&block.body[copied..]);
+        let header = BlockHeader { body: Digest(blake3::hash(&body).into()), ..block.header };
+        Block { header, body: body.into() }
+    }
+
     /// Makes `block`, which has just been sealed, the one with the `known` header, if only doubtful costs set them
     /// apart. With that block's `known_body`, no search is needed.
     pub fn conform(&mut self, block: &mut Block, known: &BlockHeader, known_body: Option<&[u8]>) {

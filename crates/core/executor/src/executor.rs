@@ -1,5 +1,6 @@
 //! The machine that joins the parts.
 
+mod doubtful;
 mod machine;
 
 use std::collections::VecDeque;
@@ -17,6 +18,7 @@ use tidewater_types::venue::{Genesis, Layout};
 use tidewater_types::{Micros, NodeId, REPLICAS, ReplicaId};
 
 use crate::Retention;
+use crate::doubt::Doubt;
 use crate::epochs::{Reclaim, SetAside};
 use crate::feed::{Context, Feed, Links};
 use crate::follower::FollowerFeed;
@@ -58,6 +60,8 @@ pub struct Executor {
     runner: Runner,
     history: History,
     given: GivenHashes,
+    /// A follower has none, since its blocks come with their headers.
+    doubt: Option<Doubt>,
     reclaim: Reclaim,
     repairs: Repairs,
     kept: KeptSnapshots,
@@ -104,6 +108,10 @@ impl Executor {
         let listing = disk.list()?;
         let schedule = Schedule { every_ms, offset_ms };
         let (snapshots, runner) = Snapshots::open(&mut *disk, &listing, genesis, layout.shards, schedule)?;
+        let doubt = match role {
+            Role::Replica(replica) => Some(Doubt::new(replica, layout.longest_round_trip_us())),
+            Role::Follower { .. } => None,
+        };
         let feed: Box<dyn Feed> = match role {
             Role::Replica(replica) => {
                 Box::new(ReplicaFeed::new(replica, layout.clone(), runner.anchor.clone()))
@@ -119,6 +127,7 @@ impl Executor {
                 retention.discard_beyond_mb.filter(|_| !retention.everything),
             ),
             given: GivenHashes::open(&*disk),
+            doubt,
             reclaim: Reclaim::default(),
             repairs: Repairs::new(feed.source_peers()),
             space: SpaceWatch::new(retention.reserve_mb),
@@ -188,8 +197,8 @@ impl Executor {
                 // A seal takes a while, and the cancels before it are final already.
                 Progress::SealDue if self.notices.is_waiting() => break true,
                 Progress::SealDue => {
-                    sealed = Some(self.seal(now_us)?);
-                    break true;
+                    sealed = self.seal_unless_in_doubt(now_us, out)?;
+                    break sealed.is_some();
                 }
             }
             if work >= ENTRIES_PER_POLL {
@@ -250,6 +259,7 @@ impl Executor {
             Ok(runner) if runner.anchor.height > self.runner.anchor.height => {
                 tracing::info!(%from, height = runner.anchor.height.0, "loaded a snapshot");
                 self.runner = runner;
+                self.doubt.iter_mut().for_each(Doubt::close);
                 self.download = None;
                 self.history.note_loss();
                 self.history.flush(&mut *self.disk);
@@ -311,7 +321,7 @@ impl Executor {
         self.feed.set_disk_low(self.space.is_low);
         let feed_us = self.feed.poll(&mut self.runner, snapshot, context).min(repairs_us);
         let uncovered = self.snapshots.needed_from_a_peer(now_us);
-        let Some(covering) = self.feed.needs_snapshot().or(uncovered) else {
+        let Some(covering) = self.feed.needs_snapshot().or(uncovered).max(self.doubtful_anchor()) else {
             self.download = None;
             if headroom != Headroom::Full || self.space.is_low {
                 return Ok(feed_us);

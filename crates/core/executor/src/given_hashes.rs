@@ -54,8 +54,7 @@ impl GivenHashes {
     /// Call before anything of a new block is stored or served. Where old rules left a choice, `engine` first makes
     /// `block` the one that was archived.
     pub fn check(&mut self, engine: &mut Engine, block: &mut Block, history: &History) -> Result<(), Halt> {
-        // A block of another epoch with the same number has been undone.
-        let archived = archived(block.header.height, history).filter(|it| it.height == block.header.height);
+        let archived = archived(block.header.height, history);
         if let Some(known) = archived.filter(|&known| known != block.header) {
             let whole = history.archive().block(known.height).ok();
             engine.conform(block, &known, whole.as_ref().map(|it| &it.body[..]));
@@ -102,10 +101,11 @@ impl GivenHashes {
 }
 
 /// This reads the disk only while blocks run again.
-fn archived(height: Height, history: &History) -> Option<BlockHeader> {
+pub fn archived(height: Height, history: &History) -> Option<BlockHeader> {
     let holds = |kind| history.catalog().held(kind).contains(&height.number());
     let archive = (holds(Kind::Records) || holds(Kind::Input)).then(|| history.archive())?;
-    archive.any_header(height.number()).ok()?
+    // A block of another epoch with the same number has been undone.
+    archive.any_header(height.number()).ok()?.filter(|header| header.height == height)
 }
 
 fn encode(slots: &[Slot]) -> Vec<u8> {

@@ -10,12 +10,14 @@
 //! | `serve` | notices and heartbeats, look-ups and queries, streams of blocks |
 //! | `history` | the newest blocks in memory, and all of them in the archive |
 //! | `given_hashes` | stops a replay that makes another block than this node gave out |
+//! | `doubt` | asks the other replicas about a block that its input does not decide |
 //! | `repair` | fills the archive's gaps, replaces its damaged pieces, and copies it to a store |
 //! | `epochs` | keeps what lies before the fork when a new epoch begins |
 //! | `snapshot` | takes, stores, lends and downloads snapshots |
 //! | `space` | says when the disk is nearly full |
 //! | `verify` | runs archived blocks again, offline |
 
+mod doubt;
 mod epochs;
 mod executor;
 mod feed;

@@ -37,7 +37,8 @@ impl Runner {
 
     /// Where the fates end that the blocks so far have settled.
     pub fn retired_until(&self) -> u64 {
-        self.released.as_ref().map_or(self.engine.retired_until(), |released| released.retired_until())
+        let own = self.draft.as_ref().map_or(self.engine.retired_until(), |draft| draft.retired_until);
+        self.released.as_ref().map_or(own, |released| released.retired_until())
     }
 
     /// Changes to the engine that has `rules`, if the blocks so far allow that.

@@ -46,6 +46,16 @@ pub enum Progress {
     SealDue,
 }
 
+/// A block that the engine has sealed, and that nothing else has seen yet.
+pub struct Draft {
+    pub block: Block,
+    /// The index of the anchor that seals it.
+    pub index: u64,
+    /// These are from before the seal.
+    parent: BlockHeader,
+    pub retired_until: u64,
+}
+
 pub struct Runner {
     pub engine: Engine,
     /// It takes the place of `engine` until an upgrade is over.
@@ -54,6 +64,7 @@ pub struct Runner {
     pub anchor: Arc<Anchor>,
     /// The next block's archived records, which spare [`Engine::conform`] its search.
     pub known_body: Option<Bytes>,
+    pub draft: Option<Draft>,
     job: Option<Job>,
     /// The steps since the last seal.
     done: Vec<Step>,
@@ -71,6 +82,7 @@ impl Runner {
             released: None,
             anchor,
             known_body: None,
+            draft: None,
             job: None,
             done: Vec::new(),
             histories: Vec::new(),
@@ -80,7 +92,8 @@ impl Runner {
     }
 
     pub fn header(&self) -> BlockHeader {
-        self.released.as_ref().map_or(self.engine.header(), |released| released.header())
+        let own = self.draft.as_ref().map_or(self.engine.header(), |draft| draft.parent);
+        self.released.as_ref().map_or(own, |released| released.header())
     }
 
     pub fn done(&self) -> Done {
@@ -148,10 +161,14 @@ impl Runner {
         Progress::Ran { entries: self.entries.len(), urgent: job.urgent && quiet && job.quiet == 0 }
     }
 
-    /// Ends the job that said [`Progress::SealDue`].
-    pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
-        let Job { anchor, expected, dag, .. } = self.job.take().expect("a seal is due");
+    /// Makes the block of the job that said [`Progress::SealDue`], if it has not been made.
+    pub fn prepare(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(), Halt> {
+        if self.draft.is_some() {
+            return Ok(());
+        }
+        let Job { anchor, expected, .. } = self.job.as_ref().expect("a seal is due");
         let known_body = self.known_body.take();
+        let (parent, retired_until) = (self.header(), self.retired_until());
         self.check_rules(anchor.rules)?;
         let block = if let Some(released) = &mut self.released {
             released.seal(anchor.height.epoch())
@@ -161,6 +178,15 @@ impl Runner {
             expected.inspect(|known| self.engine.conform(&mut block, known, known_body.as_deref()));
             block
         };
+        self.draft = Some(Draft { block, index: anchor.id.index, parent, retired_until });
+        Ok(())
+    }
+
+    /// Ends the job that said [`Progress::SealDue`].
+    pub fn seal(&mut self, notify: &mut impl FnMut(GatewayId, Notice)) -> Result<(Block, Replay), Halt> {
+        self.prepare(notify)?;
+        let block = self.draft.take().expect("it has been prepared").block;
+        let Job { anchor, expected, dag, .. } = self.job.take().expect("a seal is due");
         let header = block.header;
         if header.height != anchor.height {
             return Err(Halt::Unsafe(format!(

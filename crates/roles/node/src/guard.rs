@@ -100,6 +100,8 @@ fn is_for_gateways(message: &ToExecutor) -> bool {
         | E::ReplaysEnded
         | E::NeedState { .. }
         | E::NeedOldState(_)
+        | E::NeedHeader(_)
+        | E::HeaderOffer(..)
         | E::StateOffer(_)
         | E::ReadState { .. }
         | E::StateChunk { .. } => false,

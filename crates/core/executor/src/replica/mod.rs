@@ -279,6 +279,7 @@ impl Feed for ReplicaFeed {
     fn poll(&mut self, runner: &mut Runner, snapshot: Stored, context: &mut Context) -> Micros {
         self.caught_up = self.active
             && !runner.is_upgrading()
+            && runner.draft.is_none()
             && self.lag() <= if self.caught_up { FAR_ANCHORS } else { NEAR_ANCHORS };
         self.lanes.drop_ended(&self.taken.cut, context.now_us);
         self.fetch(context);

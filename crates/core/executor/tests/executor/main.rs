@@ -1,6 +1,7 @@
 //! Real executors among scripted primaries, workers and gateways, on fake disks.
 
 mod commits;
+mod doubts;
 mod epochs;
 mod failed_reads;
 mod followers;

@@ -6,6 +6,7 @@ use borsh::{BorshDeserialize, BorshSerialize};
 use bytes::Bytes;
 
 use crate::batch::{Batch, LaneId};
+use crate::block::BlockHeader;
 use crate::dag::Anchor;
 use crate::login::Generation;
 use crate::query::Query;
@@ -104,6 +105,20 @@ pub enum ToExecutor {
         bytes: Bytes,
     },
     Repair(Repair),
+    /// From an executor that has run this block's input, and cannot tell from it what a grant cost.
+    NeedHeader(Height),
+    HeaderOffer(Height, HeaderOffer),
+}
+
+/// The answer to [`ToExecutor::NeedHeader`].
+#[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
+pub enum HeaderOffer {
+    Sealed(BlockHeader),
+    /// The sender is past the block, and does not keep its header.
+    Passed,
+    /// The sender has the same doubt, and would add these steps to the grants' costs.
+    Guess(Vec<u64>),
+    Behind,
 }
 
 /// Copies pieces of the archive from one executor or follower to another. A piece is named by its file.

@@ -154,10 +154,27 @@ fn no_other_difference_is_passed_over() {
     }
 }
 
-/// The release archived a block's header only with its next snapshot, and no snapshot holds tombstones.
+fn guess(engine: &Engine, block: &Block) -> Block {
+    engine.with_costs(block, &engine.likely_costs().expect("the costs are in doubt"))
+}
+
+#[test]
+fn a_replay_that_meets_the_cancels_guesses_what_was_billed() {
+    let [(engine, block), _] = narrow(Rules::V2, 1);
+    // The seal after the cancels has tidied one tombstone away.
+    assert_eq!(guess(&engine, &block), billed(&block, &[38]));
+    let [(engine, _), _] = narrow(Rules::CURRENT, 1);
+    assert_eq!(engine.likely_costs(), None);
+}
+
+/// The release archived a block's header only with its next snapshot, and no snapshot holds tombstones. So nothing is
+/// left if every replica's last snapshot lies between the cancels and the grant.
 #[test]
 #[should_panic(expected = "known issue: nothing says what the block billed")]
 fn known_issue_a_block_that_billed_for_tombstones_replays_with_no_header_known() {
-    let [_, (_, block)] = narrow(Rules::V2, 1);
-    assert!(block == billed(&block, &[39]), "known issue: nothing says what the block billed");
+    let [_, (engine, block)] = narrow(Rules::V2, 1);
+    assert!(
+        guess(&engine, &block) == billed(&block, &[38]),
+        "known issue: nothing says what the block billed"
+    );
 }

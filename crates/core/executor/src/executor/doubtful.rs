@@ -1,0 +1,65 @@
+//! Holds a block back while [`crate::doubt`] asks about it, and answers the replicas that ask.
+
+use tidewater_types::block::BlockHeader;
+use tidewater_types::machine::{Halt, Outbox};
+use tidewater_types::peer::HeaderOffer;
+use tidewater_types::{Height, Micros};
+
+use super::Executor;
+use crate::doubt::{Doubt, Verdict};
+use crate::feed::Context;
+use crate::given_hashes::archived;
+
+impl Executor {
+    /// Seals the block that is due, unless it has yet to learn what that block billed.
+    pub(super) fn seal_unless_in_doubt(
+        &mut self,
+        now_us: Micros,
+        out: &mut Outbox,
+    ) -> Result<Option<BlockHeader>, Halt> {
+        self.runner.prepare(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
+        let (engine, draft) = (&mut self.runner.engine, self.runner.draft.as_mut().expect("it is prepared"));
+        let height = draft.block.header.height;
+        let Some(doubt) = &mut self.doubt else { return self.seal(now_us).map(Some) };
+        if doubt.guess().is_none() {
+            match engine.likely_costs().filter(|_| archived(height, &self.history).is_none()) {
+                Some(likely) => doubt.open(height, likely),
+                None => return self.seal(now_us).map(Some),
+            }
+        }
+        let Some(verdict) = doubt.poll(&mut Context { now_us, links: &self.links, out }) else {
+            return Ok(None);
+        };
+        let guessed = engine.with_costs(&draft.block, doubt.guess().expect("it is being asked about").1);
+        let header = match verdict {
+            Verdict::Known(header) => header,
+            Verdict::Guess => guessed.header,
+        };
+        engine.conform(&mut draft.block, &header, (header == guessed.header).then_some(&guessed.body));
+        if draft.block.header != header {
+            return Ok(None);
+        }
+        doubt.close();
+        self.seal(now_us)?;
+        // Another cold start must find it.
+        self.history.flush(&mut *self.disk);
+        Ok(Some(header))
+    }
+
+    /// The anchor that a peer's snapshot must cover, if that is the only way past a doubt.
+    pub(super) fn doubtful_anchor(&self) -> Option<u64> {
+        let draft = self.runner.draft.as_ref()?;
+        self.doubt.as_ref()?.needs_snapshot().then_some(draft.index)
+    }
+
+    pub(super) fn offer_header(&self, height: Height) -> HeaderOffer {
+        let recent = self.history.blocks.get(height).map(|block| block.header);
+        let own = recent.filter(|header| header.height == height).or_else(|| archived(height, &self.history));
+        match (own, self.doubt.as_ref().and_then(Doubt::guess)) {
+            (Some(header), _) => HeaderOffer::Sealed(header),
+            _ if self.runner.anchor.height >= height => HeaderOffer::Passed,
+            (_, Some((at, guess))) if at == height => HeaderOffer::Guess(guess.to_vec()),
+            _ => HeaderOffer::Behind,
+        }
+    }
+}

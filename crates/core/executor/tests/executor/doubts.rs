@@ -1,0 +1,157 @@
+//! Under rules 2 a narrower grant's cost depended on cancelled orders, which a snapshot leaves out.
+
+use std::sync::Arc;
+
+use tidewater_archive::{Archive, NewPiece};
+use tidewater_executor::Retention;
+use tidewater_store::FakeDisk;
+use tidewater_types::action::Operation;
+use tidewater_types::block::{BlockHeader, OrderRef, Record};
+use tidewater_types::detail::Detail;
+use tidewater_types::peer::{HeaderOffer, Message, Replay, ToExecutor};
+use tidewater_types::query::{Answer, Query};
+use tidewater_types::seal::Rules;
+use tidewater_types::venue::MarketSpec;
+use tidewater_types::*;
+
+use crate::venue::{ALICE, BOB, frequent};
+use crate::world::{World, executor};
+
+/// A chain of rules 2 that ends with such a grant's block, and no node that runs.
+struct Narrowed {
+    world: World,
+    /// That block's input, with the header of a cost that no replay would guess.
+    replay: Replay,
+    /// Its header if it billed for tombstones in all 39 markets.
+    billed: BlockHeader,
+    /// A disk with a snapshot from between the cancels and the grant.
+    after_cancels: FakeDisk,
+}
+
+fn narrowed() -> Narrowed {
+    let mut world = World::with_venue(1, frequent());
+    let Answer::Markets(listed) = world.query(executor(0), ALICE, Query::Markets) else {
+        panic!("no markets")
+    };
+    for number in 1..40 {
+        let spec = MarketSpec { symbol: format!("M{number}"), ..listed[0].spec.clone() };
+        world.operate(Operation::ListMarket(spec));
+    }
+    // So many accounts that tombstones outlast a few blocks.
+    (0..400).for_each(|_| world.operate(Operation::OpenAccount { owner: ALICE, deposit: Money(1) }));
+    let grant = |markets| Action::Grant { account: AccountId(0), agent: BOB, markets, expires: None };
+    world.submit(0, ALICE, grant(Vec::new()));
+    world.run_ms(20);
+    let (side, time_in_force, price, size) = (Side::Buy, TimeInForce::PostOnly, Price(999), Size(1));
+    let (account, market, self_trade) = (AccountId(0), MarketId(0), Default::default());
+    let bid = Order { account, market, side, time_in_force, reduce_only: false, self_trade, price, size };
+    (0..300).for_each(|_| _ = world.submit(0, BOB, Action::Place(bid)));
+    let elsewhere = |number| Action::Place(Order { market: MarketId(number), ..bid });
+    let others: Vec<Key> = (1..40).map(|number| world.submit(0, BOB, elsewhere(number))).collect();
+    world.run_ms(20);
+    others.into_iter().for_each(|order| _ = world.submit(0, BOB, Action::Cancel { order }));
+    world.run_ms(10);
+
+    world.kill(executor(0));
+    world.next.rules = Rules::V2;
+    world.chain.iter_mut().for_each(|anchor| Arc::make_mut(anchor).rules = Rules::V2);
+    for replica in 0..2 {
+        world.start_replica(replica, frequent(), FakeDisk::default());
+        world.send(executor(replica), ToExecutor::StoreSnapshot { base: world.next.id.index + 1 });
+    }
+    world.run_ms(10);
+    let after_cancels = world.kill(executor(1));
+    let key = world.submit(0, ALICE, grant(vec![market]));
+    world.run_ms(10);
+
+    (1..4).for_each(|replica| world.start_replica(replica, frequent(), FakeDisk::default()));
+    world.wait_ms(11_000);
+    let archive = Archive::open(Arc::new(world.kill(executor(0)))).unwrap();
+    (1..4).for_each(|replica| drop(world.kill(executor(replica))));
+    let mut replay = archive.replay(world.next.height).unwrap();
+    let block = archive.block(world.next.height).unwrap();
+    let message = OrderRef { sender: ALICE, key };
+    let cost = |cost| codec::encode(&Record::Detail { message, detail: Detail::Cost(cost) });
+    let rest = block.body.strip_prefix(&cost(8)[..]).expect("the guess bills for the tombstones");
+    replay.header.body = Digest::of(&[&cost(5), rest].concat());
+    Narrowed { world, replay, billed: block.header, after_cancels }
+}
+
+impl Narrowed {
+    /// Starts a replica that has archived the block as `self.replay`. Returns its header.
+    fn start_holder(&mut self, replica: u8) -> BlockHeader {
+        let (disk, known) = (FakeDisk::default(), self.replay.header);
+        let piece = NewPiece::input(vec![Arc::new(self.replay.clone())]);
+        disk.handle().put(&piece.piece.name(), Box::new(|file| piece.write(file).map(drop)));
+        disk.settle();
+        self.world.start_replica(replica, frequent(), disk);
+        known
+    }
+
+    fn start_empty(&mut self, replicas: impl IntoIterator<Item = u8>) {
+        for replica in replicas {
+            self.world.start_replica(replica, Retention::default(), FakeDisk::default());
+        }
+    }
+
+    #[track_caller]
+    fn assert_all_have(&self, header: BlockHeader) {
+        self.world.assert_agreed();
+        assert_eq!(self.world.nodes.values().next().unwrap().machine.header(), header);
+    }
+}
+
+#[test]
+fn a_grant_of_rules_2_keeps_the_cost_that_was_archived() {
+    let mut it = narrowed();
+    let known = it.start_holder(0);
+    it.assert_all_have(known);
+}
+
+#[test]
+fn one_replica_that_holds_the_block_gives_it_to_all_though_it_starts_last() {
+    let mut it = narrowed();
+    it.start_empty(0..6);
+    it.world.wait_ms(5_000);
+    let known = it.start_holder(6);
+    it.world.wait_ms(200);
+    it.assert_all_have(known);
+}
+
+#[test]
+fn a_peer_that_is_past_the_block_and_lacks_its_header_gives_a_snapshot() {
+    let mut it = narrowed();
+    it.start_holder(6);
+    it.world.run_ms(1_100);
+    let known = it.world.header(executor(6));
+    it.world.tamper = |_, message| {
+        if let Message::Executor(ToExecutor::HeaderOffer(_, offer @ HeaderOffer::Sealed(_))) = message {
+            *offer = HeaderOffer::Passed;
+        }
+    };
+    it.start_empty(0..3);
+    it.world.wait_ms(2_000);
+    it.assert_all_have(known);
+}
+
+#[test]
+fn replicas_that_replay_from_different_snapshots_make_one_guess() {
+    for (replicas, wait_ms) in [(7, 1_000), (4, 11_000)] {
+        let mut it = narrowed();
+        it.world.start_replica(0, frequent(), std::mem::take(&mut it.after_cancels));
+        it.start_empty(1..replicas);
+        it.world.wait_ms(wait_ms);
+        it.assert_all_have(it.billed);
+    }
+}
+
+#[test]
+fn fewer_than_a_quorum_do_not_guess() {
+    let mut it = narrowed();
+    it.start_empty(0..3);
+    it.world.wait_ms(15_000);
+    for &id in it.world.nodes.keys() {
+        assert!(it.world.header(id).height < it.billed.height);
+        assert!(it.world.status(id).waiting_for.unwrap().contains("the other replicas"));
+    }
+}
