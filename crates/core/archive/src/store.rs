@@ -22,6 +22,15 @@ pub trait Store: Send + Sync {
         Ok(Box::new(io::Cursor::new(self.get(epoch, name)?)))
     }
 
+    /// All of the folder of an epoch that has ended. It may hold blocks that were undone.
+    fn list_ended(&self, epoch: Epoch) -> io::Result<Vec<(String, u64)>> {
+        self.list(epoch, "", None)
+    }
+
+    fn get_ended(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {
+        self.get(epoch, name)
+    }
+
     /// The file appears whole or not at all.
     fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()>;
 

@@ -7,7 +7,7 @@
 use std::io;
 use std::sync::Arc;
 
-use tidewater_archive::{Piece, Store, attempt_prefix};
+use tidewater_archive::{Archive, Piece, Store, attempt_prefix};
 use tidewater_types::Micros;
 use tidewater_types::disk::Disk;
 use tidewater_types::epoch::Epoch;
@@ -15,6 +15,7 @@ use tidewater_types::machine::Status;
 
 use super::attempt::Attempt;
 use super::remote::{Remote, Turn};
+use crate::epochs::Sought;
 use crate::history::History;
 use crate::snapshot::Snapshots;
 use crate::task::{Pending, finished};
@@ -33,6 +34,8 @@ pub struct Mirror {
     turn: Option<Pending<(Remote, io::Result<()>)>>,
     turn_us: Micros,
     wanted: Option<Piece>,
+    /// Once this epoch's folder has nothing more to give.
+    sought: Option<Sought>,
     fetched: Option<(Piece, Vec<u8>)>,
     /// `None` before the first turn has ended.
     is_reachable: Option<bool>,
@@ -51,6 +54,7 @@ impl Mirror {
             turn: None,
             turn_us: 0,
             wanted: None,
+            sought: None,
             fetched: None,
             is_reachable: None,
             warned_us: 0,
@@ -63,14 +67,18 @@ impl Mirror {
     }
 
     /// Fetches a piece that reaches into `gaps`. Says whether the store has one, or may have.
-    pub(super) fn want(&mut self, gaps: &[Piece]) -> bool {
+    pub(super) fn want(&mut self, gaps: &[Piece], local: &Archive) -> bool {
         let offered = gaps.iter().flat_map(|&gap| self.remote.catalog.reaching_into(gap).rev());
         self.wanted =
             offered.map(|(piece, _)| piece).find(|piece| !self.remote.of_other_version.contains(piece));
-        if self.wanted.is_some() && self.is_reachable == Some(true) {
+        let may_inherit = self.wanted.is_none() && !gaps.is_empty() && self.remote.epoch > Epoch(0);
+        self.sought = may_inherit.then(|| Sought::new(gaps, local));
+        self.sought.take_if(|sought| self.remote.ended.sought_in_vain.as_ref() == Some(sought));
+        let may_have = self.wanted.is_some() || self.sought.is_some();
+        if may_have && self.is_reachable == Some(true) {
             self.turn_us = 0;
         }
-        !gaps.is_empty() && self.is_reachable.is_none_or(|is_reachable| is_reachable && self.wanted.is_some())
+        !gaps.is_empty() && self.is_reachable.is_none_or(|is_reachable| is_reachable && may_have)
     }
 
     pub(super) fn take_fetched(&mut self) -> Option<(Piece, Vec<u8>)> {
@@ -90,6 +98,9 @@ impl Mirror {
             }
             self.fetched = remote.fetched.take();
             self.wanted.take_if(|wanted| self.fetched.as_ref().is_some_and(|(piece, _)| piece == wanted));
+            self.sought.take_if(|sought| {
+                self.fetched.is_some() || remote.ended.sought_in_vain.as_ref() == Some(sought)
+            });
             self.turn_us = if result.is_ok() && remote.has_more { now_us } else { now_us + TURN_EVERY_US };
             (self.remote, self.is_reachable) = (remote, Some(result.is_ok()));
         }
@@ -97,13 +108,22 @@ impl Mirror {
             return;
         }
         if self.remote.epoch != epoch {
-            (self.remote, self.wanted) = (Remote::of(epoch), None);
+            (self.remote, self.wanted, self.sought) = (Remote::of(epoch), None, None);
         }
         self.lag_us = self.remote.since_us.values().min().map_or(0, |since_us| now_us - since_us);
         let store =
             Arc::new(Attempt { store: self.store.clone(), prefix: attempt_prefix(self.remote.attempt) });
         let (local, wanted) = (history.archive(), self.wanted.take());
-        let turn = Turn { store, local, snapshots: snapshots.names(), wanted, wait_us: self.wait_us, now_us };
+        let sought = self.sought.take().map(|sought| (sought, self.store.clone()));
+        let turn = Turn {
+            store,
+            local,
+            snapshots: snapshots.names(),
+            wanted,
+            sought,
+            wait_us: self.wait_us,
+            now_us,
+        };
         let since_us = std::mem::take(&mut self.remote.since_us);
         let mut remote = self.remote.clone();
         remote.since_us = since_us;

@@ -193,7 +193,7 @@ impl Repairs {
     /// Turns to the store and to replay, for what no peer had.
     fn end_round(&mut self, history: &mut History, snapshots: &Snapshots, newest: u64, now_us: Micros) {
         let gaps = history.gaps(newest);
-        let is_fetching = self.mirror.as_mut().is_some_and(|mirror| mirror.want(&gaps));
+        let is_fetching = self.mirror.as_mut().is_some_and(|mirror| mirror.want(&gaps, &history.archive()));
         let may_replay = !is_fetching && now_us >= self.replay_us;
         let rebuild = may_replay.then(|| self.plan(&gaps, &snapshots.names(), &history.archive())).flatten();
         history.fates_sought_below = self.round_fates_end;

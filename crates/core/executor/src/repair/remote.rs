@@ -9,6 +9,7 @@ use tidewater_types::Micros;
 use tidewater_types::epoch::Epoch;
 
 use super::streams::{Exact, check_snapshot};
+use crate::epochs::{EndedEpochs, Sought};
 use crate::history::FailedRead;
 use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
@@ -47,6 +48,7 @@ pub struct Remote {
     snapshot_scrub_us: Micros,
     /// When each piece that is only here was first seen to be so.
     pub since_us: BTreeMap<Piece, Micros>,
+    pub ended: EndedEpochs,
     pub fetched: Option<(Piece, Vec<u8>)>,
     /// Of this node's pieces.
     pub unreadable: Vec<Arc<FailedRead>>,
@@ -58,6 +60,8 @@ pub struct Turn {
     pub local: Archive,
     pub snapshots: Vec<Name>,
     pub wanted: Option<Piece>,
+    /// What the folders of earlier epochs are asked for, and the store that has them.
+    pub sought: Option<(Sought, Arc<dyn Store>)>,
     pub wait_us: Micros,
     pub now_us: Micros,
 }
@@ -99,6 +103,10 @@ impl Remote {
         if turn.now_us >= self.snapshot_scrub_us {
             self.snapshot_scrub_us = turn.now_us + SNAPSHOT_SCRUB_EVERY_US;
             self.scrub_snapshot(turn)?;
+        }
+        // Last, so that an earlier folder that cannot be read holds up no upload.
+        if let Some((sought, store)) = &turn.sought {
+            self.fetched = self.ended.fetch(store, self.epoch, &turn.local, sought)?;
         }
         Ok(())
     }
@@ -186,6 +194,7 @@ impl Remote {
         let listing = turn.store.list(self.epoch, "", None)?;
         (self.catalog, self.snapshots, self.listed_us) =
             (Catalog::default(), BTreeSet::new(), Some(turn.now_us));
+        self.ended.sought_in_vain = None;
         self.note(listing);
         Ok(())
     }

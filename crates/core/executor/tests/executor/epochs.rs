@@ -96,6 +96,28 @@ fn an_archive_takes_back_what_a_restore_did_not_undo() {
 }
 
 #[test]
+fn a_new_archive_gets_from_the_store_what_a_restore_did_not_undo() {
+    let mut world = World::with_venue(1, discarding());
+    world.store = Some(Arc::new(crate::store::ByEpoch::default()));
+    let disk = world.kill(NODE);
+    world.start_replica(0, discarding(), disk);
+    let old = world.junk(1, 1);
+    world.trade_ms(25_000, 20);
+    assert!(oldest_input(&world, NODE) > 100);
+    let backup = back_up(&mut world);
+    let undone = world.junk(1, 1);
+    world.trade_ms(14_000, 1);
+    restore(&mut world, discarding(), backup);
+    world.run_ms(2_000);
+    start_archive(&mut world, None);
+    world.run_ms(30_000);
+    assert_eq!(oldest_input(&world, ARCHIVE), 1);
+    assert_all_verifies(Arc::new(world.node(ARCHIVE).disk.copy()), 10);
+    assert!(matches!(world.fate(ARCHIVE, old), Fate::Ran { .. }));
+    assert_eq!(world.fate(ARCHIVE, undone), Fate::NeverRan);
+}
+
+#[test]
 fn an_archive_that_was_long_away_takes_all_back_if_only_the_clock_was_set() {
     let (mut world, _) = venue_with_an_archive();
     let (end, former) = (world.header(ARCHIVE).height.0, world.kill(ARCHIVE));

@@ -14,6 +14,28 @@ use crate::history::remove;
 use crate::venue::frequent;
 use crate::world::{World, executor};
 
+/// A folder for each epoch.
+#[derive(Default)]
+pub struct ByEpoch([InMemory; 11]);
+
+impl Store for ByEpoch {
+    fn list(&self, epoch: Epoch, prefix: &str, after: Option<&str>) -> io::Result<Vec<(String, u64)>> {
+        self.0[usize::from(epoch.0)].list(epoch, prefix, after)
+    }
+
+    fn get(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {
+        self.0[usize::from(epoch.0)].get(epoch, name)
+    }
+
+    fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()> {
+        self.0[usize::from(epoch.0)].put(epoch, name, content)
+    }
+
+    fn delete(&self, epoch: Epoch, name: &str) -> io::Result<()> {
+        self.0[usize::from(epoch.0)].delete(epoch, name)
+    }
+}
+
 #[derive(Default)]
 struct InMemory {
     files: Mutex<BTreeMap<String, Vec<u8>>>,

@@ -1,4 +1,4 @@
-//! Keeps an executor away from the store's copies of epochs that have ended.
+//! Keeps an executor away from the store's copies of epochs that have ended, unless it asks for those as such.
 
 use std::io::{self, Read};
 
@@ -23,6 +23,14 @@ impl<S: Store> Store for StoreFrom<S> {
 
     fn open(&self, epoch: Epoch, name: &str) -> io::Result<Box<dyn Read + '_>> {
         self.store.open(epoch.max(self.epoch), name)
+    }
+
+    fn list_ended(&self, epoch: Epoch) -> io::Result<Vec<(String, u64)>> {
+        self.store.list_ended(epoch)
+    }
+
+    fn get_ended(&self, epoch: Epoch, name: &str) -> io::Result<Vec<u8>> {
+        self.store.get_ended(epoch, name)
     }
 
     fn put(&self, epoch: Epoch, name: &str, content: &mut dyn Read) -> io::Result<()> {
