@@ -7,7 +7,6 @@
   tables of 0.1.0.
 - **Fix:** The node stops with the file's name when it comes upon it. The store's copy is left alone, and the upgrade
   checks every table before it changes any.
-- **Cost:** No checksum covers a piece's version, so damage to that one byte also stops the node, until a person removes
-  the file.
+- **Cost:** At first, [damage to that one byte also stopped the node](bug-damaged-version-stops-a-replica.md).
 - **Test:** `a_piece_of_an_unknown_version_stops_the_node_and_is_kept`, and the upgrade's
   `a_table_that_no_release_wrote_stops_the_upgrade_with_nothing_changed`.

@@ -9,13 +9,16 @@
 //!
 //! The CRC covers the file's name, the number of parts, the part's number and its bytes, so a part
 //! that is whole but is not the one asked for fails too.
+//!
+//! It does not cover the version, so every later version must compute another CRC. A file with a part that passes
+//! this one is of version 1, and is read as such even if that byte has been damaged.
 
 use std::io::{self, ErrorKind, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::disk::Files;
 
-use crate::{Kind, Piece};
+use crate::{Fault, Kind, Piece};
 
 const MAGIC: [u8; 8] = *b"TWPIECE\x01";
 const VERSION_AT: usize = 7;
@@ -70,13 +73,27 @@ impl<'a> Table<'a> {
     pub fn open(files: &'a dyn Files, piece: Piece) -> io::Result<Self> {
         let name = piece.name();
         let (magic, count): ([u8; 8], u32) = borsh::from_slice(&files.read(&name, 0, HEADER_BYTES)?)?;
-        if magic[..VERSION_AT] == MAGIC[..VERSION_AT] && magic[VERSION_AT] > MAGIC[VERSION_AT] {
-            let cause = format!("it has version {}, and this build reads 1", magic[VERSION_AT]);
+        let (table, version) = (Self { files, name, count }, magic[VERSION_AT]);
+        let is_later = magic[..VERSION_AT] == MAGIC[..VERSION_AT] && version > MAGIC[VERSION_AT];
+        if is_later && !table.has_a_sound_end()? {
+            let cause = format!("it has version {version}, and this build reads 1");
             return Err(io::Error::new(ErrorKind::Unsupported, cause));
-        } else if magic != MAGIC || count == 0 {
+        } else if !is_later && (magic != MAGIC || count == 0) {
             return Err(invalid("its header is damaged"));
         }
-        Ok(Self { files, name, count })
+        Ok(table)
+    }
+
+    /// Whether the first or the last part passes its checksum.
+    fn has_a_sound_end(&self) -> io::Result<bool> {
+        for number in [0, self.count.saturating_sub(1)] {
+            match self.part(number.into()) {
+                Ok(_) => return Ok(true),
+                Err(error) if Fault::of(&error).needs_another_copy() => {}
+                Err(error) => return Err(error),
+            }
+        }
+        Ok(false)
     }
 
     fn slot(&self, number: u64) -> io::Result<Slot> {

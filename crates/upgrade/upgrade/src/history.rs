@@ -36,7 +36,7 @@ pub fn archive(folder: &mut Folder) -> io::Result<()> {
         folder.disk.list()?.into_iter().filter_map(|(name, length)| Some((parse(&name)?, name, length)));
     let tables: Vec<_> = names.collect();
     for (_, name, _) in &tables {
-        table::check_version(name, &folder.disk.read(name, 0, table::MAGIC.len())?)?;
+        table::check_version(name, |length| folder.disk.read(name, 0, length))?;
     }
     for (done, ((convert, range), name, length)) in tables.iter().enumerate() {
         if done.is_multiple_of(100) {

@@ -14,10 +14,12 @@ struct Slot {
     checksum: u32,
 }
 
-/// Fails if a table that starts with these bytes is of another version.
-pub fn check_version(name: &str, start: &[u8]) -> io::Result<()> {
-    match start.strip_prefix(&MAGIC[..7]) {
-        Some(&[version, ..]) if version != MAGIC[7] => {
+/// Fails if the table is of another version. One with a part that passes its checksum is not, whatever it says.
+pub fn check_version(name: &str, read: impl Fn(usize) -> io::Result<Vec<u8>>) -> io::Result<()> {
+    match read(MAGIC.len())?.strip_prefix(&MAGIC[..7]) {
+        Some(&[version])
+            if version != MAGIC[7] && parts(name, &read(usize::MAX)?).iter().all(Option::is_none) =>
+        {
             Err(io::Error::other(format!("{name} has version {version}, and release 0.1.0 wrote 2")))
         }
         _ => Ok(()),
@@ -26,7 +28,8 @@ pub fn check_version(name: &str, start: &[u8]) -> io::Result<()> {
 
 /// Each part, or `None` for one that is damaged. There are none if the start of the file is.
 pub fn parts<'a>(name: &str, file: &'a [u8]) -> Vec<Option<&'a [u8]>> {
-    let Some(Ok(slots)) = file.strip_prefix(&MAGIC).map(|mut rest| Vec::<Slot>::deserialize(&mut rest))
+    let Some(Ok((_version, slots))) =
+        file.strip_prefix(&MAGIC[..7]).map(|mut rest| <(u8, Vec<Slot>)>::deserialize(&mut rest))
     else {
         return Vec::new();
     };

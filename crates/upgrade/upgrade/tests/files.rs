@@ -159,9 +159,22 @@ fn damage_to_the_history_costs_only_the_block_or_the_keys_that_it_hit() {
 }
 
 #[test]
+fn a_table_whose_version_is_damaged_is_upgraded_whole() {
+    let upgraded = |flipped: u8| {
+        let mut history = released(FOLLOWER);
+        history.iter_mut().rfind(|(name, _)| name.starts_with("keys")).unwrap().1[7] ^= flipped;
+        let disk = disk_with(history);
+        upgrade(FOLLOWER, &mut *disk.handle(), &mut || disk.step()).unwrap();
+        files(&disk)
+    };
+    assert!(upgraded(4) == upgraded(0));
+}
+
+#[test]
 fn a_table_that_no_release_wrote_stops_the_upgrade_with_nothing_changed() {
     let mut history = released(FOLLOWER);
-    history.iter_mut().rfind(|(name, _)| name.starts_with("keys")).unwrap().1[7] = 3;
+    history.iter_mut().rfind(|(name, _)| name.starts_with("keys")).unwrap().1 =
+        b"TWTABLE\x03 and another layout".into();
     let disk = disk_with(history);
     let before = files(&disk);
     let error = upgrade(FOLLOWER, &mut *disk.handle(), &mut || disk.step()).unwrap_err();

@@ -101,11 +101,29 @@ fn a_piece_of_an_unknown_version_stops_the_node_and_is_kept() {
     let (name, disk) = (world.files(NODE, "input").remove(0), world.node(NODE).disk.clone());
     let mut bytes = disk.read(&name, 0, usize::MAX).unwrap();
     bytes[7] = 2;
+    // Every later version has other checksums.
+    let count = usize::from(u16::from_le_bytes([bytes[8], bytes[9]]));
+    (0..count).for_each(|part| bytes[12 + 16 * part + 12] ^= 2);
     store(&disk, &name, bytes.clone());
     world.wait_ms(60_000);
     let cause = world.node(NODE).halted.clone().unwrap();
     assert!(cause.starts_with(&name) && cause.contains("version 2"), "{cause}");
     assert!(disk.read(&name, 0, usize::MAX).unwrap() == bytes);
+}
+
+#[test]
+fn damage_to_a_pieces_version_stops_nothing() {
+    let mut world = World::with_venue(2, frequent());
+    world.trade_ms(2_500, 1);
+    let disk = world.node(NODE).disk.clone();
+    for (name, version) in world.files(NODE, "input").into_iter().zip([5, 0, 2, 0xfe]) {
+        let mut bytes = disk.read(&name, 0, usize::MAX).unwrap();
+        bytes[7] = version;
+        store(&disk, &name, bytes);
+    }
+    world.wait_ms(60_000);
+    assert_eq!(world.node(NODE).halted, None);
+    world.assert_whole(NODE);
 }
 
 #[test]

@@ -264,10 +264,7 @@ impl<'a> World<'a> {
     fn halted(&mut self, index: Index, halt: Halt) -> Result<(), Failure> {
         let id = self.nodes[index].id;
         let is_full = matches!(&halt, Halt::Disk(error) if error.kind() == std::io::ErrorKind::StorageFull);
-        // Damage to a piece's version passes for another release's file. The operator is told to remove it.
-        let cause = halt.to_string();
-        let foreign = cause.split_once(" cannot be read: it has version").map(|(file, _)| file);
-        if !(is_full || foreign.is_some() || self.has_duplicates && matches!(halt, Halt::Superseded(_))) {
+        if !(is_full || self.has_duplicates && matches!(halt, Halt::Superseded(_))) {
             return Err(format!("{id} halted: {halt}"));
         }
         self.note(format_args!("{id} stops: {halt}"));
@@ -278,10 +275,6 @@ impl<'a> World<'a> {
                 self.stop(index, false);
                 self.start_at(restart_us, index);
             }
-        }
-        if let Some(file) = foreign {
-            self.nodes[index].disk.handle().remove(file);
-            self.nodes[index].disk.settle();
         }
         Ok(())
     }
