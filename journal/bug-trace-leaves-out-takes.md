@@ -8,7 +8,7 @@ An amendment or a cancel-many brought in no order, and the list ended at 32 in s
 **Cause.** It searched one second of blocks, and looked for a message with the quote's derived key.
 
 **Fix.** Takes come from the account's fills, from the order's block to the cancel's. A quote is found in the account's
-orders. Whatever names an order is followed, one step, with no limit on the takes. What was not found or not kept is
-said.
+orders. Whatever names an order is followed, with no limit on the takes. What was not found or not kept is
+said. A second test found takes missing from before an amendment, so amendments are followed back to the first order.
 
 **Tests.** `a_trace_finds_every_take_of_the_order_that_a_message_names`, in `tests/clients/customers.rs`.

@@ -185,6 +185,11 @@ async fn a_trace_finds_every_take_of_the_order_that_a_message_names() {
         [order, taken].into_iter().for_each(|said| assert_says(&trace, key_of(said)));
         assert!(!trace.contains("never_ran"), "{trace}");
     }
+
+    let again = ok(&format!("replace {} buy 0.3 BTC-PERP 49970", key_of(&amended)));
+    let cancelled = ok(&format!("cancel {}", key_of(&again)));
+    let trace = ok(&format!("operator trace {}", key_of(&cancelled)));
+    [&again, &amended, &placed, &of_order].into_iter().for_each(|said| assert_says(&trace, key_of(said)));
 }
 
 #[tokio::test(flavor = "multi_thread")]

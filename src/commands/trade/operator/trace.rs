@@ -12,7 +12,7 @@ use tidewater_json::{self as json, KeyCertificate};
 use tidewater_node::ThrottleQuery;
 use tidewater_types::admin::{AdminAnswer, AdminQuery};
 use tidewater_types::block::OrderRef;
-use tidewater_types::orders::QuoteSlot;
+use tidewater_types::orders::{Predecessor, QuoteSlot};
 use tidewater_types::query::past::{PastAnswer, PastQuery};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::units::Catalog;
@@ -121,11 +121,27 @@ impl Tracer<'_> {
         Ok(self.stories.last_mut().expect("one was added"))
     }
 
-    /// Adds the stories of an order that `cancel` names, and of all that filled it until then.
+    /// Adds the stories of an order that `cancel` names, and of those that it amends, whose fills count as its own.
     async fn follow(&mut self, order: OrderRef, cancel: &Ran) -> Result<()> {
+        // Amendments that were rejected may name each other.
+        let mut seen = vec![order];
+        let mut next = self.tell_order(order, cancel).await?;
+        while let Some(placed) = next
+            && let Some(Predecessor::Amend(key)) = placed.entry.action.predecessor()
+            && let order = (OrderRef { sender: placed.entry.sender, key })
+            && !seen.contains(&order)
+        {
+            seen.push(order);
+            next = self.tell_order(order, &placed).await?;
+        }
+        Ok(())
+    }
+
+    /// Adds the stories of `order` and of all that filled it until `cancel`. Returns the message that placed it.
+    async fn tell_order(&mut self, order: OrderRef, cancel: &Ran) -> Result<Option<Ran>> {
         let (session, placed) = (self.session, order_trail::placing(self.session, order, cancel).await?);
         let story = self.tell(order.key, placed.as_ref()).await?;
-        let Ok(placed) = placed else { return Ok(()) };
+        let Ok(placed) = placed else { return Ok(None) };
         let takes = order_trail::takes(session, order.key, &placed, cancel.header.height).await?;
         story
             .notes
@@ -136,7 +152,7 @@ impl Tracer<'_> {
         for take in takes.orders {
             self.tell(take.key, past::find(session, take).await?.as_ref()).await?;
         }
-        Ok(())
+        Ok(Some(placed))
     }
 }
 
