@@ -15,7 +15,7 @@ use super::Former;
 struct Joined(BTreeMap<String, (Arc<dyn Files>, u64)>);
 
 /// `folders` come newest first. Unless the caller `has_named` the newest, it must be clear that it is the venue's
-/// present: it has a block of its own epoch, and the one before has none that are later.
+/// present: it has a block of its own epoch, and those that it overrules have none that are later.
 pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], has_named: bool) -> io::Result<Arc<dyn Files>> {
     let ((epoch, newest), older) =
         folders.split_first().ok_or_else(|| io::Error::other("it holds no archive"))?;
@@ -23,13 +23,15 @@ pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], has_named: bool) -> io::
     let mut joined = Joined(listing.collect());
     let newest_block = joined.archive()?.newest_header().map_err(io::Error::other)?;
     let has_begun = newest_block.is_some_and(|header| header.height.epoch() == *epoch);
-    for (place, (ended, files)) in older.iter().enumerate() {
+    // Beyond an epoch that was inherited whole, the clock may have been set back.
+    let mut is_comparable = true;
+    for (ended, files) in older {
         let (chain, former) = (joined.archive()?, Former::open(files.clone())?);
         let last = chain.last_shared_with(&former.archive).map_err(io::Error::other)?;
         let other_end =
             former.archive.newest_header().map_err(io::Error::other)?.filter(|it| it.height.number() > last);
-        let went_on =
-            place == 0 && other_end.zip(newest_block).is_some_and(|(other, newest)| other.time > newest.time);
+        let went_on = is_comparable
+            && other_end.zip(newest_block).is_some_and(|(other, newest)| other.time > newest.time);
         if !has_named && other_end.is_some() && (!has_begun || went_on) {
             let doubt = match has_begun {
                 true => format!("epoch {ended} has later blocks than epoch {epoch}, which may be a drill's"),
@@ -43,6 +45,7 @@ pub fn join_epochs(folders: &[(Epoch, Arc<dyn Files>)], has_named: bool) -> io::
             );
             return Err(io::Error::other(format!("{doubt}. {advice}")));
         }
+        is_comparable &= other_end.is_some();
         let inherited = former.up_to(last, |piece| !chain.catalog.covers(piece))?;
         let pieces = inherited.pieces.into_iter().map(|(piece, length)| (piece.name(), length));
         let snapshots = inherited.snapshots.into_iter().map(|(name, length)| (name.file(), length));

@@ -215,6 +215,26 @@ fn the_stores_folders_are_read_as_one_archive_without_what_was_undone() {
 }
 
 #[test]
+fn a_second_drill_in_the_store_is_not_taken_for_the_venue_either() {
+    let folder = |epoch: u16, ms| -> (Epoch, Arc<dyn Files>) {
+        let mut world = World::with_venue(1, frequent());
+        world.trade_ms(2_000, 1);
+        if epoch > 0 {
+            let (backup, index) = back_up(&mut world);
+            world.kill(NODE);
+            world.begin_epoch(index, epoch);
+            world.start_replica(0, frequent(), backup);
+        }
+        world.trade_ms(ms, 1);
+        (Epoch(epoch), Arc::new(world.kill(NODE)))
+    };
+    let join = |venue_ms| join_epochs(&[folder(20, 4_000), folder(10, 2_000), folder(0, venue_ms)], false);
+    assert_all_verifies(join(1_000).unwrap(), 20);
+    let error = join(7_000).err().expect("a drill was taken for the venue");
+    assert!(error.to_string().contains("epoch 0 has later blocks"), "{error}");
+}
+
+#[test]
 fn a_limit_that_is_not_reached_changes_nothing_for_a_new_replica() {
     let roomy = Retention { discard_beyond_mb: Some(1_000), ..frequent() };
     let mut world = World::with_venue(1, roomy);
