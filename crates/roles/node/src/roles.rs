@@ -9,7 +9,7 @@ use tidewater_executor::{Executor, Role};
 use tidewater_ordering::Primary;
 use tidewater_store::RealDisk;
 use tidewater_types::retention::Retention;
-use tidewater_types::{Epoch, NodeId};
+use tidewater_types::{Epoch, NodeId, REPLICAS};
 use tidewater_worker::Worker;
 
 use crate::driver::Driver;
@@ -46,15 +46,8 @@ pub(crate) fn run(
         }
         NodeId::Executor(replica) => {
             let mut executor = executor(cluster, node, Role::Replica(replica), cluster.history, disk()?)?;
-            if let Some(Store { url, endpoint, region }) = &cluster.store {
-                let bucket =
-                    Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
-                let bucket = bucket.with_context(|| format!("cannot use the store {url}"))?;
-                let store = StoreFrom {
-                    store: bucket.of_venue(&cluster.genesis()),
-                    epoch: driver.epochs.lineage.epoch,
-                };
-                executor = executor.with_store(Arc::new(store), replica.0.into());
+            if let Some(store) = open_store(cluster, driver.epochs.lineage.epoch)? {
+                executor = executor.with_store(store, replica.0.into());
             }
             driver.run(shutdown.watch(executor))
         }
@@ -67,9 +60,26 @@ pub(crate) fn run(
             let role = Role::Follower { upstreams: follower.upstreams.iter().map(|name| name.0).collect() };
             let history =
                 Retention { everything: follower.archive || cluster.history.everything, ..cluster.history };
-            driver.run(shutdown.watch(executor(cluster, node, role, history, disk()?)?))
+            let mut executor = executor(cluster, node, role, history, disk()?)?;
+            if history.everything {
+                match open_store(cluster, driver.epochs.lineage.epoch) {
+                    Ok(Some(store)) => executor = executor.with_store(store, REPLICAS as u64),
+                    Ok(None) => {}
+                    // The operator need not trust a follower with the store's keys.
+                    Err(error) => tracing::warn!("{error:#}; this follower gets only what other nodes keep"),
+                }
+            }
+            driver.run(shutdown.watch(executor))
         }
     }
+}
+
+/// The venue's store, if it has one, for a node that is in `epoch`.
+fn open_store(cluster: &ClusterFile, epoch: Epoch) -> Result<Option<Arc<dyn tidewater_archive::Store>>> {
+    let Some(Store { url, endpoint, region }) = &cluster.store else { return Ok(None) };
+    let bucket = Credentials::from_env().and_then(|keys| Bucket::open(url, endpoint, region, keys));
+    let bucket = bucket.with_context(|| format!("cannot use the store {url}"))?;
+    Ok(Some(Arc::new(StoreFrom { store: bucket.of_venue(&cluster.genesis()), epoch })))
 }
 
 fn executor(
