@@ -8,3 +8,5 @@
 - **Fix:** they pass on the leader's last reading, with nothing added.
 - **Cost:** a gateway's time is behind the venue's by the way from the leader, and by up to two heartbeats.
 - **Test:** `gateways_are_told_the_leaders_reading_and_not_the_guess_that_stamps` of the worker.
+- **Found again** by an independent test of the clients: a round trip that spanned a 12 s pause of all primaries put a
+  gateway 5.6 s ahead.

@@ -1,8 +1,9 @@
 //! Judges the workers of one shard by whether the copies that they are sent get committed.
 //!
 //! A worker is *silent* once its oldest copy has waited twice the usual time, and nothing else that it was
-//! sent has been committed lately. The whole venue may be slow, so that alone blames nobody. Its cancels
-//! go to a spare too, within a budget, and the executors are asked about that oldest copy and a later one.
+//! sent has been committed lately. The whole venue may be slow, so that alone blames nobody. The executors
+//! are asked about that oldest copy and a later one. After three quarters of that wait, its cancels already
+//! go to a spare too, within a budget: a second copy costs less than a wrong verdict.
 //! The worker has failed once either shows that the venue went on without it, or once it says that its
 //! replica is cut off, and another's has not been.
 
@@ -67,7 +68,7 @@ pub struct Workers {
     silence_us: Micros,
     time_at_us: Micros,
     probe_at_us: Micros,
-    /// The rank of a silent worker.
+    /// The rank of a worker that is silent, or nearly so.
     silent: Option<usize>,
     /// When the next review could find one.
     pub due_us: Micros,
@@ -243,7 +244,9 @@ impl Workers {
             cut_off.for_each(|(rank, _)| executors.leave_behind(rank));
             return self.fail(now_us, rank);
         }
-        let silent_at_us = (since_us + patience_us).max(account.delivered_us + patience_us * 2 / 3);
+        let waited_us = |span_us: Micros| (since_us + span_us).max(account.delivered_us + span_us * 2 / 3);
+        let hedge_at_us = waited_us((patience_us * 3 / 4).max(self.silence_us).min(patience_us));
+        let silent_at_us = waited_us(patience_us);
         let is_silent = now_us >= silent_at_us;
         if is_silent && let Some(PassedOver { sent_time, witness, .. }) = account.passed_over {
             // Nearer replicas would have answered first. Those that stand still are cut off with this one.
@@ -272,10 +275,11 @@ impl Workers {
                 executors.probe(now_us, entry.sender, entry.key, out);
             }
         }
-        if is_silent {
+        if now_us >= hedge_at_us {
             self.silent.get_or_insert(rank);
-        } else {
-            self.due_us = self.due_us.min(silent_at_us);
+        }
+        if let Some(due_us) = [hedge_at_us, silent_at_us].into_iter().find(|&at_us| now_us < at_us) {
+            self.due_us = self.due_us.min(due_us);
         }
     }
 

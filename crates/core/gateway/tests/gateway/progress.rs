@@ -219,3 +219,15 @@ fn an_executor_that_limps_is_left_within_the_second_that_a_fault_excuses() {
     rig.run_ms(900);
     assert!(!rig.attached.contains(&executor(0)));
 }
+
+#[test]
+fn cancels_go_to_a_spare_before_their_worker_counts_as_silent() {
+    let (mut rig, mut traffic) = calm();
+    traffic.run(&mut rig, 500, |_, _| Some(32));
+    rig.faults.insert(worker(0), Fault::Silent);
+    // It delivers what it had passed on for 32 ms more, and counts as silent 43 ms after that.
+    for (span_ms, is_hedged) in [(56, false), (12, true)] {
+        traffic.run(&mut rig, span_ms, |to, _| (to != worker(0)).then_some(32));
+        assert_eq!(rig.metric("gateway_hedged_total") > 0.0, is_hedged);
+    }
+}
