@@ -10,5 +10,7 @@ an empty title, or in a short row, were credited as 0.
 **Fix.** Every line of the text that holds 64 hex digits must hold the key of a customer that no earlier line did. A
 value under an empty title is refused, unless it is left of the deposits. So is a row that ends before the deposit and
 has an ignored value.
+A second independent test found that an unquoted `25,000` before an ignored column was credited as 25. A deposit that
+makes one amount with the ignored cell after it is refused too.
 
 **Tests.** `a_doubtful_file_is_refused_with_the_cause`, in `src/commands/trade/operator/sheet.rs`.

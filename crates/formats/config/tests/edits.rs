@@ -235,3 +235,17 @@ fn only_the_monitor_and_todays_nodes_may_ask_how_a_node_is() {
         [monitor, read("10.0.2.30", "gateway-2"), read("10.0.0.11", "primary-1"), replaced, removed];
     assert_eq!(callers.map(|it| tls::may_monitor(&it, &after)), [true, true, true, false, false]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: nothing says which line had which number")]
+fn known_issue_a_reordered_list_keeps_its_numbers_when_every_address_changes() {
+    let (dir, _) = venue(EXAMPLE);
+    let swapped = EXAMPLE.replace("0.0.11", "0.0.X").replace("0.0.12", "0.0.11").replace("0.0.X", "0.0.12");
+    assert_eq!(init(&dir, &swapped, &[]).unwrap().0.host(node("primary-1")), "10.0.0.11");
+    let stopped = Edit { is_stopped: true, ..Edit::default() };
+    let (moved, _) = edit(&dir, &swapped.replace("\"10.0.", "\"10.8."), &stopped).unwrap();
+    assert!(
+        moved.host(node("primary-1")) == "10.8.0.11",
+        "known issue: nothing says which line had which number"
+    );
+}

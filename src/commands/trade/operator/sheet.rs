@@ -78,7 +78,7 @@ fn parse(text: &str) -> Result<Vec<Customer>> {
     let rows: Vec<StringRecord> = rows(text, delimiter).skip(above).collect::<csv::Result<_>>()?;
     let line = |row: &StringRecord| row.position().map_or(0, csv::Position::line);
     for row in &rows {
-        check_shape(row, &header, columns).with_context(|| format!("line {}", line(row)))?;
+        check_shape(row, &header, columns, delimiter).with_context(|| format!("line {}", line(row)))?;
     }
     let numbers = rows
         .iter()
@@ -118,7 +118,12 @@ fn check_every_key_is_used(text: &str, mut unseen: HashMap<PublicKey, u64>) -> R
 }
 
 /// Fails if an amount may have slipped out of its column.
-fn check_shape(row: &StringRecord, header: &StringRecord, columns: [Option<usize>; 4]) -> Result<()> {
+fn check_shape(
+    row: &StringRecord,
+    header: &StringRecord,
+    columns: [Option<usize>; 4],
+    delimiter: u8,
+) -> Result<()> {
     let deposit = columns[1];
     for (place, text) in
         row.iter().enumerate().filter(|&(place, text)| !text.is_empty() && !columns.contains(&Some(place)))
@@ -134,6 +139,13 @@ fn check_shape(row: &StringRecord, header: &StringRecord, columns: [Option<usize
             deposit.is_none_or(|deposit| deposit < row.len()),
             "it ends before the column `deposit`, and {text:.80?} would be ignored: is a cell missing?"
         );
+        if let Some(amount) = cell(row, deposit.filter(|deposit| delimiter == b',' && deposit + 1 == place)) {
+            let joined = format!("{amount},{text}");
+            ensure!(
+                Convention::DecimalPoint.read(&joined).is_err(),
+                "{joined} may be one amount: put it in quotes, or else write the deposit with decimals"
+            );
+        }
     }
     Ok(())
 }
@@ -244,6 +256,7 @@ mod tests {
             ("public_key,deposit,note\n<a>,1,\"\n<b>,2,\"\n", "line 3 has a key that would be passed over"),
             ("public_key,\n<a>,500", "line 2: \"500\" is in a column with no title"),
             ("public_key,deposit,,\n<a>,2,500.00,", "\"500.00\" is in a column with no title"),
+            ("public_key,deposit,note\n<a>,25,000", "line 2: 25,000 may be one amount"),
             ("public_key,name,deposit\n<a>,500", "line 2: it ends before the column `deposit`"),
         ] {
             let error = deposits(text).unwrap_err();
