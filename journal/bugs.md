@@ -12,6 +12,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | An agent could build a position of any size past its grant's limit | [agent-passes-position-limit](bug-agent-passes-position-limit.md) |
 | An agent's amendment revived a queued order that the owner had cancelled | [amendment-revives-cancelled-order](bug-amendment-revives-cancelled-order.md) |
 | A gateway that was cut off answered queries from the past | [answers-from-the-past](bug-answers-from-the-past.md) |
+| The audit passed any transfer of up to a tick a lot between the two sides of a forced fill | [audit-passes-forced-fees](bug-audit-passes-forced-fees.md) |
 | A backup taken during the upgrade got a snapshot of an empty venue | [backup-during-upgrade](bug-backup-during-upgrade.md) |
 | The backup of a lagging replica could lack the last answers | [backup-of-lagging-replica](bug-backup-of-lagging-replica.md) |
 | A node with an empty cluster file, authority or key was restarted for ever | [bad-file-restarts-for-ever](bug-bad-file-restarts-for-ever.md) |
@@ -19,10 +20,12 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | When two markets jumped together, a bankrupt account was closed against another, and the fund or a bystander paid | [bankrupt-closed-against-bankrupt](bug-bankrupt-closed-against-bankrupt.md) |
 | The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](bug-browser-example-placed-twice.md) |
 | Cancel-alls that found nothing stopped the venue for 3 s | [cancel-all-scans](bug-cancel-all-scans.md) |
+| A cancel-all stopped orders that were sent after its outcome | [cancel-all-trusted-stamps](bug-cancel-all-trusted-stamps.md) |
 | After the clock was set back, cancel-many could not cancel resting orders | [cancel-many-after-set-back](bug-cancel-many-after-set-back.md) |
 | A cancel was told that a key would never run, and the key withdrew money | [cancel-of-a-withdrawal](bug-cancel-of-a-withdrawal.md) |
 | `tidewater cancel KEY KEY` exited 0 and left an agent's orders live | [cancel-of-several-keys](bug-cancel-of-several-keys.md) |
 | Retiring one key stopped a large client's cancels | [cancel-waited-for-all-logins](bug-cancel-waited-for-all-logins.md) |
+| Cancels waited so long for a frozen worker that a timing test could fail by chance | [cancels-waited-for-a-frozen-worker](bug-cancels-waited-for-a-frozen-worker.md) |
 | A backfill of candles through ccxt skipped all but the last 1,000 | [candle-backfill-skipped](bug-candle-backfill-skipped.md) |
 | Gateways gave different days and candles, with no mark, if one index lacked blocks | [candles-over-a-gap](bug-candles-over-a-gap.md) |
 | A fast chain of amendments outlived its cancel | [chain-outlived-its-cancel](bug-chain-outlived-its-cancel.md) |
@@ -32,6 +35,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A cold start waited for two workers, and did not say so | [cold-start-waits-for-two-workers](bug-cold-start-waits-for-two-workers.md) |
 | An amendment that completed its order at once was listed as `lapsed` | [complete-amendment-was-lapsed](bug-complete-amendment-was-lapsed.md) |
 | A worker that read a damaged batch exited with 78, so systemd never restarted it | [damaged-batch-exits-78](bug-damaged-batch-exits-78.md) |
+| One flipped bit in a piece's version stopped its replica for good | [damaged-version-stops-a-replica](bug-damaged-version-stops-a-replica.md) |
 | Orders that were already cancelled set the funding rate | [dead-orders-set-funding](bug-dead-orders-set-funding.md) |
 | Ended subscriptions blocked their owner's and all visitors' reads for minutes | [dead-queries-blocked-reads](bug-dead-queries-blocked-reads.md) |
 | `--within-ms` and the SDKs' time were out by up to 500 ms | [deadlines-followed-the-local-clock](bug-deadlines-followed-the-local-clock.md) |
@@ -42,6 +46,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `disconnect` left a link's WebSocket open | [disconnect-left-link-socket](bug-disconnect-left-link-socket.md) |
 | `operator disconnect` missed a gateway whose links were down for a moment | [disconnect-was-lost](bug-disconnect-was-lost.md) |
 | Doubt spread through only three markets in a block, and the winner of the next could leave | [doubt-stops-at-the-fourth-market](bug-doubt-stops-at-the-fourth-market.md) |
+| Profit in doubt was counted as nothing when money moved for good, so sound accounts were paid by outsiders | [doubt-taken-for-a-deficit](bug-doubt-taken-for-a-deficit.md) |
 | A replaced key could log in again and withdraw | [ended-keys-still-ran](bug-ended-keys-still-ran.md) |
 | Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](bug-ended-orders-still-counted.md) |
 | `enrol` exited 0 although a holder's weight was not the file's | [enrol-ignores-weight](bug-enrol-ignores-weight.md) |
@@ -60,6 +65,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A gateway stayed with a follower that was seconds behind | [follower-fell-behind-by-degrees](bug-follower-fell-behind-by-degrees.md) |
 | A forced start never started if the survivors lacked one committed batch | [forced-start-lacks-a-batch](bug-forced-start-lacks-a-batch.md) |
 | After the clock was set back, an hour's funding could pass its cap | [funding-past-its-cap](bug-funding-past-its-cap.md) |
+| One cancel-all barred its sender's orders for two hours | [future-cancel-all-bars-orders](bug-future-cancel-all-bars-orders.md) |
+| After `set-clock` put the clock back, one old reading kept a gateway hours ahead | [gateway-believed-one-reading](bug-gateway-believed-one-reading.md) |
 | Putting the hosts' clocks back by a few seconds stopped trading | [gateway-clock-stayed-ahead](bug-gateway-clock-stayed-ahead.md) |
 | Deleting a gateway from the cluster file left it in, and shut out another | [gateway-deleted-by-hand](bug-gateway-deleted-by-hand.md) |
 | After `set-clock`, a restarted gateway could hear the old time from an executor | [gateway-heard-the-old-clock](bug-gateway-heard-the-old-clock.md) |
@@ -85,15 +92,20 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | Hyperliquid's clients saw no liquidation, no penalty and no liquidation price | [liquidation-looked-like-a-trade](bug-liquidation-looked-like-a-trade.md) |
 | After the upgrade, `operator log` left out all that the operator had done under 0.1.0 | [log-omitted-the-release](bug-log-omitted-the-release.md) |
 | 64 gaps that nobody could fill stopped a node from fetching anything older | [many-gaps-hid-older-history](bug-many-gaps-hid-older-history.md) |
+| One bankrupt lot in a halted market stopped opening trades in all markets, if many accounts held its other side | [many-positions-freeze-every-market](bug-many-positions-freeze-every-market.md) |
 | Other holders' mass quotes got cancels within their share throttled | [mass-quotes-crowded-out-cancels](bug-mass-quotes-crowded-out-cancels.md) |
+| A modify by cloid called an order gone that was on its way, and then rested | [modify-called-an-order-on-its-way-gone](bug-modify-called-an-order-on-its-way-gone.md) |
 | A modify by cloid called an order gone while it rested | [modify-called-open-order-gone](bug-modify-called-open-order-gone.md) |
 | After a power cut with late workers, messages that ran had no certificate | [no-certificate-after-late-workers](bug-no-certificate-after-late-workers.md) |
 | Restoring a backup of 0.1.0 without logs kept undone blocks, and never archived the real ones | [old-backup-kept-undone-blocks](bug-old-backup-kept-undone-blocks.md) |
 | One holder's retries of old keys got another's refused | [old-retries-starved-others](bug-old-retries-starved-others.md) |
 | One block whose input nobody had stopped the index for good | [one-lost-input-stopped-index](bug-one-lost-input-stopped-index.md) |
+| A link that was slow one way put a gateway's clock ahead of the venue's | [one-way-delay-put-a-gateway-ahead](bug-one-way-delay-put-a-gateway-ahead.md) |
 | When none of the oracle's JSON prices could be read, only the first was named | [only-first-bad-price-named](bug-only-first-bad-price-named.md) |
+| Hyperliquid's API lost sight of an open order whose block had been discarded | [order-outlasted-its-block](bug-order-outlasted-its-block.md) |
 | `orderStatus` lost a busy account's orders within half a minute | [order-status-lost-orders](bug-order-status-lost-orders.md) |
 | `orderStatus` gave the wrong size of a reduce-only order that was cut | [order-status-of-a-cut-order](bug-order-status-of-a-cut-order.md) |
+| `orderUpdates` missed the end of an order that filled or was cancelled while the channel was set up | [order-updates-missed-an-end](bug-order-updates-missed-an-end.md) |
 | With `discard_beyond_mb`, one old order made the whole order history fail | [orders-after-discard](bug-orders-after-discard.md) |
 | Some outages had no reopening, and stale quotes were hit at once | [outage-without-a-reopening](bug-outage-without-a-reopening.md) |
 | When an epoch began, outcomes named a block that never existed | [outcome-names-no-block](bug-outcome-names-no-block.md) |
@@ -118,12 +130,14 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | On a host with a `secrets/` folder, `restore` chose an epoch of its own | [restore-planned-on-a-host](bug-restore-planned-on-a-host.md) |
 | A retry of a key that had run could be throttled | [retry-throttled-under-a-ration](bug-retry-throttled-under-a-ration.md) |
 | The documented retry with `--key` exited 1 for a message that had run | [retry-with-key-was-another-message](bug-retry-with-key-was-another-message.md) |
+| With two drills in the live prefix, readers of the store took the second for the venue | [second-drill-taken-for-the-venue](bug-second-drill-taken-for-the-venue.md) |
 | Both SDKs closed the second gateway while orders rested | [second-gateway-closed-while-orders-rested](bug-second-gateway-closed-while-orders-rested.md) |
 | An order that was made smaller twice in one block lost its place in the queue | [second-reduction-loses-place](bug-second-reduction-loses-place.md) |
 | No alert fired while nodes differed in `[history]`, the store or their private gateways | [settings-differ-unseen](bug-settings-differ-unseen.md) |
 | A key that had been shut out still read every admin endpoint | [shut-out-key-reads-admin](bug-shut-out-key-reads-admin.md) |
 | On SIGTERM a gateway dropped the verdicts of a client that kept sending | [sigterm-dropped-verdicts](bug-sigterm-dropped-verdicts.md) |
 | A `/` in a symbol hid that market's orders, position and fills from ccxt | [slash-hid-a-market](bug-slash-hid-a-market.md) |
+| Two accounts worth 53 stopped opening trades in an open market, for as long as another was halted | [small-account-freezes-open-markets](bug-small-account-freezes-open-markets.md) |
 | Small false answers of the command line, the JSON API and the SDKs | [small-things-in-the-clients](bug-small-things-in-the-clients.md) |
 | An order in doubt was reported as turned down over Hyperliquid's socket | [socket-post-in-doubt](bug-socket-post-in-doubt.md) |
 | After a power cut, executors answered from before outcomes that they had given | [stale-answers-after-a-power-cut](bug-stale-answers-after-a-power-cut.md) |
@@ -133,6 +147,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A stopping gateway did not answer orders posted over Hyperliquid's socket | [stop-dropped-socket-replies](bug-stop-dropped-socket-replies.md) |
 | The backup of a cleanly stopped replica verified, and the venue never started from it | [stopped-replica-never-restored](bug-stopped-replica-never-restored.md) |
 | After a new epoch, the store's backup lacked most of the history, and verified | [store-forgot-older-epochs](bug-store-forgot-older-epochs.md) |
+| After an epoch, a new archive never got the older history that the store held | [store-older-epochs-not-fetched](bug-store-older-epochs-not-fetched.md) |
 | A private subscription that was made in an outage never began | [subscription-in-an-outage](bug-subscription-in-an-outage.md) |
 | After a short network cut, subscriptions failed for good | [subscriptions-failed-after-a-cut](bug-subscriptions-failed-after-a-cut.md) |
 | A lower-case symbol stalled the whole WebSocket | [symbol-in-another-case-stalled-the-socket](bug-symbol-in-another-case-stalled-the-socket.md) |
@@ -147,7 +162,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A piece of an unknown version was replaced as damaged | [unknown-version-replaced](bug-unknown-version-replaced.md) |
 | With any `discard_beyond_mb`, a new disk never got the old history | [unreached-limit-lost-history](bug-unreached-limit-lost-history.md) |
 | A snapshot that could not be opened was deleted as damaged | [unreadable-snapshots-deleted](bug-unreadable-snapshots-deleted.md) |
+| After an upgrade, a running Hyperliquid bot's orders were read in a unit 1,000 times larger | [upgrade-changed-a-coins-unit](bug-upgrade-changed-a-coins-unit.md) |
 | Raising the index's version deleted the only list of discarded blocks' fills | [upgrade-deletes-the-index](bug-upgrade-deletes-the-index.md) |
+| An upgrade in a crash that had partly come back left a debt to the fund, a bystander or the savers | [upgrade-settles-at-the-wrong-end](bug-upgrade-settles-at-the-wrong-end.md) |
+| An upgrade split the replicas if a grant had been narrowed since some of their last snapshots | [upgrade-splits-on-a-grant](bug-upgrade-splits-on-a-grant.md) |
 | `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](bug-verify-passed-on-damage.md) |
 | `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](bug-verify-while-discarding.md) |
 | One visitor's replays kept a trader's feed from resuming | [visitor-starved-a-feed](bug-visitor-starved-a-feed.md) |
