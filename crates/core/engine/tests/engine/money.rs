@@ -4,6 +4,7 @@ mod deficits;
 mod doubt;
 mod funding;
 mod invariants;
+mod known_issues;
 mod search;
 
 use tidewater_types::Side::{Buy, Sell};

@@ -1,0 +1,121 @@
+//! Ways in which a group still gains from the fund. Each test asserts what should happen, and is expected to fail.
+
+use tidewater_types::Side::Buy;
+use tidewater_types::action::Operation;
+use tidewater_types::risk::{Control, Terms};
+use tidewater_types::seal::Rules;
+use tidewater_types::*;
+
+use super::deficits::{LOTS, fund_pays, set_up};
+use super::{RICH, terms};
+use crate::desk::{A, B, Trader};
+use crate::venue::{DOLLAR, Venue, audit, post_only};
+
+/// The market in which outsiders trade.
+const MAIN: MarketId = B;
+
+/// As if outsiders had paid 70,000 of fees there.
+fn cover_main(venue: &mut Venue) {
+    venue.operate(terms(MAIN, Terms { cover: Some(Money(70_000 * DOLLAR)), ..Terms::default() }));
+}
+
+fn dollars(venue: &Venue, group: &[Trader]) -> i128 {
+    group.iter().map(|&it| venue.account(it).equity.0).sum::<i128>() / DOLLAR
+}
+
+#[test]
+#[should_panic(expected = "known issue: a market that only drifted pays for a halted one")]
+fn known_issue_a_market_that_only_drifted_pays_nothing_for_a_halted_one() {
+    let (mut venue, [dee, hal, tom, maker]) =
+        set_up(Rules::CURRENT, 2, [21_000, 42_000, 22_000, RICH / DOLLAR]);
+    cover_main(&mut venue);
+    venue.trade(A, dee, hal, LOTS);
+    venue.trade(MAIN, hal, tom, LOTS);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 9_000)]);
+    for cents in (9_000..10_000).step_by(40).rev() {
+        venue.run(maker.0, Action::CancelAll { account: None, market: None, agent: None });
+        venue.run(
+            maker.0,
+            Action::Place(Order { market: MAIN, ..post_only(maker.1, Buy, 2 * LOTS, cents - 1) }),
+        );
+        venue.move_marks(&[(A, 9_000), (MAIN, cents)]);
+    }
+    venue.operate(Operation::Resume { market: A });
+    let paid = fund_pays(&mut venue) / DOLLAR;
+    assert!(paid <= 0, "known issue: a market that only drifted pays for a halted one: {paid}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: pledges take more than a quarter of the fund")]
+fn known_issue_pledges_take_at_most_a_quarter_of_the_fund() {
+    let mut venue = Venue::new();
+    venue.list("MAIN");
+    let free =
+        Terms { max_leverage: Some(50), maker_fee_ppm: Some(0), taker_fee_ppm: Some(0), ..Terms::default() };
+    [A, MAIN].into_iter().for_each(|market| venue.operate(terms(market, free)));
+    venue.fund_insurance(40_000 * DOLLAR);
+    cover_main(&mut venue);
+    for lots in [1_666, 1_400, 1_177, 990, 832] {
+        let [dee, hal, tom] = [21, 42, 21].map(|dimes| venue.open(i128::from(lots) * dimes * DOLLAR / 10));
+        venue.seal();
+        venue.trade(A, dee, hal, lots);
+        venue.trade(MAIN, hal, tom, lots);
+        for cents in [9_000, 10_000] {
+            venue.move_marks(&[(A, cents), (MAIN, cents)]);
+            (0..10).for_each(|_| drop(venue.seal()));
+        }
+    }
+    let paid = 40_000 - audit(&venue.engine).insurance.0 / DOLLAR;
+    // With some slack: plain deficits of the same size stop at a little over 10,000.
+    assert!(paid <= 11_500, "known issue: pledges take more than a quarter of the fund: {paid}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a pledge outlives its loss")]
+fn known_issue_a_pledge_ends_with_the_loss_that_it_was_for() {
+    let z = MarketId(2);
+    let (mut venue, [dee, hal, zed, outsider]) =
+        set_up(Rules::CURRENT, 3, [21_000, 62_000, 21_000, 3_000_000]);
+    cover_main(&mut venue);
+    venue.trade(A, dee, hal, LOTS);
+    venue.trade(z, hal, zed, LOTS);
+    venue.trade(MAIN, hal, outsider, LOTS);
+    venue.operate(Operation::Halt { market: A });
+    venue.move_marks(&[(A, 9_000), (MAIN, 9_000)]);
+    venue.move_marks(&[(A, 9_000), (MAIN, 10_000), (z, 9_000)]);
+    venue.operate(Operation::Resume { market: A });
+    fund_pays(&mut venue);
+    let gain = dollars(&venue, &[dee, hal, zed]) - 104_000;
+    assert!(gain <= 0, "known issue: a pledge outlives its loss: the group gains {gain}");
+}
+
+/// Each link is short one market and long the next. All fall while trading is stopped for an upgrade.
+fn paid_after_an_upgrade(links: u16) -> i128 {
+    let (mut venue, [dee, tom]) = set_up(Rules::V2, links + 1, [5_600; 2]);
+    let markets = || (0..=links).map(MarketId);
+    markets().for_each(|it| venue.operate(terms(it, Terms { max_leverage: Some(200), ..Terms::default() })));
+    let mut chain = vec![dee];
+    chain.extend((0..links).map(|_| venue.open(10_800 * DOLLAR)));
+    chain.push(tom);
+    venue.seal();
+    for (market, pair) in markets().zip(chain.windows(2)) {
+        venue.trade(market, pair[0], pair[1], LOTS);
+        assert_eq!(venue.lots(pair[0], market), LOTS.into());
+    }
+    venue.operate(Operation::Control(Control::StopTrading));
+    venue.move_marks(&Vec::from_iter(markets().map(|market| (market, 7_000))));
+    venue.engine.adopt(Rules::V3);
+    venue.seal();
+    venue.operate(Operation::Control(Control::StartTrading));
+    (0..50).for_each(|_| drop(venue.seal()));
+    fund_pays(&mut venue) / DOLLAR
+}
+
+#[test]
+#[should_panic(expected = "known issue: an upgrade in a crash gives up on a long chain")]
+fn known_issue_an_upgrade_in_a_crash_follows_a_chain_of_any_length() {
+    assert!(paid_after_an_upgrade(12) <= 0);
+    let paid = paid_after_an_upgrade(25);
+    assert!(paid <= 0, "known issue: an upgrade in a crash gives up on a long chain: the fund pays {paid}");
+}

@@ -1,0 +1,19 @@
+# An upgrade in a crash misses solvent values that exist, so the fund or the savers pay
+
+**Found by** an independent test of the money rules, by a model that had not written them.
+
+**How it shows.** On commit 4d97630, 26 markets are at 100, with a leverage of 200. Dee (5,600) is long 10,000 of the
+first. Each of 25 links (10,800) is short 10,000 of one market and long 10,000 of the next. Tom (5,600) is short the
+last. Trading stops, all fall to 70, the venue is upgraded, and trading starts. The fund pays the 17th link 101,000, and
+the group withdraws 101,080 more than it deposited. With no fund, five accounts stay negative, and a customer who never
+traded cannot withdraw. If the first link also holds a lot in a market that never moves, an outsider there is made to
+buy at 1,083.89 with the mark at 100. With 12 links, or no upgrade, the group gains nothing.
+
+**Cause.** All are solvent at 100, the top of the recent marks. But `leave_recent_marks` finds new movers only once a
+pass, so it follows about one link in each of 16 `PASSES`, and then settles for the least debt. The random search has
+five markets, too few for such a chain.
+
+**Not fixed.**
+
+**Test.** `known_issue_an_upgrade_in_a_crash_follows_a_chain_of_any_length`, in
+`crates/core/engine/tests/engine/money/known_issues.rs`, is expected to fail. It has no fees, and the fund pays 110,857.
