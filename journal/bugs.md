@@ -21,6 +21,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The browser example could place an order twice, and showed old prices as live | [browser-example-placed-twice](bug-browser-example-placed-twice.md) |
 | Cancel-alls that found nothing stopped the venue for 3 s | [cancel-all-scans](bug-cancel-all-scans.md) |
 | A cancel-all stopped orders that were sent after its outcome | [cancel-all-trusted-stamps](bug-cancel-all-trusted-stamps.md) |
+| After a cold start on slow clocks, cancel-alls are rejected while orders run | [cancel-alls-rejected-after-a-cold-start](bug-cancel-alls-rejected-after-a-cold-start.md) |
 | After the clock was set back, cancel-many could not cancel resting orders | [cancel-many-after-set-back](bug-cancel-many-after-set-back.md) |
 | A cancel was told that a key would never run, and the key withdrew money | [cancel-of-a-withdrawal](bug-cancel-of-a-withdrawal.md) |
 | `tidewater cancel KEY KEY` exited 0 and left an agent's orders live | [cancel-of-several-keys](bug-cancel-of-several-keys.md) |
@@ -47,6 +48,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `operator disconnect` missed a gateway whose links were down for a moment | [disconnect-was-lost](bug-disconnect-was-lost.md) |
 | Doubt spread through only three markets in a block, and the winner of the next could leave | [doubt-stops-at-the-fourth-market](bug-doubt-stops-at-the-fourth-market.md) |
 | Profit in doubt was counted as nothing when money moved for good, so sound accounts were paid by outsiders | [doubt-taken-for-a-deficit](bug-doubt-taken-for-a-deficit.md) |
+| A deficit in a halted market is paid by a market that never jumped | [drift-in-a-halt-drains-cover](bug-drift-in-a-halt-drains-cover.md) |
 | A replaced key could log in again and withdraw | [ended-keys-still-ran](bug-ended-keys-still-ran.md) |
 | Orders that had ended still held labels, showed as open and turned other orders away | [ended-orders-still-counted](bug-ended-orders-still-counted.md) |
 | `enrol` exited 0 although a holder's weight was not the file's | [enrol-ignores-weight](bug-enrol-ignores-weight.md) |
@@ -73,6 +75,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A gateway that started during an outage took the last block for the present | [gateway-started-in-an-outage](bug-gateway-started-in-an-outage.md) |
 | The `Goodbye` after a logout had none of the documented prefixes | [goodbye-prefix](bug-goodbye-prefix.md) |
 | Narrowing a grant made replicas diverge, and a cold start rewrote that block | [grant-cost-diverges](bug-grant-cost-diverges.md) |
+| One bankrupt lot in a halted market can stall the whole venue | [halt-stalls-every-block](bug-halt-stalls-every-block.md) |
 | At a public gateway the `Headers` feed stopped for good after a failover | [headers-feed-at-public-gateways](bug-headers-feed-at-public-gateways.md) |
 | After the upgrade, replicas never fetched what only the archive follower held | [history-only-on-follower](bug-history-only-on-follower.md) |
 | One flipped bit in one primary's log made all seven replicas drop committed batches | [hole-in-a-log](bug-hole-in-a-log.md) |
@@ -113,6 +116,8 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | The page left out recent trades, called a delisted market halted, and kept its first cluster file | [page-trades-and-markets](bug-page-trades-and-markets.md) |
 | After the clock was set back, pages by time left out rows and said that they were complete | [pages-after-set-back](bug-pages-after-set-back.md) |
 | After a gateway's freeze, a sender within its share was throttled | [pause-throttled-a-quiet-sender](bug-pause-throttled-a-quiet-sender.md) |
+| A pledge outlives its loss, and pays for markets where a group is alone | [pledge-outlives-its-loss](bug-pledge-outlives-its-loss.md) |
+| Each paid pledge finds a new quarter of the fund | [pledges-pass-the-quarter](bug-pledges-pass-the-quarter.md) |
 | Market-maker protection did not stop a block's liquidations from filling the maker | [protection-ignored-by-liquidations](bug-protection-ignored-by-liquidations.md) |
 | A proxy in front of a loopback gateway made it public, while the venue trusted it as private | [proxy-before-private-gateway](bug-proxy-before-private-gateway.md) |
 | One `approveAgent` hung the Python SDK's `watch_blocks` for ever | [python-could-not-read-a-block](bug-python-could-not-read-a-block.md) |
@@ -156,6 +161,7 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | `trace` left out the take that filled an order, and said that a quote which traded never ran | [trace-leaves-out-takes](bug-trace-leaves-out-takes.md) |
 | `trace` showed another sender's message that had the same key | [trace-mixed-senders](bug-trace-mixed-senders.md) |
 | One `tid` named different trades in different places | [trade-ids-differed](bug-trade-ids-differed.md) |
+| Damage to a piece's version and the byte after it stops that replica at every start | [two-damaged-bytes-stop-a-replica](bug-two-damaged-bytes-stop-a-replica.md) |
 | A client stayed with two gateways that had no blocks, while a third was well | [two-gateways-with-no-blocks](bug-two-gateways-with-no-blocks.md) |
 | Two owners on opposite sides gain from a jump, at other traders' cost | [two-owners-on-opposite-sides](bug-two-owners-on-opposite-sides.md) |
 | Two Hyperliquid requests shared one order, and both were told that it filled | [two-requests-shared-an-order](bug-two-requests-shared-an-order.md) |
@@ -164,8 +170,10 @@ Each entry says who found the bug, how it showed, its cause, its fix and its tes
 | A snapshot that could not be opened was deleted as damaged | [unreadable-snapshots-deleted](bug-unreadable-snapshots-deleted.md) |
 | After an upgrade, a running Hyperliquid bot's orders were read in a unit 1,000 times larger | [upgrade-changed-a-coins-unit](bug-upgrade-changed-a-coins-unit.md) |
 | Raising the index's version deleted the only list of discarded blocks' fills | [upgrade-deletes-the-index](bug-upgrade-deletes-the-index.md) |
+| An upgrade in a crash misses solvent values that exist, so the fund or the savers pay | [upgrade-gives-up-on-a-chain](bug-upgrade-gives-up-on-a-chain.md) |
 | An upgrade in a crash that had partly come back left a debt to the fund, a bystander or the savers | [upgrade-settles-at-the-wrong-end](bug-upgrade-settles-at-the-wrong-end.md) |
 | An upgrade split the replicas if a grant had been narrowed since some of their last snapshots | [upgrade-splits-on-a-grant](bug-upgrade-splits-on-a-grant.md) |
+| After an upgrade with a doubtful grant, one absent and one pausing replica hold up the other five | [upgrade-waits-on-a-pausing-replica](bug-upgrade-waits-on-a-pausing-replica.md) |
 | `verify` exited 0 on damage and on gaps | [verify-passed-on-damage](bug-verify-passed-on-damage.md) |
 | `verify` failed on a sound node that had reached `discard_beyond_mb` | [verify-while-discarding](bug-verify-while-discarding.md) |
 | One visitor's replays kept a trader's feed from resuming | [visitor-starved-a-feed](bug-visitor-starved-a-feed.md) |
