@@ -13,4 +13,7 @@ is still open is sent as the list has it.
 
 **Cost.** One query for each such order. If that fails, the socket is closed with an error.
 
+The test then failed once in a full run. A query at one height also shows the cancels of the block that is open, and the
+look-up stopped at that height. It now covers the next block too.
+
 **Test.** `test_order_updates_show_an_end_that_comes_while_they_are_set_up`, in `tests/hyperliquid/test_outcomes.py`.

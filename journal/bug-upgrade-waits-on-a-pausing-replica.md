@@ -5,7 +5,7 @@
 **How it showed.** With one replica absent and another paused for 1 s in every 6, five healthy replicas did not trade
 for 45 s. Without the pauses they were ready after 7 s.
 
-**Cause.** Not traced. The replicas wait for each other before one guesses that grant's cost.
+**Cause.** `Doubt::poll` starts its 10 s of patience again whenever the set of replicas that answer changes.
 
 **Fix.** Not fixed.
 

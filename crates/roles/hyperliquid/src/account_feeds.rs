@@ -165,7 +165,8 @@ impl Follower {
         records: &[Record],
     ) -> Result<Vec<(Standing, OrderStatus, UnixMillis)>> {
         let (mut seen, mut ended) = (HashSet::new(), Vec::new());
-        if height > self.gap.last {
+        // Cancels take effect at once, so the open orders also lacked those of the block that was open.
+        if height.number() > self.gap.last.number() + 1 {
             return Ok(ended);
         }
         for record in records {
