@@ -4,7 +4,9 @@
 - **How it showed:** At a gateway that had just restarted, old trades came as new.
 - **Cause:** The SDKs took "now" from a pong, in which a gateway with no block yet says 0, and one that is cut off shows
   an old block.
-- **Fix:** They take it from a gateway that has shown a new block since its hello. `height` waits for one that knows of
-  a block.
-- **Cost:** On a new connection, subscribing waits for one block. With no quorum it waits for the client's patience.
-- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_gets_no_blocks`.
+- **Fix:** They take it from a block that was sealed after the call began, by the gateway's clock. A first fix asked only
+  for a new block since the hello, and another test showed that a gateway which was cut off later passed that. `height`
+  waits for a gateway that knows of a block.
+- **Cost:** Subscribing from now waits for one block. With no quorum it fails after the client's patience.
+- **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up` and
+  `there_is_no_now_while_no_gateway_gets_blocks`.

@@ -6,7 +6,8 @@
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Mutex;
 
-use tidewater_types::{Action, Effect, Key, Outcome, SenderId};
+use tidewater_types::block::OrderRef;
+use tidewater_types::{Action, Effect, Key, Outcome, Rejection, SenderId};
 use tokio::sync::watch;
 
 use crate::Failure;
@@ -48,7 +49,7 @@ pub struct Turn {
 #[derive(Default)]
 pub struct Earlier {
     /// The orders that may rest or be on their way.
-    pub orders: Vec<Key>,
+    pub orders: Vec<OrderRef>,
     held: Vec<watch::Sender<Stage>>,
 }
 
@@ -79,14 +80,28 @@ impl Drop for Earlier {
     }
 }
 
-/// The keys of the sender's own that `action` cancels by name.
-pub fn cancelled(sender: SenderId, action: &Action) -> impl Iterator<Item = Key> {
+/// The orders that the sender's `action` cancels by name. An owner may name its agent's.
+pub fn cancelled(sender: SenderId, action: &Action) -> impl Iterator<Item = OrderRef> {
     let (one, many) = match action {
-        Action::Cancel { order } => (Some(*order), &[][..]),
+        &Action::Cancel { order: key } => (Some(OrderRef { sender, key }), &[][..]),
         Action::CancelMany { orders } => (None, &orders[..]),
         _ => (None, &[][..]),
     };
-    one.into_iter().chain(many.iter().filter(move |name| name.sender == sender).map(|name| name.key))
+    one.into_iter().chain(many.iter().copied())
+}
+
+/// How the sender cancels that order.
+pub fn cancel_of(sender: SenderId, name: OrderRef) -> Action {
+    if name.sender == sender {
+        Action::Cancel { order: name.key }
+    } else {
+        Action::CancelMany { orders: vec![name] }
+    }
+}
+
+/// Whether the order of a cancel with this outcome can no longer rest.
+pub fn is_gone(outcome: &Outcome) -> bool {
+    !matches!(outcome.effect, Effect::Rejected(why) if why != Rejection::OrderGone)
 }
 
 impl Chains {
@@ -132,11 +147,14 @@ impl Chains {
             .take(self.unsettled.len() + 1)
     }
 
-    /// A cancel names these keys. Holds the unsent links of their chains, and says what else to cancel.
-    pub fn cancel(&self, named: impl Iterator<Item = Key>) -> Earlier {
+    /// A cancel names these orders. Holds the unsent links of their chains, and says what else to cancel.
+    pub fn cancel(&self, named: impl Iterator<Item = OrderRef>) -> Earlier {
         let mut earlier = Earlier::default();
-        for key in named.filter(|key| self.unsettled.contains_key(key) || self.failed.contains_key(key)) {
-            earlier.orders.extend(self.live_from(key).into_iter().filter(|&order| order != key));
+        let is_link =
+            |it: &OrderRef| self.unsettled.contains_key(&it.key) || self.failed.contains_key(&it.key);
+        for OrderRef { sender, key } in named.filter(is_link) {
+            let before = self.live_from(key).into_iter().filter(|&order| order != key);
+            earlier.orders.extend(before.map(|key| OrderRef { sender, key }));
             let links = self.back_from(key).filter_map(|(_, link)| Some(&link?.stage));
             earlier.held.extend(links.filter(|stage| advance(stage, Stage::Waiting, Stage::Held)).cloned());
         }

@@ -28,8 +28,6 @@ pub struct Connection {
     /// What senders sign to log in here.
     login_message: Vec<u8>,
     opened: Instant,
-    /// The block that the gateway's hello showed.
-    pub first_height: Height,
     state: Mutex<State>,
     unsent: Notify,
     /// Signalled when the gateway says that it cannot serve.
@@ -116,14 +114,13 @@ impl State {
 }
 
 impl Connection {
-    pub fn new(login_message: Vec<u8>, first_height: Height) -> Arc<Self> {
+    pub fn new(login_message: Vec<u8>) -> Arc<Self> {
         // It goes out with the first request.
         let mut state = State::default();
         append_frame(&mut state.frames, &Request::Explain);
         Arc::new(Self {
             login_message,
             opened: Instant::now(),
-            first_height,
             state: Mutex::new(state),
             unsent: Notify::new(),
             unavailable: Notify::new(),

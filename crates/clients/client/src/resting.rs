@@ -29,7 +29,8 @@ impl Resting {
             return;
         }
         let orders = self.0.entry(sender).or_default();
-        for gone in cancelled(sender, action).chain(action.predecessor().map(|old| old.key())) {
+        let own = cancelled(sender, action).filter(|name| name.sender == sender).map(|name| name.key);
+        for gone in own.chain(action.predecessor().map(|old| old.key())) {
             orders.keys.remove(&gone);
         }
         match (action, effect) {

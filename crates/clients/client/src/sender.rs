@@ -11,7 +11,7 @@ use tidewater_types::{Action, Class, Entry, Key, Outcome, Refusal, SenderId};
 use tokio::task::JoinHandle;
 use tokio::time::Instant;
 
-use crate::chains::cancelled;
+use crate::chains::{cancel_of, cancelled, is_gone};
 use crate::fate::{Explained, Tracker};
 use crate::link::lock;
 use crate::{Client, Failure};
@@ -106,7 +106,7 @@ impl Sender {
             Tracker::start(self.clone(), Entry { sender: self.id(), key, action }, is_resent, turn)
         };
         let tracker = track(key, action, is_resent, turn);
-        let cancel = |&order: &Key| track(self.client.fresh_key(), Action::Cancel { order }, false, None);
+        let cancel = |&name| track(self.client.fresh_key(), cancel_of(self.id(), name), false, None);
         let others: Vec<Tracker> = earlier.orders.iter().map(cancel).collect();
         let task = tokio::spawn(async move {
             let _room = room;
@@ -117,7 +117,9 @@ impl Sender {
                 lock(&shared.chains).settle(key, fate.as_ref().map(|(outcome, _)| outcome));
             }
             // A cancel is not reported as done while an earlier order of its chain may rest.
-            fate.and_then(|done| others.iter().all(Result::is_ok).then_some(done).ok_or(Failure::Unknown))
+            let are_gone =
+                others.iter().all(|other| other.as_ref().is_ok_and(|(outcome, _)| is_gone(outcome)));
+            fate.and_then(|done| are_gone.then_some(done).ok_or(Failure::Unknown))
         });
         Pending { key, task }
     }

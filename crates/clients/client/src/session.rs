@@ -30,7 +30,7 @@ pub async fn run(
     let connection = match hello {
         Reply::Hello { version: PROTOCOL_VERSION, challenge, time, height, .. } => {
             lock(&link.clock).observe(height, time, began.elapsed());
-            Connection::new(login_message(&challenge, certificate), height)
+            Connection::new(login_message(&challenge, certificate))
         }
         Reply::Hello { version, .. } => {
             return Err(io::Error::other(format!("it speaks version {version}, not {PROTOCOL_VERSION}")));

@@ -1,8 +1,8 @@
 //! Streams that carry on from their cursor, at any gateway, with no gap or repeat.
 
-use tidewater_types::Height;
 use tidewater_types::client::{Reply, Request, Topic, Update};
 use tidewater_types::query::QueryError;
+use tidewater_types::{Height, UnixMillis};
 use tokio::time::{Instant, sleep_until};
 
 use crate::backoff::Backoff;
@@ -43,25 +43,25 @@ impl Sender {
         Ok(subscription)
     }
 
-    /// The newest block of a gateway that is seen to get new ones, since one that is cut off shows an old block as its
-    /// newest. If none gets any, the venue stands at the highest that was shown.
+    /// A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an old block as
+    /// its newest, but its clock runs on.
     async fn present_height(&self) -> Result<Height, Error> {
-        let (link, mut highest) = (&self.client().link, Height(0));
+        let link = &self.client().link;
         let asking = async {
-            let mut backoff = Backoff::new();
+            let (mut backoff, mut asked) = (Backoff::new(), UnixMillis::MAX);
             loop {
-                let connection = link.connection(None).await;
-                match connection.ping().await {
-                    Some((height, _)) if height > connection.first_height => return Ok(height),
-                    Some((height, _)) => highest = highest.max(height),
-                    None => {}
+                if let Some((Height(1..), time)) = link.connection(None).await.ping().await {
+                    // The clock may be set back meanwhile.
+                    asked = asked.min(time);
+                    let header = self.header(None).await?;
+                    if header.time >= asked {
+                        return Ok(header.height);
+                    }
                 }
                 backoff.wait().await;
             }
         };
-        link.patiently(asking)
-            .await
-            .or_else(|error| if highest > Height(0) { Ok(highest) } else { Err(error) })
+        link.patiently(asking).await
     }
 }
 

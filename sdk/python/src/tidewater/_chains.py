@@ -10,9 +10,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 from uuid import UUID
 
-from .actions import Action, Cancel, CancelMany
+from .actions import Action, Cancel, CancelMany, OrderName
 from .errors import Failure, FateUnknown
-from .outcomes import Outcome, Placed
+from .outcomes import Outcome, Placed, Rejected
 
 # Links that are remembered after they have failed to replace their order. The oldest are forgotten first.
 _MOST_FAILED = 1 << 16
@@ -41,11 +41,23 @@ class ChainLink:
             self.turn.set()
 
 
-def cancelled(sender: int, action: Action) -> list[UUID]:
-    """The keys of the sender's own that `action` cancels by name."""
+def cancelled(sender: int, action: Action) -> list[OrderName]:
+    """The orders that the sender's `action` cancels by name. An owner may name its agent's."""
     if isinstance(action, CancelMany):
-        return [name.key for name in action.orders if name.sender == sender]
-    return [action.order] if isinstance(action, Cancel) else []
+        return list(action.orders)
+    return [OrderName(sender, action.order)] if isinstance(action, Cancel) else []
+
+
+def cancel_of(sender: int, name: OrderName) -> Action:
+    """How the sender cancels that order."""
+    return Cancel(name.key) if name.sender == sender else CancelMany([name])
+
+
+def is_gone(fate: Outcome | Failure) -> bool:
+    """Whether the order of a cancel with this fate can no longer rest."""
+    if isinstance(fate, Failure):
+        return False
+    return not isinstance(fate.effect, Rejected) or fate.effect.reason == "order_gone"
 
 
 class Chains:
@@ -67,13 +79,13 @@ class Chains:
             if len(self._failed) > _MOST_FAILED:
                 self._failed.popitem(last=False)
 
-    def cancel(self, named: list[UUID]) -> tuple[list[UUID], list[ChainLink]]:
-        """What else to cancel with these keys, and the unsent links that are held until that is done."""
-        orders: list[UUID] = []
+    def cancel(self, named: list[OrderName]) -> tuple[list[OrderName], list[ChainLink]]:
+        """What else to cancel with these orders, and the unsent links that are held until that is done."""
+        orders: list[OrderName] = []
         held: list[ChainLink] = []
-        for key in named:
-            if key in self._unsettled or key in self._failed:
-                orders += [order for order in self._live_from(key) if order != key]
+        for name in named:
+            if (key := name.key) in self._unsettled or key in self._failed:
+                orders += [OrderName(name.sender, order) for order in self._live_from(key) if order != key]
                 for _, link in self._back_from(key):
                     if link and link.is_waiting() and not link.is_held:
                         link.is_held = True

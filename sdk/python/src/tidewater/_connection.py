@@ -36,7 +36,6 @@ class Socket(ClientConnection):
 class Connection:
     def __init__(self, socket: Socket, hello: wire.Hello) -> None:
         self.closed = False
-        self.first_height = hello.height
         self.heard_s = self._read_s = asyncio.get_running_loop().time()
         """When a request was last answered. A feed does not show that the gateway reads."""
         self.newest_outcome = (0, 0.0)

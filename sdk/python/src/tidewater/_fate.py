@@ -13,13 +13,13 @@ from uuid import UUID
 import msgspec
 
 from . import _wire as wire
-from ._chains import ChainLink, Chains, cancelled
+from ._chains import ChainLink, Chains, cancel_of, cancelled, is_gone
 from ._connection import Connection
 from ._link import Link
 from ._reader import Reader
 from ._second_copy import SecondCopy
 from ._time import KEY_FUTURE_MS, KEY_LIFETIME_MS, Backoff, created_ms
-from .actions import Action, Amend, Cancel, CancelAll, Place, Quote, Replace, TrafficClass, traffic_class
+from .actions import Action, Amend, CancelAll, Place, Quote, Replace, TrafficClass, traffic_class
 from .errors import (
     Expired,
     Failure,
@@ -89,7 +89,7 @@ class Tracker:
         self._is_ladder = isinstance(action, Quote)
         old = action.old if isinstance(action, Replace | Amend) else None
         self._cancels = cancelled(reader.id, action)
-        self._removes = [old] if old else self._cancels
+        self._removes = [old] if old else [it.key for it in self._cancels if it.sender == reader.id]
         self._removes_all = isinstance(action, CancelAll) and action == CancelAll()
         self._doubted: tuple[Connection, float] | None = None
         """The gateway that called the last copy in doubt, and when."""
@@ -123,14 +123,15 @@ class Tracker:
         orders, held = self._shared.chains.cancel(self._cancels)
         if not orders and not held:
             return self.fate
-        others = [Tracker(self._link, self._reader, self._shared, self._pauses, Cancel(it)) for it in orders]
+        cancels = (cancel_of(self._reader.id, name) for name in orders)
+        others = [Tracker(self._link, self._reader, self._shared, self._pauses, it) for it in cancels]
         reported: asyncio.Future[Outcome | Failure] = self._loop.create_future()
 
         def report(_all: object) -> None:
             for chain_link in held:
                 chain_link.release()
             # A cancel is not reported as done while an earlier order of its chain may rest.
-            fate, are_gone = self.fate.result(), all(isinstance(it.fate.result(), Outcome) for it in others)
+            fate, are_gone = self.fate.result(), all(is_gone(it.fate.result()) for it in others)
             reported.set_result(fate if are_gone or isinstance(fate, Failure) else FateUnknown(self.key))
 
         asyncio.gather(self.fate, *(other.fate for other in others)).add_done_callback(report)

@@ -1,7 +1,8 @@
 """Queries and subscriptions: all that a sender can read."""
 
 import asyncio
-from typing import TypeVar, Unpack
+import math
+from typing import Any, TypeVar, Unpack
 from uuid import UUID
 
 from . import _wire as wire
@@ -149,25 +150,45 @@ class Reader:
         self, market: str, start: int | None = None
     ) -> Subscription[streams.BookSnapshot | streams.Levels]:
         """A snapshot and then changes, or the changes from block `start`."""
-        return await Subscription.open(self._link, self.id, {"type": "book", "market": market}, start)
+        return await self._watch({"type": "book", "market": market}, start)
 
     async def watch_trades(self, market: str, start: int | None = None) -> Subscription[streams.Trades]:
-        return await Subscription.open(self._link, self.id, {"type": "trades", "market": market}, start)
+        return await self._watch({"type": "trades", "market": market}, start)
 
     async def watch_tickers(self, market: str | None = None) -> Subscription[streams.Tickers]:
         """The tickers of one market or of all, and then those that change."""
-        return await Subscription.open(self._link, self.id, {"type": "tickers", "market": market}, None)
+        return await self._watch({"type": "tickers", "market": market}, None)
 
     async def watch_account(self, account: int, start: int | None = None) -> Subscription[streams.Account]:
         """An account's orders, fills and changes of balance."""
-        return await Subscription.open(self._link, self.id, {"type": "account", "account": account}, start)
+        return await self._watch({"type": "account", "account": account}, start)
 
     async def watch_headers(self, start: int | None = None) -> Subscription[streams.Header]:
-        return await Subscription.open(self._link, self.id, {"type": "headers"}, start)
+        return await self._watch({"type": "headers"}, start)
 
     async def watch_blocks(self, start: int | None = None) -> Subscription[streams.Block]:
         """Every whole block. Operator only."""
-        return await Subscription.open(self._link, self.id, {"type": "blocks"}, start)
+        return await self._watch({"type": "blocks"}, start)
+
+    async def _watch(self, topic: dict[str, Any], start: int | None) -> Subscription[Any]:
+        if start is None and topic["type"] != "book":
+            # "Now" is pinned here: a connection may end before the first update tells us where we are.
+            start = await self._present_height() + 1
+        return await Subscription.open(self._link, self.id, topic, start)
+
+    async def _present_height(self) -> int:
+        """A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an
+        old block as its newest, but its clock runs on."""
+        backoff, asked_ms = Backoff(), math.inf
+        async with self._link.patiently():
+            while True:
+                pong = await (await self._link.connection()).call({"type": "ping"})
+                if isinstance(pong, wire.Pong) and pong.height > 0:
+                    # The clock may be set back meanwhile.
+                    asked_ms = min(asked_ms, pong.time_ms)
+                    if (header := await self.header()).time_ms >= asked_ms:
+                        return header.height
+                await asyncio.sleep(backoff.next_wait_s())
 
     async def _ask(self, kind: str, **fields: object) -> wire.AnswerBody:
         request = {"type": "query", "sender": self.id, "query": {"type": kind, **fields}}

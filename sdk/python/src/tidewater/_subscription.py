@@ -8,28 +8,9 @@ from . import _wire as wire
 from ._connection import Connection, Feed
 from ._link import Link
 from ._time import Backoff
-from .errors import QueryFailed, Unreachable
+from .errors import QueryFailed
 
 U = TypeVar("U")
-
-
-async def _present_height(link: Link) -> int:
-    """The newest block of a gateway that is seen to get new ones, since one that is cut off shows an old
-    block as its newest. If none gets any, the venue stands at the highest that was shown."""
-    backoff, highest = Backoff(), 0
-    try:
-        async with link.patiently():
-            while True:
-                connection = await link.connection()
-                if isinstance(pong := await connection.call({"type": "ping"}), wire.Pong):
-                    if pong.height > connection.first_height:
-                        return pong.height
-                    highest = max(highest, pong.height)
-                await asyncio.sleep(backoff.next_wait_s())
-    except Unreachable:
-        if highest == 0:
-            raise
-        return highest
 
 
 class Subscription(Generic[U]):
@@ -54,9 +35,6 @@ class Subscription(Generic[U]):
     @classmethod
     async def open(cls, link: Link, sender: int, topic: dict[str, Any], start: int | None) -> Self:
         self = cls(link, sender, topic, start)
-        if start is None and not self._is_book:
-            # "Now" is pinned here: a connection may end before the first update tells us where we are.
-            self.cursor = await _present_height(link) + 1
         async with link.patiently():
             self._subscribe(await link.connection(sender))
         return self

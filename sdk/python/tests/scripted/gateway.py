@@ -1,4 +1,5 @@
-"""Gateways whose lines the test writes. They answer logins and pings by themselves."""
+"""Gateways whose lines the test writes. They answer logins, pings and queries of the newest header
+by themselves."""
 
 import asyncio
 import contextlib
@@ -45,13 +46,15 @@ class Peer:
     def __init__(self, gateway: int, socket: ServerConnection) -> None:
         self.gateway, self.socket, self.frozen, self.answers_pings = gateway, socket, False, True
         self.height = HEIGHT
+        self.is_stuck = False
+        """While it is, its newest block is from before this connection."""
         self.requests: asyncio.Queue[Json] = asyncio.Queue()
 
     async def serve(self, ahead_ms: int, crowd: list[str]) -> None:
         def clock() -> Json:
             return {"time_ms": time.time_ns() // 10**6 + ahead_ms, "height": self.height}
 
-        logged_in = False
+        logged_in, cut_ms = False, clock()["time_ms"] - 1
         await self.reply("hello", version=1, challenge="00" * 32, **clock() | {"height": HEIGHT - 1})
         async for request in (request async for message in self.socket for request in json.loads(message)):
             if self.frozen:
@@ -66,6 +69,11 @@ class Peer:
             elif request["type"] == "ping":
                 if self.answers_pings:
                     await self.reply("pong", id=request["id"], **clock())
+            elif request["type"] == "query" and request["query"]["type"] == "header":
+                header = clock() | ({"time_ms": cut_ms} if self.is_stuck else {})
+                header |= dict.fromkeys(("hash", "parent", "body", "state"), "")
+                header |= {"executed": 0, "duplicates": 0}
+                await self.reply("answer", id=request["id"], answer={"type": "header", "header": header})
             elif logged_in:
                 self.requests.put_nowait(request)
 
@@ -96,6 +104,16 @@ class Venue:
         self.crowd: list[str] = []
         """The public keys of senders 6, 7 and so on. Any other is sender 5."""
         self.peers: asyncio.Queue[Peer] = asyncio.Queue()
+
+    async def next_asked(self, peers: list[Peer]) -> Peer:
+        """The next of `peers` to get a request. New connections are added to them."""
+        async with asyncio.timeout(50):
+            while True:
+                while not self.peers.empty():
+                    peers.append(self.peers.get_nowait())
+                if asked := [peer for peer in peers if not peer.requests.empty()]:
+                    return asked[0]
+                await asyncio.sleep(0.001)
 
     async def login_alone(self) -> tuple[Sender, Peer]:
         """With one gateway, which then gets every copy."""

@@ -4,12 +4,17 @@ import asyncio
 from decimal import Decimal
 from pathlib import Path
 
+import pytest
 from gateway import Json, two_gateways
 
 import tidewater as tw
 
 RAN: Json = {"type": "outcome", "outcome": {"height": 101, "effect": {"type": "done"}}}
 REFUSED: Json = {"type": "refused", "error": {"code": "invalid", "message": "no"}}
+AMBIGUOUS: Json = {
+    "type": "outcome",
+    "outcome": {"height": 101, "effect": {"type": "rejected", "reason": "ambiguous", "message": "which?"}},
+}
 IN_DOUBT: Json = {"type": "in_doubt"}
 
 
@@ -28,6 +33,36 @@ async def test_a_replace_never_overtakes_the_order_that_it_replaces(tmp_path: Pa
             for verdict in (IN_DOUBT, RAN):
                 assert (await peer.judge(verdict))["key"] == str(pending.key)
             assert (await pending).height == 101
+
+
+async def test_a_replace_never_overtakes_its_order_at_another_gateway(tmp_path: Path) -> None:
+    async with two_gateways(tmp_path) as venue:
+        sender, first = await venue.login()
+        peers, gateways = [first], set()
+        for pending in await chain_of_three(sender):
+            for verdict in (IN_DOUBT, RAN):
+                peer = await venue.next_asked(peers)
+                assert (await peer.judge(verdict))["key"] == str(pending.key)
+                gateways.add(peer.gateway)
+            assert (await pending).height == 101
+        assert gateways == {0, 1}
+
+
+@pytest.mark.parametrize(("verdict", "expected"), [(RAN, tw.Outcome), (AMBIGUOUS, tw.FateUnknown)])
+async def test_an_owner_that_names_its_agents_link_cancels_the_chain_or_is_not_told_so(
+    tmp_path: Path, verdict: Json, expected: type
+) -> None:
+    async with two_gateways(tmp_path) as venue:
+        (agent, peer), key = await venue.login_alone(), tw.SigningKey.generate()
+        venue.crowd.append(key.public_key)
+        owner = await venue.client.login(key)
+        first, _, third = await chain_of_three(agent)
+        cancel = await owner.submit(tw.CancelMany([tw.actions.OrderName(agent.id, third.key)]))
+        assert (await peer.request("submit"))["key"] == str(first.key)
+        assert (await peer.judge(RAN))["key"] == str(cancel.key)
+        earlier = await asyncio.wait_for(peer.judge(verdict), 50)
+        assert earlier["action"]["orders"] == [{"sender": agent.id, "key": str(first.key)}]
+        assert type(await cancel.fate()) is expected
 
 
 async def test_a_cancel_of_an_unsent_link_cancels_the_one_that_was_sent(tmp_path: Path) -> None:

@@ -71,6 +71,26 @@ async def test_a_key_in_doubt_is_looked_up_and_never_called_refused(
     assert type(await pending.fate()) is expected
 
 
+@pytest.mark.parametrize("last_refusal", [throttled(60_000), refused("invalid")])
+@pytest.mark.parametrize(
+    ("fate", "expected"), [("ran", tw.Outcome), ("never_ran", tw.Expired), ("too_old", tw.FateUnknown)]
+)
+async def test_a_key_in_doubt_is_never_called_refused_by_another_gateway(
+    venue: Venue, last_refusal: Json, fate: str, expected: type
+) -> None:
+    sender, first = await venue.login()
+    pending, peers = await sender.submit(tw.actions.AddAccount()), [first]
+    # Nor does it stop when its caller gives up waiting.
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(pending, 0.01)
+    await first.judge({"type": "in_doubt"})
+    second = await venue.next_asked(peers)
+    await second.judge(last_refusal)
+    for answer in ("unseen", fate):
+        await (await venue.next_asked(peers)).answer_look_up({"type": answer, "outcome": OUTCOME})
+    assert (second.gateway, type(await pending.fate())) == (1, expected)
+
+
 async def test_an_old_key_that_ran_is_checked_against_this_action(venue: Venue) -> None:
     sender, peer = await venue.login()
     pending = await sender.submit(CANCEL, key=UUID(int=(venue.client.now_ms() - 20_000) << 80))
@@ -294,20 +314,25 @@ async def test_connecting_may_be_tried_again(venue: Venue) -> None:
         assert await client.height() == HEIGHT
 
 
-@pytest.mark.parametrize("stuck_at", [0, HEIGHT - 1])
-async def test_now_is_not_taken_from_a_gateway_that_gets_no_blocks(venue: Venue, stuck_at: int) -> None:
+@pytest.mark.parametrize("stuck_at", [0, HEIGHT - 1, HEIGHT])
+async def test_now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up(
+    venue: Venue, stuck_at: int
+) -> None:
     sender, peer = await venue.login()
-    peer.height = stuck_at
-    asyncio.get_running_loop().call_later(0.2, setattr, peer, "height", HEIGHT)
-    assert (await sender.watch_trades("A")).cursor == HEIGHT + 1
+    peer.height, peer.is_stuck = stuck_at, True
+    watching = asyncio.create_task(sender.watch_trades("A"))
+    for height in (HEIGHT + 1, HEIGHT + 9):
+        await asyncio.sleep(0.2)
+        peer.height = height
+    peer.is_stuck = False
+    assert (await watching).cursor == HEIGHT + 10
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: now is a stuck gateway's block")
-async def test_known_issue_now_is_not_taken_from_a_gateway_that_has_got_stuck(venue: Venue) -> None:
-    # It has had one block since its hello, and gets the others only after a cut has healed.
-    sender, peer = await venue.login()
-    asyncio.get_running_loop().call_later(5, setattr, peer, "height", HEIGHT + 9)
-    assert (await sender.watch_trades("A")).cursor == HEIGHT + 10
+async def test_there_is_no_now_while_no_gateway_gets_blocks(venue: Venue) -> None:
+    sender, peer = await venue.login(patience_s=5)
+    peer.is_stuck = True
+    with pytest.raises(tw.Unreachable):
+        await sender.watch_trades("A")
 
 
 async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds(venue: Venue) -> None:

@@ -1,8 +1,13 @@
 //! Orders that replace one another, and the cancels of them.
 
-use tidewater_client::{Failure, Pending, Sender};
+use std::collections::BTreeSet;
+
+use tidewater_client::{Failure, Pending, Sender, SigningKey};
+use tidewater_types::block::OrderRef;
 use tidewater_types::client::Verdict;
-use tidewater_types::{Action, MarketId, Order, Price, Refusal, Side, Size, TimeInForce};
+use tidewater_types::{
+    Action, Effect, MarketId, Order, Outcome, Price, PublicKey, Refusal, Rejection, Side, Size, TimeInForce,
+};
 
 use crate::gateway::Venue;
 use crate::{DONE, RAN};
@@ -37,6 +42,46 @@ async fn a_replace_never_overtakes_the_order_that_it_replaces() {
             assert_eq!(peer.judge(verdict).await.key, pending.key());
         }
         assert_eq!(pending.await, Ok(DONE));
+    }
+}
+
+#[tokio::test]
+async fn a_replace_never_overtakes_its_order_at_another_gateway() {
+    let mut venue = Venue::new(0).await;
+    let (sender, first) = venue.login().await;
+    let (mut peers, mut gateways) = (vec![first], BTreeSet::new());
+    for pending in chain_of_three(&sender).await {
+        for verdict in [Verdict::InDoubt, RAN] {
+            let (gateway, entry) = venue.judge_at_any(&mut peers, verdict).await;
+            assert_eq!(entry.key, pending.key());
+            gateways.insert(gateway);
+        }
+        assert_eq!(pending.await, Ok(DONE));
+    }
+    assert_eq!(gateways.len(), 2);
+}
+
+#[tokio::test]
+async fn an_owner_that_names_its_agents_link_cancels_the_chain_or_is_not_told_so() {
+    let ambiguous = Outcome { effect: Effect::Rejected(Rejection::Ambiguous), ..DONE };
+    for (outcome, expected) in [(DONE, Ok(DONE)), (ambiguous, Err(Failure::Unknown))] {
+        let mut venue = Venue::of(1, 0).await;
+        let ((agent, mut peer), key) = (venue.login().await, SigningKey::from_bytes(&[2; 32]));
+        venue.crowd.lock().unwrap().push(PublicKey(key.verifying_key().to_bytes()));
+        let owner = agent.client().login(key).await.unwrap();
+        let [first, _, third] = chain_of_three(&agent).await;
+        let naming = |it: &Pending| Action::CancelMany {
+            orders: vec![OrderRef { sender: agent.id(), key: it.key() }],
+        };
+        let cancel = owner.submit(naming(&third)).await;
+        assert_eq!(peer.copy().await.1.key, first.key());
+        assert_eq!(peer.judge(RAN).await.key, cancel.key());
+        let earlier = tokio::select! {
+            biased;
+            entry = peer.judge(Verdict::Outcome { outcome, duplicate: false }) => Some(entry.action),
+            () = tokio::time::sleep(crate::feeds::FOR_EVER) => None,
+        };
+        assert_eq!((earlier, cancel.await), (Some(naming(&first)), expected));
     }
 }
 

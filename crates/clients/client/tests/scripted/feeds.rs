@@ -3,6 +3,7 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use tidewater_client::Error;
 use tidewater_types::Height;
 use tidewater_types::client::Reply;
 use tidewater_types::query::QueryError;
@@ -15,31 +16,30 @@ use crate::{CANCEL, TRADES, feed, subscribed};
 pub const FOR_EVER: Duration = Duration::from_secs(50);
 
 #[tokio::test]
-async fn now_is_not_taken_from_a_gateway_that_gets_no_blocks() {
-    for stuck_at in [0, HEIGHT.0 - 1] {
+async fn now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up() {
+    for stuck_at in [0, HEIGHT.0 - 1, HEIGHT.0] {
         let (sender, peer) = Venue::new(0).await.login().await;
         peer.height.store(stuck_at, Relaxed);
-        let learning = async {
-            tokio::time::sleep(Duration::from_millis(200)).await;
-            peer.height.store(HEIGHT.0, Relaxed);
+        peer.is_stuck.store(true, Relaxed);
+        let healing = async {
+            for height in [HEIGHT.0 + 1, HEIGHT.0 + 9] {
+                tokio::time::sleep(Duration::from_millis(200)).await;
+                peer.height.store(height, Relaxed);
+            }
+            peer.is_stuck.store(false, Relaxed);
         };
-        let (trades, ()) = tokio::join!(sender.subscribe(TRADES, None), learning);
-        assert_eq!(trades.unwrap().cursor(), Some(Height(HEIGHT.0 + 1)));
+        let (trades, ()) = tokio::join!(sender.subscribe(TRADES, None), healing);
+        assert_eq!(trades.unwrap().cursor(), Some(Height(HEIGHT.0 + 10)));
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "known issue: now is a stuck gateway's block")]
-async fn known_issue_now_is_not_taken_from_a_gateway_that_has_got_stuck() {
-    // It has had one block since its hello, and gets the others only after a cut has healed.
-    let (sender, peer) = Venue::new(0).await.login().await;
-    let height = peer.height.clone();
-    tokio::spawn(async move {
-        tokio::time::sleep(Duration::from_secs(5)).await;
-        height.store(HEIGHT.0 + 9, Relaxed);
-    });
-    let cursor = sender.subscribe(TRADES, None).await.unwrap().cursor();
-    assert_eq!(cursor, Some(Height(HEIGHT.0 + 10)), "known issue: now is a stuck gateway's block");
+async fn there_is_no_now_while_no_gateway_gets_blocks() {
+    let mut venue = Venue::new(0).await;
+    venue.options.patience = Duration::from_secs(5);
+    let (sender, peer) = venue.login().await;
+    peer.is_stuck.store(true, Relaxed);
+    assert!(matches!(sender.subscribe(TRADES, None).await, Err(Error::Unreachable(_))));
 }
 
 #[tokio::test]

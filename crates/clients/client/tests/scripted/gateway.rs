@@ -1,12 +1,15 @@
-//! A gateway whose lines the test writes. It answers logins and pings by itself.
+//! A gateway whose lines the test writes. It answers logins, pings and queries of the newest header by itself.
 
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
+use std::task::Poll;
 use std::time::{Duration, SystemTime};
 
 use rustls::pki_types::PrivateKeyDer;
 use tidewater_client::{Client, Endpoint, Options, Sender, SigningKey};
+use tidewater_types::block::BlockHeader;
 use tidewater_types::client::{PROTOCOL_VERSION, Reply, Request, Verdict, append_frame};
+use tidewater_types::query::{Answer, Query};
 use tidewater_types::venue::Identity;
 use tidewater_types::{Entry, GatewayId, Height, HolderId, PublicKey, SenderId, UnixMillis};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -34,6 +37,8 @@ pub struct Peer {
     pongs: Arc<AtomicBool>,
     /// What its pongs say.
     pub height: Arc<AtomicU64>,
+    /// While it is set, its newest block is from before this connection.
+    pub is_stuck: Arc<AtomicBool>,
     /// How long it takes between the bytes that it writes, in milliseconds.
     pub byte_ms: Arc<AtomicU64>,
 }
@@ -101,6 +106,32 @@ impl Venue {
     pub async fn accept(&mut self) -> Peer {
         self.connections.recv().await.unwrap()
     }
+
+    /// The next request at any of `peers`, to which new connections are added, and the one that got it.
+    pub async fn request_at_any<'a>(&mut self, peers: &'a mut Vec<Peer>) -> (&'a Peer, Request) {
+        let (at, request) = std::future::poll_fn(|context| {
+            while let Poll::Ready(Some(peer)) = self.connections.poll_recv(context) {
+                peers.push(peer);
+            }
+            for (at, peer) in peers.iter_mut().enumerate() {
+                if let Poll::Ready(Some(request)) = peer.requests.poll_recv(context) {
+                    return Poll::Ready((at, request));
+                }
+            }
+            Poll::Pending
+        })
+        .await;
+        (&peers[at], request)
+    }
+
+    /// As [`Peer::judge`], at any gateway. It also says which.
+    pub async fn judge_at_any(&mut self, peers: &mut Vec<Peer>, verdict: Verdict) -> (usize, Entry) {
+        let (peer, Request::Submit { id, entry }) = self.request_at_any(peers).await else {
+            panic!("no copy")
+        };
+        peer.reply(Reply::Copy { id, arrived: HEIGHT, verdict });
+        (peer.gateway, entry)
+    }
 }
 
 impl Peer {
@@ -141,6 +172,8 @@ impl Peer {
         });
         let pongs = Arc::new(AtomicBool::new(true));
         let ponging = pongs.clone();
+        let is_stuck = Arc::new(AtomicBool::new(false));
+        let (stuck, cut_at) = (is_stuck.clone(), now() - 1);
         let reader = tasks.spawn(async move {
             let mut logged_in = false;
             loop {
@@ -161,6 +194,12 @@ impl Peer {
                     Request::Ping { id } => automatic
                         .send(Reply::Pong { id, time: now(), height: Height(shown.load(Relaxed)) })
                         .ok()?,
+                    Request::Query { id, query: Query::Header { height: None }, .. } => {
+                        let time = if stuck.load(Relaxed) { cut_at } else { now() };
+                        let header =
+                            BlockHeader { height: Height(shown.load(Relaxed)), time, ..Default::default() };
+                        automatic.send(Reply::Answer { id, answer: Answer::Header(header) }).ok()?
+                    }
                     Request::Extend | Request::Explain => {}
                     request => {
                         assert!(logged_in, "{request:?} came before a login");
@@ -169,7 +208,7 @@ impl Peer {
                 }
             }
         });
-        Self { gateway, requests, replies, tasks, reader, pongs, height, byte_ms }
+        Self { gateway, requests, replies, tasks, reader, pongs, height, is_stuck, byte_ms }
     }
 
     pub fn ignore_pings(&self) {

@@ -3,8 +3,9 @@
 use std::time::Duration;
 
 use tidewater_client::{Failure, Sender};
-use tidewater_types::client::{Reply, Topic, Verdict};
-use tidewater_types::{AccountId, Action, Effect, MarketId, Money, Outcome, Size};
+use tidewater_types::client::{Reply, Request, Topic, Verdict};
+use tidewater_types::query::Answer;
+use tidewater_types::{AccountId, Action, Effect, Fate, MarketId, Money, Outcome, Refusal, Size};
 
 use crate::gateway::{HEIGHT, Peer, Venue};
 use crate::{CANCEL, DONE, RAN, feed, subscribed, throttled};
@@ -85,6 +86,29 @@ async fn a_copy_in_doubt_is_followed_by_one_at_another_gateway() {
     assert_eq!(pending.await, Ok(DONE));
     // The first is left, and so can be dialled as the spare.
     assert_eq!(venue.accept().await.gateway, 0);
+}
+
+#[tokio::test]
+async fn a_key_in_doubt_is_never_called_refused_by_another_gateway() {
+    let ran = Fate::Ran { content: OTHER.fingerprint(), outcome: DONE };
+    for (fate, expected) in
+        [(ran, Ok(DONE)), (Fate::NeverRan, Err(Failure::Expired)), (Fate::TooOld, Err(Failure::Unknown))]
+    {
+        for refusal in [throttled(60_000), Refusal::Invalid("no".into())] {
+            let mut venue = Venue::new(0).await;
+            let (sender, first) = venue.login().await;
+            let (pending, mut peers) = (sender.submit(OTHER).await, vec![first]);
+            assert_eq!(venue.judge_at_any(&mut peers, Verdict::InDoubt).await.0, 0);
+            assert_eq!(venue.judge_at_any(&mut peers, Verdict::Refused(refusal)).await.0, 1);
+            for fate in [Fate::Unseen, fate] {
+                let (peer, Request::Query { id, .. }) = venue.request_at_any(&mut peers).await else {
+                    panic!("no look-up")
+                };
+                peer.reply(Reply::Answer { id, answer: Answer::Fate(fate) });
+            }
+            assert_eq!(pending.await, expected);
+        }
+    }
 }
 
 #[tokio::test]
