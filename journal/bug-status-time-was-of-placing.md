@@ -7,9 +7,10 @@
 
 **Cause.** The index kept no time for a change, and orders were chosen by their placing.
 
-**Fix.** The time is that of the last change, and the orders of recent fills are added. An old order that was cancelled
-is still left out.
+**Fix.** The time is that of the last change. The index lists the blocks in which an account's resting orders changed, and
+older orders that are named there are added.
 
-**Cost.** A look-up for each order that is added.
+**Cost.** A look-up for each order that is added, and 8 bytes of index for each account and block with a change.
 
-**Test.** `test_an_old_order_that_has_just_filled_is_in_the_history`, in `tests/hyperliquid/test_history.py`.
+**Test.** `test_an_old_order_that_has_just_filled_is_in_the_history` and
+`test_an_old_order_that_has_just_been_cancelled_is_in_the_history`, in `tests/hyperliquid/test_history.py`.

@@ -66,8 +66,7 @@ def test_an_old_order_that_has_just_filled_is_in_the_history(link: Link, other: 
     assert [it["order"]["oid"] for it in link.info.historical_orders(link.address) if it["status"] == "filled"] == [oid]
 
 
-@pytest.mark.xfail(strict=True, reason="known issue: the history is indexed by when an order was placed")
-def test_known_issue_an_old_order_that_has_just_been_cancelled_is_in_the_history(link: Link) -> None:
+def test_an_old_order_that_has_just_been_cancelled_is_in_the_history(link: Link) -> None:
     oid = link.rest(True, 0.001, 49_000)
     rest_many(link, 3_001, 48_000)
     link.exchange.cancel("BTC", oid)

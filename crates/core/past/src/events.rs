@@ -2,12 +2,13 @@
 
 use std::io;
 
+use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::balance::{BalanceChange, Cause, FillKind};
 use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size, UnixMillis};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
@@ -28,7 +29,7 @@ pub enum Event {
 }
 
 /// An order as it ran.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserialize)]
 pub struct Placed {
     /// An amendment may be `Lapsed` here, and yet be complete with what it inherited. No record says how much that is.
     pub order: PastOrder,
@@ -36,6 +37,7 @@ pub struct Placed {
     pub label: Option<Label>,
     /// The key of the order that it amends.
     pub amends: Option<Key>,
+    pub deadline: Option<UnixMillis>,
 }
 
 impl Event {
@@ -89,7 +91,7 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 let order = PastOrder { name, order, filled: Size(0), status };
                 emit(
                     order.order.account,
-                    Event::Placed(Placed { order, resting, label: None, amends: None }),
+                    Event::Placed(Placed { order, resting, label: None, amends: None, deadline: None }),
                 );
             }
             Record::Sweep(sweep) if sweep.pending > 0 => emit(Party::HIDDEN.account, Event::Swept(sweep)),
@@ -143,5 +145,6 @@ fn of_message(
     };
     let amends = action.predecessor().filter(|it| matches!(it, Predecessor::Amend(_))).map(Predecessor::key);
     let order = PastOrder { name: OrderRef { sender, key }, order, filled, status };
-    Some(Event::Placed(Placed { order, resting, label, amends }))
+    let deadline = action.placement().and_then(|placement| placement.deadline);
+    Some(Event::Placed(Placed { order, resting, label, amends, deadline }))
 }

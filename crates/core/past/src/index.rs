@@ -14,6 +14,7 @@ use crate::candles::Candles;
 use crate::changes::{self, Change, Moment};
 use crate::clock::Clock;
 use crate::lists::{List, Lists, spot};
+use crate::order_events::Concerned;
 use crate::{Event, Store, events, orders, sweeps};
 
 /// The rows in memory go to the store at this size, or after this many blocks. A restart files them again.
@@ -60,6 +61,7 @@ pub struct Index {
     flush_bytes: usize,
     /// The lists of blocks that have the one that is being filed.
     listed: foldhash::HashSet<List>,
+    concerned: Concerned,
 }
 
 impl Index {
@@ -73,6 +75,7 @@ impl Index {
             retry_from: 0,
             flush_bytes: FLUSH_BYTES,
             listed: Default::default(),
+            concerned: Concerned::default(),
         }
     }
 
@@ -189,6 +192,7 @@ impl Index {
         let mut forced = None;
         let filed = events(block, |account, Row { cursor, time, item }| {
             let spot = spot(cursor);
+            self.concerned.note(lists, number, account, item);
             match item {
                 Event::Fill(item) => {
                     lists.push(List::Fills(account), spot, &Row { cursor, time, item });
@@ -261,6 +265,7 @@ impl Index {
                 }
             }
         });
+        self.concerned.finish(lists, block);
         if let Err(error) = filed {
             tracing::error!(%height, %error, "a block's records cannot all be read");
         }

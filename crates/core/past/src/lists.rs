@@ -26,6 +26,10 @@ pub enum List {
     Transfers(AccountId),
     /// The blocks in which the account placed orders.
     Placings(AccountId),
+    /// The blocks in which its resting orders filled, were cut or ended.
+    Changings(AccountId),
+    /// All that became of its orders in the blocks that concern a link's order on it.
+    Copied(AccountId),
     /// What became of the account's resting orders whose keys were made in one period, soon after it.
     OrderChanges(AccountId, u32),
     /// And what became of them later.
@@ -96,6 +100,8 @@ impl List {
             Self::Placings(account) => (1, of(account)),
             Self::SlotChanges(account, slot) => (2, of(account) | u64::from(slot)),
             Self::Trades(market) => (3, market.0.into()),
+            Self::Changings(account) => (4, of(account)),
+            Self::Copied(account) => (5, of(account)),
             Self::Clock => (BULKY_BELOW, 0),
             Self::Progress => (17, 0),
             Self::Withdrawals => (18, 0),

@@ -1,17 +1,20 @@
 //! Pages of orders. Orders are most of the traffic, so the index holds little of them: the blocks in which an
-//! account placed some, and their later changes. The orders themselves are read from those blocks.
+//! account placed some, and their later changes. The orders themselves are read from those blocks, or from
+//! the index's [copy](crate::order_events) of one that has been discarded.
 
+use tidewater_types::block::OrderRef;
 use tidewater_types::label::Label;
 use tidewater_types::query::QueryError;
 use tidewater_types::query::past::{OrderState, OrderStatus, Page, Row, Which};
-use tidewater_types::{AccountId, SenderId, codec};
+use tidewater_types::{AccountId, Height, SenderId, codec};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::changes::Changes;
 use crate::lists::{EVERYWHERE, List, spot};
+use crate::order_events::{OrderEvent, order_events};
 use crate::pages::Failure;
 use crate::reach::Reach;
-use crate::{Blocks, Event, Index, Placed, events, sweeps};
+use crate::{Blocks, Index, Placed, sweeps};
 
 /// A page that has a row ends after reading this much.
 const PAGE_BLOCKS: usize = 8;
@@ -44,7 +47,15 @@ impl Index {
             // An order's status may have changed in any later block.
             return Err(QueryError::Unavailable.into());
         }
-        let Page { rows, more, incomplete } = self.placings(blocks, account, which, reach)?;
+        let list = match which {
+            Which::Labelled { sender, label } => label_list(account, sender, label),
+            Which::All | Which::Named(_) => List::Placings(account),
+        };
+        let wanted = |event| match event {
+            OrderEvent::Placed(placed) if is_among(which, &placed) => Some(placed),
+            _ => None,
+        };
+        let Page { rows, more, incomplete } = self.read_listed(blocks, (account, list), reach, wanted)?;
         let mut changes = Changes::new(&self.lists, account);
         let mut rows: Vec<_> = rows.into_iter().map(|row| changes.state(row)).collect::<Result<_, _>>()?;
         sweeps::end_dead(&self.lists, account, &mut rows)?;
@@ -58,18 +69,42 @@ impl Index {
         Ok(Page { more, incomplete, ..page })
     }
 
-    /// A page of orders as they ran. It is `incomplete` if a block has been discarded since it was filed.
-    fn placings(
+    pub(crate) fn order_changes(
         &self,
         blocks: &dyn Blocks,
         account: AccountId,
-        which: Which,
         reach: &Reach,
-    ) -> Result<Page<Placed>, Failure> {
-        let list = match which {
-            Which::Labelled { sender, label } => label_list(account, sender, label),
-            Which::All | Which::Named(_) => List::Placings(account),
-        };
+    ) -> Result<Page<OrderRef>, Failure> {
+        let wanted = |event| if let OrderEvent::Changed(name) = event { Some(name) } else { None };
+        let read = self.read_listed(blocks, (account, List::Changings(account)), reach, wanted)?;
+        let page = self.page(reach, read.rows)?;
+        Ok(Page { more: read.more || page.more, incomplete: read.incomplete || page.incomplete, ..page })
+    }
+
+    /// The block in which this order ran, if the index has a copy of it.
+    pub fn block_of_copied(
+        &mut self,
+        blocks: &dyn Blocks,
+        account: AccountId,
+        name: OrderRef,
+    ) -> Result<Option<Height>, QueryError> {
+        self.serve(blocks, |index| {
+            let spots = index.lifetime_of(blocks, name.key)?.0.spots;
+            let rows = index.lists.rows_across(List::Copied(account), &spots, false, usize::MAX)?;
+            let is_its = |row: &Row<_>| matches!(row.item, OrderEvent::Placed(it) if it.order.name == name);
+            Ok(rows.into_iter().find(is_its).map(|row| row.cursor.height))
+        })
+    }
+
+    /// A page of what is `wanted` of the account's in the blocks that `list` names. It is `incomplete` if one has been
+    /// discarded since it was filed, and was not copied.
+    fn read_listed<T>(
+        &self,
+        blocks: &dyn Blocks,
+        (account, list): (AccountId, List),
+        reach: &Reach,
+        wanted: impl Fn(OrderEvent) -> Option<T>,
+    ) -> Result<Page<T>, Failure> {
         let mut page = Page { rows: Vec::new(), more: false, incomplete: false };
         let (mut unread, mut count, mut bytes) = (EVERYWHERE, 0, 0);
         'page: loop {
@@ -91,27 +126,38 @@ impl Index {
                 } else {
                     unread.start = unread.start.max((number + 1, 0));
                 }
-                let block = match blocks.block(number) {
-                    Err(QueryError::TooOld) => {
-                        // The oldest blocks are discarded first, and there may be very many.
-                        let oldest = blocks.first_from(1).unwrap_or(0);
-                        (page.incomplete, unread.start) = (true, unread.start.max((oldest, 0)));
-                        continue 'page;
-                    }
-                    block => block?,
-                };
                 let first = page.rows.len();
-                (count, bytes) = (count + 1, bytes + block.body.len());
-                let found = events(&block, |of, Row { cursor, time, item }| {
-                    if let Event::Placed(item) = item
-                        && of == account
-                        && is_among(which, &item)
+                let mut take = |Row { cursor, time, item }| {
+                    if let Some(item) = wanted(item)
                         && reach.spots.iter().any(|spots| spots.contains(&spot(cursor)))
                     {
                         page.rows.push(Row { cursor, time, item });
                     }
-                });
-                found.map_err(|_| QueryError::Unavailable)?;
+                };
+                match blocks.block(number) {
+                    Err(QueryError::TooOld) => {
+                        let whole = (number, 0)..(number + 1, 0);
+                        let copied = self.lists.rows(List::Copied(account), &whole, false, usize::MAX)?;
+                        if copied.is_empty() {
+                            // The oldest blocks are discarded first, and there may be very many.
+                            let oldest = blocks.first_from(1).unwrap_or(0);
+                            (page.incomplete, unread.start) = (true, unread.start.max((oldest, 0)));
+                            continue 'page;
+                        }
+                        copied.into_iter().for_each(take);
+                    }
+                    block => {
+                        let block = block?;
+                        bytes += block.body.len();
+                        let found = order_events(&block, |of, row| {
+                            if of == account {
+                                take(row);
+                            }
+                        });
+                        found.map_err(|_| QueryError::Unavailable)?;
+                    }
+                }
+                count += 1;
                 if reach.newest_first {
                     page.rows[first..].reverse();
                 }

@@ -57,6 +57,9 @@ impl Index {
             PastQuery::OrderStates { account, which, span } => index
                 .orders(blocks, account, which, &index.reach_of(blocks, account, span)?)
                 .map(PastAnswer::OrderStates),
+            PastQuery::OrderChanges { account, span } => index
+                .order_changes(blocks, account, &index.reach_of(blocks, account, span)?)
+                .map(PastAnswer::OrderNames),
             PastQuery::OperatorBlocks { span } => {
                 let reach = index.reach(blocks, span)?;
                 index.page(&reach, index.rows(List::Operator, &reach)?).map(PastAnswer::Blocks)
@@ -158,9 +161,9 @@ impl Index {
         Ok(Page { rows, more, incomplete: self.progress.holes.iter().any(|&hole| reach.touches(hole)) })
     }
 
-    /// Those of its lifetime, and one more at each end: the block that was open at the deadline is sealed after it,
-    /// and the block that sets the clock back has the new time.
-    fn blocks_of_key(&self, blocks: &dyn Blocks, key: Key) -> Result<Page<()>, Failure> {
+    /// The blocks of its lifetime, and one more at each end: the block that was open at the deadline is sealed after it,
+    /// and the block that sets the clock back has the new time. It also says whether more are to come.
+    pub(crate) fn lifetime_of(&self, blocks: &dyn Blocks, key: Key) -> Result<(Reach, bool), Failure> {
         let (since, until) = (Some(key.created().saturating_sub(KEY_FUTURE_MS)), Some(key.deadline() + 1));
         let mut reach = self.reach(blocks, Span { since, until, newest_first: true, ..Span::default() })?;
         let more = reach.spots.last().is_some_and(|spots| spots.end > (self.last(), 0));
@@ -169,6 +172,11 @@ impl Index {
             *spots = from.max((spots.start.0 - 1, 0))..(spots.end.0 + 1, 0);
             from = spots.end;
         }
+        Ok((reach, more))
+    }
+
+    fn blocks_of_key(&self, blocks: &dyn Blocks, key: Key) -> Result<Page<()>, Failure> {
+        let (reach, more) = self.lifetime_of(blocks, key)?;
         let rows = self.lists.rows_across(List::Clock, &reach.spots, false, usize::MAX)?;
         let overlaps = |&(start, end): &(u64, u64)| {
             reach.spots.iter().any(|spots| spots.start < (end, 0) && (start, 0) < spots.end)

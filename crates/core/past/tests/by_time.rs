@@ -25,6 +25,8 @@ const STEP: u64 = 7_000;
 struct Chain {
     headers: Vec<BlockHeader>,
     lost: Range<u64>,
+    /// The blocks whose orders are a link's.
+    linked: Range<u64>,
 }
 
 impl Chain {
@@ -37,7 +39,7 @@ impl Chain {
                 headers.push(BlockHeader { height, time, ..BlockHeader::default() });
             }
         }
-        Self { headers, lost: 0..0 }
+        Self { headers, ..Self::default() }
     }
 
     /// A day ahead and back, a few seconds back, back before its birth, and on past the wrong times.
@@ -91,7 +93,8 @@ impl Blocks for Chain {
             return Err(QueryError::TooOld);
         }
         let (header, size, price) = (self.headers[number as usize - 1], Size(1), price(number));
-        let (sender, key) = (SenderId(2), Key::new(header.time, number.into()));
+        let tail = if self.linked.contains(&number) { 1 << 63 } else { number.into() };
+        let (sender, key) = (SenderId(2), Key::new(header.time, tail));
         let taker = Party { account: ACCOUNT, order: Some(OrderRef { sender, key }), fee: Money(0) };
         let maker = Party { account: AccountId(1), ..taker };
         let order = Order {
@@ -287,6 +290,29 @@ fn orders_whose_blocks_were_discarded_leave_the_rest_and_a_mark() {
         kept.retain(|height| !lost.contains(&height.number()));
         chain.lost = lost;
         assert_eq!(read(&mut index, &chain, 1, Span { newest_first, ..Span::default() }), (kept, true));
+    }
+}
+
+#[test]
+fn a_links_orders_and_their_changes_outlast_their_blocks() {
+    for (linked, incomplete) in [(1..101, false), (30..101, true)] {
+        let mut chain = Chain { linked: linked.clone(), ..Chain::of(&[(START, 100)]) };
+        let (mut index, span) = (chain.index(), Span { newest_first: true, ..Span::default() });
+        chain.lost = 1..60;
+        let kept: Vec<_> = linked.clone().map(Height).collect();
+        assert_eq!(read(&mut index, &chain, 1, span), (kept, incomplete));
+
+        for number in [20, 40] {
+            let key = Key::new(chain.headers[number as usize - 1].time, 1 << 63);
+            let (name, height) = (OrderRef { sender: SenderId(2), key }, Height(number));
+            let is_kept = linked.contains(&number);
+            assert_eq!(index.block_of_copied(&chain, ACCOUNT, name), Ok(is_kept.then_some(height)));
+            let span = Span { since: Some(key.created()), until: Some(key.created() + 1), ..span };
+            let answer = index.answer(&chain, PastQuery::OrderChanges { account: AccountId(1), span });
+            let Ok(PastAnswer::OrderNames(page)) = answer else { panic!("got {answer:?}") };
+            let names: Vec<_> = page.rows.iter().map(|row| row.item).collect();
+            assert_eq!((names, page.incomplete), (Vec::from_iter(is_kept.then_some(name)), !is_kept));
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 use borsh::{BorshDeserialize, BorshSerialize};
 
 use crate::label::Label;
-use crate::{PublicKey, UnixMillis};
+use crate::{Key, PublicKey, UnixMillis};
 
 /// The signers that a link may have. One that has ended counts until the deadline of the message that set it.
 pub const MAX_SIGNERS: usize = 16;
@@ -25,6 +25,14 @@ impl PublicKey {
     #[inline]
     pub fn is_link(&self) -> bool {
         self.0.starts_with(&PREFIX)
+    }
+}
+
+impl Key {
+    /// Whether it has the form that a link's orders have: a UUID that ends in zeros, so that a short number can name it.
+    #[inline]
+    pub fn is_of_link_order(self) -> bool {
+        self.as_u128() as u64 == 1 << 63
     }
 }
 

@@ -30,6 +30,10 @@ fn is_quote(name: OrderRef) -> bool {
     QuoteSlot::of(name.key).is_some()
 }
 
+fn not_kept() -> Failure {
+    Failure::new(StatusCode::GONE, "some of these orders may be in history that is not kept")
+}
+
 impl Account {
     async fn orders(&self, which: Which, span: Span) -> Result<Page<OrderState>> {
         let page_of = |answer| if let PastAnswer::OrderStates(page) = answer { Some(page) } else { None };
@@ -95,8 +99,11 @@ impl Account {
     }
 
     async fn own_order(&self, key: Key) -> Result<Option<OrderState>> {
-        if self.link.channel.outcome_of(key).await?.is_none() {
-            return Ok(None);
+        match self.link.channel.outcome_of(key).await {
+            Ok(None) => return Ok(None),
+            // The index keeps a link's orders for longer than its keys are kept.
+            Err(failure) if failure.status != StatusCode::GONE => return Err(failure),
+            _ => {}
         }
         self.link.channel.sealed().await?;
         self.order(OrderRef { sender: self.sender(), key }).await
@@ -142,15 +149,25 @@ impl Account {
         Ok(json!({ "status": "order", "order": self.update(&coins, &found)? }))
     }
 
-    /// The orders that were placed before all of `newest`, and have filled since the first of those.
-    async fn filled_since(&self, newest: &[Row<OrderState>]) -> Result<Vec<OrderState>> {
+    /// The orders that were placed before all of `newest`, and have changed since the first of those.
+    async fn changed_since(&self, newest: &[Row<OrderState>]) -> Result<Vec<OrderState>> {
         let Some(first) = newest.last() else { return Ok(Vec::new()) };
         let mut known: BTreeSet<_> = newest.iter().map(|row| row.item.order.name).collect();
-        let fills = self.recent_fills().await?.rows.into_iter().take_while(|row| row.cursor > first.cursor);
-        let names: Vec<_> = fills
-            .filter_map(|row| row.item.order)
-            .filter(|&name| !is_quote(name) && known.insert(name))
-            .collect();
+        let page_of = |answer| if let PastAnswer::OrderNames(page) = answer { Some(page) } else { None };
+        let read =
+            |span| self.link.channel.past(PastQuery::OrderChanges { account: self.id(), span }, page_of);
+        let mut names = Vec::new();
+        let enough = |rows: &mut Vec<Row<OrderRef>>| {
+            names.extend(
+                rows.iter().map(|row| row.item).filter(|&name| !is_quote(name) && known.insert(name)),
+            );
+            rows.clear();
+            names.len() >= MOST_SHOWN
+        };
+        if pages(Span { since: Some(first.time), ..newest_first() }, read, enough).await?.incomplete {
+            return Err(not_kept());
+        }
+        names.truncate(MOST_SHOWN);
         let found = stream::iter(names).map(|name| self.order(name)).buffered(QUERIES_AT_ONCE);
         Ok(found.try_collect::<Vec<_>>().await?.into_iter().flatten().collect())
     }
@@ -162,12 +179,9 @@ impl Account {
             pages(newest_first(), |span| self.orders(Which::All, span), |rows| rows.len() >= MOST_SHOWN)
                 .await?;
         if page.incomplete && page.rows.len() < MOST_SHOWN {
-            return Err(Failure::new(
-                StatusCode::GONE,
-                "some of these orders may be in history that is not kept",
-            ));
+            return Err(not_kept());
         }
-        let mut orders = if page.more { self.filled_since(&page.rows).await? } else { Vec::new() };
+        let mut orders = if page.more { self.changed_since(&page.rows).await? } else { Vec::new() };
         orders.splice(..0, page.rows.into_iter().map(|row| row.item));
         orders.sort_by_key(|it| std::cmp::Reverse(it.changed));
         let coins = self.coins(orders.iter().map(|it| it.order.order.market)).await?;
@@ -179,7 +193,7 @@ impl Account {
 }
 
 pub fn shown(
-    OrderState { order: past, label, unfilled, changed }: OrderState,
+    OrderState { order: past, label, unfilled, changed, .. }: OrderState,
 ) -> (Standing, OrderStatus, UnixMillis) {
     (Standing::of(past.name, &past.order, label).with(past.filled, unfilled), past.status, changed)
 }

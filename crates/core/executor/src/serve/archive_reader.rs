@@ -297,7 +297,7 @@ fn answer(
                 Fate::Ran { outcome, .. } if outcome.height <= view.newest().height => Some(outcome.height),
                 Fate::Ran { .. } | Fate::Committed { .. } => return Err(QueryError::Busy),
                 Fate::Unseen | Fate::NeverRan => None,
-                Fate::TooOld => return Err(QueryError::TooOld),
+                Fate::TooOld => Some(index.block_of_copied(view, account, name)?.ok_or(QueryError::TooOld)?),
             };
             index.orders_in(view, height, (account, which, span)).map(Answer::Past)
         }

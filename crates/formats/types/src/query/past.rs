@@ -113,6 +113,11 @@ pub enum PastQuery {
     KeyBlocks {
         key: Key,
     },
+    /// The name of a resting order for each of its fills, cuts and ends.
+    OrderChanges {
+        account: AccountId,
+        span: Span,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
@@ -133,6 +138,7 @@ impl PastQuery {
             | Self::Orders { account, .. }
             | Self::Ledger { account, .. }
             | Self::LabelledOrders { account, .. }
+            | Self::OrderChanges { account, .. }
             | Self::OrderStates { account, .. } => Some(account),
             Self::OperatorBlocks { .. }
             | Self::KeyBlocks { .. }
@@ -165,6 +171,7 @@ pub enum PastAnswer {
     OrderStates(Page<OrderState>),
     /// Each row's cursor is the start of a block.
     Blocks(Page<()>),
+    OrderNames(Page<OrderRef>),
 }
 
 impl PastAnswer {
@@ -175,6 +182,7 @@ impl PastAnswer {
             | Self::Ledger(Page { incomplete, .. })
             | Self::LabelledOrders(Page { incomplete, .. })
             | Self::OrderStates(Page { incomplete, .. })
+            | Self::OrderNames(Page { incomplete, .. })
             | Self::Blocks(Page { incomplete, .. }) => incomplete,
             Self::Certificate(_) | Self::Certificates(_) => false,
         }
@@ -247,6 +255,8 @@ pub struct OrderState {
     pub unfilled: Size,
     /// When the block of its last fill, cut or end was sealed, or else its own.
     pub changed: UnixMillis,
+    /// The one that it was sent with.
+    pub deadline: Option<UnixMillis>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]

@@ -1,0 +1,84 @@
+//! Which blocks concern an account's orders, and a copy of what they say of the accounts that links trade.
+//!
+//! A link's clients ask for the newest orders with no span, and have no way to be told that some are missing. So those
+//! must outlast the blocks that `discard_beyond_mb` removes.
+
+use std::io;
+
+use borsh::{BorshDeserialize, BorshSerialize};
+use foldhash::HashSet;
+use tidewater_types::AccountId;
+use tidewater_types::block::{Block, OrderRef};
+use tidewater_types::query::past::{PastFill, Row};
+
+use crate::lists::{List, Lists, spot};
+use crate::{Event, Placed, events};
+
+#[derive(Clone, Copy, BorshSerialize, BorshDeserialize)]
+pub enum OrderEvent {
+    Placed(Placed),
+    /// It rested, and has filled, been cut or ended.
+    Changed(OrderRef),
+}
+
+impl OrderEvent {
+    #[inline]
+    fn of(event: Event) -> Option<Self> {
+        match event {
+            Event::Placed(placed) => Some(Self::Placed(placed)),
+            Event::Fill(PastFill { order: Some(name), is_maker: true, .. })
+            | Event::Ended(name, ..)
+            | Event::Reduced(name, ..) => Some(Self::Changed(name)),
+            _ => None,
+        }
+    }
+}
+
+/// Gives `visit` those of a block, in order.
+pub fn order_events(block: &Block, mut visit: impl FnMut(AccountId, Row<OrderEvent>)) -> io::Result<()> {
+    events(block, |account, Row { cursor, time, item }| {
+        if let Some(item) = OrderEvent::of(item) {
+            visit(account, Row { cursor, time, item });
+        }
+    })
+}
+
+/// What has been seen of the block that is being filed.
+#[derive(Default)]
+pub struct Concerned {
+    changed: HashSet<AccountId>,
+    linked: HashSet<AccountId>,
+}
+
+impl Concerned {
+    #[inline]
+    pub fn note(&mut self, lists: &mut Lists, number: u64, account: AccountId, event: Event) {
+        let name = match OrderEvent::of(event) {
+            Some(OrderEvent::Placed(placed)) => placed.order.name,
+            Some(OrderEvent::Changed(name)) => {
+                if self.changed.insert(account) {
+                    lists.push(List::Changings(account), (number, 0), &number);
+                }
+                name
+            }
+            None => return,
+        };
+        if name.key.is_of_link_order() {
+            self.linked.insert(account);
+        }
+    }
+
+    /// Call it once all of the block's events have been noted.
+    pub fn finish(&mut self, lists: &mut Lists, block: &Block) {
+        if !self.linked.is_empty() {
+            // Filing has already said so if the block cannot all be read.
+            _ = order_events(block, |account, row| {
+                if self.linked.contains(&account) {
+                    lists.push(List::Copied(account), spot(row.cursor), &row);
+                }
+            });
+        }
+        self.changed.clear();
+        self.linked.clear();
+    }
+}
