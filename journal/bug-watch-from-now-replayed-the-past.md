@@ -7,6 +7,7 @@
 - **Fix:** They take it from a block that was sealed after the call began, by the gateway's clock. A first fix asked only
   for a new block since the hello, and another test showed that a gateway which was cut off later passed that. `height`
   waits for a gateway that knows of a block.
-- **Cost:** Subscribing from now waits for one block. With no quorum it fails after the client's patience.
+- **Cost:** Subscribing from now waits for one block. With no quorum it waits for the client's patience, and then
+  reads the header of each update until one is from after the call.
 - **Test:** In both SDKs' scripted tests, `now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up` and
-  `there_is_no_now_while_no_gateway_gets_blocks`.
+  `a_subscription_that_begins_in_an_outage_passes_over_older_blocks`.

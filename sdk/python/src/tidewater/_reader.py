@@ -1,7 +1,6 @@
 """Queries and subscriptions: all that a sender can read."""
 
 import asyncio
-import math
 from typing import Any, TypeVar, Unpack
 from uuid import UUID
 
@@ -171,24 +170,7 @@ class Reader:
         return await self._watch({"type": "blocks"}, start)
 
     async def _watch(self, topic: dict[str, Any], start: int | None) -> Subscription[Any]:
-        if start is None and topic["type"] != "book":
-            # "Now" is pinned here: a connection may end before the first update tells us where we are.
-            start = await self._present_height() + 1
-        return await Subscription.open(self._link, self.id, topic, start)
-
-    async def _present_height(self) -> int:
-        """A block that was sealed after this call began. A gateway that is cut off, or catching up, shows an
-        old block as its newest, but its clock runs on."""
-        backoff, asked_ms = Backoff(), math.inf
-        async with self._link.patiently():
-            while True:
-                pong = await (await self._link.connection()).call({"type": "ping"})
-                if isinstance(pong, wire.Pong) and pong.height > 0:
-                    # The clock may be set back meanwhile.
-                    asked_ms = min(asked_ms, pong.time_ms)
-                    if (header := await self.header()).time_ms >= asked_ms:
-                        return header.height
-                await asyncio.sleep(backoff.next_wait_s())
+        return await Subscription.open(self._link, self.id, self.header, topic, start)
 
     async def _ask(self, kind: str, **fields: object) -> wire.AnswerBody:
         request = {"type": "query", "sender": self.id, "query": {"type": kind, **fields}}

@@ -69,11 +69,8 @@ class Peer:
             elif request["type"] == "ping":
                 if self.answers_pings:
                     await self.reply("pong", id=request["id"], **clock())
-            elif request["type"] == "query" and request["query"]["type"] == "header":
-                header = clock() | ({"time_ms": cut_ms} if self.is_stuck else {})
-                header |= dict.fromkeys(("hash", "parent", "body", "state"), "")
-                header |= {"executed": 0, "duplicates": 0}
-                await self.reply("answer", id=request["id"], answer={"type": "header", "header": header})
+            elif request["type"] == "query" and request["query"] == {"type": "header", "height": None}:
+                await self.answer_header(request, cut_ms if self.is_stuck else clock()["time_ms"])
             elif logged_in:
                 self.requests.put_nowait(request)
 
@@ -91,6 +88,11 @@ class Peer:
         copy = await self.request("submit")
         await self.reply("copy", id=copy.pop("id"), arrived=HEIGHT, verdict=verdict)
         return copy
+
+    async def answer_header(self, query: Json, time_ms: int) -> None:
+        header: Json = {"height": self.height, "time_ms": time_ms, "executed": 0, "duplicates": 0}
+        header |= dict.fromkeys(("hash", "parent", "body", "state"), "")
+        await self.reply("answer", id=query["id"], answer={"type": "header", "header": header})
 
     async def answer_look_up(self, fate: Json) -> None:
         await self.reply(

@@ -328,11 +328,15 @@ async def test_now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up(
     assert (await watching).cursor == HEIGHT + 10
 
 
-async def test_there_is_no_now_while_no_gateway_gets_blocks(venue: Venue) -> None:
+async def test_a_subscription_that_begins_in_an_outage_passes_over_older_blocks(venue: Venue) -> None:
     sender, peer = await venue.login(patience_s=5)
-    peer.is_stuck = True
-    with pytest.raises(tw.Unreachable):
-        await sender.watch_trades("A")
+    peer.is_stuck, before_ms = True, time.time_ns() // 10**6 - 1
+    trades = await sender.watch_trades("A")
+    await send_trades(peer, await peer.request("subscribe"), range(101, 104))
+    first = asyncio.ensure_future(anext(trades))
+    for time_ms in (before_ms, time.time_ns() // 10**6):
+        await peer.answer_header(await asyncio.wait_for(peer.request("query"), 50), time_ms)
+    assert [(await first)[0], (await anext(trades))[0]] == [102, 103]
 
 
 async def test_a_subscription_waits_for_the_place_that_its_lost_connection_holds(venue: Venue) -> None:

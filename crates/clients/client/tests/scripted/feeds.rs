@@ -3,12 +3,12 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use tidewater_client::Error;
 use tidewater_types::Height;
-use tidewater_types::client::Reply;
-use tidewater_types::query::QueryError;
+use tidewater_types::block::BlockHeader;
+use tidewater_types::client::{Reply, Request};
+use tidewater_types::query::{Answer, QueryError};
 
-use crate::gateway::{HEIGHT, Venue};
+use crate::gateway::{HEIGHT, Venue, local_ms};
 use crate::second::resting;
 use crate::{CANCEL, TRADES, feed, subscribed};
 
@@ -34,12 +34,30 @@ async fn now_is_not_taken_from_a_gateway_that_is_stuck_or_catching_up() {
 }
 
 #[tokio::test]
-async fn there_is_no_now_while_no_gateway_gets_blocks() {
-    let mut venue = Venue::new(0).await;
+async fn a_subscription_that_begins_in_an_outage_passes_over_older_blocks() {
+    let mut venue = Venue::of(1, 0).await;
     venue.options.patience = Duration::from_secs(5);
-    let (sender, peer) = venue.login().await;
+    let (sender, mut peer) = venue.login().await;
     peer.is_stuck.store(true, Relaxed);
-    assert!(matches!(sender.subscribe(TRADES, None).await, Err(Error::Unreachable(_))));
+    let before = local_ms() - 1;
+    let mut trades = sender.subscribe(TRADES, None).await.unwrap();
+    let script = async {
+        let (id, from) = subscribed(&mut peer).await;
+        assert_eq!(from, Some(Height(101)));
+        (101..=103).for_each(|height| peer.reply(feed(id, height)));
+        for time in [before, local_ms()] {
+            let Request::Query { id, .. } = peer.request().await else { panic!("no query") };
+            peer.reply(Reply::Answer {
+                id,
+                answer: Answer::Header(BlockHeader { time, ..Default::default() }),
+            });
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        heights = async { [trades.next().await.unwrap().0.0, trades.next().await.unwrap().0.0] } => assert_eq!(heights, [102, 103]),
+        () = script => {}
+    }
 }
 
 #[tokio::test]
