@@ -31,6 +31,15 @@ def test_a_modify_that_came_too_late_does_not_hide_a_fill(link: Link, other: Lin
         assert (found["order"]["oid"], found["status"]) == (oid, "filled")
 
 
+def test_a_rejected_modify_does_not_hide_what_its_order_had_filled(link: Link, other: Link) -> None:
+    cloid = Cloid.from_int(1)
+    oid = link.rest(True, 0.01, 49_000, cloid=cloid)
+    other.exchange.order("BTC", False, 0.009, 49_000, IOC)
+    assert "margin" in status(link.exchange.modify_order(cloid, "BTC", True, 1_000, 49_001, GTC, cloid=cloid))["error"]
+    found = link.info.query_order_by_cloid(link.address, cloid)["order"]
+    assert [found["status"], *(found["order"][it] for it in ("oid", "origSz", "sz"))] == ["canceled", oid, "0.01", "0.001"]
+
+
 def test_a_large_modify_by_cloid_gets_its_first_outcome_again(link: Link) -> None:
     cloids = [Cloid.from_int(at).to_raw() for at in range(200)]
     link.post(link.signed({**bid(0), "orders": [{**bid(48_000, ALO)["orders"][0], "c": it} for it in cloids]}))

@@ -42,8 +42,8 @@ impl Successions {
     }
 
     /// Files the link, unless the order is complete or its resting size shows what it inherited.
-    pub fn placed(&mut self, lists: &mut Lists, spot: Spot, &Placed { order, amends, .. }: &Placed) {
-        let name = order.name;
+    pub fn placed(&mut self, lists: &mut Lists, spot: Spot, placed: &Placed) {
+        let (order, name, amends) = (placed.order, placed.order.name, placed.amends());
         let olds = amends.map_or((Key([0; 16]), Key([u8::MAX; 16])), |old| (old, old));
         let found = self.0.range((name.key, olds.0)..=(name.key, olds.1)).next().map(|(&keys, _)| keys);
         let removed = found.and_then(|keys| self.0.remove(&keys));

@@ -118,21 +118,10 @@ impl<'a> Changes<'a> {
 
     /// The order, after all that has happened to it since it ran.
     pub fn state(&mut self, Row { cursor, time, item }: Row<Placed>) -> io::Result<Row<OrderState>> {
-        let Placed {
-            order: past @ PastOrder { name, order, filled, status },
-            resting,
-            label,
-            amends,
-            deadline,
-        } = item;
-        let mut state = OrderState {
-            order: past,
-            label,
-            unfilled: Size(order.size.0 - filled.0),
-            changed: time,
-            deadline,
-        };
-        match (status, amends) {
+        let Placed { order: past @ PastOrder { name, order, filled, status }, resting, label, after } = item;
+        let mut state =
+            OrderState { order: past, label, unfilled: Size(order.size.0 - filled.0), changed: time, after };
+        match (status, item.amends()) {
             (OrderStatus::Open, _) => {
                 state.unfilled = resting;
                 if let Some(list) = slot_list(self.account, name, order.market) {

@@ -8,7 +8,7 @@ use tidewater_types::block::{Block, Fill, OrderRef, Party, Record, Removal};
 use tidewater_types::label::Label;
 use tidewater_types::orders::{Predecessor, Quoted, Sweep};
 use tidewater_types::query::past::{Cursor, OrderStatus, PastFill, PastOrder, Realised, Row};
-use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size, UnixMillis};
+use tidewater_types::{AccountId, Action, Effect, Entry, Key, MarketId, Money, SenderId, Size};
 
 #[derive(Clone, Copy, Debug)]
 pub enum Event {
@@ -35,9 +35,14 @@ pub struct Placed {
     pub order: PastOrder,
     pub resting: Size,
     pub label: Option<Label>,
+    pub after: Option<Predecessor>,
+}
+
+impl Placed {
     /// The key of the order that it amends.
-    pub amends: Option<Key>,
-    pub deadline: Option<UnixMillis>,
+    pub fn amends(&self) -> Option<Key> {
+        self.after.filter(|it| matches!(it, Predecessor::Amend(_))).map(Predecessor::key)
+    }
 }
 
 impl Event {
@@ -89,10 +94,7 @@ pub fn events(block: &Block, mut visit: impl FnMut(AccountId, Row<Event>)) -> io
                 let status = rejection.map_or(OrderStatus::Open, OrderStatus::Rejected);
                 let resting = if rejection.is_none() { order.size } else { Size(0) };
                 let order = PastOrder { name, order, filled: Size(0), status };
-                emit(
-                    order.order.account,
-                    Event::Placed(Placed { order, resting, label: None, amends: None, deadline: None }),
-                );
+                emit(order.order.account, Event::Placed(Placed { order, resting, label: None, after: None }));
             }
             Record::Sweep(sweep) if sweep.pending > 0 => emit(Party::HIDDEN.account, Event::Swept(sweep)),
             Record::Labelled { label, .. } => labelled = Some(label),
@@ -143,8 +145,6 @@ fn of_message(
         Effect::Rejected(reason) => (Size(0), Size(0), OrderStatus::Rejected(reason)),
         _ => return None,
     };
-    let amends = action.predecessor().filter(|it| matches!(it, Predecessor::Amend(_))).map(Predecessor::key);
     let order = PastOrder { name: OrderRef { sender, key }, order, filled, status };
-    let deadline = action.placement().and_then(|placement| placement.deadline);
-    Some(Event::Placed(Placed { order, resting, label, amends, deadline }))
+    Some(Event::Placed(Placed { order, resting, label, after: action.predecessor() }))
 }

@@ -76,7 +76,17 @@ impl Account {
             Which::Labelled { sender: self.sender(), label },
             Span { limit: LABELLED_ROWS, ..newest_first() },
         );
-        self.search(which, span, |it| !is_missed_modify(it)).await
+        let mut found = self.search(which, span, |it| !is_missed_modify(it)).await?;
+        // A modify that is rejected ends its order, and what that had filled is what the client must hear of.
+        while let Some(OrderState { order, after: Some(old), .. }) = found
+            && matches!(order.status, OrderStatus::Rejected(_))
+            && let Some(old) = self.order(OrderRef { key: old.key(), ..order.name }).await?
+            && old.label == Some(label)
+            && !is_missed_modify(&old)
+        {
+            found = Some(old);
+        }
+        Ok(found)
     }
 
     /// Another key's order has a hash for an id. Its name is in its fills, if it has any.

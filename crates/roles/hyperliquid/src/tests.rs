@@ -250,7 +250,7 @@ async fn an_order_is_found_behind_any_number_of_others_or_the_search_says_that_i
     let [old, newer] = [0, 1].map(|at| OrderRef { sender: SenderId(2), key: Key::new(START + at, 0) });
     let state = move |name| {
         let order = PastOrder { name, order, filled: size, status: OrderStatus::Filled };
-        OrderState { order, label: None, unfilled: Size(0), changed: START, deadline: None }
+        OrderState { order, label: None, unfilled: Size(0), changed: START, after: None }
     };
     let [used, unused] = [1, 2].map(cloid);
     let bridge = answering(Arc::new((START + 3_600_000).into()), move |query| match query {

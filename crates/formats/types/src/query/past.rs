@@ -9,6 +9,7 @@ use super::certificate::{Certificate, KeyCertificate};
 use crate::balance::{BalanceChange, FillKind};
 use crate::block::{OrderRef, Removal};
 use crate::label::Label;
+use crate::orders::Predecessor;
 use crate::{
     AccountId, Height, Key, MarketId, Money, Order, Price, Rejection, SenderId, Side, Size, UnixMillis,
 };
@@ -255,8 +256,8 @@ pub struct OrderState {
     pub unfilled: Size,
     /// When the block of its last fill, cut or end was sealed, or else its own.
     pub changed: UnixMillis,
-    /// The one that it was sent with.
-    pub deadline: Option<UnixMillis>,
+    /// The order that it was to replace or amend.
+    pub after: Option<Predecessor>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserialize)]
