@@ -11,12 +11,11 @@ only to a header in the replica's own archive, and 4d97630 archives with each sn
 replica. Those with a later snapshot went on from the true block, and the others billed for no tombstones.
 
 **Fix.** A replica that comes to such a block without its header holds it back and asks the others (`doubt.rs`). It makes
-the block that any of them has, or takes a snapshot from one that is past it. If none has it, one replica guesses for
-all, from the tombstones that their replays met, and the block is archived at once.
+the block that any of them has, or takes a snapshot from one that is past it. If none has it, all seven agree on a
+guess from the tombstones that their replays met, and the block is archived at once.
 
-**Cost.** Two more messages between executors, and nothing under rules 3. If nobody has the block, the start takes under a
-second longer, or 10 s if a replica is missing. A guess can be wrong, and a replica that has the true block and starts
-after the guess is outvoted.
+**Cost.** Two more messages between executors, and nothing under rules 3. If nobody in reach has the block, the start
+[waits for all seven](bug-upgrade-waits-on-a-pausing-replica.md). A guess can be wrong.
 
 **Tests.** The executor's `doubts.rs`, and `a_replay_that_meets_the_cancels_guesses_what_was_billed` in the engine's
 `snapshots/rules_2.rs`.

@@ -5,125 +5,111 @@
 //! stops at the block, and asks the rest:
 //!
 //! - If any has the header, it makes that block. Failing that, it takes a snapshot from one that is past the block.
-//! - Otherwise they guess, and bill each grant for the most tombstones that any of their replays has met. They wait
-//!   [`PATIENCE_US`] for replicas that have not come to the block, and guess only if a quorum answers.
+//! - Otherwise they pool what they know in a [`Guess`], and it goes by that once all six others have offered the same.
 //!
-//! They take turns to guess, so the first does, and the others get its header. The turns start again whenever another
-//! set of replicas answers.
+//! Any one replica may be the only holder, so none is passed over, however long it is away. No timing can make two
+//! guesses win: a replica's guess only grows, and it offers no more of them once it has made the block.
 
 use std::collections::BTreeMap;
 
 use tidewater_types::block::BlockHeader;
-use tidewater_types::peer::{HeaderOffer, ToExecutor};
-use tidewater_types::{Height, Micros, NodeId, QUORUM, REPLICAS, ReplicaId};
+use tidewater_types::peer::{Guess, HeaderOffer, ToExecutor};
+use tidewater_types::{Height, Micros, NodeId, ReplicaId};
 
-use crate::feed::Context;
+use crate::feed::{Context, Links};
 
 const ASK_EVERY_US: Micros = 50_000;
-/// Beyond a few round trips. An answer counts for two turns.
-const TURN_US: Micros = 300_000;
-const PATIENCE_US: Micros = 10_000_000;
 
 pub enum Verdict {
     Known(BlockHeader),
-    /// It is this replica's turn to go by [`Doubt::guess`].
+    /// No replica has the block, and all have the same guess.
     Guess,
-}
-
-struct Inquiry {
-    height: Height,
-    /// The steps to add to each doubtful cost.
-    guess: Vec<u64>,
-    /// Each peer's last answer, and when it came.
-    answers: BTreeMap<NodeId, (HeaderOffer, Micros)>,
-    /// Who answers, whether it guesses too, and since when that has been so.
-    present: (Vec<(NodeId, bool)>, Micros),
-    ask_us: Micros,
-    /// A peer's header that no cost gave.
-    missed: Option<BlockHeader>,
 }
 
 pub struct Doubt {
     me: ReplicaId,
-    turn_us: Micros,
-    /// Nobody holds a block that follows a guess, so it is spent only once.
-    patience_us: Micros,
-    inquiry: Option<Inquiry>,
+    pub height: Height,
+    pub guess: Guess,
+    /// Each peer's last answer.
+    answers: BTreeMap<NodeId, HeaderOffer>,
+    ask_us: Micros,
+    /// A replica's header has been tried, and no cost gave it.
+    has_missed: bool,
 }
 
 impl Doubt {
-    pub fn new(me: ReplicaId, round_trip_us: Micros) -> Self {
-        Self { me, turn_us: TURN_US + 4 * round_trip_us, patience_us: PATIENCE_US, inquiry: None }
-    }
-
-    /// Starts to ask about a block, for which this replica's own replay suggests `guess`.
-    pub fn open(&mut self, height: Height, guess: Vec<u64>) {
+    /// Starts to ask about a block, to whose doubtful costs this replica's own replay suggests that steps were `added`.
+    pub fn new(me: ReplicaId, height: Height, added: Vec<u64>) -> Self {
         tracing::info!(height = height.0, "asking the other replicas what a block billed for a grant");
-        let (answers, present) = Default::default();
-        self.inquiry = Some(Inquiry { height, guess, answers, present, ask_us: 0, missed: None });
+        let guess = Guess { added, followed: None };
+        Self { me, height, guess, answers: BTreeMap::new(), ask_us: 0, has_missed: false }
     }
 
-    pub fn close(&mut self) {
-        self.inquiry = None;
+    pub fn hear(&mut self, from: NodeId, mut offer: HeaderOffer) {
+        let followed = match (from, &offer) {
+            (NodeId::Executor(_), HeaderOffer::Guess(theirs)) => {
+                self.guess.added.iter_mut().zip(&theirs.added).for_each(|(own, &it)| *own = it.max(*own));
+                theirs.followed
+            }
+            (NodeId::Executor(_), _) => None,
+            // Other replicas may have guessed already, so a follower's word decides nothing by itself.
+            _ => match std::mem::replace(&mut offer, HeaderOffer::Behind) {
+                HeaderOffer::Sealed(header) => Some(header),
+                _ => None,
+            },
+        };
+        self.guess.followed = self.guess.followed.into_iter().chain(followed).max_by_key(|it| it.body.0);
+        self.answers.insert(from, offer);
     }
 
-    /// The block that is being asked about, and the guess so far.
-    pub fn guess(&self) -> Option<(Height, &[u64])> {
-        self.inquiry.as_ref().map(|inquiry| (inquiry.height, &inquiry.guess[..]))
-    }
-
-    pub fn hear(&mut self, from: NodeId, height: Height, offer: HeaderOffer, now_us: Micros) {
-        let Some(inquiry) = self.inquiry.as_mut().filter(|it| it.height == height) else { return };
-        if let HeaderOffer::Guess(theirs) = &offer {
-            inquiry.guess.iter_mut().zip(theirs).for_each(|(own, &theirs)| *own = theirs.max(*own));
+    /// What to tell a replica that asks. The followers on this one's `links` have their say first.
+    pub fn offer(&self, links: &Links) -> HeaderOffer {
+        let is_unheard = |peer| matches!(peer, &NodeId::Follower(_)) && !self.answers.contains_key(peer);
+        if links.iter().any(is_unheard) {
+            HeaderOffer::Behind
+        } else {
+            HeaderOffer::Guess(self.guess.clone())
         }
-        inquiry.answers.insert(from, (offer, now_us));
     }
 
-    /// Whether a peer is past the block, and no header has been of use.
+    /// Whether a replica is past the block, and no header has been of use.
     pub fn needs_snapshot(&self) -> bool {
-        self.inquiry.as_ref().is_some_and(|inquiry| {
-            inquiry.missed.is_some() || inquiry.answers.values().any(|(it, _)| *it == HeaderOffer::Passed)
+        self.has_missed || self.answers.values().any(|it| *it == HeaderOffer::Passed)
+    }
+
+    /// The replicas that have not offered this one's guess.
+    fn awaited(&self) -> impl Iterator<Item = ReplicaId> {
+        ReplicaId::all().filter(|&replica| {
+            let answer = self.answers.get(&NodeId::Executor(replica));
+            replica != self.me && !matches!(answer, Some(HeaderOffer::Guess(it)) if *it == self.guess)
         })
     }
 
-    /// Asks again if that is due. The caller tries a verdict, and closes the inquiry if it fits.
+    pub fn describe(&self) -> String {
+        let awaited = Vec::from_iter(self.awaited().map(|replica| format!("replica {replica}"))).join(", ");
+        format!(
+            "{awaited} to say what block {} billed for a grant, before the upgrade. If one is lost for good, start it \
+             with an empty data folder",
+            self.height
+        )
+    }
+
+    /// Asks again if that is due. The caller tries a verdict, and ends the doubt if it fits.
     pub fn poll(&mut self, context: &mut Context) -> Option<Verdict> {
-        let (inquiry, now_us) = (self.inquiry.as_mut()?, context.now_us);
-        if now_us >= inquiry.ask_us {
-            inquiry.ask_us = now_us + ASK_EVERY_US;
-            let peers = context.links.iter().copied().filter(|peer| matches!(peer, NodeId::Executor(_)));
-            context.out.multicast(peers, ToExecutor::NeedHeader(inquiry.height));
+        if context.now_us >= self.ask_us {
+            self.ask_us = context.now_us + ASK_EVERY_US;
+            let may_hold = |peer: &NodeId| matches!(peer, NodeId::Executor(_) | NodeId::Follower(_));
+            let peers = context.links.iter().copied().filter(may_hold);
+            context.out.multicast(peers, ToExecutor::NeedHeader(self.height));
         }
-        for (offer, _) in inquiry.answers.values() {
+        for offer in self.answers.values() {
             if let HeaderOffer::Sealed(header) = *offer
-                && inquiry.missed.is_none()
+                && !std::mem::replace(&mut self.has_missed, true)
             {
-                inquiry.missed = Some(header);
                 return Some(Verdict::Known(header));
             }
         }
-        // A peer that has the block is waited for, even if it falls silent.
-        let is_held = |offer: &HeaderOffer| matches!(offer, HeaderOffer::Sealed(_) | HeaderOffer::Passed);
-        if inquiry.answers.values().any(|(offer, _)| is_held(offer)) {
-            return None;
-        }
-        let present: Vec<_> = (inquiry.answers.iter())
-            .filter(|(_, (_, heard_us))| now_us < heard_us + 2 * self.turn_us)
-            .map(|(&peer, (offer, _))| (peer, *offer != HeaderOffer::Behind))
-            .collect();
-        if present != inquiry.present.0 {
-            inquiry.present = (present, now_us);
-        }
-        let (present, since_us) = &inquiry.present;
-        let all_guess = present.iter().filter(|(_, guesses)| *guesses).count() + 1 == REPLICAS;
-        let wait_us =
-            (u64::from(self.me.0) + 1) * self.turn_us + if all_guess { 0 } else { self.patience_us };
-        if present.len() + 1 < QUORUM || now_us < since_us + wait_us {
-            return None;
-        }
-        tracing::warn!(height = inquiry.height.0, "no replica stored this block: guessing what a grant cost");
-        self.patience_us = 0;
-        Some(Verdict::Guess)
+        let is_agreed = self.awaited().next().is_none() && self.offer(context.links) != HeaderOffer::Behind;
+        is_agreed.then_some(Verdict::Guess)
     }
 }

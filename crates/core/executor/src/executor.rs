@@ -60,7 +60,8 @@ pub struct Executor {
     runner: Runner,
     history: History,
     given: GivenHashes,
-    /// A follower has none, since its blocks come with their headers.
+    /// `None` on a follower, whose blocks come with their headers and so leave no doubt.
+    replica: Option<ReplicaId>,
     doubt: Option<Doubt>,
     reclaim: Reclaim,
     repairs: Repairs,
@@ -108,8 +109,8 @@ impl Executor {
         let listing = disk.list()?;
         let schedule = Schedule { every_ms, offset_ms };
         let (snapshots, runner) = Snapshots::open(&mut *disk, &listing, genesis, layout.shards, schedule)?;
-        let doubt = match role {
-            Role::Replica(replica) => Some(Doubt::new(replica, layout.longest_round_trip_us())),
+        let replica = match role {
+            Role::Replica(replica) => Some(replica),
             Role::Follower { .. } => None,
         };
         let feed: Box<dyn Feed> = match role {
@@ -127,7 +128,8 @@ impl Executor {
                 retention.discard_beyond_mb.filter(|_| !retention.everything),
             ),
             given: GivenHashes::open(&*disk),
-            doubt,
+            replica,
+            doubt: None,
             reclaim: Reclaim::default(),
             repairs: Repairs::new(feed.source_peers()),
             space: SpaceWatch::new(retention.reserve_mb),
@@ -259,7 +261,7 @@ impl Executor {
             Ok(runner) if runner.anchor.height > self.runner.anchor.height => {
                 tracing::info!(%from, height = runner.anchor.height.0, "loaded a snapshot");
                 self.runner = runner;
-                self.doubt.iter_mut().for_each(Doubt::close);
+                self.doubt = None;
                 self.download = None;
                 self.history.note_loss();
                 self.history.flush(&mut *self.disk);

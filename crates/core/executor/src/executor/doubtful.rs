@@ -20,27 +20,35 @@ impl Executor {
         self.runner.prepare(&mut |gateway, notice| self.notices.push(gateway, notice, false))?;
         let (engine, draft) = (&mut self.runner.engine, self.runner.draft.as_mut().expect("it is prepared"));
         let height = draft.block.header.height;
-        let Some(doubt) = &mut self.doubt else { return self.seal(now_us).map(Some) };
-        if doubt.guess().is_none() {
-            match engine.likely_costs().filter(|_| archived(height, &self.history).is_none()) {
-                Some(likely) => doubt.open(height, likely),
-                None => return self.seal(now_us).map(Some),
-            }
+        if self.doubt.is_none()
+            && let Some(me) = self.replica
+            && let Some(likely) = engine.likely_costs()
+            && archived(height, &self.history).is_none()
+        {
+            self.doubt = Some(Doubt::new(me, height, likely));
         }
+        let Some(doubt) = &mut self.doubt else { return self.seal(now_us).map(Some) };
         let Some(verdict) = doubt.poll(&mut Context { now_us, links: &self.links, out }) else {
             return Ok(None);
         };
-        let guessed = engine.with_costs(&draft.block, doubt.guess().expect("it is being asked about").1);
-        let header = match verdict {
-            Verdict::Known(header) => header,
-            Verdict::Guess => guessed.header,
+        let guessed = engine.with_costs(&draft.block, &doubt.guess.added);
+        let mut fits = |header: BlockHeader| {
+            engine.conform(&mut draft.block, &header, (header == guessed.header).then_some(&guessed.body));
+            draft.block.header == header
         };
-        engine.conform(&mut draft.block, &header, (header == guessed.header).then_some(&guessed.body));
-        if draft.block.header != header {
+        let is_settled = match verdict {
+            Verdict::Known(header) => fits(header),
+            Verdict::Guess if doubt.guess.followed.is_some_and(&mut fits) => true,
+            Verdict::Guess => {
+                tracing::warn!(height = height.0, "no node stored this block: guessing what a grant cost");
+                fits(guessed.header)
+            }
+        };
+        if !is_settled {
             return Ok(None);
         }
-        doubt.close();
-        self.seal(now_us)?;
+        self.doubt = None;
+        let header = self.seal(now_us)?;
         // Another cold start must find it.
         self.history.flush(&mut *self.disk);
         Ok(Some(header))
@@ -55,10 +63,10 @@ impl Executor {
     pub(super) fn offer_header(&self, height: Height) -> HeaderOffer {
         let recent = self.history.blocks.get(height).map(|block| block.header);
         let own = recent.filter(|header| header.height == height).or_else(|| archived(height, &self.history));
-        match (own, self.doubt.as_ref().and_then(Doubt::guess)) {
+        match (own, &self.doubt) {
             (Some(header), _) => HeaderOffer::Sealed(header),
             _ if self.runner.anchor.height >= height => HeaderOffer::Passed,
-            (_, Some((at, guess))) if at == height => HeaderOffer::Guess(guess.to_vec()),
+            (_, Some(doubt)) if doubt.height == height => doubt.offer(&self.links),
             _ => HeaderOffer::Behind,
         }
     }

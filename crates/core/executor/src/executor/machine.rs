@@ -103,8 +103,10 @@ impl Machine for Executor {
                 out.send(from, ToExecutor::HeaderOffer(height, self.offer_header(height)));
             }
             ToExecutor::HeaderOffer(height, offer) => {
-                if let (Some(doubt), NodeId::Executor(_)) = (&mut self.doubt, from) {
-                    doubt.hear(from, height, offer, now.mono_us);
+                if let (Some(doubt), NodeId::Executor(_) | NodeId::Follower(_)) = (&mut self.doubt, from)
+                    && doubt.height == height
+                {
+                    doubt.hear(from, offer);
                 }
             }
             ToExecutor::ReadState { index, offset } => self.snapshot_server.read(from, index, offset),
@@ -176,9 +178,8 @@ impl Machine for Executor {
         self.kept.describe(&mut status);
         self.space.describe(&mut status);
         self.archive_reader.describe(self.runner.anchor.height, &mut status);
-        if let Some(draft) = &self.runner.draft {
-            let height = draft.block.header.height;
-            status.waiting_for = Some(format!("the other replicas to say what block {height} billed"));
+        if let Some(doubt) = &self.doubt {
+            status.waiting_for = Some(doubt.describe());
         }
         if let Some(download) = &self.download {
             status.waiting_for = Some(download.describe());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use tidewater_archive::{Archive, NewPiece};
-use tidewater_executor::Retention;
+use tidewater_executor::{Retention, Role};
 use tidewater_store::FakeDisk;
 use tidewater_types::action::Operation;
 use tidewater_types::block::{BlockHeader, OrderRef, Record};
@@ -64,10 +64,10 @@ fn narrowed() -> Narrowed {
     let key = world.submit(0, ALICE, grant(vec![market]));
     world.run_ms(10);
 
-    (1..4).for_each(|replica| world.start_replica(replica, frequent(), FakeDisk::default()));
-    world.wait_ms(11_000);
+    (1..7).for_each(|replica| world.start_replica(replica, frequent(), FakeDisk::default()));
+    world.wait_ms(1_000);
     let archive = Archive::open(Arc::new(world.kill(executor(0)))).unwrap();
-    (1..4).for_each(|replica| drop(world.kill(executor(replica))));
+    (1..7).for_each(|replica| drop(world.kill(executor(replica))));
     let mut replay = archive.replay(world.next.height).unwrap();
     let block = archive.block(world.next.height).unwrap();
     let message = OrderRef { sender: ALICE, key };
@@ -78,14 +78,18 @@ fn narrowed() -> Narrowed {
 }
 
 impl Narrowed {
-    /// Starts a replica that has archived the block as `self.replay`. Returns its header.
-    fn start_holder(&mut self, replica: u8) -> BlockHeader {
-        let (disk, known) = (FakeDisk::default(), self.replay.header);
-        let piece = NewPiece::input(vec![Arc::new(self.replay.clone())]);
+    /// A disk whose archive has the block as `self.replay`.
+    fn holding_disk(&self) -> FakeDisk {
+        let (disk, piece) = (FakeDisk::default(), NewPiece::input(vec![Arc::new(self.replay.clone())]));
         disk.handle().put(&piece.piece.name(), Box::new(|file| piece.write(file).map(drop)));
         disk.settle();
-        self.world.start_replica(replica, frequent(), disk);
-        known
+        disk
+    }
+
+    /// Starts a replica on such a disk, and returns the block's header.
+    fn start_holder(&mut self, replica: u8) -> BlockHeader {
+        self.world.start_replica(replica, frequent(), self.holding_disk());
+        self.replay.header
     }
 
     fn start_empty(&mut self, replicas: impl IntoIterator<Item = u8>) {
@@ -112,7 +116,11 @@ fn a_grant_of_rules_2_keeps_the_cost_that_was_archived() {
 fn one_replica_that_holds_the_block_gives_it_to_all_though_it_starts_last() {
     let mut it = narrowed();
     it.start_empty(0..6);
-    it.world.wait_ms(5_000);
+    it.world.wait_ms(30_000);
+    for &id in it.world.nodes.keys() {
+        assert!(it.world.header(id).height < it.billed.height);
+        assert!(it.world.status(id).waiting_for.unwrap().starts_with("replica 6 to say"));
+    }
     let known = it.start_holder(6);
     it.world.wait_ms(200);
     it.assert_all_have(known);
@@ -135,23 +143,30 @@ fn a_peer_that_is_past_the_block_and_lacks_its_header_gives_a_snapshot() {
 }
 
 #[test]
-fn replicas_that_replay_from_different_snapshots_make_one_guess() {
-    for (replicas, wait_ms) in [(7, 1_000), (4, 11_000)] {
+fn replicas_that_replay_from_different_snapshots_make_one_guess_whichever_pauses() {
+    for pausing in 0..7 {
         let mut it = narrowed();
         it.world.start_replica(0, frequent(), std::mem::take(&mut it.after_cancels));
-        it.start_empty(1..replicas);
-        it.world.wait_ms(wait_ms);
+        for replica in 1..7 {
+            it.start_empty([replica]);
+            it.world.wait_ms(100);
+            it.world.silent.insert(executor(pausing));
+            it.world.wait_ms(700);
+            it.world.silent.clear();
+        }
+        it.world.wait_ms(200);
         it.assert_all_have(it.billed);
     }
 }
 
 #[test]
-fn fewer_than_a_quorum_do_not_guess() {
+fn a_follower_that_holds_the_block_gives_it_to_the_replicas() {
     let mut it = narrowed();
-    it.start_empty(0..3);
-    it.world.wait_ms(15_000);
-    for &id in it.world.nodes.keys() {
-        assert!(it.world.header(id).height < it.billed.height);
-        assert!(it.world.status(id).waiting_for.unwrap().contains("the other replicas"));
-    }
+    let role = Role::Follower { upstreams: vec![executor(3)] };
+    let follower = NodeId::Follower(FollowerId(0));
+    it.world.start(follower, role, frequent(), it.holding_disk());
+    it.start_empty(0..7);
+    it.world.wait_ms(2_000);
+    it.world.kill(follower);
+    it.assert_all_have(it.replay.header);
 }
