@@ -10,6 +10,7 @@ use std::ops::Range;
 use borsh::{BorshDeserialize, BorshSerialize};
 use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::peer::ClockOrder;
+use tidewater_types::seal::Rules;
 use tidewater_types::{Key, UnixMillis};
 
 use crate::Engine;
@@ -54,12 +55,19 @@ impl Times {
         }
     }
 
-    fn set_back(&mut self, before: UnixMillis, now: UnixMillis) {
-        self.leap(before, now);
+    fn set_back(&mut self, SetBack { from, to }: SetBack, rules: Rules) {
+        let lasted = from - self.since + KEY_LIFETIME_MS;
+        self.leap(from, to);
         self.spent.append(&mut self.runs);
-        self.spent.retain(|times| times.end > now);
-        // Keys that were made from the true time have expired meanwhile.
-        self.spent.push(0..now + KEY_FUTURE_MS);
+        let passed = self.spent.extract_if(.., |times| times.end <= to).map(|times| times.end).max();
+        // Keys that were made from the wall clocks have expired meanwhile. Those clocks may still be ahead, so the times
+        // before that are left for another set-back.
+        let mut expired = 0..to + KEY_FUTURE_MS;
+        if rules >= Rules::V3 {
+            self.spent.extend(passed.map(|end| 0..end));
+            expired.start = to.saturating_sub(lasted);
+        }
+        self.spent.push(expired);
         self.set_backs += 1;
     }
 
@@ -73,7 +81,8 @@ impl Times {
                 && (times.start..times.end + EASE_TIMES * (times.end - times.start)).contains(&now)
         };
         let skip = ahead.map(|times| times.end).max().map(ClockOrder::SkipTo);
-        skip.or_else(|| self.spent.iter().any(is_easing).then_some(ClockOrder::Ease))
+        // The last are those that the newest set-back came to, which were not skipped.
+        skip.or_else(|| self.spent.iter().rev().skip(1).any(is_easing).then_some(ClockOrder::Ease))
     }
 }
 
@@ -111,7 +120,7 @@ impl Engine {
     /// Call only between blocks, when no key is queued.
     pub(crate) fn set_back(&mut self, back: SetBack) {
         self.now = back.to;
-        self.totals.times.set_back(back.from, back.to);
+        self.totals.times.set_back(back, self.rules);
         self.totals.ticks.follow(back.to);
         self.totals.controls.set_back(back);
         self.keys.set_back(back.to, self.totals.times.set_backs);

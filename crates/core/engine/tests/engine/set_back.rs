@@ -27,16 +27,20 @@ fn price(venue: &mut Venue, cents: u32) -> Effect {
     venue.run(SenderId::ORACLE, Action::Prices(vec![(A, Price(cents))]))
 }
 
-/// It carries on from a snapshot, which must hold all that the correction changed.
 fn correct(venue: &mut Venue) {
-    venue.engine.advance(TRUE_MS);
+    set_back(venue, TRUE_MS);
+}
+
+/// It carries on from a snapshot, which must hold all that the correction changed.
+fn set_back(venue: &mut Venue, to: UnixMillis) {
+    venue.engine.advance(to);
     let header = venue.engine.header();
     venue.engine.enter_epoch_of(header.height.in_epoch(header.height.epoch().next()));
-    venue.seal_on(Seal { complete: TRUE_MS, ..Venue::SEAL });
-    assert_eq!(venue.engine.header().time, TRUE_MS);
+    venue.seal_on(Seal { complete: to, ..Venue::SEAL });
+    assert_eq!(venue.engine.header().time, to);
     assert!(venue.engine.header().height.follows(header.height));
     venue.engine = restored(&venue.engine.snapshot());
-    venue.now = TRUE_MS;
+    venue.now = to;
     venue.wait(1_000);
 }
 
@@ -71,6 +75,36 @@ fn no_key_that_ran_or_expired_runs_again_and_the_clock_skips_their_times() {
     let fresh = venue.entry(owner, withdraw());
     assert!(runs(&mut venue, &fresh));
     assert_eq!(venue.engine.take_clock_order(), Some(ClockOrder::Ease));
+}
+
+#[test]
+fn a_second_set_back_stands_and_revives_no_key() {
+    let mut venue = Venue::new();
+    let (owner, account) = venue.open(10_000 * DOLLAR);
+    let withdraw = || Action::Withdraw { account, amount: Money(DOLLAR) };
+    let first = venue.entry(owner, withdraw());
+    assert!(runs(&mut venue, &first));
+    venue.wait(YEAR_MS);
+    venue.seal();
+    let halfway = START + YEAR_MS / 2;
+    let expired = Entry { sender: owner, key: Key::new(halfway - 5_000, 1), action: withdraw() };
+    assert!(!runs(&mut venue, &expired));
+    set_back(&mut venue, halfway);
+    assert_eq!(venue.engine.take_clock_order(), None);
+    let second = venue.entry(owner, withdraw());
+    assert!(runs(&mut venue, &second));
+
+    correct(&mut venue);
+    assert_eq!(venue.engine.take_clock_order(), None);
+    let fresh = venue.entry(owner, withdraw());
+    assert!(runs(&mut venue, &fresh));
+
+    // One that goes too far must not run anything again either.
+    set_back(&mut venue, START - 60_000);
+    for old in [first, fresh, expired, second] {
+        venue.wait(old.key.created() - venue.now);
+        assert!(!runs(&mut venue, &old));
+    }
 }
 
 #[test]
