@@ -292,3 +292,15 @@ fn a_key_far_in_the_future_bars_no_orders() {
     }
     assert_eq!(venue.effect(owner, far), Effect::Rejected(Rejection::KeyInFuture));
 }
+
+#[test]
+fn a_grant_with_a_key_far_in_the_future_supersedes_no_later_one() {
+    let (mut venue, owner, account, agent) = bidding(0);
+    let far = Key::new(venue.now + 7_200_000, 0);
+    venue.commit(Entry { sender: owner, key: far, action: grant(account, agent, None) });
+    venue.seal();
+    let later = venue.send(owner, grant(account, agent, Some(venue.now + 60_000)));
+    venue.seal();
+    assert_eq!(venue.effect(owner, later), Effect::Done);
+    assert_eq!(venue.effect(owner, far), Effect::Rejected(Rejection::KeyInFuture));
+}

@@ -116,6 +116,9 @@ impl Exchange {
         | Action::Withdraw { account, .. } = entry.action
         {
             *concerned = Some(account);
+            if let Action::Grant { .. } = entry.action {
+                self.check_lead(key)?;
+            }
             ensure(self.owner(account)? == sender, NotAuthorised)?;
         }
         if let Action::Grant { agent, .. } | Action::Revoke { agent, .. } = entry.action {
