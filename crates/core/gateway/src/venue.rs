@@ -22,6 +22,8 @@ pub struct Venue {
     /// The time of the newest anchor that any executor has run.
     time: UnixMillis,
     epoch: Epoch,
+    /// The cold start that `clock` runs from.
+    start: u64,
     clock: Clock,
     /// How old `time` was when it came.
     lag_us: Micros,
@@ -46,6 +48,7 @@ impl Venue {
             has_moved: false,
             time: 0,
             epoch: Epoch(0),
+            start: 0,
             clock: Clock::default(),
             lag_us: 0,
             calm_lag: (0, 0),
@@ -103,9 +106,14 @@ impl Venue {
     /// A worker has read the venue's clock. Executors that fall behind must not slow ours down, or honest keys would
     /// seem to come from the future. Only an executor's word begins an epoch, since a worker's may not be committed.
     pub fn hear_clock(&mut self, now: Now, reading: Reading) {
-        if reading.epoch == self.epoch && reading.time_us > 0 {
-            self.clock.hear(now.mono_us, reading.time_us / 1_000);
+        if reading.epoch != self.epoch || reading.start < self.start || reading.time_us == 0 {
+            return;
         }
+        // Ours has counted the outage. The venue's has not, if the replicas' wall clocks are behind it.
+        if std::mem::replace(&mut self.start, reading.start) != reading.start {
+            self.clock = Clock::default();
+        }
+        self.clock.hear(now.mono_us, reading.time_us / 1_000);
     }
 
     pub fn note_move(&mut self) {
@@ -115,7 +123,7 @@ impl Venue {
     /// An executor has run the anchor of this time, in this epoch. A new one may have set the clock back.
     pub fn hear_time(&mut self, now: Now, epoch: Epoch, time: UnixMillis) {
         if epoch > self.epoch {
-            (self.epoch, self.time, self.clock) = (epoch, 0, Clock::default());
+            (self.epoch, self.start, self.time, self.clock) = (epoch, 0, 0, Clock::default());
         }
         if epoch == self.epoch && time > self.time {
             if self.has_moved {

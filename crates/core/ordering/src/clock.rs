@@ -90,6 +90,11 @@ impl Clock {
         time.max(reached)
     }
 
+    /// Whether it is ahead of most wall clocks, so that they cannot have told it how long it was stopped.
+    pub fn is_ahead(&self) -> bool {
+        self.error_ms > AGREE_MS as i64
+    }
+
     pub fn error_seconds(&self) -> f64 {
         self.error_ms as f64 / 1e3
     }

@@ -5,9 +5,11 @@
 //! |---|---|
 //! | While every replica in reach is still starting | No executor has run what came before, or a shard has no quorum of workers |
 //! | While a seal of its own waits, and nothing commits | Those seals would fill the gap in afterwards |
+//! | While a committed seal waits, and no executor has made a block for a long block's time | So would those |
+//! | After a cold start on slow wall clocks, until the gap is an outage | Nobody can tell how long the venue was down |
 //! | After an outage, for one long block at most | A seal that was written as it began has made the gap too short |
 
-use tidewater_types::dag::Standing;
+use tidewater_types::dag::{Standing, Start};
 use tidewater_types::{Height, Micros, QUORUM, UnixMillis};
 
 use crate::primary::Primary;
@@ -16,15 +18,19 @@ use crate::view::View;
 pub struct Outage {
     /// Since this primary started, it has yet to see its executor catch up while each shard has four workers.
     pub is_starting: bool,
-    /// The newest committed block, and when it committed here.
+    /// The venue's clock is ahead of the wall clocks.
+    pub is_unmeasured: bool,
+    /// The newest block that this replica's executor has made.
+    pub executed: Height,
+    /// The newest committed block that any executor is known to have made, and since when.
     newest: Option<(Height, Micros)>,
-    /// The last gap between two such commits that was long enough for an outage, and when it ended.
+    /// The last gap between two such blocks that was long enough for an outage, and when it ended.
     last: (Micros, Micros),
 }
 
 impl Default for Outage {
     fn default() -> Self {
-        Self { is_starting: true, newest: None, last: (0, 0) }
+        Self { is_starting: true, is_unmeasured: false, executed: Height(0), newest: None, last: (0, 0) }
     }
 }
 
@@ -45,7 +51,9 @@ impl Primary {
             && !(view.standing == Standing::Active
                 && self.has_replayed()
                 && (0..view.layout.shards.into()).all(has_quorum));
-        let height = view.chain.committed().height;
+        let executed = view.peers.all().map(|it| it.gossip.executed).fold(view.outage.executed, Height::max);
+        let known = view.outage.newest.map_or(executed, |(newest, _)| newest.max(executed));
+        let height = known.min(view.chain.committed().height);
         let (limit_us, outage) = (limit_us(view), &mut self.view.outage);
         outage.is_starting = is_starting;
         if let Some((_, at_us)) = outage.newest.take_if(|(newest, _)| *newest != height)
@@ -70,20 +78,30 @@ pub fn is_starting(now_us: Micros, view: &View) -> bool {
 /// Whether a seal at `time` would make an outage look shorter than it is.
 pub fn would_be_hidden(now_us: Micros, time: UnixMillis, view: &View) -> bool {
     let (chain, timers) = (&view.chain, &view.timers);
-    let Some((_, committed_us)) = view.outage.newest else { return false };
-    let (tip, is_waiting) = (chain.tip(), chain.tip().height != chain.committed().height);
-    let last_seal = || {
-        let block = (0..=tip.id.index).rev().map_while(|index| chain.get(index));
-        block.take_while(|anchor| anchor.height == tip.height).last().unwrap_or(tip)
+    let Some((made, made_us)) = view.outage.newest else { return false };
+    if made != chain.committed().height && now_us > made_us + timers.longest_block_us {
+        return true;
+    }
+    let (tip, is_waiting) = (chain.tip(), chain.tip().height != made);
+    let open_block = || {
+        let anchors = (0..=tip.id.index).rev().map_while(|index| chain.get(index));
+        anchors.take_while(|anchor| anchor.height == tip.height)
     };
+    let last_seal = || open_block().last().unwrap_or(tip);
+    let shown_us = || 1_000 * time.saturating_sub(last_seal().time);
+    if view.outage.is_unmeasured
+        && open_block().any(|it| it.start != Start::Warm)
+        && shown_us() <= limit_us(view)
+    {
+        return true;
+    }
     let is_stuck = view.commits.waited_us(now_us, 0, timers) > timers.absence_us + 2 * timers.round_trip_us;
-    if is_waiting && is_stuck && last_seal().id.term == chain.term() {
+    if tip.height != chain.committed().height && is_stuck && last_seal().id.term == chain.term() {
         return true;
     }
     let (gap_us, ended_us) = view.outage.last;
-    let running_us = if is_waiting { now_us - committed_us } else { 0 };
+    let running_us = if is_waiting { now_us - made_us } else { 0 };
     let seen_us = running_us.max(if now_us < ended_us + timers.longest_block_us { gap_us } else { 0 });
     // A much shorter gap means that only this replica was out of touch.
-    seen_us > limit_us(view)
-        && (limit_us(view) / 2..seen_us).contains(&(1_000 * time.saturating_sub(last_seal().time)))
+    seen_us > limit_us(view) && (limit_us(view) / 2..seen_us).contains(&shown_us())
 }

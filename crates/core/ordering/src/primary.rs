@@ -198,6 +198,7 @@ impl Primary {
                 ToPrimary::Executed { index, height, header, snapshot, disk_low, done },
             ) => {
                 self.view.load.note_done(now_us, done);
+                self.view.outage.executed = height;
                 self.feed.record(index, snapshot, disk_low);
                 self.divergence.record(self.view.me, height, header)?;
             }
@@ -339,6 +340,10 @@ impl Primary {
         if let Some(start) = self.election.count(now_us, &self.view) {
             tracing::info!(term = self.view.chain.term().number, ?start, "leading");
             self.election.note_win(now_us);
+            if start != Start::Warm {
+                let (epoch, start) = (self.view.chain.tip().height.epoch(), self.view.chain.term().number);
+                self.stamp_clock.set(now_us, Reading { epoch, start, time_us: 0 });
+            }
             let sealed_us = self.sealed_us.get(&self.view.chain.tip().height).copied().unwrap_or(now_us);
             self.role = Role::Leading(Box::new(Leader::new(now_us, sealed_us, start, &self.view)));
             self.progress_due_us = now_us;
@@ -362,14 +367,19 @@ impl Primary {
         let (now_us, view) = (now.mono_us, &self.view);
         let time_us =
             1_000 * self.clock.read(now_us, view.peers.clocks(now, &view.layout), view.chain.tip().time);
+        self.view.outage.is_unmeasured = self.clock.is_ahead();
         if !matches!(self.role, Role::Leading(_)) {
             return;
         }
-        let (epoch, stamp) = (view.chain.tip().height.epoch(), self.stamp_clock.read(now_us));
-        let lag_us = time_us.checked_sub(stamp.time_us).filter(|_| stamp.epoch == epoch);
+        let (epoch, stamp) = (self.view.chain.tip().height.epoch(), self.stamp_clock.read(now_us));
+        // This replica may never have heard the last leader.
+        let readings = self.view.peers.all().map(|it| it.gossip.stamp_clock).chain([stamp]);
+        let start = readings.filter(|it| it.epoch == epoch).map(|it| it.start).max().unwrap_or(0);
+        let lag_us =
+            time_us.checked_sub(stamp.time_us).filter(|_| (stamp.epoch, stamp.start) == (epoch, start));
         if lag_us.is_none_or(|lag_us| lag_us > STAMP_LAG_US) {
-            self.stamp_clock
-                .set(now_us, Reading { epoch, time_us: time_us.saturating_sub(STAMP_LAG_US / 2) });
+            let time_us = time_us.saturating_sub(STAMP_LAG_US / 2);
+            self.stamp_clock.set(now_us, Reading { epoch, start, time_us });
         }
         self.reached = self.stamp_clock.read(now_us);
     }

@@ -175,6 +175,7 @@ impl Primary {
             is_forced: self.election.is_forced(),
             has_executor: self.feed.reported().is_some(),
             is_starting: view.outage.is_starting,
+            executed: view.outage.executed,
             has_workers: self.has_workers(now_us),
             pressure: view.load.pressure(now_us),
             checkpoint: self.divergence.checkpoint(),

@@ -129,6 +129,8 @@ pub struct Gossip {
     pub has_workers: bool,
     /// Since it started, it has yet to see its executor catch up while each shard has four workers.
     pub is_starting: bool,
+    /// The newest block that the author's executor has made.
+    pub executed: Height,
     pub pressure: Pressure,
     /// A recent block and the hash of its header.
     pub checkpoint: (Height, Digest),

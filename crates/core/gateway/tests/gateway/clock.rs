@@ -110,7 +110,7 @@ fn error_ms(rig: &mut Rig) -> u64 {
 }
 
 fn hear_two_hours_ahead(rig: &mut Rig, epoch: Epoch) {
-    let reading = followed_clock::Reading { epoch, time_us: (rig.venue_ms() + 7_200_000) * 1_000 };
+    let reading = followed_clock::Reading { epoch, start: 0, time_us: (rig.venue_ms() + 7_200_000) * 1_000 };
     rig.hear(NodeId::Worker(ReplicaId(0), Shard(0)), peer::ToGateway::Clock(reading));
 }
 

@@ -340,7 +340,7 @@ impl Rig {
                     && self.watermarks.get(&node).is_some_and(Option::is_some)
                 {
                     let (epoch, time_us) = (self.height().epoch(), self.venue_ms() * 1_000);
-                    self.hear(node, ToGateway::Clock(followed_clock::Reading { epoch, time_us }));
+                    self.hear(node, ToGateway::Clock(followed_clock::Reading { epoch, start: 0, time_us }));
                 }
             } else if let Some(Fault::StuckAt(height)) = fault {
                 self.hear(node, ToGateway::Heartbeat { serving: true, height, time: EPOCH_MS });
