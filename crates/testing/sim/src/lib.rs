@@ -68,6 +68,9 @@
 //! of 2 ms, and holds each to its p99 in virtual time. `sdk/python/benches/ties.py` measures ties and head
 //! starts on a running venue.
 //!
+//! Other stories step all the clocks together. Trading must go on, and each page of the past that is asked for by time
+//! must be a plain filter of all the rows.
+//!
 //! The tests run seeds 0 to 299, and more of the mild and slow kinds.
 
 mod agenda;
@@ -90,7 +93,7 @@ use std::thread;
 pub use clients::Kind;
 pub use nemesis::{Ambush, Blow};
 pub use outcome::{Coverage, Outcome};
-pub use story::clock_steps::run as step_clocks;
+pub use story::clock_steps::{page_through_clock_steps, restart_on_slow_clocks, step_clocks};
 pub use story::histories::run as run_history;
 pub use story::timings::{Timings, run as time};
 pub use story::{describe, run, run_ambush};

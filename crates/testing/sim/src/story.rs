@@ -2,6 +2,7 @@
 
 pub mod clock_steps;
 pub mod histories;
+mod pages;
 pub mod timings;
 
 use std::ops::Range;
@@ -10,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tidewater_check::history::{Facts, Fault, Gateway};
 use tidewater_check::{History, Report};
 use tidewater_types::action::Operation;
-use tidewater_types::key::KEY_LIFETIME_MS;
+use tidewater_types::key::{KEY_FUTURE_MS, KEY_LIFETIME_MS};
 use tidewater_types::risk::Control;
 use tidewater_types::venue::Policy;
 use tidewater_types::{Action, Effect, GatewayId, Height, Micros, REPLICAS, ReplicaId, SenderId};
@@ -191,6 +192,11 @@ impl Story<'_> {
         Ok(())
     }
 
+    fn start_trading(&mut self) {
+        let world = &mut self.world;
+        world.clients.traders = Some(Traders::new(world.now_us(), world.scenario, &mut world.random));
+    }
+
     fn stop_trading(&mut self) {
         self.measured.end = self.world.now_us();
         self.world.clients.traders = None;
@@ -208,9 +214,9 @@ impl Story<'_> {
             return Ok(());
         }
         world.note("trading again");
-        world.clients.traders = Some(Traders::new(world.now_us(), world.scenario, &mut world.random));
-        let ambush = pick(&mut world.random, Ambush::SECOND);
-        self.nemesis.ambush(world, ambush)?;
+        self.start_trading();
+        let ambush = pick(&mut self.world.random, Ambush::SECOND);
+        self.nemesis.ambush(&mut self.world, ambush)?;
         self.stop_trading();
         self.demand_progress()
     }
@@ -237,13 +243,7 @@ impl Story<'_> {
         let leap_ms = KEY_LIFETIME_MS + world.random.random_range(0..5000);
         world.witness.clock_may_lead = true;
         world.nodes.iter_mut().for_each(|node| node.clock_error_ms += leap_ms as i64);
-        // An operator acts on the complaint, which comes once the replicas have told each other their clocks.
-        world.run_for(world.scenario.beat_us() / 2)?;
-        world.set_clock();
-        world.run_for(world.scenario.beat_us() / 2)?;
-        // An expiry counts against the venue unless the client had seen a block from after the leap.
-        let leapt = Height(world.witness.newest.height.0 + 1);
-        self.wait_for("a block after the leap", |world, _| world.clients.have_seen(leapt))?;
+        self.set_clock()?;
         let world = &mut self.world;
         let (now_us, intents) = (world.now_us(), world.clients.intents.len());
         for _ in 0..intents.min(150) {
@@ -257,10 +257,32 @@ impl Story<'_> {
         self.wait_for("every request about an old key to be answered", |world, _| world.clients.is_idle())
     }
 
+    /// Has the venue follow the wall clocks, and waits until the clients have its new time.
+    fn set_clock(&mut self) -> Result<(), Failure> {
+        let world = &mut self.world;
+        let epoch = world.witness.newest.height.epoch();
+        // An operator acts on the complaint, which comes once the replicas have told each other their clocks.
+        world.run_for(world.scenario.beat_us() / 2)?;
+        world.set_clock();
+        world.run_for(world.scenario.beat_us() / 2)?;
+        // An expiry counts against the venue unless the client had seen a block from after the leap.
+        let leapt = Height(world.witness.newest.height.0 + 1);
+        self.wait_for("a block after the leap", |world, _| world.clients.have_seen(leapt))?;
+        if self.world.witness.newest.height.epoch() != epoch {
+            // The clock went back, and no key from the first second after that ever runs.
+            self.world.run_for(KEY_FUTURE_MS * MS + self.world.scenario.beat_us())?;
+        }
+        Ok(())
+    }
+
+    fn end_the_reopening(&mut self) -> Result<(), Failure> {
+        self.operate("the end of the reopening", vec![Operation::Control(Control::Reopen { in_ms: 0 })])
+    }
+
     /// Takes an audit, and waits until every executor has run all that the clients were told of.
     fn close_books(&mut self) -> Result<(), Failure> {
         // Nobody is liquidated during a reopening, and the audit must find no negative equity.
-        self.operate("the end of the reopening", vec![Operation::Control(Control::Reopen { in_ms: 0 })])?;
+        self.end_the_reopening()?;
         let drained = Height(self.world.clients.highest.0 + 2);
         self.wait_for("the liquidations", |world, _| world.clients.have_seen(drained))?;
         self.world.clients.audited = None;

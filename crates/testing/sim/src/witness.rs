@@ -6,10 +6,11 @@ use std::collections::btree_map::Entry;
 use std::sync::Arc;
 
 use tidewater_check::history::{BlockRecorder, Event, Recorder, Stream};
-use tidewater_types::block::BlockHeader;
+use tidewater_types::block::{BlockHeader, Record};
 use tidewater_types::dag::{Anchor, Standing, Start, Term};
 use tidewater_types::delta::Differ;
 use tidewater_types::peer::{Message, StateOffer, ToExecutor, ToGateway, ToWorker};
+use tidewater_types::query::past::Cursor;
 use tidewater_types::vertex::{Gossip, Vertex};
 use tidewater_types::{GatewayId, Height, Incarnation, Micros, NodeId, ReplicaId};
 
@@ -42,6 +43,8 @@ pub struct Witness {
     pub proposal: Option<Arc<Anchor>>,
     /// The newest whole block recorded.
     pub newest: BlockHeader,
+    /// Where each fill in those blocks is.
+    pub fills: Vec<Cursor>,
     /// Most replicas' clocks have been ahead, so the venue's may be.
     pub clock_may_lead: bool,
     pub has_gone_back: bool,
@@ -63,6 +66,7 @@ impl Witness {
             vertices: BTreeMap::new(),
             proposal: None,
             newest: BlockHeader::default(),
+            fills: Vec::new(),
             clock_may_lead: false,
             has_gone_back: false,
             events: Recorder::in_memory(),
@@ -99,6 +103,9 @@ impl Witness {
                 if height.follows(self.newest.height) {
                     self.newest = block.header;
                     self.blocks.record(&block);
+                    let fills =
+                        (0..).zip(block.records()).filter(|(_, it)| matches!(it, Ok(Record::Fill(_))));
+                    self.fills.extend(fills.map(|(place, _)| Cursor { height, place }));
                 }
                 height.0.is_multiple_of(16).then(|| ToExecutor::BlocksTaken(height).into())
             }

@@ -89,11 +89,13 @@ fn seals_that_commit_late_do_not_hide_an_outage() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: no reopening follows a stall of every executor")]
-fn known_issue_a_stall_of_every_executor_is_an_outage() {
-    let failure = run_ambush(Ambush::FreezeEveryExecutor, 0).failure;
-    let is_hidden = failure.is_some_and(|failure| failure.starts_with("no block came"));
-    assert!(!is_hidden, "known issue: no reopening follows a stall of every executor");
+fn a_stall_of_every_executor_is_an_outage() {
+    assert_all_pass(0..12, |seed| run_ambush(Ambush::FreezeEveryExecutor, seed));
+}
+
+#[test]
+fn a_venue_whose_clock_is_set_back_by_an_hour_trades_on_and_closes_its_books() {
+    assert_all_pass(0..12, |seed| run_ambush(Ambush::SetFourClocksBack, seed));
 }
 
 #[test]

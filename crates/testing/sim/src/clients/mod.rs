@@ -11,7 +11,7 @@ use tidewater_gateway::ConnectionId;
 use tidewater_types::client::{Reply, Request, Topic, Update, Verdict};
 use tidewater_types::query::{Answer, Query};
 use tidewater_types::{
-    Action, Effect, Entry, Fate, GatewayId, Height, Key, Micros, PublicKey, SenderId, UnixMillis,
+    Action, Effect, Entry, Epoch, Fate, GatewayId, Height, Key, Micros, PublicKey, SenderId, UnixMillis,
 };
 
 pub use traders::{Kind, Traders};
@@ -66,13 +66,15 @@ pub struct Clients {
     pub highest: Height,
     /// The time in the last `Pong`.
     pub told: Option<UnixMillis>,
+    /// The last answer that is neither a fate nor an audit.
+    pub answer: Option<Answer>,
     random: Random,
     desks: Vec<Desk>,
     registered: u32,
     retries: BTreeSet<(Micros, Ticket)>,
     retry_us: Micros,
-    /// The venue's clock less the world's.
-    clock_ms: UnixMillis,
+    /// The newest epoch, and the venue's clock in it less the world's.
+    clock_ms: (Epoch, UnixMillis),
     serial: u32,
 }
 
@@ -91,12 +93,13 @@ impl Clients {
             audited: None,
             highest: Height(0),
             told: None,
+            answer: None,
             random: Random::from_rng(random),
             desks: scenario.homes.iter().map(|_| Desk::default()).collect(),
             registered: SenderId::ORACLE.0 + 1,
             retries: BTreeSet::new(),
             retry_us: scenario.beat_us(),
-            clock_ms: EPOCH_MS,
+            clock_ms: (Epoch(0), EPOCH_MS),
             serial: 0,
         }
     }
@@ -150,7 +153,7 @@ impl Clients {
     /// A new key, made `age_ms` ago by the venue's clock.
     pub fn key(&mut self, now_us: Micros, age_ms: u64) -> Key {
         self.serial += 1;
-        Key::new(self.clock_ms + now_us / MS - age_ms, self.serial.into())
+        Key::new(self.clock_ms.1 + now_us / MS - age_ms, self.serial.into())
     }
 
     /// Sends a key, and up to `retries` more copies until it has an outcome.
@@ -212,7 +215,11 @@ impl Clients {
     }
 
     pub fn audit(&mut self) {
-        self.ask(SenderId::OPERATOR, Query::Audit, None);
+        self.query(Query::Audit);
+    }
+
+    pub fn query(&mut self, query: Query) {
+        self.ask(SenderId::OPERATOR, query, None);
     }
 
     /// Does what is due, and returns when to call again.
@@ -244,7 +251,8 @@ impl Clients {
             Reply::Answer { id, answer } => self.answered(at_us, gateway, id, answer),
             Reply::Feed { update: Update::Header { header, .. }, .. } => {
                 self.desk(gateway).seen = header.height;
-                self.clock_ms = self.clock_ms.max(header.time.saturating_sub(at_us / MS));
+                self.clock_ms =
+                    self.clock_ms.max((header.height.epoch(), header.time.saturating_sub(at_us / MS)));
             }
             Reply::Pong { time, .. } => self.told = Some(time),
             Reply::FeedEnded { .. } => self.desk(gateway).following = false,
@@ -294,7 +302,7 @@ impl Clients {
                 self.audited = self.audited.max(Some(audit.height));
                 self.history.record(&Event::Audited(Box::new(audit)));
             }
-            _ => {}
+            (_, answer) => self.answer = Some(answer),
         }
     }
 

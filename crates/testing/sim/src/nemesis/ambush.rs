@@ -31,6 +31,7 @@ pub enum Ambush {
     LoseAllButThePivot,
     LoseAMinorityThatRanAhead,
     MisleadTheClock,
+    SetFourClocksBack,
     SlowTheDisks,
     SlowTheDisksAndKill,
     SlowTheLinks,
@@ -107,6 +108,9 @@ impl Nemesis {
             Ambush::LoseAllButThePivot => self.lose_all_but_the_pivot(world, &cast)?,
             Ambush::LoseAMinorityThatRanAhead => self.lose_a_minority_that_ran_ahead(world, &order)?,
             Ambush::LoseWhatNoSnapshotCovers => self.lose_what_no_snapshot_covers(world, &order)?,
+            Ambush::SetFourClocksBack => {
+                order[..QUORUM].iter().for_each(|&site| set_clocks(world, site, -3_600_000));
+            }
             Ambush::MisleadTheClock => self.mislead_the_clock(world, &order)?,
             Ambush::SlowTheDisks => return self.slow_and_serve(world, true, false),
             Ambush::SlowTheDisksAndKill => return self.slow_and_serve(world, true, true),

@@ -48,12 +48,15 @@ impl Nemesis {
         self.compare_gaps(world, |_| Ok(()))
     }
 
-    /// The primaries go on sealing blocks that nobody runs.
+    /// The primaries go on committing anchors that nobody runs: for long, and then for just over the length of an outage.
     pub(super) fn freeze_every_executor(&mut self, world: &mut World) -> Result<(), Failure> {
         let executors =
             Target::of(world, "the executors".into(), |node| matches!(node.id, NodeId::Executor(_)));
-        self.pause(world, &executors, 3000 * MS);
-        self.compare_gaps(world, |_| Ok(()))
+        for span_us in [3000 * MS, world.random.random_range(1000 * MS..1400 * MS)] {
+            self.pause(world, &executors, span_us);
+            self.compare_gaps(world, |_| Ok(()))?;
+        }
+        Ok(())
     }
 
     /// Runs until well after the faults, with `check` at each step. The longest gap in which no executor made a block,

@@ -8,7 +8,6 @@ use tidewater_types::{Epoch, Height, NodeId, QUORUM, ReplicaId};
 
 use super::Story;
 use crate::Random;
-use crate::clients::Traders;
 use crate::nemesis::Nemesis;
 use crate::node::Index;
 use crate::outcome::Outcome;
@@ -48,11 +47,6 @@ impl Story<'_> {
                 self.world.now_us() + self.world.random.random_range(0..self.world.scenario.beat_us());
             self.world.start_at(at_us, index);
         }
-    }
-
-    fn start_trading(&mut self) {
-        let world = &mut self.world;
-        world.clients.traders = Some(Traders::new(world.now_us(), world.scenario, &mut world.random));
     }
 
     fn run_beats(&mut self, most: u64) -> Result<(), Failure> {
