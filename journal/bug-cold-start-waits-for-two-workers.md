@@ -5,8 +5,14 @@
 **How it showed.** Two replicas had voted for a cancel that only their workers held, and those workers stayed down. The status said that all seven
 were in reach with good disks.
 
-**Cause.** Those two have the newest chain, and nobody can vote for its end. The wait itself is right. Two of the other five may have voted too and
-come back with old disks, which the fault model allows. The cancel was then answered, and those workers hold its last copies.
+**Cause.** Those two have the newest chain, and nobody can vote for its end.
+
+**Why it must wait.** Take two histories that leave the same bytes on every disk in reach. In the first, only those two
+replicas voted. In the second, two more voted, the cancel ran and was answered, and after the power cut both came back with
+old disks. The fault model allows that: two bad disks at a restart, which may not be able to tell. The stopped workers then hold
+the last copies of a cancel that succeeded, and starting without it would let its order fill. No node can tell the
+histories apart, so this is the contract's "where safety can't be shown, it waits". Its "any four replicas that are caught
+up" does not apply, since none is caught up before a cold start has ended.
 
 **Fix.** Every primary's status names the workers. **Cost.** None.
 
