@@ -119,6 +119,13 @@ impl OrderIndex {
         }
     }
 
+    /// By key.
+    pub fn skip_pointers(&self, list: Slot) -> impl Iterator<Item = Slot> {
+        let (id, count) = (self.slab[list].id(), self.slab[list].skip_pointers);
+        let pointers = (count > 0).then(|| self.skip_pointers.range((id, Key([0; 16]))..));
+        pointers.into_iter().flatten().take(count as usize).map(|(_, &slot)| slot)
+    }
+
     /// The order list's first order with a key above `key`, or its first of all.
     pub fn after(&self, orders: &Table<Resting>, list: Slot, key: Option<Key>) -> Option<Slot> {
         self.slab[list].orders.after(orders, key.and_then(|key| self.last_up_to(orders, list, key)))

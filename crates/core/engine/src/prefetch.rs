@@ -4,6 +4,7 @@
 //! for each of those steps, in a group whose misses overlap with one another and with the work of other
 //! groups. The state changes between stages, so a slot is only ever a guess. Nothing here changes any result.
 
+use std::iter;
 use std::ops::Range;
 
 use tidewater_types::batch::Routed;
@@ -25,10 +26,14 @@ const MAKERS: [usize; STAGES] = [0, 6, 4, 3];
 /// Orders of each order list that are loaded before a sweep. Most order lists have fewer.
 const LISTED_AHEAD: usize = 16;
 
+/// A longer list is loaded in runs, each from one skip pointer to the next: so many at once, and so far at most.
+const RUNS: usize = 32;
+const LONGEST_RUN: usize = 128;
+
 /// What one stage leaves for the next.
 #[derive(Clone, Copy)]
 pub struct Notes {
-    /// The order that a cancel or a replace names.
+    /// The order that a cancel or a replace names, or that is being swept.
     pub named: Sighting,
     list: Sighting,
     level: Sighting,
@@ -111,12 +116,30 @@ impl Engine {
 
     /// Walks the start of these lists side by side, so that their misses overlap.
     pub(crate) fn prefetch_lists(&self, lists: &[Slot]) {
-        let mut rows: Vec<Slot> =
-            lists.iter().filter_map(|&list| self.order_index.slab.get(list)?.orders.first()).collect();
-        for _ in 0..LISTED_AHEAD {
-            rows.iter().for_each(|&row| self.orders.prefetch_row(row));
-            rows.retain_mut(|row| {
-                some(self.orders[*row].location.link.next).map(|next| *row = next).is_some()
+        let firsts = lists.iter().filter_map(|&list| self.order_index.slab.get(list)?.orders.first());
+        self.prefetch_runs(firsts.map(|first| (first, NONE)).collect(), LISTED_AHEAD);
+    }
+
+    /// As [`rows_of`](Self::rows_of), for a walk that may be long. Each row would otherwise be a miss that waits for
+    /// the one before.
+    pub(crate) fn rows_loaded_ahead(&self, list: Slot) -> impl Iterator<Item = Slot> {
+        let mut pointers = self.order_index.skip_pointers(list).peekable();
+        self.rows_of(list).inspect(move |row| {
+            if pointers.peek() == Some(row) {
+                let run = || Some((pointers.next()?, pointers.peek().copied().unwrap_or(NONE)));
+                self.prefetch_runs(iter::from_fn(run).take(RUNS).collect(), LONGEST_RUN);
+            }
+        })
+    }
+
+    /// Each run is a row, and the one before which it ends.
+    fn prefetch_runs(&self, mut runs: Vec<(Slot, Slot)>, most_rows: usize) {
+        runs.iter().for_each(|&(row, _)| self.orders.prefetch_row(row));
+        for _ in 1..most_rows {
+            runs.retain_mut(|(row, end)| {
+                *row = self.orders[*row].location.link.next;
+                self.orders.prefetch_row(*row);
+                *row != NONE && row != end
             });
         }
     }
@@ -367,18 +390,19 @@ impl Prefetch for Resting {
 /// The row of an order that is being swept.
 impl Prefetch for Slot {
     #[inline(always)]
-    fn prefetch(&self, engine: &Engine, stage: usize, Notes { list, .. }: &mut Notes) {
+    fn prefetch(&self, engine: &Engine, stage: usize, Notes { named, list, .. }: &mut Notes) {
         match stage {
             0 => engine.orders.prefetch_row(*self),
             1 => list.slot = engine.prefetch_detachment(*self),
-            2 => engine.prefetch_position(list.slot),
-            _ => {
+            2 => {
+                engine.prefetch_position(list.slot);
                 if let Some(order) = engine.orders.get(*self).filter(|order| !order.is_tombstone()) {
-                    look_up(&engine.orders, order.id());
+                    named.hash = look_up(&engine.orders, order.id());
                     engine.prefetch_removal(order);
                     engine.ledger.prefetch_margin(order.account);
                 }
             }
+            _ => {}
         }
     }
 }

@@ -4,7 +4,7 @@
 //! which makes all that rested there *dead*. Each seal then clears a slice of the dead, and whatever meets one sooner
 //! clears it first, so that none fills, turns an order away or holds margin. An order is dead by one sweep at most.
 //!
-//! Each seal clears 4,096 of the dead, or more if it must to finish every sweep within 1.5 s. A sweep that is
+//! Each seal clears 4,096 of the dead, or more if it must to finish every sweep within 1.75 s. A sweep that is
 //! narrowed, to a market or to one sender on one account, reads a count for each combination of account,
 //! sender and market in it. One that shares orders with another that is still being cleared removes its own
 //! at once.
@@ -12,6 +12,7 @@
 mod pending;
 
 use tidewater_types::block::Removal;
+use tidewater_types::seal::Rules;
 use tidewater_types::{AccountId, MarketId, Price, SenderId, Side};
 
 pub use self::pending::{Sweep, Sweeps};
@@ -20,12 +21,15 @@ use crate::fences::Scope;
 use crate::limits::{CLEARED_PER_BLOCK, CLEARING_MS, ORDERS_PER_SEARCH_STEP, SMALL_SWEEP, sized};
 use crate::order::{ListEnds, Resting};
 use crate::order_index::ListId;
-use crate::store::{Keyed, Slot, note_reads};
+use crate::store::{Keyed, Sighting, Slot, note_reads};
 
 /// Order lists whose orders are loaded together.
 const WINDOW: usize = sized(32, 2);
 /// The most that one gap between blocks counts towards [`CLEARING_MS`], so that an outage ends in no long seal.
 const LONGEST_STEP_MS: u64 = 250;
+const CLEARING_MS_V2: u64 = 1_500;
+// The last step may pass the end by its whole length, and 2 s are promised.
+const _: () = assert!(CLEARING_MS + LONGEST_STEP_MS <= 2_000);
 
 impl Engine {
     /// Ends every order that rests in `scope`, and returns how many were alive.
@@ -44,7 +48,8 @@ impl Engine {
                 return 0;
             }
             if earlier.is_none_or(|sweep| sweep.cause == cause) {
-                let left_ms = earlier.map_or(CLEARING_MS, |sweep| sweep.left_ms);
+                let allowed_ms = if self.rules < Rules::V3 { CLEARING_MS_V2 } else { CLEARING_MS };
+                let left_ms = earlier.map_or(allowed_ms, |sweep| sweep.left_ms);
                 let sweep = Sweep { scope, cause, cut: self.totals.ticks.cut(), pending: orders, left_ms };
                 self.block.record(&sweep.record());
                 self.revisit_later(scope);
@@ -55,7 +60,7 @@ impl Engine {
         let mut slots = Vec::new();
         for window in self.order_index.in_scope(scope).chunks(WINDOW) {
             self.prefetch_lists(window);
-            slots.extend(window.iter().flat_map(|&list| self.rows_of(list)));
+            slots.extend(window.iter().flat_map(|&list| self.rows_loaded_ahead(list)));
         }
         self.remove_rows(&slots, cause)
     }
@@ -74,15 +79,39 @@ impl Engine {
     #[inline(never)]
     pub(crate) fn bury(&mut self, order: &Resting) -> bool {
         let Some(scope) = self.sweeps.killer(order) else { return false };
-        let sweep = self.sweeps.by_scope.get_mut(&scope).expect("it was just found");
-        self.block.removed(order, sweep.cause);
-        self.meter.cleared_total += 1;
-        sweep.pending -= 1;
+        self.block.removed(order, self.sweeps.by_scope[&scope].cause);
+        self.count_cleared(scope, 1);
+        true
+    }
+
+    /// Removes orders that one sweep is known to have killed, without looking for each order or its sweep.
+    fn bury_all(&mut self, scope: Scope, dead: &[Slot]) {
+        let cause = self.sweeps.by_scope[&scope].cause;
+        self.pipeline(dead, |engine, _, &slot, notes| {
+            let order = engine.orders[slot];
+            engine.unrest(Sighting { slot, hash: notes.named.hash });
+            engine.block.removed(&order, cause);
+            engine.forget_tombstone(slot);
+        });
+        self.count_cleared(scope, dead.len() as u32);
+    }
+
+    fn count_cleared(&mut self, scope: Scope, orders: u32) {
+        let sweep = self.sweeps.by_scope.get_mut(&scope).expect("it had dead orders");
+        self.meter.cleared_total += u64::from(orders);
+        sweep.pending -= orders;
         if sweep.pending == 0 {
             self.block.record(&sweep.record());
             self.sweeps.remove(scope);
         }
-        true
+    }
+
+    /// So that no later sweep meets it. An account with too many tombstones has reclaimed it already.
+    #[inline(always)]
+    fn forget_tombstone(&mut self, slot: Slot) {
+        if self.orders.get(slot).is_some() {
+            self.detach(slot);
+        }
     }
 
     /// Clears a block's slice: as many as keeps every sweep in time, the most urgent first.
@@ -176,7 +205,7 @@ impl Engine {
                 if self.order_index.slab.get(list).is_some_and(|list| list.id() == id) {
                     let is_dead = |order: &Resting| !order.is_tombstone() && cut.is_after(order.priority);
                     dead.extend(
-                        self.rows_of(list)
+                        self.rows_loaded_ahead(list)
                             .filter(|&slot| is_dead(&self.orders[slot]))
                             .take(most - dead.len()),
                     );
@@ -188,7 +217,7 @@ impl Engine {
             }
         }
         self.sweeps.unvisited.insert(scope, unvisited);
-        self.remove_dead(&dead);
+        self.bury_all(scope, &dead);
         dead.len()
     }
 
@@ -209,10 +238,7 @@ impl Engine {
             if engine.orders.get(slot).is_some_and(|order| !order.is_tombstone()) {
                 removed += usize::from(engine.remove(engine.orders[slot].id(), cause));
             }
-            // So that no later sweep meets it. An account with too many tombstones has reclaimed it already.
-            if engine.orders.get(slot).is_some() {
-                engine.detach(slot);
-            }
+            engine.forget_tombstone(slot);
         });
         removed
     }

@@ -27,8 +27,8 @@ const QUIET: usize = 55_000;
 const SKEW: f64 = 1.1;
 
 /// The scenarios that need gigabytes.
-const LARGE: [&str; 5] = ["sustained", "accounts", "hot", "deep", "snapshot"];
-const SCENARIOS: [(&str, fn()); 12] = [
+const LARGE: [&str; 6] = ["sustained", "accounts", "hot", "deep", "many-sweeps", "snapshot"];
+const SCENARIOS: [(&str, fn()); 13] = [
     ("burst", burst),
     ("sustained", || mix("sustained mix", QUIET, SKEW, 8000, 1000)),
     ("accounts", || mix("mix, 600,000 accounts", 595_000, SKEW, 8000, 300)),
@@ -38,6 +38,7 @@ const SCENARIOS: [(&str, fn()); 12] = [
     ("takes", takes),
     ("sweeps", sweeps),
     ("large-sweeps", large_sweeps),
+    ("many-sweeps", many_sweeps),
     ("crash", || [4_000, 40_000].into_iter().for_each(crash)),
     ("snapshot", snapshot),
     ("queries", queries),
@@ -180,6 +181,21 @@ fn sweeps() {
     messages("cancel-all that finds nothing", &mut load, 20, 1500, |load| {
         load.send(busy, Action::CancelAll { account: None, market: unused, agent: None });
     });
+}
+
+/// Forty traders each cancel the most orders that they may have, which they placed side by side.
+fn many_sweeps() {
+    let mut load = warm(QUIET, SKEW, 8000);
+    let traders = [(); 40].map(|()| load.add_trader(1, (0..30).map(MarketId).collect(), 1 << 60));
+    load.block();
+    load.run(200, MAX_OPEN_ORDERS as usize / 200, |load| traders.iter().for_each(|&it| load.quote(it, None)));
+    for trader in traders {
+        load.send(
+            load.traders[trader].sender,
+            Action::CancelAll { account: None, market: None, agent: None },
+        );
+    }
+    measure("forty cancel-alls, for each order", &mut load, |load| Some(count_removals(load)));
 }
 
 /// One message that removes all of an agent's orders on one account, up to the most that it may have.

@@ -75,6 +75,18 @@ fn every_kind_of_sweep_kills_at_once_and_clears_in_slices_within_two_seconds() {
 }
 
 #[test]
+fn a_large_sweep_is_spread_evenly_over_all_the_time_that_is_safe() {
+    let (mut venue, _, _, agent) = bidding(MAX_OPEN_ORDERS);
+    venue.send(agent, ALL);
+    let mut slices = Vec::new();
+    while venue.engine.resting_orders() > 0 {
+        venue.wait(125);
+        slices.push(removals(&venue.seal(), Removal::CancelAll));
+    }
+    assert!(slices.len() == 14 && slices.iter().all(|&slice| slice <= 7_200), "{slices:?}");
+}
+
+#[test]
 fn a_sweep_of_a_few_thousand_finishes_in_its_own_block() {
     for (orders, records) in [(SMALL_SWEEP, vec![]), (4000, vec![4000, 0])] {
         let (mut venue, _, _, agent) = bidding(orders);
