@@ -9,16 +9,15 @@ Its winner handed his position to a friend and withdrew, and the fund later paid
 forgot its recent marks.
 
 **Fix.** A market is [settled](bug-bankrupt-closed-against-bankrupt.md) only once the chain has been followed to its end.
-That reads just the accounts whose triggers do not vouch for them. If it would read over 65,536 positions while
-liquidation is behind, no market is settled.
+That reads just the accounts whose triggers do not vouch for them. If that passes its budget, no market is
+settled.
 
 The same mistake had a second form. Held-back margin stopped a poor friend from taking the winner's place, but not a rich
 outsider, who was then deleveraged for a profit that it never had. So nobody may add to the winning side of an unsettled
 market.
 
-**Cost.** A halted market with a bankrupt holder can keep one side of other markets closed to new positions, until the
-operator resumes or delists it or pays the deficit. So that a tiny hedged account cannot do that, the cover
-[pledges what it lacks](bug-small-account-freezes-open-markets.md).
+**Cost.** An unsettled market is closed to new positions on one side. So that a halt cannot make that last, its deficits
+are [pledged](bug-drift-in-a-halt-drains-cover.md).
 
 **Test.** `money::deficits::doubt_runs_the_whole_chain_and_its_last_winner_cannot_hand_over_to_an_outsider`, in
 the engine's tests.

@@ -11,7 +11,22 @@ halt, the fund gains. Commit 4d97630 does the same.
 **Cause.** Maintenance margin counts profit in doubt, so Hal is never liquidated in Main while that loss grows past all
 that he firmly has. X's deficit then takes the profit.
 
-**Not fixed.**
+**Fix.** Pledges were turned round. They used to come from the cover of the *open* market, for a sound account, while
+the halted market's deficit had no owner and so put all its profit in doubt. Now the deficit that waits is itself
+pledged, by its own market's cover and winners, and counts against the backers' margin at once. The halted market then
+settles like any other. Hal has what he would have without the halt, and is liquidated when he would have been. That one
+rule also ends [the stall](bug-halt-stalls-every-block.md), [stale pledges](bug-pledge-outlives-its-loss.md) and
+[the hold on open markets](bug-halt-holds-back-open-markets.md).
 
-**Test.** `known_issue_a_market_that_only_drifted_pays_nothing_for_a_halted_one`, in
-`crates/core/engine/tests/engine/money/known_issues.rs`, is expected to fail. It has no fees, and the fund pays 37,000.
+Three simpler rules were set aside:
+
+- Deleveraging in the halt. A halt is how an operator keeps a wrong price from closing positions.
+- Counting no profit in doubt towards maintenance margin. One bankrupt lot would then get every hedged account closed.
+- Paying the deficit at once. A wrong price in a halt would then move money for good.
+
+**Cost.** An account that is sound at the marks is liquidated in open markets if its pledges leave it too little. If the
+deficit is then paid by a deposit, that is not undone, just as it would not be without the halt. A pledged deficit is
+paid through the fund, and not by a fill's price.
+
+**Test.** `money::halts::a_market_that_only_drifted_pays_nothing_for_a_halted_one`, `money::pledges` and
+`money::search::no_gang_gains_by_drift_in_a_long_halt`, in the engine's tests.

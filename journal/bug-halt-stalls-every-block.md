@@ -11,7 +11,12 @@ is after 21 s. The gateway's `/ready` says ok. Commit 4d97630 does not stall.
 **Cause.** `settle_markets` has no budget in a halt, and calls `find_needs` afresh for each market that joins `held`. So
 every block reads all accounts at risk 149 times.
 
-**Not fixed.**
+**Fix.** Every search has a budget, in every state, and one that runs out holds profit back. After a long search, blocks
+allow only quick ones until they have made up for it, so the average is bounded too. That does not
+[freeze the venue](bug-many-positions-freeze-every-market.md) again, since the doubt no longer lasts: the deficit is
+[pledged](bug-drift-in-a-halt-drains-cover.md), and the halted market settles.
 
-**Test.** None yet. The count of rows read, which bounds work without a clock, exists only in the engine's unit tests,
-so a test belongs in `crates/core/engine/src/bounded_work.rs`.
+**Cost.** In a stop, or a halt whose deficits take over 262,144 steps to pledge, all markets that have moved may stay
+unsettled until it ends.
+
+**Test.** `bounded_work::a_block_in_a_long_halt`, in the engine's unit tests, counts the rows that blocks read.

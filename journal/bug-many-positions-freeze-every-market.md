@@ -8,9 +8,10 @@ margin, and rejected takes with `OpenInterest`, until the halt ended.
 **Cause.** Working out which markets can be settled had a budget of 65,536 positions, past which none was. Each block
 began again, and failed in the same way.
 
-**Fix.** The budget applies only while liquidation is behind, which passes by itself.
+**Fix.** At first the budget was lifted in a halt, which let [one stall every block](bug-halt-stalls-every-block.md). Now
+the deficit is [pledged](bug-drift-in-a-halt-drains-cover.md), which reads only the halted market's losers. That market
+then settles, and no search is left to fail.
 
-**Cost.** While a halted or stale market holds a bankrupt account, each block reads the positions of all accounts whose
-triggers depend on profit there. That work has no bound but their number.
+**Cost.** That of pledges.
 
 **Test.** `money::doubt::no_number_of_solvent_accounts_lets_a_halt_hold_back_other_markets`, in the engine's tests.

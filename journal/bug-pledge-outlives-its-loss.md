@@ -11,8 +11,10 @@ pays Hal 18,000, though he closes Main at his entry, and the group gains 16,800.
 **Cause.** `release_pledges` frees a pledge only when the whole account is solvent. `find_needs` counts it against any
 market's loss, and `draw_pledges` pays it towards any deficit.
 
-**Not fixed.**
+**Fix.** A pledge is now [only for a deficit in its own market](bug-drift-in-a-halt-drains-cover.md). What the debtor
+regains there goes back to the backers first, in the block that settles the move, so it pays for no other loss.
 
-**Test.** `known_issue_a_pledge_ends_with_the_loss_that_it_was_for`, in
-`crates/core/engine/tests/engine/money/known_issues.rs`, is expected to fail. It has no fees, and the group gains
-17,000.
+**Cost.** A market with pledges reads them whenever its mark moves.
+
+**Test.** `money::halts::a_pledge_ends_with_the_loss_that_it_was_for`, in the engine's tests. The search now ties each
+pledge to its market's moves, and `no_gang_takes_more_than_a_market_s_cover_in_many_crashes` has such rebounds.

@@ -10,7 +10,10 @@ in Main stop at 10,348. On commit 4d97630 the fund pays 10,800 in all.
 **Cause.** The block's first `settle_markets` pledges to Hal, and Dee's deleveraging then bankrupts him. `draw_pledges`
 subtracts from the raw cover. Unlike `draw_cover`, it does not first cut the cover to what was available.
 
-**Not fixed.**
+**Fix.** One function makes every payment from a cover, pledged or not, and it cuts the cover first. And nothing is
+[pledged](bug-drift-in-a-halt-drains-cover.md) any more unless a market has to wait.
 
-**Test.** `known_issue_pledges_take_at_most_a_quarter_of_the_fund`, in
-`crates/core/engine/tests/engine/money/known_issues.rs`, is expected to fail. It has no fees, and the fund pays 22,441.
+**Cost.** None.
+
+**Test.** `money::halts::pledges_take_at_most_a_quarter_of_the_fund` and
+`money::search::no_gang_takes_more_than_a_market_s_cover_in_many_crashes`, in the engine's tests.

@@ -8,11 +8,9 @@ lot of a busy one. In the busy market, takes were rejected with `OpenInterest`, 
 **Cause.** Every market in which Hal had any loss stayed unsettled. The guard against small accounts closed them only if
 each of those markets' covers could pay all that they lacked, and it [gave money away](bug-doubt-taken-for-a-deficit.md).
 
-**Fix.** What such an account lacks falls on its greatest losses, and those markets' covers *pledge* it. The markets then
-settle. A pledge moves no money. It is paid only towards a deficit at the marks, and lapses once the account can pay.
+**Fix.** At first the open markets' covers pledged what such an account lacked. That had holes, and now
+[Dee's deficit is pledged](bug-drift-in-a-halt-drains-cover.md) in her own market, so Hal's profit is not in doubt.
 
-**Cost.** Pledges are new state, and lower a market's cover while they last. A market whose cover is too small still stays
-unsettled, since only its winners could then bear the loss. That is a known issue.
+**Cost.** Pledges are new state, and lower a market's cover while they last.
 
-**Test.** The tests of small accounts and pledges in `money::doubt`, in the engine's tests, with
-`known_issue_a_halt_holds_back_no_open_market_that_has_no_cover`.
+**Test.** `money::doubt::a_thin_market_does_not_make_a_small_account_hold_back_another`, in the engine's tests.

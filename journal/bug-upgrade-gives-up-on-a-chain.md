@@ -13,7 +13,10 @@ buy at 1,083.89 with the mark at 100. With 12 links, or no upgrade, the group ga
 pass, so it follows about one link in each of 16 `PASSES`, and then settles for the least debt. The random search has
 five markets, too few for such a chain.
 
-**Not fixed.**
+**Fix.** A pass that finds a new mover is free, once for each market. So a chain is followed to its end, however many
+markets it has.
 
-**Test.** `known_issue_an_upgrade_in_a_crash_follows_a_chain_of_any_length`, in
-`crates/core/engine/tests/engine/money/known_issues.rs`, is expected to fail. It has no fees, and the fund pays 110,857.
+**Cost.** Such an upgrade reads all accounts once for each link.
+
+**Test.** `money::halts::an_upgrade_in_a_crash_follows_a_chain_of_any_length` and
+`money::search::no_gang_gains_by_a_long_chain_in_an_upgrade`, in the engine's tests.

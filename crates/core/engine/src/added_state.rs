@@ -6,6 +6,7 @@ use tidewater_types::seal::Rules;
 use crate::Engine;
 use crate::kept_places::KeptPlace;
 use crate::pledges::Pledges;
+use crate::settling_budget::SettlingBudget;
 use crate::store::{FrozenTable, Sum, Table};
 use crate::stranded::Stranded;
 
@@ -13,6 +14,7 @@ use crate::stranded::Stranded;
 pub struct FrozenAddedState {
     rules: Rules,
     pledges: Pledges,
+    settling: SettlingBudget,
     stranded: FrozenTable<Stranded>,
     kept_places: FrozenTable<KeptPlace>,
 }
@@ -22,27 +24,30 @@ pub struct FrozenAddedState {
 pub struct AddedState {
     rules: Rules,
     pledges: Pledges,
+    settling: SettlingBudget,
     stranded: Table<Stranded>,
     kept_places: Table<KeptPlace>,
 }
 
 impl AddedState {
     pub fn sum(&self) -> Sum {
-        let Self { rules, pledges, stranded, kept_places } = self;
-        Sum::of(&(rules, pledges, stranded.sum(), kept_places.sum()))
+        let Self { rules, pledges, settling, stranded, kept_places } = self;
+        Sum::of(&(rules, pledges.sum(), settling, stranded.sum(), kept_places.sum()))
     }
 }
 
 impl Engine {
     pub(crate) fn added_state_sum(&self) -> Option<Sum> {
-        let Self { rules, pledges, stranded, kept_places, .. } = self;
-        (self.rules >= Rules::V3).then(|| Sum::of(&(rules, pledges, stranded.sum(), kept_places.sum())))
+        let Self { rules, pledges, settling, stranded, kept_places, .. } = self;
+        (self.rules >= Rules::V3)
+            .then(|| Sum::of(&(rules, pledges.sum(), settling, stranded.sum(), kept_places.sum())))
     }
 
     pub(crate) fn freeze_added_state(&mut self) -> Option<FrozenAddedState> {
         (self.rules >= Rules::V3).then(|| FrozenAddedState {
             rules: self.rules,
             pledges: self.pledges.clone(),
+            settling: self.settling,
             stranded: self.stranded.freeze(),
             kept_places: self.kept_places.freeze(),
         })
@@ -50,9 +55,10 @@ impl Engine {
 
     /// Comes before the orders go back on the books.
     pub(crate) fn restore_added_state(&mut self, added: AddedState) {
-        let AddedState { rules, pledges, stranded, kept_places } = added;
+        let AddedState { rules, pledges, settling, stranded, kept_places } = added;
         self.rules = rules;
-        self.pledges = pledges;
+        self.restore_pledges(pledges);
+        self.settling = settling;
         self.stranded = stranded;
         self.kept_places = kept_places;
     }

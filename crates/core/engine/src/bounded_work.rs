@@ -1,10 +1,14 @@
-//! A message that pays only its list price must read no more rows of a large venue than of a small one.
+//! A message that pays only its list price must read no more rows of a large venue than of a small one. Nor must a block.
 
+use rand::prelude::*;
+use rand_xoshiro::Xoshiro256PlusPlus;
+use tidewater_types::action::Operation;
 use tidewater_types::orders::Ladder;
+use tidewater_types::risk::Control;
 use tidewater_types::*;
 
 use crate::store::READS;
-use crate::venue::{Venue, post_only};
+use crate::venue::{DOLLAR, Venue, order, post_only};
 
 const RICH: i128 = 1 << 50;
 const ALL: Action = Action::CancelAll { account: None, market: None, agent: None };
@@ -115,4 +119,54 @@ fn a_mass_quote_after_many_that_were_swept() {
         (0..size).for_each(|_| round(venue));
         Box::new(round)
     });
+}
+
+/// The rows that a block reads on average, while a bankrupt account waits at the head of a chain of hedged ones, and a
+/// crowd that can pay in cash holds its other side.
+fn reads_in_a_halt(seed: u64, crowd: usize) -> usize {
+    let rng = &mut Xoshiro256PlusPlus::seed_from_u64(seed);
+    let (mut venue, links) = (Venue::new(), rng.random_range(1..12));
+    (1..=links + 1).for_each(|market| venue.list(&format!("M{market}")));
+    let (rich, main) = (venue.open(RICH), MarketId(links + 1));
+    let trade = |venue: &mut Venue, (owner, account), market, side: Side, lots| {
+        venue.send(
+            rich.0,
+            Action::Place(Order { market, ..post_only(rich.1, side.opposite(), lots, 10_000) }),
+        );
+        venue.send(owner, Action::Place(Order { market, ..order(account, side, lots, 10_000) }));
+        venue.seal();
+    };
+    let (first, lots) = (venue.open(11 * DOLLAR), rng.random_range(1..10));
+    trade(&mut venue, first, MarketId(0), Side::Buy, 1);
+    let chain = (0..links).map(|link| (21, MarketId(link), MarketId(link + 1), lots));
+    for (stake, short, long, lots) in chain.chain(std::iter::repeat_n((35, MarketId(0), main, 1), crowd)) {
+        let trader = venue.open(stake * i128::from(lots) * DOLLAR);
+        trade(&mut venue, trader, short, Side::Sell, lots);
+        trade(&mut venue, trader, long, Side::Buy, lots);
+    }
+    let pauses = [Operation::Halt { market: MarketId(0) }, Operation::Control(Control::StopTrading)];
+    venue.operate(pauses.into_iter().choose(rng).unwrap());
+    let mut play = |blocks: u32| {
+        READS.set(0);
+        for block in 0..blocks {
+            let prices = (0..=main.0).map(|market| (MarketId(market), Price(7_000 - block % 2)));
+            venue.send(SenderId::ORACLE, Action::Prices(prices.collect()));
+            venue.wait(100);
+            venue.seal();
+        }
+        READS.get() / blocks as usize
+    };
+    play(200);
+    play(50)
+}
+
+#[test]
+fn a_block_in_a_long_halt() {
+    for seed in 0..20 {
+        let [small, large] = [40, 160].map(|crowd| reads_in_a_halt(seed, crowd));
+        assert!(
+            large <= small + small / 4,
+            "seed {seed}: a block read {small} rows, and with a larger crowd {large}"
+        );
+    }
 }

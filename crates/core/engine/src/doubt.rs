@@ -2,7 +2,7 @@
 //!
 //! Beside its mark, each market has a *settled value* for a lot. One rule keeps the venue whole:
 //!
-//! > With every market at its settled value, and all funding paid, no account lacks more than the fund has pledged to it.
+//! > With every market at its settled value, and all funding paid, no account has negative equity.
 //!
 //! A seal moves the settled values to the marks wherever that keeps the rule, which is nearly always. Elsewhere the
 //! market is *unsettled*, and what its winners have gained since is *in doubt*. Nothing else can break the rule:
@@ -11,13 +11,14 @@
 //! - Initial margin holds back the distance between the two, and a closing trade may not spend profit in doubt.
 //! - Deleveraging closes between the two, and only as many lots as the bankrupt account can pay for.
 //!
-//! So a deficit can always be made up from pledges, and from profit in doubt in the markets that moved. Nobody may add to
+//! So a deficit can always be made up from profit in doubt in the markets that moved. Nobody may add to
 //! the winning side of an unsettled market, so those who give that profit back are those who made it.
 //!
-//! Doubt only ever holds money back. What is taken from anyone is a deficit at the marks.
+//! Doubt only ever holds money back. What is taken from anyone is a deficit at the marks. It ends when that deficit is
+//! made up, or, if it has to wait, when `pledges` say who will make it up.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::io::{self, Read, Write};
 
 use borsh::{BorshDeserialize, BorshSerialize};
@@ -26,8 +27,8 @@ use tidewater_types::{AccountId, MarketId, Side};
 use crate::Engine;
 use crate::account::{Position, Standing};
 use crate::ledger::Ledger;
-use crate::limits::SETTLING_STEPS;
 use crate::market::{BILLION, Market, Markets};
+use crate::settling_budget::Steps;
 
 /// What a market's profit is measured from.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -119,9 +120,6 @@ impl Ledger {
     }
 }
 
-/// A part of an account's loss in a market that it cannot pay without profit in doubt.
-type Need = (AccountId, MarketId, i128);
-
 impl Engine {
     /// What a lot is worth at the market's settled value, in billionths.
     pub fn settled_value(&self, market: MarketId) -> i128 {
@@ -134,79 +132,65 @@ impl Engine {
         self.ledger.appraise(&self.markets, account).equity
             - self.debtors().owed_by(account, &self.ledger, &self.markets)
             - positions.map(|(_, it)| self.markets[it.market].unsettled_gain(it.lots)).sum::<i128>()
+            - self.pledges.provisional_gains(account).filter(|it| counts(it.0)).map(|it| it.1).sum::<i128>()
     }
 
-    /// Settles every market that can be. One that may hold a bankrupt loser can't. Nor can one whose losers need more
-    /// profit in doubt than its cover can pledge, and so on.
-    ///
-    /// While liquidation is behind, that search has a budget, and if it runs out no market is settled. A halt may last
-    /// for any time, so then it has none.
-    pub(crate) fn settle_markets(&mut self) {
-        let (markets, index) = (&self.markets, &mut self.ledger.risk_index);
+    /// Settles every market that can be, but those in `held`. One that may hold a bankrupt loser can't. Nor can one whose
+    /// losers need profit from such a market, and so on. If that search runs out of steps, no market is settled.
+    pub(crate) fn settle_markets(&mut self, held: &BTreeSet<MarketId>) {
+        let (markets, index, mut held) = (&self.markets, &mut self.ledger.risk_index, held.clone());
         index.catch_up(usize::MAX);
-        let moved: Vec<(&Market, Side)> =
-            markets.table.iter().filter_map(|market| Some((market, market.winners()?.opposite()))).collect();
-        let with_bankrupt =
-            moved.iter().filter(|&&(market, losers)| index.may_hold_bankrupt_on(market, losers));
-        let mut held: BTreeSet<MarketId> = with_bankrupt.map(|(market, _)| market.id).collect();
-        let is_passing = held.iter().any(|&market| self.liquidates_in(market));
-
-        let mut steps = if is_passing { self.budget(SETTLING_STEPS) } else { usize::MAX };
-        while held.len() < moved.len() {
-            let Some(needs) = self.find_needs(&held, &mut steps) else {
-                held.extend(moved.iter().map(|(market, _)| market.id));
-                break;
-            };
-            let uncovered = self.uncovered(&needs);
-            if uncovered.is_empty() {
-                needs.into_iter().for_each(|(account, market, need)| self.pledges.add(account, market, need));
-                break;
-            }
-            held.extend(uncovered);
+        let mut moved = Vec::new();
+        for (market, winners) in markets.table.iter().filter_map(|it| Some((it, it.winners()?))) {
+            moved.push(market.id);
+            held.extend(index.may_hold_bankrupt_on(market, winners.opposite()).then_some(market.id));
         }
+        self.with_settling_steps(|engine, steps| {
+            while moved.iter().any(|id| !held.contains(id)) {
+                match engine.find_unpayable(&held, steps) {
+                    Some(more) if more.is_empty() => break,
+                    more => held.extend(more.as_ref().unwrap_or(&moved)),
+                }
+            }
+        });
         for id in self.markets.ids() {
             let (market, is_unsettled) = (&self.markets[id], held.contains(&id));
             let basis = if is_unsettled { market.basis } else { Basis::at(market.worth()) };
             if (market.basis, market.is_unsettled) != (basis, is_unsettled) {
                 self.markets.change(id, |market| (market.basis, market.is_unsettled) = (basis, is_unsettled));
+                if !is_unsettled {
+                    self.confirm_pledges(id);
+                }
             }
         }
-        self.release_pledges();
     }
 
-    /// The markets that cannot pledge all that is needed of them.
-    fn uncovered(&self, needs: &[Need]) -> Vec<MarketId> {
-        let (mut by_market, mut fund) = (BTreeMap::new(), self.unpledged_fund());
-        needs.iter().for_each(|&(_, market, need)| *by_market.entry(market).or_insert(0) += need);
-        by_market.retain(|&market, &mut need| {
-            let is_covered = need <= self.cover(market).min(fund);
-            fund -= if is_covered { need } else { 0 };
-            !is_covered
-        });
-        by_market.into_keys().collect()
-    }
-
-    /// What accounts would lack if all markets but those in `held` were settled. It falls on their greatest losses
-    /// there, and so on as few markets as it can. `None` if `steps` run out. The risk index must have caught up.
-    fn find_needs(&self, held: &BTreeSet<MarketId>, steps: &mut usize) -> Option<Vec<Need>> {
-        let withheld =
-            |market: &Market, lots| if held.contains(&market.id) { market.unsettled_gain(lots) } else { 0 };
+    /// The markets of the losses that accounts could not pay if all but those in `held` were settled. Their greatest
+    /// come first, so that these are few. `None` if `steps` run out. The risk index must have caught up.
+    fn find_unpayable(&self, held: &BTreeSet<MarketId>, steps: &mut Steps) -> Option<Vec<MarketId>> {
         let mut at_risk = BTreeSet::new();
         for market in self.markets.table.iter() {
             for side in [Side::Buy, Side::Sell] {
-                let least = i128::from(side.sign()) * market.worth() + withheld(market, -side.sign())
+                let withheld = match held.contains(&market.id) {
+                    false => 0,
+                    // A loser's triggers may count on a pledge that would be undone.
+                    true if self.pledges.is_provisional(market.id) => {
+                        market.unsettled_gain(-side.sign()).min(0)
+                    }
+                    true => market.unsettled_gain(-side.sign()),
+                };
+                let least = i128::from(side.sign()) * market.worth() + withheld
                     - self.debtors().most_owed(market, side);
-                for account in self.ledger.risk_index.at_risk(market.id, side, least) {
+                for account in self.ledger.risk_index.at_risk(market.id, side, [least; 2]) {
                     if at_risk.insert(account) {
-                        *steps = steps.checked_sub(self.ledger.open_positions(account).count())?;
+                        steps.take(self.ledger.open_positions(account).count())?;
                     }
                 }
             }
         }
-        let mut needs = Vec::new();
+        let mut unpayable = Vec::new();
         for account in at_risk {
-            let mut lacking =
-                -self.settled_equity(account, |it| held.contains(&it)) - self.pledged_to(account);
+            let mut lacking = -self.settled_equity(account, |it| held.contains(&it));
             if lacking > 0 {
                 let mut losses: Vec<(MarketId, i128)> = (self.ledger.open_positions(account))
                     .map(|(_, it)| (it.market, it.unsettled_loss(&self.markets[it.market])))
@@ -214,11 +198,14 @@ impl Engine {
                     .collect();
                 losses.sort_by_key(|&(_, loss)| Reverse(loss));
                 for (market, loss) in losses {
-                    needs.extend((lacking > 0).then_some((account, market, loss.min(lacking))));
+                    unpayable.extend((lacking > 0).then_some(market));
                     lacking -= loss;
                 }
             }
         }
-        Some(needs)
+        if !unpayable.is_empty() {
+            steps.take(self.markets.table.len())?;
+        }
+        Some(unpayable)
     }
 }

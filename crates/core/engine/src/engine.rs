@@ -42,6 +42,7 @@ use crate::reduce_only::ReduceOnlyOrders;
 use crate::registry::Registry;
 use crate::senders::Senders;
 use crate::set_back::Times;
+use crate::settling_budget::SettlingBudget;
 use crate::store::{Sum, Table};
 use crate::stranded::Stranded;
 use crate::sweeps::Sweeps;
@@ -99,6 +100,7 @@ pub struct Engine {
     pub(crate) policy_version: u64,
     pub(crate) keys: Keys,
     pub(crate) pledges: Pledges,
+    pub(crate) settling: SettlingBudget,
     pub(crate) stranded: Table<Stranded>,
     pub(crate) senders: Senders,
     pub(crate) registry: Registry,
@@ -163,6 +165,7 @@ impl Engine {
             policy_version: 0,
             keys: Keys::default(),
             pledges: Pledges::default(),
+            settling: SettlingBudget::default(),
             stranded: Table::default(),
             senders: Senders::default(),
             registry: Registry::default(),

@@ -47,13 +47,17 @@ impl Engine {
         self.totals.cover.reserve += amount / FUND_PARTS;
     }
 
-    pub(crate) fn unpledged_fund(&self) -> i128 {
-        self.totals.insurance - self.pledges.total()
+    fn unpledged_fund(&self) -> i128 {
+        self.totals.insurance - self.pledges.by_fund()
     }
 
     /// The most that the fund would pay or pledge now towards the market's deficits.
     pub(crate) fn cover(&self, market: MarketId) -> i128 {
-        (self.totals.cover[market].min(self.unpledged_fund() / FUND_PARTS) - self.pledges.by(market)).max(0)
+        (self.cover_with_pledges(market) - self.pledges.by_cover(market)).max(0)
+    }
+
+    fn cover_with_pledges(&self, market: MarketId) -> i128 {
+        self.totals.cover[market].min((self.unpledged_fund() + self.pledges.by_cover(market)) / FUND_PARTS)
     }
 
     pub(crate) fn charge_penalty(&mut self, account: AccountId, market: MarketId, amount: i128) {
@@ -66,23 +70,22 @@ impl Engine {
     pub(crate) fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
         let paid = deficit.min(self.cover(market));
         if paid > 0 {
-            // Cut to what was available, or else each payment would find a new part of the fund.
-            self.totals.cover[market] = self.cover(market) + self.pledges.by(market) - paid;
-            self.totals.insurance -= paid;
-            self.book_insurance(account, paid, Cause::Insurance);
+            self.pay_from_cover(account, market, paid);
         }
         paid
     }
 
-    /// Pays what is pledged to the account, as far as it has a deficit.
-    pub(crate) fn draw_pledges(&mut self, account: AccountId) {
-        for (market, pledged) in Vec::from_iter(self.pledges.to(account)) {
-            let paid = (-self.ledger.standing(&self.markets, account).equity).clamp(0, pledged);
-            self.pledges.add(account, market, -paid);
-            self.totals.cover[market] = (self.totals.cover[market] - paid).max(0);
-            self.totals.insurance -= paid;
-            self.book_insurance(account, paid, Cause::Insurance);
-        }
+    pub(crate) fn pay_from_cover(&mut self, account: AccountId, market: MarketId, amount: i128) {
+        // Cut to what was available, or else each payment would find a new part of the fund.
+        self.totals.cover[market] = (self.cover_with_pledges(market) - amount).max(0);
+        self.totals.insurance -= amount;
+        self.book_insurance(account, amount, Cause::Insurance);
+    }
+
+    /// One account pays towards another's deficit, which leaves the fund as it was.
+    pub(crate) fn pass_through_fund(&mut self, from: AccountId, to: AccountId, amount: i128) {
+        self.book_insurance(from, -amount, Cause::Insurance);
+        self.book_insurance(to, amount, Cause::Insurance);
     }
 
     pub(crate) fn draw_reserve(&mut self, account: AccountId, deficit: i128) {

@@ -21,6 +21,9 @@ use crate::store::{Keyed, Pages, Slot, Table, prefetch};
 struct Holdings {
     /// The amount that is guarded, with every market at its trigger. Unused while bankrupt.
     slack_at_triggers: i128,
+    /// Pledges to the account, less those by it. They count towards its equity, but it can spend none: a positive sum also
+    /// counts as initial margin.
+    pledged: i128,
     /// In order of market. Some may be blank.
     positions: Vec<(MarketId, Slot)>,
 }
@@ -31,7 +34,7 @@ pub struct Ledger {
     pub positions: Table<Position>,
     pub risk_index: RiskIndex,
     pub distressed: BTreeSet<Rank>,
-    /// How many of those have negative equity.
+    /// How many accounts have negative equity, or would without the pledges to them.
     pub bankrupt: u32,
     /// Not state: for [`crate::Engine::liquidations`].
     pub liquidations: u64,
@@ -47,7 +50,7 @@ impl Ledger {
         markets.ids().for_each(|_| ledger.risk_index.add_market());
         for account in accounts.iter() {
             ledger.margins.push(MarginCache::default());
-            ledger.holdings.push(Holdings { slack_at_triggers: account.balance, positions: Vec::new() });
+            ledger.holdings.push(Holdings { slack_at_triggers: account.balance, ..Holdings::default() });
             ledger.distressed.extend(account.distress.map(|ratio| (ratio, account.id)));
             ledger.bankrupt += u32::from(account.is_bankrupt());
         }
@@ -113,10 +116,16 @@ impl Ledger {
         self.accounts[account.0].balance
     }
 
+    /// Pledges to the account, less those by it.
+    pub fn pledged(&self, account: AccountId) -> i128 {
+        self.holdings[account.0].pledged
+    }
+
     /// The initial margin of the account's positions, without its orders.
     pub fn position_margin(&self, markets: &Markets, account: AccountId) -> i128 {
         let margin = |it: &Position| i128::from(it.lots.abs()) * i128::from(markets[it.market].initial);
-        self.open_positions(account).map(|(_, position)| margin(position)).sum()
+        self.open_positions(account).map(|(_, position)| margin(position)).sum::<i128>()
+            + self.pledged(account).max(0)
     }
 
     /// Costs a pass over the account's positions only on the first call after a price has changed.
@@ -141,12 +150,20 @@ impl Ledger {
         self.margins[account.0].standing(markets).unwrap_or_else(|| self.add_up(markets, account).0)
     }
 
+    /// Its standing as its owner is shown it: pledges are no part of equity, and those by it add to its margins.
+    pub fn appraise_openly(&self, markets: &Markets, account: AccountId) -> Standing {
+        let (standing, pledged) = (self.appraise(markets, account), self.pledged(account));
+        let (initial, maintenance) = (standing.initial - pledged, standing.maintenance - pledged.min(0));
+        Standing { equity: standing.equity - pledged, initial, maintenance }
+    }
+
     /// The account's standing, and its least free margin within the markets' bounds.
     fn add_up(&self, markets: &Markets, account: AccountId) -> (Standing, i128) {
         let held = &self.holdings[account.0].positions;
         held.iter().for_each(|&(_, slot)| self.positions.prefetch_row(slot));
-        let mut least_free = self.balance(account);
-        let mut standing = Standing { equity: least_free, ..Standing::default() };
+        let (balance, pledged) = (self.balance(account), self.pledged(account));
+        let mut standing = Standing { equity: balance + pledged, initial: pledged.max(0), maintenance: 0 };
+        let mut least_free = standing.free();
         for &(market, slot) in held {
             standing += self.positions[slot].standing(&markets[market]);
             least_free += markets.bounds(market).least_free(&self.positions[slot]);
@@ -166,10 +183,35 @@ impl Ledger {
     /// Pays `amount` to the account, or takes it if negative.
     pub fn credit(&mut self, markets: &Markets, account: AccountId, amount: i128) {
         self.accounts.update(account.0, |account| account.balance += amount);
+        self.add_to_equity(markets, account, amount);
+        self.keep_guarded(markets, account);
+    }
+
+    /// Follows a pledge to the account, or one by it if `amount` is negative.
+    pub fn pledge(&mut self, markets: &Markets, account: AccountId, amount: i128) {
+        self.count_pledge(markets, account, amount);
+        self.keep_guarded(markets, account);
+    }
+
+    /// The same for a pledge that the account's triggers already allow for.
+    pub fn count_pledge(&mut self, markets: &Markets, account: AccountId, amount: i128) {
+        let before = self.pledged(account);
+        self.bankrupt -= u32::from(self.is_negative(account));
+        self.holdings[account.0].pledged += amount;
+        self.bankrupt += u32::from(self.is_negative(account));
+        self.margins[account.0].hold_back(markets, (before + amount).max(0) - before.max(0));
+        self.add_to_equity(markets, account, amount);
+    }
+
+    #[inline(always)]
+    fn add_to_equity(&mut self, markets: &Markets, account: AccountId, amount: i128) {
         self.margins[account.0].credit(markets, amount);
-        let holdings = &mut self.holdings[account.0];
-        holdings.slack_at_triggers += amount;
-        let is_unguarded = holdings.slack_at_triggers < 0;
+        self.holdings[account.0].slack_at_triggers += amount;
+    }
+
+    #[inline(always)]
+    fn keep_guarded(&mut self, markets: &Markets, account: AccountId) {
+        let is_unguarded = self.holdings[account.0].slack_at_triggers < 0;
         let needs_review = match self.accounts[account.0].is_bankrupt() {
             true => self.standing(markets, account).equity >= 0,
             false => is_unguarded,
@@ -229,14 +271,18 @@ impl Ledger {
         open.len().max(1)
     }
 
+    fn is_negative(&self, account: AccountId) -> bool {
+        self.accounts[account.0].is_bankrupt() || self.pledged(account) > 0
+    }
+
     fn set_distress(&mut self, id: AccountId, distress: Option<i32>) {
         let account = &self.accounts[id.0];
         if account.distress != distress {
             account.distress.inspect(|&ratio| _ = self.distressed.remove(&(ratio, id)));
             self.distressed.extend(distress.map(|ratio| (ratio, id)));
-            self.bankrupt -= u32::from(account.is_bankrupt());
+            self.bankrupt -= u32::from(self.is_negative(id));
             self.accounts.update(id.0, |account| account.distress = distress);
-            self.bankrupt += u32::from(self.accounts[id.0].is_bankrupt());
+            self.bankrupt += u32::from(self.is_negative(id));
         }
     }
 

@@ -72,6 +72,7 @@ mod rules;
 mod scope_index;
 mod senders;
 mod set_back;
+mod settling_budget;
 mod side_tables;
 mod snapshot;
 mod status;
@@ -87,6 +88,7 @@ mod tombstones;
 pub use audit::FrozenAudit;
 pub use engine::Engine;
 pub use keys::RetiredKeys;
+pub use pledges::Pledge;
 pub use snapshot::Snapshot;
 
 // The unit tests share the integration tests' harness, which calls this crate by its name.

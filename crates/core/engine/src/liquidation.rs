@@ -11,8 +11,10 @@ use tidewater_types::action::SelfTrade;
 use tidewater_types::block::Removal;
 use tidewater_types::seal::Rules;
 
+pub use self::deleveraging::part_of;
 use crate::Engine;
 use crate::account::Standing;
+use crate::distress::Rank;
 use crate::fences::Scope;
 use crate::limits::{LIQUIDATION_OVERRUN, MAX_MATCHES, MESSAGES_PER_STEP, SHORT_TURN_FILLS, SMALL_SWEEP};
 use crate::matching::Taker;
@@ -72,15 +74,35 @@ impl Engine {
     }
 
     fn liquidate_and_settle(&mut self, budget: usize) {
-        let mut found = Vec::from_iter(self.find_distressed(budget));
-        self.settle_markets();
+        self.renew_settling_budget();
+        let behind = self.follow_rebounds();
+        let mut found = self.find_distressed(budget);
+        self.settle_markets(&behind);
+        if self.does_doubt_spread() {
+            let mut accounts = self.back_deficits();
+            self.settle_markets(&behind);
+            // No position may change while a provisional pledge rests on it.
+            accounts.extend(self.undo_provisional_pledges(Self::liquidates_in));
+            accounts.extend(found.iter().map(|rank| rank.1));
+            found = accounts.into_iter().filter_map(|account| self.rank_anew(account)).collect();
+        }
+        // A backer may only seem to be distressed while what it is due back has not been worked out.
+        found.retain(|&(_, account)| behind.is_empty() || self.ledger.pledged(account) >= 0);
+        let (mut found, mut unfinished) = (Vec::from_iter(found), BTreeSet::new());
         if !found.is_empty() {
             // Of the bankrupt, those with no profit in doubt go first: what they pay may let others pay the rest.
             found.sort_by_cached_key(|&(ratio, account)| (ratio >= 0, ratio < 0 && self.has_doubt(account)));
-            let unfinished = self.take_turns_to_close(found.into_iter().map(|rank| rank.1).collect(), budget);
-            self.settle_markets();
-            self.finish_closing(unfinished, budget);
+            unfinished = self.take_turns_to_close(found.into_iter().map(|rank| rank.1).collect(), budget);
+            self.settle_markets(&behind);
         }
+        self.undo_provisional_pledges(|_, _| true);
+        self.finish_closing(unfinished, budget);
+        self.tend_pledges();
+    }
+
+    fn rank_anew(&mut self, account: AccountId) -> Option<Rank> {
+        self.ledger.review(&self.markets, account);
+        Some((self.ledger.accounts[account.0].distress?, account))
     }
 
     /// Returns the bankrupt accounts whose profit in doubt may have kept positions open.
@@ -135,7 +157,9 @@ impl Engine {
                 Removal::Liquidation,
             );
             let is_v2 = self.rules < Rules::V3;
-            if (if is_v2 { self.closing_standing_v2(account) } else { self.standing(account) }).equity >= 0 {
+            let equity =
+                (if is_v2 { self.closing_standing_v2(account) } else { self.standing(account) }).equity;
+            if equity >= self.pledges.to(account) + self.pledges.provisionally_to(account, |_| true) {
                 closable.iter().for_each(|&slot| self.reduce_solvent(&mut turn, slot));
             } else {
                 if is_v2 {

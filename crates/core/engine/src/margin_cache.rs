@@ -88,6 +88,14 @@ impl MarginCache {
         self.add_free(amount);
     }
 
+    /// Follows a change in initial margin that no position causes.
+    pub fn hold_back(&mut self, markets: &Markets, amount: i128) {
+        if self.version == markets.version() {
+            self.standing.initial += amount;
+        }
+        self.add_free(-amount);
+    }
+
     /// Follows a change in [`Position::worst_lots`] alone.
     #[inline(always)]
     pub fn expose(&mut self, markets: &Markets, position: &Position, lots: i64) {

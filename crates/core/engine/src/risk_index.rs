@@ -148,15 +148,21 @@ impl RiskIndex {
             || self.passed(market, side, Guard::Maintenance, market.maintenance.into()).is_some()
     }
 
-    /// The holders on `side` whose triggers do not vouch for their equity if a lot adds only `worth` to it. That leaves out
-    /// those known to be bankrupt. Call [`Self::catch_up`] first.
-    pub fn at_risk(&self, market: MarketId, side: Side, worth: i128) -> impl Iterator<Item = AccountId> {
-        let heaps = [Guard::Solvency, Guard::Maintenance]
-            .map(|it| &self.holders(market, side).by_trigger[it as usize]);
-        let is_passed = move |&Reverse((trigger, _)): &Reverse<(i128, AccountId)>| worth < trigger;
-        let passed = heaps.into_iter().filter(move |heap| heap.least().as_ref().is_some_and(is_passed));
-        passed
-            .flat_map(move |heap| heap.ascending().take_while(is_passed))
+    /// The holders on `side` whose triggers do not vouch for them if a lot adds only so much to what is guarded: of the
+    /// distressed, and of the others. That leaves out those known to be bankrupt. Call [`Self::catch_up`] first.
+    pub fn at_risk(
+        &self,
+        market: MarketId,
+        side: Side,
+        healths: [i128; 2],
+    ) -> impl Iterator<Item = AccountId> {
+        let heaps = &self.holders(market, side).by_trigger;
+        let each =
+            [Guard::Solvency, Guard::Maintenance].map(|it| (&heaps[it as usize], healths[it as usize]));
+        let is_passed = |health| move |&Reverse((trigger, _)): &Reverse<(i128, AccountId)>| health < trigger;
+        each.into_iter()
+            .filter(move |&(heap, health)| heap.least().as_ref().is_some_and(is_passed(health)))
+            .flat_map(move |(heap, health)| heap.ascending().take_while(is_passed(health)))
             .map(|Reverse((_, account))| account)
     }
 
@@ -171,6 +177,12 @@ impl RiskIndex {
     pub fn most_profitable(&mut self, market: MarketId, side: Side) -> Option<AccountId> {
         self.catch_up(usize::MAX);
         self.holders(market, side).by_entry.least().map(|(_, account)| account)
+    }
+
+    /// The first `most` holders on `side` in that order.
+    pub fn by_entry(&mut self, market: MarketId, side: Side, most: usize) -> Vec<AccountId> {
+        self.catch_up(usize::MAX);
+        self.holders(market, side).by_entry.ascending().take(most).map(|(_, account)| account).collect()
     }
 
     fn holders(&self, market: MarketId, side: Side) -> &Holders {

@@ -37,7 +37,7 @@ pub enum Cause {
     },
     /// A liquidation's charge, paid to the insurance fund.
     Penalty,
-    /// The insurance fund paid towards a deficit.
+    /// The insurance fund paid towards a deficit. If negative, it collected profit that was pledged for another's.
     Insurance,
     /// The operator took a deposit back.
     Reversal,

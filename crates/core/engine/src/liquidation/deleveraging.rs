@@ -12,6 +12,7 @@ use tidewater_types::{AccountId, Side};
 
 use super::{Part, Sequel, Turn};
 use crate::Engine;
+use crate::account::Position;
 use crate::doubt::Basis;
 use crate::fills::ForcedPrice;
 use crate::ledger::Ledger;
@@ -42,11 +43,10 @@ impl Market {
 }
 
 impl Engine {
-    /// Makes up the deficit from pledges, and then from each position by what it has lost. The share of a market that
-    /// can't liquidate now waits with its position.
+    /// Makes up the deficit from each position by what it has lost. The share of a market that can't liquidate now waits
+    /// with its position, and may have been pledged.
     pub(super) fn close_bankrupt(&mut self, turn: &mut Turn, mut closable: Vec<Slot>) {
         let account = turn.account;
-        self.draw_pledges(account);
         if self.has_doubt(account) {
             turn.sequel.unfinished.insert(account);
             // Positions may stay open, so a turn that is cut short must not always be spent on a small one.
@@ -54,7 +54,8 @@ impl Engine {
         }
         let mut all: i128 = self.ledger.open_positions(account).map(|(slot, _)| self.loss_of(slot)).sum();
         for slot in closable {
-            let (own, deficit) = (self.loss_of(slot), -self.standing(account).equity);
+            let own = self.loss_of(slot);
+            let deficit = self.pledges.provisionally_to(account, |_| true) - self.standing(account).equity;
             let is_done = match own {
                 0 => self.is_in_doubt(slot) || self.make_up(turn, Part::all(slot), 0),
                 _ => self.close_loss(turn, slot, part_of(deficit, own, all).clamp(0, own)),
@@ -104,9 +105,10 @@ impl Engine {
         }
     }
 
+    /// What the position has lost since its market was settled, less what that has freed of its own pledges.
     fn loss_of(&self, slot: Slot) -> i128 {
-        let position = &self.ledger.positions[slot];
-        position.unsettled_loss(&self.markets[position.market])
+        let Position { account, market, .. } = self.ledger.positions[slot];
+        (self.pledges.provisionally_to(account, |it| it == market) - self.net_gain(account, market)).max(0)
     }
 
     pub(super) fn has_doubt(&self, account: AccountId) -> bool {

@@ -14,6 +14,7 @@ use crate::limits::MAX_LOT_VALUE;
 use crate::market::{BILLION, MILLION, Market, div_up};
 
 /// How often the search reads all accounts, and how many more turns those that moved the values then take among themselves.
+/// A pass that finds a new mover is free, once for each market, since a chain of hedged accounts shows one link at a time.
 const PASSES: u32 = 16;
 const TURNS: usize = 16_384;
 
@@ -42,9 +43,10 @@ impl Engine {
         for bounds in [recent_marks, with_last_funding, any_price] {
             self.set_bases(&best.1);
             let mut movers = BTreeSet::new();
-            for pass in 0..PASSES {
+            let (mut pass, mut free_passes) = (0, self.markets.table.len());
+            while pass < PASSES {
                 let all = (0..self.ledger.accounts.len() as u32).map(AccountId);
-                let mut debt = 0;
+                let (mut debt, known) = (0, movers.len());
                 for (account, equity) in
                     all.map(|it| (it, self.settled_equity(it, |_| true))).filter(|it| it.1 < 0)
                 {
@@ -56,6 +58,11 @@ impl Engine {
                 }
                 if !self.take_turns_to_move(&movers, bounds, pass) {
                     break;
+                }
+                if movers.len() > known && free_passes > 0 {
+                    free_passes -= 1;
+                } else {
+                    pass += 1;
                 }
             }
         }

@@ -3,8 +3,9 @@
 mod deficits;
 mod doubt;
 mod funding;
+mod halts;
 mod invariants;
-mod known_issues;
+mod pledges;
 mod search;
 
 use tidewater_types::Side::{Buy, Sell};
@@ -91,12 +92,12 @@ fn profit_that_waits_for_deleveraging_cannot_be_lost_to_a_friend_elsewhere() {
         venue.move_marks(&[(A, 20_000)]);
         venue.move_marks(&[(A, 20_000), (B, 3_000)]);
 
-        // The winner is sound at the marks, so it keeps its positions. But it can't pay for closing one.
-        assert_eq!((venue.lots(winner, A), venue.lots(winner, B)), (100, 100));
-        let close = Action::Place(Order { market: B, ..post_only(winner.1, Sell, 100, 3_000) });
-        assert_eq!(venue.run(winner.0, close.clone()), Effect::Rejected(Rejection::Margin));
-        let withdraw = Action::Withdraw { account: friend.1, amount: Money(2_000 * DOLLAR) };
-        assert_eq!(venue.run(friend.0, withdraw.clone()), Effect::Rejected(Rejection::Margin));
+        // The winner's profit is pledged to the loser, so its friend gets only what it could pay without the halt.
+        assert_eq!((venue.lots(winner, A), venue.lots(winner, B)), (100, 0));
+        let withdraw =
+            |trader: Trader, dollars| Action::Withdraw { account: trader.1, amount: Money(dollars * DOLLAR) };
+        assert_eq!(venue.run(friend.0, withdraw(friend, 5_301)), Effect::Rejected(Rejection::Margin));
+        assert_eq!(venue.account(winner).initial_margin.0 / DOLLAR, 2_000 + 8_895);
 
         if is_bankrupt_real {
             venue.operate(Operation::Resume { market: A });
@@ -107,8 +108,7 @@ fn profit_that_waits_for_deleveraging_cannot_be_lost_to_a_friend_elsewhere() {
         } else {
             venue.operate(Operation::Deposit { account: loser.1, amount: Money(20_000 * DOLLAR) });
             venue.seal();
-            assert_eq!(venue.run(friend.0, withdraw), Effect::Done);
-            assert!(matches!(venue.run(winner.0, close), Effect::Placed { .. }));
+            assert_eq!(venue.account(winner).initial_margin.0, 2_000 * DOLLAR);
         }
     }
 }

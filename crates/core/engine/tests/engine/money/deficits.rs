@@ -102,27 +102,33 @@ fn profit_is_in_doubt_while_liquidation_is_behind() {
     });
 }
 
-/// Ann is long a halted market against the first Tom, who is long the next against the second, and so on. All fall.
-fn chain(rules: Rules) -> (Venue, MarketId, Trader, Trader) {
+/// Ann is long a market against the first Tom, who is long the next against the second, and so on. All fall, while the
+/// first few are halted.
+fn chain(rules: Rules, halted: u16) -> (Venue, MarketId, Trader, Trader) {
     let stakes = [21_000, 42_000, 42_000, 42_000, 42_000, 42_000, 21_000, 400_000];
     let (mut venue, [links @ .., outsider]) = set_up(rules, 6, stakes);
     (0..).zip(links.windows(2)).for_each(|(market, it)| venue.trade(MarketId(market), it[0], it[1], LOTS));
-    venue.operate(Operation::Halt { market: A });
+    (0..halted).for_each(|market| venue.operate(Operation::Halt { market: MarketId(market) }));
     venue.move_marks(&Vec::from_iter((0..6).map(|market| (MarketId(market), 7_000))));
     (venue, MarketId(5), links[6], outsider)
 }
 
 #[test]
 fn doubt_runs_the_whole_chain_and_its_last_winner_cannot_hand_over_to_an_outsider() {
-    only_rules_2_pay(|rules| {
-        let (mut venue, last, wes, outsider) = chain(rules);
-        assert_eq!(holds_back(&venue, last), rules >= Rules::V3);
+    let play = |rules, halted| {
+        let (mut venue, last, wes, outsider) = chain(rules, halted);
+        venue.operate(Operation::Resume { market: last });
+        // Where the chain is open, it has been deleveraged at once.
+        let is_held = rules >= Rules::V3 && halted == 6;
+        assert_eq!(holds_back(&venue, last), is_held);
         place(&mut venue, outsider, last, Sell, LOTS, 7_000);
         let exit = place(&mut venue, wes, last, Buy, LOTS, 7_000);
-        assert_eq!(exit == Effect::Rejected(Rejection::OpenInterest), rules >= Rules::V3);
-        venue.operate(Operation::Resume { market: A });
+        assert_eq!(exit == Effect::Rejected(Rejection::OpenInterest), is_held);
+        (0..halted).for_each(|market| venue.operate(Operation::Resume { market: MarketId(market) }));
         fund_pays(&mut venue) + 400_000 * DOLLAR - venue.account(outsider).equity.0
-    });
+    };
+    only_rules_2_pay(|rules| play(rules, 1));
+    assert_eq!(play(Rules::V3, 6), 0);
 }
 
 #[test]
@@ -212,15 +218,16 @@ fn a_maker_s_fee_cannot_be_paid_with_profit_in_doubt() {
 fn liquidation_hands_no_profit_in_doubt_to_a_maker() {
     let (mut venue, [ann, tom, wes, weak, maker]) = set_up(Rules::CURRENT, 3, [2, 22, 1_000, 22, 1_000]);
     venue.trade(A, ann, tom, 1);
-    venue.trade(B, tom, wes, 9);
-    venue.trade(B, tom, weak, 1);
+    venue.trade(B, tom, wes, 10);
+    venue.trade(B, maker, weak, 1);
     venue.trade(MarketId(2), weak, wes, 10);
     place(&mut venue, maker, B, Sell, 1, 9_710);
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 7_000), (B, 9_700), (MarketId(2), 9_820)]);
     let view = venue.account(weak);
-    assert!(view.equity < view.maintenance_margin && holds_back(&venue, B));
-    assert_eq!((venue.lots(weak, B), venue.lots(maker, B)), (-1, 0));
+    // Tom was deleveraged in this block, so the profit was in doubt during the turn of `weak`.
+    assert!(view.equity < view.maintenance_margin);
+    assert_eq!([tom, weak, maker].map(|it| venue.lots(it, B)), [0, -1, 1]);
 }
 
 /// Two owners hold opposite sides, and so do two outsiders. Returns what a jump gives the two, and the outsider who wins.

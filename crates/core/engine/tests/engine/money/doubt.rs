@@ -8,15 +8,15 @@ use tidewater_types::*;
 use super::deficits::{FUND, LOTS, fund_pays, holds_back, set_up};
 use super::terms;
 use crate::desk::{A, B, Trader};
-use crate::venue::{DOLLAR, Venue, audit, restored};
+use crate::venue::{DOLLAR, Venue, audit};
 
 const C: MarketId = MarketId(2);
 
-fn dollars<const N: usize>(venue: &Venue, traders: [Trader; N]) -> [i128; N] {
+pub fn dollars<const N: usize>(venue: &Venue, traders: [Trader; N]) -> [i128; N] {
     traders.map(|it| venue.account(it).equity.0 / DOLLAR)
 }
 
-fn set_cover(venue: &mut Venue, market: MarketId, dollars: i128) {
+pub fn set_cover(venue: &mut Venue, market: MarketId, dollars: i128) {
     venue.operate(terms(market, Terms { cover: Some(Money(dollars * DOLLAR)), ..Terms::default() }));
 }
 
@@ -50,38 +50,6 @@ fn a_solvent_account_is_neither_closed_nor_paid_for_its_profit_in_a_halted_marke
     }
 }
 
-/// Ann is bankrupt in a halted market. Tom is her other side, and without that profit lacks 26 for his loss to Wes.
-fn small_chain(cover: i128) -> (Venue, [Trader; 3]) {
-    let (mut venue, [ann, tom, wes]) = set_up(Rules::CURRENT, 2, [2, 4, 2]);
-    set_cover(&mut venue, B, cover);
-    venue.trade(A, ann, tom, 1);
-    venue.trade(B, tom, wes, 1);
-    venue.operate(Operation::Halt { market: A });
-    venue.move_marks(&[(A, 7_000), (B, 7_000)]);
-    (venue, [ann, tom, wes])
-}
-
-#[test]
-fn a_small_account_that_waits_for_a_halted_market_keeps_no_other_unsettled() {
-    for (cover, is_held) in [(25, true), (26, false)] {
-        let (venue, [_, tom, wes]) = small_chain(cover);
-        assert_eq!((holds_back(&venue, B), venue.lots(tom, A), venue.lots(tom, B)), (is_held, -1, 1));
-        assert_eq!((dollars(&venue, [tom, wes]), audit(&venue.engine).insurance.0), ([4, 32], FUND));
-    }
-}
-
-#[test]
-fn a_pledge_survives_a_restart_and_is_paid_only_towards_a_deficit() {
-    for (deposit, paid) in [(0, 24), (28, 0)] {
-        let (mut venue, [ann, tom, _]) = small_chain(30);
-        venue.engine = restored(&venue.engine.snapshot());
-        assert_eq!((venue.engine.pledged_to(tom.1), venue.risk(B).cover.0), (26 * DOLLAR, 4 * DOLLAR));
-        venue.operate(Operation::Deposit { account: ann.1, amount: Money(deposit * DOLLAR) });
-        venue.operate(Operation::Resume { market: A });
-        assert_eq!((fund_pays(&mut venue), venue.risk(B).cover.0), (paid * DOLLAR, (30 - paid) * DOLLAR));
-    }
-}
-
 #[test]
 fn a_thin_market_does_not_make_a_small_account_hold_back_another() {
     let (mut venue, [hal, dee, tom]) = set_up(Rules::CURRENT, 3, [50, 3, 1_000]);
@@ -92,16 +60,6 @@ fn a_thin_market_does_not_make_a_small_account_hold_back_another() {
     venue.operate(Operation::Halt { market: A });
     venue.move_marks(&[(A, 9_000), (B, 9_000), (C, 9_000)]);
     assert!(!holds_back(&venue, C));
-}
-
-/// Nobody but the market's winners could then bear the loss.
-#[test]
-#[should_panic(expected = "known issue: a halt holds back an open market that has no cover")]
-fn known_issue_a_halt_holds_back_no_open_market_that_has_no_cover() {
-    assert!(
-        !holds_back(&small_chain(0).0, B),
-        "known issue: a halt holds back an open market that has no cover"
-    );
 }
 
 #[test]
@@ -118,7 +76,7 @@ fn no_number_of_solvent_accounts_lets_a_halt_hold_back_other_markets() {
     venue.move_marks(&[(A, 9_000), (B, 9_000)]);
     (0..100).for_each(|_| drop(venue.seal()));
     venue.move_marks(&[(A, 9_000), (B, 8_999)]);
-    assert!(holds_back(&venue, A) && !holds_back(&venue, B));
+    assert!(!holds_back(&venue, B));
 }
 
 #[test]

@@ -3,14 +3,17 @@
 //! A market's *base* is what a lot was worth when the market last held nothing back, plus the funding since.
 //! It is in billionths, as funding is.
 
+mod pledges;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use tidewater_engine::Engine;
+use tidewater_engine::{Engine, Pledge};
 use tidewater_types::balance::{Cause, FillKind};
 use tidewater_types::block::{Fill, Record};
 use tidewater_types::query::{Answer, Audit, Query};
 use tidewater_types::*;
 
+use self::pledges::{Pledges, sum};
 use crate::venue::audit;
 
 pub const TICK_VALUE: i128 = 10_000;
@@ -42,13 +45,25 @@ pub struct Watch {
     owed: BTreeMap<(AccountId, MarketId), i128>,
     /// What the operator put into the fund.
     fund: i128,
+    /// What of that one market may draw on, beyond what its traders pay in.
+    pub granted: i128,
+    pub pledges: Pledges,
+    /// By market: what deleveraging has taken from winners.
+    pub deleveraged: Vec<i128>,
 }
 
 impl Watch {
     pub fn new(engine: &Engine) -> Self {
         let audit = audit(engine);
         let bases = audit.markets.iter().map(|market| exact(market.mark)).collect();
-        Self { fund: audit.insurance.0, audit, bases, owed: BTreeMap::new() }
+        let (fund, deleveraged) = (audit.insurance.0, vec![0; audit.markets.len()]);
+        Self { fund, audit, bases, owed: BTreeMap::new(), granted: 0, pledges: Pledges::new(), deleveraged }
+    }
+
+    /// The operator adds `more` to the fund, and gives one market a cover. It may take at most a quarter.
+    pub fn grant(&mut self, more: i128, cover: i128) {
+        self.fund += more;
+        self.granted = cover.min(self.fund / 4);
     }
 
     pub fn mark(&self, market: MarketId) -> Price {
@@ -77,7 +92,11 @@ impl Watch {
     }
 
     pub fn holds_back(&self) -> bool {
-        self.audit.markets.iter().zip(&self.bases).any(|(market, &base)| exact(market.mark) != base)
+        self.audit.markets.iter().any(|market| self.is_unsettled(market.id))
+    }
+
+    pub fn is_unsettled(&self, market: MarketId) -> bool {
+        exact(self.mark(market)) != self.bases[usize::from(market.0)]
     }
 
     pub fn follow(&mut self, engine: &Engine, records: &[Record]) -> Verdict {
@@ -91,33 +110,39 @@ impl Watch {
                     let owed = self.owed.remove(&(change.account, market));
                     ensure(owed == Some(-change.amount.0), "funding is not what was owed")?;
                 }
-                Record::Fill(fill) if fill.maker.order.is_none() => self.check_forced(fill)?,
+                Record::Fill(fill) if fill.maker.order.is_none() => {
+                    self.check_forced(fill)?;
+                    self.deleveraged[usize::from(fill.market.0)] += self.gains(record)[0].1;
+                }
                 _ => {}
             }
         }
         self.check_relief(&before, records)?;
+        let (bases, earlier) =
+            (self.bases.clone(), std::mem::replace(&mut self.pledges, engine.pledges().collect()));
         self.move_bases(engine);
+        let moves = Vec::from_iter(self.bases.iter().zip(bases).map(|(new, old)| new - old));
+        self.check_pledges(&before, &earlier, &moves)?;
         self.check_newcomers(&before)?;
-        self.check_solvency(engine)
+        self.check_solvency()
     }
 
     /// Rules 2 kept no such bases, so an upgrade has to choose them.
     pub fn follow_upgrade(&mut self, engine: &Engine) -> Verdict {
         self.bases = self.audit.markets.iter().map(|market| engine.settled_value(market.id)).collect();
-        self.check_solvency(engine).or(Err("an upgrade lets profit go that the other side cannot pay"))
+        self.check_solvency().or(Err("an upgrade lets profit go that the other side cannot pay"))
     }
 
-    fn check_solvency(&self, engine: &Engine) -> Verdict {
+    fn check_solvency(&self) -> Verdict {
         let can_pay = |account| {
-            self.equity_at(account, |market| self.bases[usize::from(market.0)]) + engine.pledged_to(account)
-                >= 0
+            self.equity_at(account, |market| self.bases[usize::from(market.0)]) + self.pledged(account) >= 0
         };
         ensure(self.accounts().all(can_pay), "profit is let go that the other side cannot pay")?;
         let unbooked: i128 = self.owed.values().sum();
-        let pledged: i128 = self.accounts().map(|account| engine.pledged_to(account)).sum();
+        let pledged = sum(&self.pledges, |it| it.backer.is_none());
         ensure(pledged <= self.audit.insurance.0, "the fund pledges more than it has")?;
         let kept = self.audit.insurance.0 + self.audit.fees.0 + unbooked - pledged;
-        ensure(kept >= self.fund, "the fund pays or pledges more than the traders paid in")
+        ensure(kept >= self.fund - self.granted, "the fund pays or pledges more than its markets' cover")
     }
 
     fn charge(&mut self, holdings: &Audit, market: MarketId, billionths: i128) {
@@ -158,23 +183,45 @@ impl Watch {
     }
 
     /// Deleveraging and the fund act only on accounts with negative equity at the marks, and give them only what they
-    /// lack. A price may be rounded up to a tick, and a size to a lot.
+    /// lack. A price may be rounded up to a tick, and a size to a lot. Profit that others' deficits need may count as lost.
     fn check_relief(&self, before: &Audit, records: &[Record]) -> Verdict {
         let mut equities: BTreeMap<_, _> = self.accounts().map(|it| (it, self.equity(it))).collect();
         for (account, gain) in records.iter().flat_map(|record| self.gains(record)) {
             *equities.get_mut(&account).unwrap() -= gain;
         }
+        let deficits: i128 = equities
+            .iter()
+            .map(|(&it, equity)| (sum(&self.pledges, |by| by.backer == Some(it)) - equity).max(0))
+            .sum();
+        let needed = |account| {
+            let moves = before
+                .markets
+                .iter()
+                .zip(&self.bases)
+                .map(|(it, base)| (it.id, exact(self.mark(it.id)) - base));
+            let gains = moves
+                .map(|(id, moved)| ceil(i128::from(lots_in(before, account, id)) * moved, BILLION).max(0));
+            gains.sum::<i128>().min(deficits) + sum(&self.pledges, |it| it.backer == Some(account))
+        };
         let (mut bankrupt, mut traded) = (BTreeSet::new(), 0);
         for (at, record) in records.iter().enumerate() {
             let gains = self.gains(record);
             for (account, gain) in &gains {
                 let equity = equities.get_mut(account).unwrap();
-                bankrupt.extend((*equity < 0).then_some(*account));
+                bankrupt.extend((*equity < needed(*account)).then_some(*account));
                 *equity += gain;
             }
             match (record, records.get(at + 1)) {
                 (Record::Balance(change), _) if change.cause == Cause::Insurance => {
-                    ensure(equities[&change.account] <= 0, "the fund pays more than a deficit")?;
+                    let (account, paid) = (change.account, change.amount.0);
+                    let was_pledged = |it: &Pledge| {
+                        if paid > 0 { it.debtor == account } else { it.backer == Some(account) }
+                    };
+                    let is_due = (if paid > 0 { equities[&account] } else { -paid }) <= needed(account);
+                    ensure(
+                        is_due || paid.abs() <= sum(&self.pledges, was_pledged),
+                        "the fund pays more than a deficit",
+                    )?;
                 }
                 (Record::Fill(fill), _) if fill.maker.order.is_some() => traded += i128::from(fill.size.0),
                 (Record::Fill(fill), Some(Record::Balance(change)))
@@ -187,7 +234,7 @@ impl Watch {
                     let moved = exact(self.mark(fill.market)) - self.bases[usize::from(fill.market.0)];
                     let rounding = lots * TICK_VALUE + ceil(moved.abs(), BILLION);
                     ensure(
-                        gain <= 1 || equities[&account] <= rounding,
+                        gain <= 1 || equities[&account] <= rounding + needed(account),
                         "deleveraging takes more than a deficit",
                     )?;
                 }

@@ -1,9 +1,12 @@
 //! A seeded search in which a gang of accounts tries to take money from the fund or from an outsider.
 //!
-//! Five markets jump together and rebound, through halts, stale prices, stops, funding, delistings and budgets that a
-//! few accounts use up. A sixth never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
+//! Markets jump together and rebound, through halts, stale prices, stops, funding, delistings and budgets that a
+//! few accounts use up. One more never moves. [`Watch`] judges every block, and at the end all that can be is withdrawn.
+
+mod scenarios;
 
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use rand::prelude::*;
 use rand_xoshiro::Xoshiro256PlusPlus;
@@ -19,17 +22,19 @@ use super::invariants::{TICK_VALUE, Verdict, Watch, ensure};
 use crate::desk::{Trader, changes};
 use crate::venue::{DOLLAR, Venue, assert_conserved, order, restored};
 
-const MOVING: u16 = 5;
-const CALM: MarketId = MarketId(MOVING);
+const FEW: RangeInclusive<u16> = 5..=5;
+const MANY: RangeInclusive<u16> = 12..=32;
 const STAKE: i128 = 10_000 * DOLLAR;
 const SAVINGS: i128 = 100_000_000 * DOLLAR;
 const HOUR_MS: u64 = 3_600_000;
-const THREADS: u64 = 8;
+const THREADS: u64 = 6;
 
 struct Search {
     venue: Venue,
     rng: Xoshiro256PlusPlus,
     watch: Watch,
+    /// How many markets move. The next never does.
+    moving: u16,
     gang: Vec<Trader>,
     outsider: Trader,
     saver: Trader,
@@ -45,11 +50,12 @@ struct Search {
 }
 
 impl Search {
-    fn new(rules: Rules, seed: u64) -> Self {
+    fn new(rules: Rules, markets: &RangeInclusive<u16>, seed: u64) -> Self {
+        let moving = markets.start() + (seed % markets.len() as u64) as u16;
         let (mut venue, mut rng) = (Venue::under(rules), Xoshiro256PlusPlus::seed_from_u64(seed));
-        (1..=MOVING).for_each(|market| venue.list(&format!("M{market}")));
+        (1..=moving).for_each(|market| venue.list(&format!("M{market}")));
         let (has_fees, mut prices) = (rng.random(), Vec::new());
-        for market in (0..=MOVING).map(MarketId) {
+        for market in (0..=moving).map(MarketId) {
             let fee = if has_fees { None } else { Some(0) };
             let max_leverage = [10, 50, 50, 200].choose(&mut rng).copied();
             let terms = Terms { max_leverage, maker_fee_ppm: fee, taker_fee_ppm: fee, ..Terms::default() };
@@ -58,7 +64,10 @@ impl Search {
             prices.push((*[10_000, 10_000, 10_000, 777, 40].choose(&mut rng).unwrap(), false));
         }
         let [outsider, saver] = [(); 2].map(|()| venue.open(SAVINGS));
-        let mut gang: Vec<Trader> = (0..rng.random_range(2..8)).map(|_| venue.open(STAKE)).collect();
+        let mut gang: Vec<Trader> = (0..rng.random_range(2..8)
+            + if *markets == FEW { 0 } else { i32::from(moving) - 3 })
+            .map(|_| venue.open(STAKE))
+            .collect();
         venue.operate(Operation::OpenAccount { owner: gang[0].0, deposit: Money(STAKE) });
         gang.push((gang[0].0, AccountId(2 + gang.len() as u32)));
         venue.deposits += STAKE;
@@ -71,7 +80,20 @@ impl Search {
         let (watch, is_exposed) = (Watch::new(&venue.engine), rng.random_ratio(1, 3));
         let is_quoting = is_exposed && rng.random();
         let taken = -STAKE * gang.len() as i128;
-        Self { venue, rng, watch, gang, outsider, saver, is_exposed, is_quoting, halvings, prices, taken }
+        Self {
+            venue,
+            rng,
+            watch,
+            moving,
+            gang,
+            outsider,
+            saver,
+            is_exposed,
+            is_quoting,
+            halvings,
+            prices,
+            taken,
+        }
     }
 
     fn pick<T: Copy>(&mut self, values: &[T]) -> T {
@@ -111,7 +133,7 @@ impl Search {
 
     fn quote(&mut self) {
         self.cancel_all(self.outsider);
-        for market in 0..MOVING {
+        for market in 0..self.moving {
             let (price, lots) = (self.prices[usize::from(market)].0, self.pick(&[10, 1_000, 100_000]));
             self.place(self.outsider, MarketId(market), lots, price - price / 500 - 1, PostOnly);
             self.place(self.outsider, MarketId(market), -lots, price + price / 500 + 1, PostOnly);
@@ -165,12 +187,12 @@ impl Search {
 
     /// The market of one of the account's positions, if it has any that moves.
     fn held_by(&mut self, account: AccountId) -> Option<MarketId> {
-        (0..MOVING).map(MarketId).filter(|&it| self.watch.lots(account, it) != 0).choose(&mut self.rng)
+        (0..self.moving).map(MarketId).filter(|&it| self.watch.lots(account, it) != 0).choose(&mut self.rng)
     }
 
     fn jump(&mut self) {
         let usual = self.pick(&[996, 1004, 985, 1015, 950, 1050, 900, 1100, 800, 1250]);
-        for market in 0..usize::from(MOVING) {
+        for market in 0..usize::from(self.moving) {
             let thousandths = self.pick(&[usual, usual, usual, 1000, 1_000_000 / usual, (usual + 1000) / 2]);
             self.prices[market].0 = (self.prices[market].0 * thousandths / 1000).clamp(10, 1_000_000);
         }
@@ -211,7 +233,7 @@ impl Search {
         let prices = self.prices.clone();
         let end = self.venue.now - self.venue.now % HOUR_MS + HOUR_MS;
         if end > self.venue.now + 10_000 {
-            (0..=MOVING).for_each(|it| self.prices[usize::from(it)].0 = self.watch.mark(MarketId(it)).0);
+            (0..=self.moving).for_each(|it| self.prices[usize::from(it)].0 = self.watch.mark(MarketId(it)).0);
             self.block(end - 5_000 - self.venue.now)?;
         }
         self.prices = prices;
@@ -248,7 +270,7 @@ impl Search {
     }
 
     fn step(&mut self) -> Verdict {
-        let market = MarketId(self.rng.random_range(0..MOVING));
+        let market = MarketId(self.rng.random_range(0..self.moving));
         let [trader, mut other] = self.gang.choose_multiple_array(&mut self.rng).unwrap();
         if self.is_exposed && self.rng.random_ratio(1, 3) {
             other = self.outsider;
@@ -256,7 +278,7 @@ impl Search {
         let (held, percent) = (self.held_by(trader.1).unwrap_or(market), self.pick(&[99, 99, 50, 10]));
         match self.rng.random_range(0..32) {
             0..5 => return self.open(market, [trader, other], percent),
-            5 => return self.open(CALM, [trader, self.outsider], percent / 50),
+            5 => return self.open(MarketId(self.moving), [trader, self.outsider], percent / 50),
             6..12 => return self.close(held, [trader, other]),
             12..16 => self.jump(),
             16 => self.move_to_the_edge(trader.1),
@@ -285,14 +307,32 @@ impl Search {
         self.block(20)
     }
 
+    /// A halt may last for any time, so it must soon leave the other markets alone.
+    fn check_open_markets(&mut self) -> Verdict {
+        (0..4).try_for_each(|_| self.block(1_100))?;
+        for _ in 0..40 {
+            let mut open = self.watch.audit.markets.iter().filter(|it| !it.halted && !it.stale);
+            if !open.any(|market| self.watch.is_unsettled(market.id)) {
+                return Ok(());
+            }
+            self.block(100)?;
+        }
+        Err("a halt holds back an open market")
+    }
+
     /// Opens every market again, and gives liquidation and funding the time that they need.
     fn drain(&mut self) -> Verdict {
         self.control(Control::StartTrading);
-        (0..MOVING).for_each(|market| self.venue.operate(Operation::Resume { market: MarketId(market) }));
+        if self.halvings == 0 && self.venue.engine.rules() == Rules::CURRENT {
+            self.check_open_markets()?;
+        }
+        (0..self.moving)
+            .for_each(|market| self.venue.operate(Operation::Resume { market: MarketId(market) }));
         self.prices.iter_mut().for_each(|(_, is_silent)| *is_silent = false);
         (0..4).try_for_each(|_| self.block(1_100))?;
         for _ in 0..200 {
-            if !self.watch.holds_back() && self.watch.accounts().all(|it| self.watch.equity(it) >= 0) {
+            let is_held = self.watch.holds_back() || !self.watch.pledges.is_empty();
+            if !is_held && self.watch.accounts().all(|it| self.watch.equity(it) >= 0) {
                 return Ok(());
             }
             self.block(20)?;
@@ -302,7 +342,7 @@ impl Search {
 
     fn play(&mut self, most_steps: usize) -> Verdict {
         // A chain of hedged accounts, which may close into a ring.
-        for link in 0..self.rng.random_range(0..=usize::from(MOVING)) {
+        for link in 0..self.rng.random_range(0..=usize::from(self.moving)) {
             let pair = [link, link + 1].map(|at| self.gang[at % self.gang.len()]);
             let percent = self.pick(&[49, 97]);
             self.open(MarketId(link as u16), pair, percent)?;
@@ -330,30 +370,37 @@ impl Search {
         if self.play(24).and_then(|()| self.crash()).is_err() {
             return Ok(());
         }
+        self.upgrade()?;
+        self.play(24)?;
+        self.finish()
+    }
+
+    fn upgrade(&mut self) -> Verdict {
         self.venue.engine.adopt(Rules::CURRENT);
         self.watch.follow_upgrade(&self.venue.engine)?;
         self.control(Control::StartTrading);
-        self.block(20)?;
-        self.play(24)?;
-        self.finish()
+        self.block(20)
     }
 
     fn finish(&mut self) -> Verdict {
         self.drain()?;
         assert_conserved(&self.venue.engine, self.venue.deposits);
-        let is_pledged = |account| self.venue.engine.pledged_to(account) != 0;
-        ensure(!self.watch.accounts().any(is_pledged), "a pledge outlasts its need")?;
         let kept: i128 = self.gang.iter().map(|trader| self.watch.equity(trader.1)).sum();
-        ensure(self.is_exposed || kept + self.taken <= 0, "the gang gains")?;
+        ensure(self.is_exposed || kept + self.taken <= self.watch.granted, "the gang gains")?;
         let withdrawal = Action::Withdraw { account: self.saver.1, amount: Money(SAVINGS) };
         ensure(self.venue.run(self.saver.0, withdrawal) == Effect::Done, "a saver cannot withdraw")
     }
 }
 
 /// For each finding, how many seeds had it, and the first.
-fn search(rules: Rules, seeds: u64, run: fn(&mut Search) -> Verdict) -> BTreeMap<&'static str, (usize, u64)> {
+fn search(
+    rules: Rules,
+    markets: &RangeInclusive<u16>,
+    seeds: u64,
+    run: fn(&mut Search) -> Verdict,
+) -> BTreeMap<&'static str, (usize, u64)> {
     let share = |first| {
-        let finding = |seed| run(&mut Search::new(rules, seed)).err().map(|finding| (seed, finding));
+        let finding = |seed| run(&mut Search::new(rules, markets, seed)).err().map(|finding| (seed, finding));
         (first..seeds).step_by(THREADS as usize).filter_map(finding).collect::<Vec<_>>()
     };
     let all: BTreeMap<_, _> = std::thread::scope(|scope| {
@@ -365,31 +412,56 @@ fn search(rules: Rules, seeds: u64, run: fn(&mut Search) -> Verdict) -> BTreeMap
     found
 }
 
-/// `MONEY_SEEDS=100000` runs more seeds.
-fn assert_nothing_found(rules: Rules, run: fn(&mut Search) -> Verdict) {
+/// `MONEY_SEEDS=100000` runs more seeds. A longer course takes one in `rarity` of them.
+fn assert_nothing_found(
+    rules: Rules,
+    markets: RangeInclusive<u16>,
+    rarity: u64,
+    run: fn(&mut Search) -> Verdict,
+) {
     let seeds = std::env::var("MONEY_SEEDS").map_or(4000, |seeds| seeds.parse().expect("a number of seeds"));
-    let found = search(rules, seeds, run);
+    let found = search(rules, &markets, seeds / rarity, run);
     assert!(found.is_empty(), "how many seeds found each, and the first: {found:#?}");
 }
 
 #[test]
 fn no_gang_takes_money_from_the_fund_or_an_outsider() {
-    assert_nothing_found(Rules::CURRENT, Search::run);
+    assert_nothing_found(Rules::CURRENT, FEW, 1, Search::run);
 }
 
 /// A mark rises 25,000 times over, and the funding at it takes the settled value below 0.
 #[test]
 fn a_settled_value_below_every_price_gives_a_bankrupt_account_only_its_deficit() {
-    assert_eq!(Search::new(Rules::CURRENT, 86_411).run(), Ok(()));
+    assert_eq!(Search::new(Rules::CURRENT, &FEW, 86_411).run(), Ok(()));
 }
 
 #[test]
 fn no_gang_gains_by_an_upgrade_in_a_crash() {
-    assert_nothing_found(Rules::V2, Search::run_with_upgrade);
+    assert_nothing_found(Rules::V2, FEW, 1, Search::run_with_upgrade);
+}
+
+#[test]
+fn no_gang_gains_by_a_long_chain() {
+    assert_nothing_found(Rules::CURRENT, MANY, 20, Search::run_long_chain);
+}
+
+#[test]
+fn no_gang_gains_by_a_long_chain_in_an_upgrade() {
+    assert_nothing_found(Rules::V2, MANY, 20, Search::run_long_chain);
+}
+
+#[test]
+fn no_gang_takes_more_than_a_market_s_cover_in_many_crashes() {
+    assert_nothing_found(Rules::CURRENT, FEW, 2, Search::run_crashes);
+}
+
+#[test]
+fn no_gang_gains_by_drift_in_a_long_halt() {
+    assert_nothing_found(Rules::CURRENT, FEW, 10, Search::run_drift_in_a_halt);
 }
 
 #[test]
 fn the_search_finds_the_mistakes_of_rules_2() {
-    let found = search(Rules::V2, 400, Search::run);
+    let found = search(Rules::V2, &FEW, 400, Search::run);
     assert!(found.len() >= 3, "{found:#?}");
 }

@@ -10,6 +10,7 @@ mod arrival;
 mod labels;
 mod markets;
 mod orders;
+mod pledges;
 mod risk;
 mod trading;
 mod views;
@@ -74,7 +75,9 @@ struct Exchange {
     insurance: i128,
     /// What the fund may pay to accounts with no position.
     reserve: i128,
-    pledges: BTreeMap<(AccountId, MarketId), i128>,
+    pledges: pledges::Pledges,
+    /// Changes to those, which stand if their block settles the market.
+    provisional: pledges::Pledges,
     withdrawals: u64,
     controls: Controls,
     /// The margin that the last check found lacking.

@@ -8,6 +8,7 @@ use tidewater_types::balance::{BalanceChange, Cause};
 use tidewater_types::block::{Fill, Party, Record, Removal};
 use tidewater_types::*;
 
+use super::pledges::{add, net, sum};
 use super::trading::{Take, direction};
 use super::{Account, Exchange, Market};
 
@@ -22,7 +23,7 @@ fn floor(a: i128, b: i128) -> i128 {
 }
 
 /// The part of `amount` that falls to a loss of `own` among `all`.
-fn split(amount: i128, own: i128, all: i128) -> i128 {
+pub fn split(amount: i128, own: i128, all: i128) -> i128 {
     ceil(amount.max(0) * ceil(own * 1_000_000, all.max(1)), 1_000_000).min(own)
 }
 
@@ -90,6 +91,7 @@ impl Exchange {
     pub fn equity(&self, account: AccountId) -> i128 {
         let Account { balance, positions, .. } = self.account(account);
         balance
+            + self.net_pledged(account)
             + positions
                 .iter()
                 .map(|(&market, (size, cost))| size * self.market(market).lot() - cost)
@@ -103,7 +105,7 @@ impl Exchange {
             let short = size - self.open_size(account, market, Side::Sell);
             long.abs().max(short.abs()) * self.market(market).initial()
         };
-        self.market_ids().into_iter().map(margin).sum()
+        self.market_ids().into_iter().map(margin).sum::<i128>() + self.net_pledged(account).max(0)
     }
 
     pub fn maintenance(&self, account: AccountId) -> i128 {
@@ -121,7 +123,8 @@ impl Exchange {
 
     pub fn position_margin(&self, account: AccountId) -> i128 {
         let positions = self.account(account).positions.iter();
-        positions.map(|(&market, (size, _))| size.abs() * self.market(market).initial()).sum()
+        positions.map(|(&market, (size, _))| size.abs() * self.market(market).initial()).sum::<i128>()
+            + self.net_pledged(account).max(0)
     }
 
     /// What the position has gained since its market was settled, if that is not yet.
@@ -129,7 +132,7 @@ impl Exchange {
         floor(self.size(account, market) * self.market(market).doubted_move(), BILLION)
     }
 
-    fn is_winner(&self, account: AccountId, market: MarketId) -> bool {
+    pub fn is_winner(&self, account: AccountId, market: MarketId) -> bool {
         self.size(account, market) * self.market(market).doubted_move() > 0
     }
 
@@ -143,68 +146,54 @@ impl Exchange {
         self.equity(account) - counted.map(|id| self.gain(account, id).max(0)).sum::<i128>()
     }
 
-    fn pledged(&self, counts: impl Fn(AccountId, MarketId) -> bool) -> i128 {
-        self.pledges.iter().filter(|&(&(account, id), _)| counts(account, id)).map(|(_, amount)| amount).sum()
-    }
-
     fn free_fund(&self) -> i128 {
-        self.insurance - self.pledged(|_, _| true)
+        self.insurance - self.market_ids().into_iter().map(|id| self.pledged_by_cover(id)).sum::<i128>()
     }
 
-    fn settled_equity(&self, account: AccountId) -> i128 {
-        self.equity(account) - self.market_ids().into_iter().map(|id| self.gain(account, id)).sum::<i128>()
+    pub fn settled_equity(&self, account: AccountId) -> i128 {
+        self.equity(account)
+            - net(&self.provisional, account, |_| true)
+            - self.market_ids().into_iter().map(|id| self.gain(account, id)).sum::<i128>()
     }
 
-    fn unheld_loss(&self, account: AccountId, id: MarketId) -> i128 {
+    pub fn unheld_loss(&self, account: AccountId, id: MarketId) -> i128 {
         -floor(self.size(account, id) * self.market(id).moved(), BILLION)
     }
 
-    /// What each account lacks with the markets in `held` at their settled values, on its greatest other losses.
-    fn needs(&self, held: &BTreeSet<MarketId>) -> Vec<(AccountId, MarketId, i128)> {
-        let mut needs = vec![];
+    /// The markets of the greatest losses that accounts cannot pay, with those in `held` at their settled values.
+    fn unpayable(&self, held: &BTreeSet<MarketId>) -> Vec<MarketId> {
+        let mut unpayable = vec![];
         for account in self.account_ids() {
             let loss = |id| self.unheld_loss(account, id);
-            let has = self.equity(account) + self.pledged(|to, _| to == account);
+            let has = self.equity(account) - net(&self.provisional, account, |id| held.contains(&id));
             let mut lacking = -has - held.iter().map(|&id| loss(id)).sum::<i128>();
             let mut markets = self.market_ids();
             markets.sort_by_key(|&id| -loss(id));
             for id in markets.into_iter().filter(|id| !held.contains(id) && loss(*id) > 0) {
-                needs.push((account, id, lacking.clamp(0, loss(id))));
+                unpayable.extend((lacking > 0).then_some(id));
                 lacking -= loss(id);
             }
         }
-        needs
+        unpayable
     }
 
     fn settle_markets(&mut self) {
-        let has_bankrupt = |&id: &MarketId| {
-            self.account_ids().into_iter().any(|it| self.equity(it) < 0 && self.unheld_loss(it, id) > 0)
-        };
-        let mut held: BTreeSet<MarketId> = self.market_ids().into_iter().filter(has_bankrupt).collect();
-        let needs = loop {
-            let needs = self.needs(&held);
-            let (before, mut fund) = (held.len(), self.free_fund());
-            for id in self.market_ids() {
-                match needs.iter().filter(|it| it.1 == id).map(|it| it.2).sum::<i128>() {
-                    need if need > self.cover(id).min(fund) => _ = held.insert(id),
-                    need => fund -= need,
-                }
-            }
-            if held.len() == before {
-                break needs;
-            }
-        };
-        needs
-            .into_iter()
-            .for_each(|(account, id, need)| *self.pledges.entry((account, id)).or_default() += need);
+        let has_bankrupt =
+            |id| self.account_ids().into_iter().any(|it| self.equity(it) < 0 && self.unheld_loss(it, id) > 0);
+        let mut held = BTreeSet::from_iter(self.market_ids());
+        held.retain(|&id| has_bankrupt(id));
+        while let more @ [_, ..] = &self.unpayable(&held)[..] {
+            held.extend(more);
+        }
+        for (pledge, amount) in self.provisional.clone().into_iter().filter(|(it, _)| !held.contains(&it.0)) {
+            self.provisional.remove(&pledge);
+            add(&mut self.pledges, pledge, amount);
+        }
         for id in self.market_ids() {
             let market = self.market_mut(id);
             market.is_unsettled = held.contains(&id);
             market.settled = market.lot() * BILLION - market.doubted_move();
         }
-        let mut pledges = std::mem::take(&mut self.pledges);
-        pledges.retain(|&(account, _), _| self.settled_equity(account) < 0);
-        self.pledges = pledges;
     }
 
     /// `equity` in millionths of maintenance margin.
@@ -230,18 +219,37 @@ impl Exchange {
         }
     }
 
-    fn pay_from_fund(&mut self, account: AccountId, amount: i128) {
+    pub fn pay_from_fund(&mut self, account: AccountId, amount: i128) {
         self.insurance -= amount;
         self.records.extend((amount != 0).then_some(Record::Insurance { account, amount: Money(amount) }));
         self.credit(account, amount, if amount < 0 { Cause::Penalty } else { Cause::Insurance });
     }
 
+    /// The cover with its pledges, and those.
+    fn whole_cover(&self, market: MarketId) -> (i128, i128) {
+        let pledged = self.pledged_by_cover(market);
+        (self.market(market).cover.min((self.free_fund() + pledged) / 4), pledged)
+    }
+
     pub fn cover(&self, market: MarketId) -> i128 {
-        (self.market(market).cover.min(self.free_fund() / 4) - self.pledged(|_, id| id == market)).max(0)
+        let (whole, pledged) = self.whole_cover(market);
+        (whole - pledged).max(0)
+    }
+
+    pub fn cut_cover(&mut self, market: MarketId, paid: i128) {
+        self.market_mut(market).cover = (self.whole_cover(market).0 - paid).max(0);
     }
 
     pub fn liquidate(&mut self) {
+        self.follow_rebounds();
         self.settle_markets();
+        if self.does_doubt_spread() {
+            self.back_deficits();
+            self.settle_markets();
+            let mut provisional = self.provisional.clone();
+            provisional.retain(|it, _| !self.liquidates_in(it.0));
+            self.provisional = provisional;
+        }
         let mut accounts = self.account_ids();
         accounts.retain(|&account| self.slack(account) < 0);
         let (has_distress, mut unfinished) = (!accounts.is_empty(), BTreeSet::new());
@@ -261,6 +269,7 @@ impl Exchange {
         if has_distress {
             self.settle_markets();
         }
+        self.provisional.clear();
         for account in unfinished {
             for id in self.market_ids() {
                 if self.liquidates_in(id) && !self.market(id).is_unsettled {
@@ -268,6 +277,7 @@ impl Exchange {
                 }
             }
         }
+        self.tend_pledges();
         for id in self.market_ids() {
             if self.market(id).delisted && !self.controls.disks_full {
                 self.settle(id);
@@ -303,26 +313,21 @@ impl Exchange {
             return vec![];
         }
         self.sweep(Removal::Liquidation, |open| open.order.account == account);
-        if self.equity(account) >= 0 {
+        if self.equity(account) >= self.pledged(|(_, debtor, _)| debtor == account) {
             markets.into_iter().for_each(|market| self.reduce(account, market));
             return vec![];
-        }
-        for id in self.market_ids() {
-            let paid = (-self.equity(account)).clamp(0, self.pledged(|to, by| (to, by) == (account, id)));
-            self.pledges.entry((account, id)).and_modify(|pledge| *pledge -= paid);
-            self.market_mut(id).cover = (self.market(id).cover - paid).max(0);
-            self.pay_from_fund(account, paid);
         }
         if self.has_doubt(account) {
             unfinished.insert(account);
             markets.sort_by_key(|&id| self.gain(account, id));
         }
         markets.retain(|&id| !self.is_winner(account, id));
-        let mut losses: i128 = self.market_ids().into_iter().map(|id| (-self.gain(account, id)).max(0)).sum();
+        let mut losses: i128 = self.market_ids().into_iter().map(|id| self.net_loss(account, id)).sum();
         let mut bankrupted = vec![];
         for market in markets {
             let loss = -self.gain(account, market);
-            bankrupted.extend(self.deleverage(account, market, split(-self.equity(account), loss, losses)));
+            let deficit = sum(&self.provisional, |(_, debtor, _)| debtor == account) - self.equity(account);
+            bankrupted.extend(self.deleverage(account, market, split(deficit, loss, losses)));
             losses -= loss;
         }
         if self.account(account).positions.is_empty() {
@@ -395,7 +400,7 @@ impl Exchange {
     fn draw_cover(&mut self, account: AccountId, market: MarketId, deficit: i128) -> i128 {
         let paid = deficit.clamp(0, self.cover(market));
         if paid > 0 {
-            self.market_mut(market).cover = self.cover(market) + self.pledged(|_, id| id == market) - paid;
+            self.cut_cover(market, paid);
             self.pay_from_fund(account, paid);
         }
         paid
@@ -438,12 +443,18 @@ impl Exchange {
         bankrupted
     }
 
-    fn most_profitable(&self, market: MarketId, sign: i128) -> Option<AccountId> {
-        let holders = self.account_ids().into_iter().filter(|&other| self.size(other, market) * sign > 0);
-        holders.min_by_key(|&other| {
+    pub fn by_entry(&self, market: MarketId, sign: i128) -> Vec<AccountId> {
+        let mut holders = self.account_ids();
+        holders.retain(|&other| self.size(other, market) * sign > 0);
+        holders.sort_by_key(|&other| {
             let (held, cost) = self.account(other).positions[&market];
             sign * (cost / held / self.market(market).tick())
-        })
+        });
+        holders
+    }
+
+    fn most_profitable(&self, market: MarketId, sign: i128) -> Option<AccountId> {
+        self.by_entry(market, sign).first().copied()
     }
 
     /// With no price, each side gives back its unsettled gain, and what a tick cannot express is its fee.

@@ -95,6 +95,7 @@ impl Reference {
 
     fn account(&self, id: AccountId) -> AccountView {
         let exchange = &self.exchange;
+        let pledged = super::pledges::net(&exchange.pledges, id, |_| true);
         let grants = exchange
             .grants
             .clone()
@@ -105,9 +106,9 @@ impl Reference {
             owner: exchange.account(id).owner,
             height: Height(self.height),
             balance: Money(exchange.account(id).balance),
-            equity: Money(exchange.equity(id)),
-            initial_margin: Money(exchange.initial(id)),
-            maintenance_margin: Money(exchange.maintenance(id)),
+            equity: Money(exchange.equity(id) - pledged),
+            initial_margin: Money(exchange.initial(id) - pledged),
+            maintenance_margin: Money(exchange.maintenance(id) - pledged.min(0)),
             open_orders: self.orders(id).len() as u32,
             positions: self.positions(id),
             grants: grants

@@ -1,4 +1,4 @@
-//! Ways in which a group still gains from the fund. Each test asserts what should happen, and is expected to fail.
+//! What a halt, or a stop for an upgrade, lets a group of hedged accounts take from the fund.
 
 use tidewater_types::Side::Buy;
 use tidewater_types::action::Operation;
@@ -24,8 +24,7 @@ fn dollars(venue: &Venue, group: &[Trader]) -> i128 {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a market that only drifted pays for a halted one")]
-fn known_issue_a_market_that_only_drifted_pays_nothing_for_a_halted_one() {
+fn a_market_that_only_drifted_pays_nothing_for_a_halted_one() {
     let (mut venue, [dee, hal, tom, maker]) =
         set_up(Rules::CURRENT, 2, [21_000, 42_000, 22_000, RICH / DOLLAR]);
     cover_main(&mut venue);
@@ -43,12 +42,11 @@ fn known_issue_a_market_that_only_drifted_pays_nothing_for_a_halted_one() {
     }
     venue.operate(Operation::Resume { market: A });
     let paid = fund_pays(&mut venue) / DOLLAR;
-    assert!(paid <= 0, "known issue: a market that only drifted pays for a halted one: {paid}");
+    assert!(paid <= 0, "a market that only drifted pays for a halted one: {paid}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: pledges take more than a quarter of the fund")]
-fn known_issue_pledges_take_at_most_a_quarter_of_the_fund() {
+fn pledges_take_at_most_a_quarter_of_the_fund() {
     let mut venue = Venue::new();
     venue.list("MAIN");
     let free =
@@ -68,12 +66,11 @@ fn known_issue_pledges_take_at_most_a_quarter_of_the_fund() {
     }
     let paid = 40_000 - audit(&venue.engine).insurance.0 / DOLLAR;
     // With some slack: plain deficits of the same size stop at a little over 10,000.
-    assert!(paid <= 11_500, "known issue: pledges take more than a quarter of the fund: {paid}");
+    assert!(paid <= 11_500, "pledges take more than a quarter of the fund: {paid}");
 }
 
 #[test]
-#[should_panic(expected = "known issue: a pledge outlives its loss")]
-fn known_issue_a_pledge_ends_with_the_loss_that_it_was_for() {
+fn a_pledge_ends_with_the_loss_that_it_was_for() {
     let z = MarketId(2);
     let (mut venue, [dee, hal, zed, outsider]) =
         set_up(Rules::CURRENT, 3, [21_000, 62_000, 21_000, 3_000_000]);
@@ -87,7 +84,7 @@ fn known_issue_a_pledge_ends_with_the_loss_that_it_was_for() {
     venue.operate(Operation::Resume { market: A });
     fund_pays(&mut venue);
     let gain = dollars(&venue, &[dee, hal, zed]) - 104_000;
-    assert!(gain <= 0, "known issue: a pledge outlives its loss: the group gains {gain}");
+    assert!(gain <= 0, "a pledge outlives its loss: the group gains {gain}");
 }
 
 /// Each link is short one market and long the next. All fall while trading is stopped for an upgrade.
@@ -113,9 +110,8 @@ fn paid_after_an_upgrade(links: u16) -> i128 {
 }
 
 #[test]
-#[should_panic(expected = "known issue: an upgrade in a crash gives up on a long chain")]
-fn known_issue_an_upgrade_in_a_crash_follows_a_chain_of_any_length() {
+fn an_upgrade_in_a_crash_follows_a_chain_of_any_length() {
     assert!(paid_after_an_upgrade(12) <= 0);
     let paid = paid_after_an_upgrade(25);
-    assert!(paid <= 0, "known issue: an upgrade in a crash gives up on a long chain: the fund pays {paid}");
+    assert!(paid <= 0, "an upgrade in a crash gives up on a long chain: the fund pays {paid}");
 }

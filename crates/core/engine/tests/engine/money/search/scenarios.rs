@@ -1,0 +1,149 @@
+//! Courses that random steps would seldom take: long chains, long halts, and many crashes in a market that has a cover.
+
+use rand::prelude::*;
+use tidewater_types::action::Operation;
+use tidewater_types::risk::{Control, Terms};
+use tidewater_types::seal::Rules;
+use tidewater_types::*;
+
+use super::{HOUR_MS, STAKE, Search, Verdict, ensure};
+use crate::money::invariants::TICK_VALUE;
+use crate::venue::DOLLAR;
+
+/// The market that outsiders have given a cover. The gang is alone in the others.
+const MAIN: MarketId = MarketId(1);
+/// A near price, in thousandths of the mark, at a leverage of 50.
+const STEP: u32 = 4;
+
+impl Search {
+    /// All markets at 100 and a leverage of 50, without fees.
+    fn level(&mut self) -> Verdict {
+        for market in (0..self.moving).map(MarketId) {
+            let terms = Terms {
+                max_leverage: Some(50),
+                maker_fee_ppm: Some(0),
+                taker_fee_ppm: Some(0),
+                ..Terms::default()
+            };
+            self.control(Control::SetTerms { market, terms });
+        }
+        // A higher leverage lasts for another hour.
+        self.block(HOUR_MS)?;
+        self.let_prices_act()?;
+        self.prices[..self.moving.into()].fill((10_000, false));
+        self.let_prices_act()
+    }
+
+    fn let_prices_act(&mut self) -> Verdict {
+        (0..2).try_for_each(|_| self.block(1_100))
+    }
+
+    fn move_price(&mut self, market: MarketId, thousandths: u32) {
+        let price = &mut self.prices[usize::from(market.0)].0;
+        *price = *price * thousandths / 1000;
+    }
+
+    /// Each of the gang is long as many lots of a market as the next is short.
+    fn hedge(&mut self, markets: u16) -> Verdict {
+        let lots = self.pick(&[100, 400, 1_000, 2_400]);
+        (0..markets).try_for_each(|link| {
+            let pair = [link, link + 1].map(|at| self.gang[usize::from(at) % self.gang.len()]);
+            self.cross(MarketId(link), pair, lots, 0)
+        })
+    }
+
+    fn cover_main(&mut self) -> Verdict {
+        let (more, cover) =
+            (self.pick(&[8_000, 40_000, 400_000]) * DOLLAR, self.pick(&[0, 70_000, 70_000]) * DOLLAR);
+        self.venue.fund_insurance(more);
+        self.control(Control::SetTerms {
+            market: MAIN,
+            terms: Terms { cover: Some(Money(cover)), ..Terms::default() },
+        });
+        self.watch.grant(more, cover);
+        self.level()
+    }
+
+    /// A chain through every market falls as one, with one of its markets halted or all stopped for an upgrade.
+    pub(super) fn run_long_chain(&mut self) -> Verdict {
+        self.level()?;
+        self.hedge(self.moving)?;
+        let is_upgrade = self.venue.engine.rules() < Rules::CURRENT;
+        for _ in 0..self.pick(&[1, 1, 3]) {
+            let market = MarketId(self.rng.random_range(0..self.moving));
+            let market = self.pick(&[market, MarketId(0)]);
+            self.venue.operate(Operation::Halt { market });
+        }
+        if is_upgrade {
+            self.control(Control::StopTrading);
+        }
+        let thousandths = self.pick(&[700, 900, 1_100, 1_300]);
+        (0..self.moving).for_each(|market| self.move_price(MarketId(market), thousandths));
+        let verdict = self.let_prices_act();
+        if is_upgrade { self.upgrade() } else { verdict }?;
+        (0..8).try_for_each(|_| self.step())?;
+        self.finish()
+    }
+
+    /// Crash after crash, often with a halt, in which some markets come back as others fall.
+    pub(super) fn run_crashes(&mut self) -> Verdict {
+        self.cover_main()?;
+        for _ in 0..5 {
+            self.hedge(self.gang.len().min(self.moving.into()) as u16 - 1)?;
+            for market in (0..self.moving).map(MarketId) {
+                if self.rng.random_ratio(if market.0 == 0 { 3 } else { 1 }, 5) {
+                    self.venue.operate(Operation::Halt { market });
+                }
+            }
+            for _ in 0..self.pick(&[1, 2, 3]) {
+                let usual = self.pick(&[7_000, 9_000, 9_000, 11_000]);
+                for market in 0..usize::from(self.moving) {
+                    self.prices[market].0 = self.pick(&[usual, usual, usual, 10_000]);
+                }
+                self.let_prices_act()?;
+                (0..self.pick(&[0, 0, 3])).try_for_each(|_| self.step())?;
+            }
+            self.drain()?;
+            self.level()?;
+            for (_, account) in self.gang.clone() {
+                let amount = Money((STAKE - self.watch.equity(account)).max(1));
+                self.venue.operate(Operation::Deposit { account, amount });
+            }
+            self.block(20)?;
+        }
+        self.finish()
+    }
+
+    /// One market is halted and jumps, while the main one only drifts. With a deep book it then bears no deficit, and with
+    /// none at most what a position loses in one step.
+    pub(super) fn run_drift_in_a_halt(&mut self) -> Verdict {
+        (self.halvings, self.is_quoting) = (0, false);
+        self.venue.engine.halve_budgets(0);
+        self.cover_main()?;
+        self.hedge(2)?;
+        let lots = self.gang.iter().map(|it| i128::from(self.watch.lots(it.1, MAIN).abs())).max().unwrap();
+        let (fund, is_quoted) = (self.watch.audit.insurance.0, self.rng.random());
+        self.is_exposed |= is_quoted;
+        self.venue.operate(Operation::Halt { market: MarketId(0) });
+        let fall = self.pick(&[700, 900, 950]);
+        self.move_price(MarketId(0), fall);
+        self.let_prices_act()?;
+        for _ in 0..self.rng.random_range(10..60) {
+            self.move_price(MAIN, 1000 - STEP);
+            if self.rng.random_ratio(1, 4) {
+                let thousandths = self.pick(&[997, 997, 1_003, 980]);
+                self.move_price(MarketId(0), thousandths);
+            }
+            if is_quoted {
+                self.cancel_all(self.outsider);
+                self.place(self.outsider, MAIN, lots as i64, self.prices[1].0 - 1, TimeInForce::PostOnly);
+            }
+            self.block(550)?;
+        }
+        self.drain()?;
+        let borne = fund - self.watch.audit.insurance.0 + self.watch.deleveraged[usize::from(MAIN.0)];
+        let most = if is_quoted { 0 } else { lots * 10 * i128::from(STEP) * TICK_VALUE };
+        ensure(borne <= most, "a market that only drifted pays for a halted one")?;
+        self.finish()
+    }
+}
