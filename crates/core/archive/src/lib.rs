@@ -38,4 +38,4 @@ pub use fault::Fault;
 pub use input::InputBytes;
 pub use piece::{Kind, NewPiece, Piece};
 pub use store::{Store, attempt_prefix};
-pub use table::{Whole, check, cut};
+pub use table::{UnknownLayout, Whole, check, cut};

@@ -10,8 +10,14 @@
 //! The CRC covers the file's name, the number of parts, the part's number and its bytes, so a part
 //! that is whole but is not the one asked for fails too.
 //!
-//! It does not cover the version, so every later version must compute another CRC. A file with a part that passes
-//! this one is of version 1, and is read as such even if that byte has been damaged.
+//! It does not cover the version, so every later version must keep this table and compute another CRC. A file with a
+//! greater version is then one of three:
+//!
+//! | its table | its parts | it is |
+//! |---|---|---|
+//! | any | some pass this CRC | of version 1, and read as such |
+//! | in order | none does | of a later version |
+//! | out of order | neither the first nor the last does | damaged |
 
 use std::io::{self, ErrorKind, Write};
 
@@ -32,6 +38,11 @@ struct Slot {
     length: u32,
     checksum: u32,
 }
+
+/// The damage of a file that names a later version, with all of that file.
+#[derive(Debug, thiserror::Error)]
+#[error("its version and its table are damaged")]
+pub struct UnknownLayout(pub Vec<u8>);
 
 pub fn invalid(cause: impl Into<String>) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, cause.into())
@@ -75,7 +86,13 @@ impl<'a> Table<'a> {
         let (magic, count): ([u8; 8], u32) = borsh::from_slice(&files.read(&name, 0, HEADER_BYTES)?)?;
         let (table, version) = (Self { files, name, count }, magic[VERSION_AT]);
         let is_later = magic[..VERSION_AT] == MAGIC[..VERSION_AT] && version > MAGIC[VERSION_AT];
-        if is_later && !table.has_a_sound_end()? {
+        if is_later && !table.has_a_sound_part([0, count.saturating_sub(1)])? {
+            if !table.is_in_order()? {
+                let file = files.read(&table.name, 0, usize::MAX)?;
+                return Err(io::Error::new(ErrorKind::InvalidData, UnknownLayout(file)));
+            } else if table.has_a_sound_part(0..count)? {
+                return Ok(table);
+            }
             let cause = format!("it has version {version}, and this build reads 1");
             return Err(io::Error::new(ErrorKind::Unsupported, cause));
         } else if !is_later && (magic != MAGIC || count == 0) {
@@ -84,9 +101,22 @@ impl<'a> Table<'a> {
         Ok(table)
     }
 
-    /// Whether the first or the last part passes its checksum.
-    fn has_a_sound_end(&self) -> io::Result<bool> {
-        for number in [0, self.count.saturating_sub(1)] {
+    /// Whether the parts follow the table and each other, as no damage would leave them.
+    fn is_in_order(&self) -> io::Result<bool> {
+        let mut next = HEADER_BYTES as u64 + u64::from(self.count) * SLOT_BYTES as u64;
+        for number in 0..self.count {
+            match self.slot(number.into()) {
+                Ok(slot) if slot.offset == next => next += u64::from(slot.length),
+                Err(error) if !Fault::of(&error).needs_another_copy() => return Err(error),
+                _ => return Ok(false),
+            }
+        }
+        Ok(self.count > 0 && self.files.read(&self.name, next - 1, 2)?.len() == 1)
+    }
+
+    /// Whether one of these passes its checksum.
+    fn has_a_sound_part(&self, numbers: impl IntoIterator<Item = u32>) -> io::Result<bool> {
+        for number in numbers {
             match self.part(number.into()) {
                 Ok(_) => return Ok(true),
                 Err(error) if Fault::of(&error).needs_another_copy() => {}

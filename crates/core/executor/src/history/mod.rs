@@ -32,7 +32,7 @@ use std::io;
 use std::sync::mpsc::{Receiver, SyncSender, sync_channel};
 use std::sync::{Arc, Mutex};
 
-use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges, cut};
+use tidewater_archive::{Archive, Catalog, Fault, Kind, Piece, Ranges, UnknownLayout, cut};
 use tidewater_types::Height;
 use tidewater_types::block::{Block, BlockHeader};
 use tidewater_types::disk::{Disk, Ticket};
@@ -205,6 +205,9 @@ impl History {
             }
             Fault::Damaged | Fault::Lost if self.local.note_damage(piece) => {
                 tracing::warn!(%piece, %error, "a piece of the archive is damaged");
+                if let Ok(UnknownLayout(file)) = error.downcast() {
+                    self.keep_copy(piece, file);
+                }
                 self.damaged_total += 1;
                 self.note_loss();
                 if self.local.take_if_spare(piece) {
@@ -236,6 +239,11 @@ impl History {
             self.note_failed_read(failed);
         }
         self.refusal.take().map_or(Ok(()), |cause| Err(Halt::Unsafe(cause)))
+    }
+
+    /// Nothing proves that no later release wrote it, so its bytes outlive its replacement, which is on the same queue.
+    fn keep_copy(&mut self, piece: Piece, file: Vec<u8>) {
+        self.background.put(&format!("unknown-{piece}"), Box::new(move |copy| copy.write_all(&file)));
     }
 
     fn remove(&mut self, piece: Piece) {

@@ -127,6 +127,25 @@ fn damage_to_a_pieces_version_stops_nothing() {
 }
 
 #[test]
+fn damage_to_a_pieces_version_and_table_stops_nothing_and_the_bytes_are_kept() {
+    let mut world = World::with_venue(2, frequent());
+    world.trade_ms(4_500, 1);
+    let (disk, names) = (world.node(NODE).disk.clone(), world.files(NODE, "input"));
+    let damage = |(name, end): (&String, usize)| {
+        let mut bytes = disk.read(name, 0, usize::MAX).unwrap();
+        bytes.iter_mut().take(end).skip(7).for_each(|byte| *byte ^= 4);
+        store(&disk, name, bytes.clone());
+        (format!("unknown-{name}"), bytes)
+    };
+    let damaged: Vec<_> = names.iter().zip([9, 40, usize::MAX]).map(damage).collect();
+    assert_eq!(damaged.len(), 3);
+    world.wait_ms(60_000);
+    assert_eq!(world.node(NODE).halted, None);
+    world.assert_whole(NODE);
+    assert!(damaged.iter().all(|(name, bytes)| disk.read(name, 0, usize::MAX).unwrap() == *bytes));
+}
+
+#[test]
 fn a_read_that_fails_is_told_from_damage() {
     let (folder, piece) = (tempfile::tempdir().unwrap(), Piece::new(Kind::Input, 1..2));
     let (path, files) = (folder.path().join(piece.name()), Arc::new(Folder(folder.path().into())));
