@@ -2,6 +2,8 @@
 
 use std::sync::Arc;
 
+use anyhow::bail;
+use tidewater_archive::Archive;
 use tidewater_bucket::{Bucket, Credentials, StoredEpochs};
 use tidewater_config::Store;
 use tidewater_store::Folder;
@@ -21,8 +23,17 @@ pub struct Blocks {
 }
 
 impl Blocks {
-    pub fn files(&self) -> anyhow::Result<Arc<dyn Files>> {
-        open(&self.source)
+    /// Refuses a height that a new epoch has replaced.
+    pub fn open(&self) -> anyhow::Result<Archive> {
+        let archive = Archive::open(open(&self.source)?)?;
+        for (given, is_first) in
+            self.from().map(|it| (it, true)).into_iter().chain(self.to().zip(Some(false)))
+        {
+            if let Some(found) = archive.in_place_of(given, is_first)? {
+                bail!("no block has the height {given}: a new epoch has {found} in its place");
+            }
+        }
+        Ok(archive)
     }
 
     pub fn from(&self) -> Option<Height> {

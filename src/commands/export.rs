@@ -29,20 +29,13 @@ pub fn run(args: Args) -> anyhow::Result<ExitCode> {
 }
 
 fn export(Args { blocks, out }: &Args) -> anyhow::Result<()> {
-    let archive = Archive::open(blocks.files()?)?;
+    let archive = blocks.open()?;
     let held = archive.catalog.held(Kind::Records);
     let last = blocks.to().map_or(held.last().context("it holds no archive")?.end - 1, Height::number);
     let first = blocks.from().map_or_else(|| archive.first_to_read(held, last), |from| Ok(from.number()))?;
     ensure!(first <= last, "there is no block from {first} to {last}");
     let height = |number| anyhow::Ok(archive.header(Height(number))?.height);
     let (start, end) = (height(first)?, height(last)?);
-    // An export may go on from the height after the last one's end, which may have ended an epoch.
-    let goes_on = |from: &Height| first == 1 || height(first - 1).is_ok_and(|before| before.0 + 1 == from.0);
-    for (given, found) in [(blocks.from().filter(|from| !goes_on(from)), start), (blocks.to(), end)] {
-        if let Some(given) = given {
-            ensure!(given == found, "no block has the height {given}: a new epoch has {found} in its place");
-        }
-    }
     let (markets, listed_by) = markets(&archive)?;
     // Markets that were listed after that snapshot are learnt from their blocks.
     let mut markets = tidewater_export::Markets(markets);

@@ -29,7 +29,7 @@ pub fn run(Args { blocks }: Args) -> anyhow::Result<ExitCode> {
     }
     let bar = ProgressBar::no_length();
     let failure = || format!("cannot verify {}", blocks.source);
-    let result = verify(blocks.files().with_context(failure)?, blocks.from(), blocks.to(), |so_far| {
+    let result = verify(blocks.open().with_context(failure)?.files, blocks.from(), blocks.to(), |so_far| {
         bar.set_length(so_far.goal);
         bar.set_position(so_far.last.height.number());
     });

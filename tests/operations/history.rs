@@ -326,4 +326,9 @@ fn a_venue_that_was_started_a_year_ahead_says_so_and_one_command_corrects_it() {
     });
     let undone = command(host.path(), &export(height.in_epoch(Epoch(0)))).output().unwrap();
     assert!(String::from_utf8_lossy(&undone.stderr).contains("no block has the height"), "{undone:?}");
+    succeed(host.path(), &format!("verify data/executor-0 --from {height} --to {height}"));
+    for (from, to) in [(height.in_epoch(Epoch(0)), height), (height, height.in_epoch(Epoch(10)))] {
+        let complaint = fail(host.path(), &format!("verify data/executor-0 --from {from} --to {to}"));
+        assert!(complaint.contains(&format!("has {height} in its place")), "{complaint}");
+    }
 }

@@ -21,6 +21,17 @@ impl Archive {
         }
     }
 
+    /// The height that this chain has in place of `given`, if it holds that number in another epoch. A reader may go on
+    /// from the height after the last that it read, so the first of a span may also be one that ended an epoch.
+    pub fn in_place_of(&self, given: Height, is_first: bool) -> Result<Option<Height>, ReadError> {
+        let height = |number| Ok(self.any_header(number)?.map(|header| header.height));
+        let found = height(given.number())?.filter(|&found| found != given);
+        let goes_on = found.is_some()
+            && is_first
+            && (given == Height(1) || height(given.number() - 1)? == Some(Height(given.0 - 1)));
+        Ok(found.filter(|_| !goes_on))
+    }
+
     pub fn newest_header(&self) -> Result<Option<BlockHeader>, ReadError> {
         self.numbers().last().map_or(Ok(None), |last| self.any_header(last.end - 1))
     }
