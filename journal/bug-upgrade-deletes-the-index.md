@@ -1,18 +1,19 @@
-# Raising the index's version deleted the only list of discarded blocks' fills
+# After the upgrade, fills and ledger lines of discarded blocks were no longer listed
 
 **Found by** a reading of the change's upgrade steps, by a model that had not written it.
 
 **How it showed.** The fixes to pages by time and to orders' states changed what the index holds, so a node makes it
-again. With `discard_beyond_mb` the old one also listed fills and ledger lines of blocks that are gone, and it was
-deleted at the first start. No release had this.
+again. With `discard_beyond_mb` the old one also listed fills and ledger lines of blocks that are gone. At first it was
+deleted, and then kept but not read. No release had this.
 
-**Cause.** An index of another version counted as damaged.
+**Cause.** The index was taken for a cache of the archive, which it is not once blocks are discarded.
 
-**Fix.** A node that discards keeps the older folder, `index/past-2`, untouched. It does not read it yet: the lists of
-fills and ledger lines have not changed, but the progress, the clock and the orders' changes have, and that migration is
-not written. So those rows are safe, and not listed.
+**Fix.** The new index inherits each stretch of blocks that is gone and that `index/past-2` lists. It reads fills, trades,
+ledger lines and withdrawals there, and files the clock and the candles again. The old index is never written, so a kill
+costs only time. It is removed when nothing was inherited from it. Until the new one has caught up, the node discards no
+block that neither lists.
 
-**Cost.** The older index's room, until the operator removes it.
+**Cost.** The old index's room, for good on a node that had discarded. Its first start reads all the old trades once.
 
-**Tests.** `an_older_index_is_kept_where_it_may_be_alone_in_listing_a_block`, and the known issue beside it, in
-`crates/io/index/tests/on_disk.rs`.
+**Tests.** `crates/io/index/tests/older.rs`, on an index that commit 4d97630's code wrote, and
+`fills_of_discarded_blocks_are_still_listed`, on a whole venue that its binary left.

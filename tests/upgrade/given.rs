@@ -37,6 +37,10 @@ impl Given {
         Self::parse(folder).verdicts
     }
 
+    pub fn answers(folder: &Path) -> Vec<(Query, Answer)> {
+        Self::parse(folder).answers
+    }
+
     fn parse(folder: &Path) -> Self {
         let mut given = Self::default();
         for line in fs::read_to_string(folder.join("given.txt")).unwrap().lines() {

@@ -3,10 +3,11 @@
 use std::path::Path;
 use std::process::Command;
 
-use tidewater_types::{Effect, Fate, Rejection};
+use tidewater_types::query::QueryError;
+use tidewater_types::{Effect, Fate, Height, Rejection, SenderId};
 
 use crate::given::Given;
-use crate::venue::Venue;
+use crate::venue::{Venue, eventually};
 use crate::{folders, remove, trade_on};
 
 macro_rules! folder {
@@ -75,4 +76,30 @@ async fn a_venue_that_a_waiting_take_had_crashed_for_good() {
     venue.await_archived(&["executor-0", "executor-1"]).await;
     drop(venue);
     ["executor-0", "executor-1"].into_iter().for_each(|node| verify_from_genesis(folder.path(), node));
+}
+
+/// The venue is killed in between, and the second time its new indexes are gone too.
+#[tokio::test(flavor = "multi_thread")]
+async fn fills_of_discarded_blocks_are_still_listed() {
+    let folder = folder!("rules-2-discarded.tar.xz");
+    let answers = Given::answers(folder.path());
+    assert_eq!(answers.len(), 5);
+    for round in 0..3 {
+        let venue = Venue::start(folder.path()).await;
+        let operator = venue.sender(SenderId::OPERATOR);
+        for (query, given) in &answers {
+            let answer = eventually("a page", async || match operator.query(query.clone()).await {
+                Err(tidewater_client::Error::Query(QueryError::Unavailable | QueryError::Busy)) => None,
+                answer => Some(answer),
+            });
+            assert_eq!(answer.await.ok().as_ref(), Some(given), "{query:?}");
+        }
+        let first = operator.block(Height(1)).await;
+        assert!(matches!(first, Err(tidewater_client::Error::Query(QueryError::TooOld))), "{first:?}");
+        drop(venue);
+        for node in std::fs::read_dir(folder.path().join("data")).unwrap().filter(|_| round == 1) {
+            let index = node.unwrap().path().join("index/past-3");
+            assert!(!index.exists() || std::fs::remove_dir_all(index).is_ok());
+        }
+    }
 }

@@ -312,6 +312,7 @@ impl Executor {
             && self.history.writer.is_background_idle()
             && self.reclaim.poll(&mut self.history, &mut self.snapshots, &self.runner.engine);
         let height = self.runner.anchor.height;
+        self.history.kept_from = self.archive_reader.index_needs_from;
         let repairs_us = self.repairs.poll(
             &mut self.history,
             &self.snapshots,

@@ -14,6 +14,7 @@ use crate::candles::Candles;
 use crate::changes::{self, Change, Moment};
 use crate::clock::Clock;
 use crate::lists::{List, Lists, spot};
+use crate::older::{Older, extend};
 use crate::order_events::Concerned;
 use crate::{Event, Store, events, orders, sweeps};
 
@@ -22,6 +23,8 @@ const FLUSH_BYTES: usize = 24 << 20;
 const FLUSH_BLOCKS: u64 = 2_048;
 /// What a block costs to file besides its body, counted in bytes of body.
 const BLOCK_COST_BYTES: usize = 2 << 10;
+/// And a row of the older index.
+const ROW_COST_BYTES: usize = 32;
 
 /// Where blocks come from. They are named by their numbers.
 pub trait Blocks {
@@ -40,6 +43,8 @@ pub(crate) struct Progress {
     pub last: u64,
     /// The blocks that were passed over, each from its first to just past its last.
     pub holes: Vec<(u64, u64)>,
+    /// The parts of those that the [older index](crate::older) lists.
+    pub inherited: Vec<(u64, u64)>,
     /// The newest block with a fill of the first rules, which wrote no ledger.
     pub last_without_ledger: u64,
     pub clock: Clock,
@@ -51,6 +56,9 @@ pub(crate) struct Progress {
 pub struct Index {
     pub(crate) lists: Lists,
     pub(crate) progress: Progress,
+    pub(crate) older: Option<Older>,
+    /// Whether it has reached the newest block since it was opened.
+    has_caught_up: bool,
     /// `Progress::last` as the store has it. `None` until that has been read.
     flushed: Option<u64>,
     /// That number as it was read, until the block has been found to be still on the chain. Then 0.
@@ -68,6 +76,8 @@ impl Index {
     /// Reads nothing yet, so that a node's start does not wait for it.
     pub fn new(store: Box<dyn Store>) -> Self {
         Self {
+            older: store.older().map(|(store, may_discard)| Older::new(store, may_discard)),
+            has_caught_up: false,
             lists: Lists::new(store),
             progress: Progress::default(),
             flushed: None,
@@ -88,6 +98,13 @@ impl Index {
     /// The number of the newest block that it covers.
     pub fn last(&self) -> u64 {
         self.progress.last
+    }
+
+    /// The number of the oldest block that must not be discarded yet. Taking over from an older index may take long,
+    /// and the blocks after its last are in neither meanwhile.
+    pub fn needs_from(&self) -> u64 {
+        let older = self.older.as_ref().filter(|_| !self.has_caught_up);
+        older.map_or(u64::MAX, |older| self.last().max(older.last()) + 1)
     }
 
     /// Files about `budget_bytes` of blocks, and says whether it stopped only for that.
@@ -118,6 +135,7 @@ impl Index {
             (self.flushed, self.unconfirmed) = (Some(self.progress.last), self.progress.last);
         }
         self.lists.settle()?;
+        self.review_older(blocks, self.flushed.filter(|_| self.lists.is_settled()))?;
         if self.has_undone_blocks(blocks)? || self.has_turned_up(blocks) {
             return self.start_over().map(|()| true);
         }
@@ -134,10 +152,10 @@ impl Index {
                 }
                 // A block that is held may rest on input that is gone.
                 (Err(QueryError::TooOld), Some(held)) => {
-                    let hole = self.progress.holes.pop_if(|(_, end)| *end == next);
-                    self.progress.last = next.max(held - 1);
-                    self.progress.holes.push((hole.map_or(next, |(start, _)| start), self.progress.last + 1));
-                    budget_bytes = budget_bytes.saturating_sub(BLOCK_COST_BYTES);
+                    let (end, rows) = self.inherit(next..held.max(next + 1))?;
+                    extend(&mut self.progress.holes, next..end);
+                    self.progress.last = end - 1;
+                    budget_bytes = budget_bytes.saturating_sub(BLOCK_COST_BYTES + rows * ROW_COST_BYTES);
                 }
                 _ => break,
             }
@@ -149,6 +167,7 @@ impl Index {
                 (self.flushed, self.flush_bytes) = (Some(self.progress.last), FLUSH_BYTES);
             }
         }
+        self.has_caught_up |= self.progress.last == blocks.newest().height.number();
         Ok(false)
     }
 

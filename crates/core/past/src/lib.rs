@@ -13,6 +13,7 @@ mod events;
 mod index;
 mod lists;
 mod market_data;
+mod older;
 mod order_events;
 mod orders;
 mod pages;

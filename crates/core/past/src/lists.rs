@@ -169,6 +169,14 @@ impl Lists {
         Ok(())
     }
 
+    pub fn is_settled(&self) -> bool {
+        self.writing.is_none()
+    }
+
+    pub fn may_pass(&self, error: &io::Error) -> bool {
+        self.store.may_pass(error)
+    }
+
     pub fn recover(&mut self, from: &io::Error) -> io::Result<()> {
         (self.writing, self.open) = (None, Batch::default());
         self.store.recover(from)

@@ -59,7 +59,7 @@ impl Index {
         let mut changes = Changes::new(&self.lists, account);
         let mut rows: Vec<_> = rows.into_iter().map(|row| changes.state(row)).collect::<Result<_, _>>()?;
         sweeps::end_dead(&self.lists, account, &mut rows)?;
-        let page = self.page(reach, rows)?;
+        let page = self.page_of_blocks(reach, rows)?;
         // An order may have ended in blocks that were passed over.
         let holes_end = self.progress.holes.last().map_or(0, |&(_, end)| end);
         let may_have_ended = |row: &Row<OrderState>| {
@@ -77,7 +77,7 @@ impl Index {
     ) -> Result<Page<OrderRef>, Failure> {
         let wanted = |event| if let OrderEvent::Changed(name) = event { Some(name) } else { None };
         let read = self.read_listed(blocks, (account, List::Changings(account)), reach, wanted)?;
-        let page = self.page(reach, read.rows)?;
+        let page = self.page_of_blocks(reach, read.rows)?;
         Ok(Page { more: read.more || page.more, incomplete: read.incomplete || page.incomplete, ..page })
     }
 

@@ -62,7 +62,13 @@ impl Index {
                 .map(PastAnswer::OrderNames),
             PastQuery::OperatorBlocks { span } => {
                 let reach = index.reach(blocks, span)?;
-                index.page(&reach, index.rows(List::Operator, &reach)?).map(PastAnswer::Blocks)
+                let rows = index.lists.rows_across(
+                    List::Operator,
+                    &reach.spots,
+                    reach.newest_first,
+                    reach.limit + 1,
+                )?;
+                index.page_of_blocks(&reach, rows).map(PastAnswer::Blocks)
             }
             PastQuery::KeyBlocks { key } => index.blocks_of_key(blocks, key).map(PastAnswer::Blocks),
             PastQuery::Ledger { account, lines, span } => {
@@ -100,10 +106,10 @@ impl Index {
     ) -> Result<Answer, QueryError> {
         self.serve(blocks, |index| {
             let (first, newest) = (from.number().max(1), blocks.newest().height);
-            let hole = index.progress.holes.iter().find(|&&(_, end)| first < end);
-            let mut end = hole.map_or(index.last().min(newest.number()) + 1, |&(start, _)| start);
+            let hole = index.unlisted().into_iter().find(|&(_, end)| first < end);
+            let mut end = hole.map_or(index.last().min(newest.number()) + 1, |(start, _)| start);
             match hole {
-                Some(&(start, _)) if start <= first => return Err(QueryError::TooOld.into()),
+                Some((start, _)) if start <= first => return Err(QueryError::TooOld.into()),
                 _ if end <= first && first <= newest.number() => return Err(QueryError::Unavailable.into()),
                 _ => {}
             }
@@ -119,12 +125,12 @@ impl Index {
             }
             let list = List::Fills(account);
             let many: Vec<Row<PastFill>> =
-                index.lists.rows(list, &((first, 0)..(end, 0)), false, MOST_ROWS.into())?;
+                index.rows_of_both(list, &[(first, 0)..(end, 0)], false, MOST_ROWS.into())?;
             if let Some(last) = many.get(usize::from(MOST_ROWS) - 1) {
                 end = last.cursor.height.number() + 1;
             }
             let rows: Vec<Row<PastFill>> =
-                index.lists.rows(list, &((first, 0)..(end, 0)), false, usize::MAX)?;
+                index.rows_of_both(list, &[(first, 0)..(end, 0)], false, usize::MAX)?;
             let fills = rows.into_iter().map(|row| (row.cursor.height, shown(account, row.item))).collect();
             let next =
                 block_from(&index.lists, end - 1)?.map_or(from, |block| Height(block.cursor.height.0 + 1));
@@ -148,8 +154,12 @@ impl Index {
     }
 
     /// One row more than a page holds, if there are so many.
-    pub(crate) fn rows<T: BorshDeserialize>(&self, list: List, reach: &Reach) -> io::Result<Vec<Row<T>>> {
-        self.lists.rows_across(list, &reach.spots, reach.newest_first, reach.limit + 1)
+    pub(crate) fn rows<T: BorshDeserialize>(
+        &self,
+        list: List,
+        reach: &Reach,
+    ) -> Result<Vec<Row<T>>, Failure> {
+        self.rows_of_both(list, &reach.spots, reach.newest_first, reach.limit + 1)
     }
 
     pub(crate) fn page<T>(&self, reach: &Reach, mut rows: Vec<Row<T>>) -> Result<Page<T>, Failure> {
@@ -158,7 +168,13 @@ impl Index {
         }
         let more = rows.len() > reach.limit || reach.is_cut_short;
         rows.truncate(reach.limit);
-        Ok(Page { rows, more, incomplete: self.progress.holes.iter().any(|&hole| reach.touches(hole)) })
+        Ok(Page { rows, more, incomplete: self.unlisted().into_iter().any(|hole| reach.touches(hole)) })
+    }
+
+    /// For rows that point into blocks, which are not inherited.
+    pub(crate) fn page_of_blocks<T>(&self, reach: &Reach, rows: Vec<Row<T>>) -> Result<Page<T>, Failure> {
+        let incomplete = self.progress.holes.iter().any(|&hole| reach.touches(hole));
+        Ok(Page { incomplete, ..self.page(reach, rows)? })
     }
 
     /// The blocks of its lifetime, and one more at each end: the block that was open at the deadline is sealed after it,
@@ -219,13 +235,12 @@ impl Index {
     fn withdrawals(&self, from_number: u64, mut reach: Reach) -> Result<Page<BalanceChange>, Failure> {
         if from_number > 1 {
             // It follows the one before, which a reader that is up to date has seen.
-            let mut start = None;
-            self.lists.each(List::Withdrawal(from_number - 1), |(number, place): Spot| {
-                start = Some((number, place + 1))
-            })?;
-            self.lists.each(List::Withdrawal(from_number), |spot: Spot| start = start.or(Some(spot)))?;
+            let start = match self.withdrawal(from_number - 1)? {
+                Some((number, place)) => Some((number, place + 1)),
+                None => self.withdrawal(from_number)?,
+            };
             let unknown =
-                if self.progress.holes.is_empty() { Ok(EVERYWHERE.end) } else { Err(QueryError::TooOld) };
+                if self.unlisted().is_empty() { Ok(EVERYWHERE.end) } else { Err(QueryError::TooOld) };
             reach = reach.within(start.map_or(unknown, Ok)?..EVERYWHERE.end);
         }
         self.page(&reach, self.rows(List::Withdrawals, &reach)?)

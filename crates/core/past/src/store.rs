@@ -33,6 +33,16 @@ pub trait Store: Send {
     fn recover(&mut self, _from: &io::Error) -> io::Result<()> {
         self.clear()
     }
+
+    /// Whether a failure says nothing of its files.
+    fn may_pass(&self, _error: &io::Error) -> bool {
+        false
+    }
+
+    /// The store that the last release left beside it, if any, and whether the archive discards blocks.
+    fn older(&self) -> Option<(Box<dyn Store>, bool)> {
+        None
+    }
 }
 
 /// For a node without a real disk.

@@ -28,6 +28,8 @@ use self::tree::{Tree, spawn};
 
 /// Raised with each change to what the index holds, which is then made again.
 const VERSION: &str = "past-3";
+/// That of commit 4d97630, whose tree is laid out alike. It goes only when it is cleared.
+const OLDER_VERSION: &str = "past-2";
 /// An era ends with the first merge that finds it this large.
 const ERA_BYTES: usize = 128 << 20;
 /// Each write is a file that every scan must look in, until this many are merged.
@@ -37,7 +39,8 @@ const WRITES_PER_MERGE: u64 = 16;
 pub struct OnDisk {
     folder: PathBuf,
     era_bytes: usize,
-    keeps_other_versions: bool,
+    version: &'static str,
+    may_discard: bool,
     tree: OnceCell<Tree>,
     /// `None` during a write, and before the first.
     era: Option<Era>,
@@ -52,7 +55,8 @@ impl OnDisk {
         Self {
             folder,
             era_bytes: ERA_BYTES,
-            keeps_other_versions: false,
+            version: VERSION,
+            may_discard: false,
             tree,
             era: None,
             writes: 0,
@@ -66,9 +70,9 @@ impl OnDisk {
         self
     }
 
-    /// For a node that discards blocks: an earlier release's index may be all that is left of them.
-    pub fn keeping_other_versions(mut self, keeps: bool) -> Self {
-        self.keeps_other_versions = keeps;
+    /// For a node that discards blocks: an earlier release's index may come to be all that is left of them.
+    pub fn discarding(mut self, may_discard: bool) -> Self {
+        self.may_discard = may_discard;
         self
     }
 
@@ -78,7 +82,7 @@ impl OnDisk {
         }
         fs::create_dir_all(&self.folder)?;
         for entry in fs::read_dir(&self.folder)?.flatten() {
-            if !self.keeps_other_versions && entry.file_name() != VERSION {
+            if ![VERSION, OLDER_VERSION].iter().any(|known| entry.file_name() == *known) {
                 if entry.path().is_dir() {
                     fs::remove_dir_all(entry.path())
                 } else {
@@ -86,7 +90,7 @@ impl OnDisk {
                 }?;
             }
         }
-        let tree = Tree::open(&self.folder.join(VERSION))?;
+        let tree = Tree::open(&self.folder.join(self.version))?;
         Ok(self.tree.get_or_init(|| tree))
     }
 
@@ -150,12 +154,31 @@ impl Store for OnDisk {
     /// It may be alone in listing what the archive has discarded, so a full disk or a limit must not end it.
     fn recover(&mut self, from: &io::Error) -> io::Result<()> {
         self.close();
-        if from.raw_os_error().is_some() && Fault::of(from) == Fault::Passing { Ok(()) } else { self.clear() }
+        if self.may_pass(from) { Ok(()) } else { self.clear() }
     }
 
     fn clear(&mut self) -> io::Result<()> {
         self.close();
-        let own = self.folder.join(VERSION);
-        if own.exists() { fs::remove_dir_all(own) } else { Ok(()) }
+        let (own, leaving) =
+            (self.folder.join(self.version), self.folder.join(format!("{}-cleared", self.version)));
+        // A kill must not leave a part of it under its name.
+        if leaving.exists() {
+            fs::remove_dir_all(&leaving)?;
+        }
+        if own.exists() {
+            fs::rename(own, &leaving).and_then(|()| fs::remove_dir_all(leaving))
+        } else {
+            Ok(())
+        }
+    }
+
+    fn may_pass(&self, error: &io::Error) -> bool {
+        error.raw_os_error().is_some() && Fault::of(error) == Fault::Passing
+    }
+
+    fn older(&self) -> Option<(Box<dyn Store>, bool)> {
+        let mut older = Self::new(self.folder.clone());
+        older.version = OLDER_VERSION;
+        self.folder.join(OLDER_VERSION).exists().then(|| (Box::new(older) as _, self.may_discard))
     }
 }

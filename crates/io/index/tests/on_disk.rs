@@ -235,30 +235,3 @@ fn an_order_that_may_have_ended_in_a_hole_is_on_an_incomplete_page() {
     });
     assert_eq!(is_incomplete.min(), Some(true));
 }
-
-/// An index in the last release's folder, and a new one beside it after the oldest blocks have been discarded.
-fn upgraded(folder: &Path, keeps: bool) -> [Page<PastFill>; 2] {
-    let before = oldest_fills(&mut open(folder), &BLOCKS);
-    fs::rename(folder.join("index/past-3"), folder.join("index/past-2")).unwrap();
-    let mut store = OnDisk::new(folder.join("index")).keeping_other_versions(keeps);
-    store.clear().unwrap();
-    let left =
-        Changed(|block| if block.header.height.0 < 3_000 { Err(QueryError::TooOld) } else { Ok(block) });
-    [before, oldest_fills(&mut Index::new(Box::new(store)), &left)]
-}
-
-#[test]
-fn an_older_index_is_kept_where_it_may_be_alone_in_listing_a_block() {
-    for keeps in [true, false] {
-        let folder = tempfile::tempdir().unwrap();
-        assert!(upgraded(folder.path(), keeps)[1].incomplete);
-        assert_eq!(folder.path().join("index/past-2").exists(), keeps);
-    }
-}
-
-#[test]
-#[should_panic(expected = "known issue: the older index is not read")]
-fn known_issue_fills_of_discarded_blocks_are_still_listed_after_an_upgrade() {
-    let [before, after] = upgraded(tempfile::tempdir().unwrap().path(), true);
-    assert!(before.rows[0] == after.rows[0], "known issue: the older index is not read");
-}

@@ -92,7 +92,7 @@ fn executor(
     let rank = if let Role::Replica(replica) = role { replica.index() } else { 0 };
     let folder = cluster.folder.data(node);
     let discards = history.discard_beyond_mb.is_some();
-    let index = tidewater_index::OnDisk::new(folder.join("index")).keeping_other_versions(discards);
+    let index = tidewater_index::OnDisk::new(folder.join("index")).discarding(discards);
     let executor = Executor::open(role, cluster.layout(), &cluster.genesis(), history, disk)?
         .with_index(Box::new(index), rank);
     Ok(Discarded::all_in(node, &folder)?.fold(executor, |executor, it| executor.with_set_aside(Box::new(it))))

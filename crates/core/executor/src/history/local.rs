@@ -90,7 +90,7 @@ impl LocalPieces {
 
     /// Takes out the oldest piece while there are more than `limit_bytes`, if `may_go` lets it. Input goes
     /// after the records that rest on it, and fates keep a tenth of the room once the first block has gone.
-    pub fn next_to_discard(&mut self, limit_bytes: u64, may_go: impl Fn(Piece) -> bool) -> Option<Piece> {
+    pub fn next_to_discard(&mut self, limit_bytes: u64, may_go: impl FnOnce(Piece) -> bool) -> Option<Piece> {
         if self.bytes() <= limit_bytes {
             return None;
         }

@@ -60,6 +60,8 @@ pub struct History {
     /// For all that may wait: records, fates, repairs and checks.
     pub background: Box<dyn Disk>,
     limit_bytes: Option<u64>,
+    /// No block from this number on is discarded.
+    pub kept_from: u64,
     has_discarded: bool,
     damage: (SyncSender<FailedRead>, Receiver<FailedRead>),
     /// Why the node must stop, once it has met a piece of another release.
@@ -91,6 +93,7 @@ impl History {
             background: disk.background_queue(),
             limit_bytes: limit_mb.map(|mb| mb.saturating_mul(1_000_000)),
             damage: sync_channel(MOST_DAMAGE_REPORTS),
+            kept_from: u64::MAX,
             has_discarded: false,
             may_get_more: true,
             refusal: None,
@@ -254,8 +257,12 @@ impl History {
     }
 
     /// Obeys the operator's limit, if there is one, with the pieces that `may_go`.
-    pub fn discard(&mut self, may_go: impl Fn(Piece) -> bool) {
-        while let Some(piece) = self.limit_bytes.and_then(|limit| self.local.next_to_discard(limit, &may_go))
+    pub fn discard(&mut self, mut may_go: impl FnMut(Piece) -> bool) {
+        let kept_from = self.kept_from;
+        let mut may_go =
+            |piece: Piece| (piece.kind == Kind::Fates || piece.end <= kept_from) && may_go(piece);
+        while let Some(piece) =
+            self.limit_bytes.and_then(|limit| self.local.next_to_discard(limit, &mut may_go))
         {
             self.has_discarded = true;
             self.remove(piece);

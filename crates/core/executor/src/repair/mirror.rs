@@ -37,6 +37,7 @@ pub struct Mirror {
     /// Once this epoch's folder has nothing more to give.
     sought: Option<Sought>,
     fetched: Option<(Piece, Vec<u8>)>,
+    must_confirm: bool,
     /// `None` before the first turn has ended.
     is_reachable: Option<bool>,
     warned_us: Micros,
@@ -56,14 +57,17 @@ impl Mirror {
             wanted: None,
             sought: None,
             fetched: None,
+            must_confirm: false,
             is_reachable: None,
             warned_us: 0,
             lag_us: 0,
         }
     }
 
-    pub fn holds(&self, piece: Piece) -> bool {
-        self.remote.catalog.covers(piece)
+    /// Whether the store has been seen to hold a sound copy of one of the oldest pieces. If not, the next turn looks.
+    pub fn confirm(&mut self, piece: Piece) -> bool {
+        self.must_confirm = !self.remote.confirmed.contains(&piece);
+        !self.must_confirm
     }
 
     /// Fetches a piece that reaches into `gaps`. Says whether the store has one, or may have.
@@ -121,6 +125,7 @@ impl Mirror {
             snapshots: snapshots.names(),
             wanted,
             sought,
+            must_confirm: std::mem::take(&mut self.must_confirm),
             wait_us: self.wait_us,
             now_us,
         };

@@ -4,7 +4,7 @@
 //! cannot be pruned without it.
 //!
 //! Replica N uploads what the store still lacks after 10 × N seconds. Each checks one stored piece a minute
-//! and one snapshot every half hour, and replaces what is damaged.
+//! and one snapshot every half hour, and replaces what is damaged. One that discards first reads the store's copy.
 
 mod attempt;
 mod kept;
@@ -130,7 +130,7 @@ impl Repairs {
         if let Some(mirror) = self.mirror.as_mut().filter(|_| headroom != Headroom::None) {
             mirror.poll(history, snapshots, newest.epoch(), now_us);
         }
-        history.discard(|piece| self.mirror.as_ref().is_none_or(|mirror| mirror.holds(piece)));
+        history.discard(|piece| self.mirror.as_mut().is_none_or(|mirror| mirror.confirm(piece)));
         self.collect(history, now_us);
         if std::mem::take(&mut history.writer.has_given_up) {
             // Only the first loss starts a new round, or under load no fetch of input would ever end.

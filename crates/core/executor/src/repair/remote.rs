@@ -15,6 +15,8 @@ use crate::snapshot::{KEEP_EVERY_BLOCKS, Name};
 
 /// A turn uploads this many pieces at most, so that the executor hears of progress.
 const UPLOADS_PER_TURN: usize = 16;
+/// So many of each kind are read back before they are due to be discarded.
+const CONFIRMED_AHEAD: usize = 8;
 /// A whole listing finds what has been deleted, or added out of order.
 const RELIST_EVERY_US: Micros = 3_600_000_000;
 /// One of the store's pieces is read and checked this often.
@@ -48,6 +50,8 @@ pub struct Remote {
     snapshot_scrub_us: Micros,
     /// When each piece that is only here was first seen to be so.
     pub since_us: BTreeMap<Piece, Micros>,
+    /// This node's oldest pieces, whose copies there have been read back.
+    pub confirmed: BTreeSet<Piece>,
     pub ended: EndedEpochs,
     pub fetched: Option<(Piece, Vec<u8>)>,
     /// Of this node's pieces.
@@ -62,6 +66,8 @@ pub struct Turn {
     pub wanted: Option<Piece>,
     /// What the folders of earlier epochs are asked for, and the store that has them.
     pub sought: Option<(Sought, Arc<dyn Store>)>,
+    /// The node is waiting to discard a piece.
+    pub must_confirm: bool,
     pub wait_us: Micros,
     pub now_us: Micros,
 }
@@ -95,9 +101,12 @@ impl Remote {
         self.has_more = due.len() > UPLOADS_PER_TURN;
         due.into_iter().take(UPLOADS_PER_TURN).try_for_each(|piece| self.upload(turn, piece))?;
         self.upload_snapshots(turn)?;
+        if turn.must_confirm {
+            self.confirm_oldest(turn)?;
+        }
         if turn.now_us >= self.scrub_us {
-            (self.scrubbed, self.scrub_us) =
-                (self.catalog.before(self.scrubbed), turn.now_us + SCRUB_EVERY_US);
+            let last = self.scrubbed.or_else(|| self.any_piece(turn.now_us));
+            (self.scrubbed, self.scrub_us) = (self.catalog.before(last), turn.now_us + SCRUB_EVERY_US);
             self.scrubbed.map(|piece| self.fetch(turn, piece)).transpose()?;
         }
         if turn.now_us >= self.snapshot_scrub_us {
@@ -107,6 +116,32 @@ impl Remote {
         // Last, so that an earlier folder that cannot be read holds up no upload.
         if let Some((sought, store)) = &turn.sought {
             self.fetched = self.ended.fetch(store, self.epoch, &turn.local, sought)?;
+        }
+        Ok(())
+    }
+
+    /// Where the scrub begins. Nodes that all began at the newest would check the same pieces, after every restart.
+    fn any_piece(&self, chance: u64) -> Option<Piece> {
+        let mut pieces = Kind::ALL.into_iter().flat_map(|kind| self.catalog.pieces(kind));
+        pieces.nth(chance.checked_rem(self.catalog.count())? as usize).map(|(piece, _)| piece)
+    }
+
+    /// A listing may be an hour old, and shows no damage. So the store's copy is read while it can still be replaced.
+    fn confirm_oldest(&mut self, turn: &Turn) -> io::Result<()> {
+        self.confirmed.retain(|&piece| turn.local.catalog.contains(piece));
+        let oldest =
+            Kind::ALL.into_iter().flat_map(|kind| turn.local.catalog.pieces(kind).take(CONFIRMED_AHEAD));
+        let mut sound = Catalog::default();
+        for (piece, _) in oldest {
+            if self.confirmed.contains(&piece) || !self.catalog.covers(piece) {
+                continue;
+            }
+            for (copy, bytes) in self.catalog.reaching_into(piece).collect::<Vec<_>>() {
+                if !sound.contains(copy) && self.fetch(turn, copy)?.is_some() {
+                    sound.insert(copy, bytes);
+                }
+            }
+            self.has_more |= sound.covers(piece) && self.confirmed.insert(piece);
         }
         Ok(())
     }

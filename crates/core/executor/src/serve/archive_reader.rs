@@ -78,6 +78,7 @@ enum Done {
     Loaded(Loaded),
     Indexed {
         last: u64,
+        needs_from: u64,
         has_more: bool,
     },
 }
@@ -95,6 +96,8 @@ pub struct ArchiveReader {
     /// When that turn began.
     index_began_us: Micros,
     indexed: u64,
+    /// See [`Index::needs_from`].
+    pub index_needs_from: u64,
 }
 
 impl ArchiveReader {
@@ -108,10 +111,12 @@ impl ArchiveReader {
             index_us: Some(0),
             index_began_us: 0,
             indexed: 0,
+            index_needs_from: u64::MAX,
         }
     }
 
     pub fn replace_index(&mut self, index: Index) {
+        self.index_needs_from = index.needs_from();
         self.index = Arc::new(Mutex::new(index));
     }
 
@@ -183,7 +188,8 @@ impl ArchiveReader {
                     }
                 }
                 Done::Loaded(item) => loaded.push(item),
-                Done::Indexed { last, has_more } => {
+                Done::Indexed { last, needs_from, has_more } => {
+                    self.index_needs_from = needs_from;
                     // An index that is behind takes half of a core at most.
                     let rest_us = if has_more {
                         INDEX_EVERY_US.min(now_us - self.index_began_us)
@@ -253,9 +259,11 @@ impl ReadJob {
             }
             Self::Block(height) => Done::Loaded(Loaded::Block(height, view.block(height))),
             Self::Replay(height) => Done::Loaded(Loaded::Replay(height, view.replay(height))),
-            Self::Index => {
-                Done::Indexed { has_more: index.advance(view, INDEX_STEP_BYTES), last: index.last() }
-            }
+            Self::Index => Done::Indexed {
+                has_more: index.advance(view, INDEX_STEP_BYTES),
+                last: index.last(),
+                needs_from: index.needs_from(),
+            },
         }
     }
 }

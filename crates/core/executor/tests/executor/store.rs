@@ -123,6 +123,19 @@ fn while_the_store_is_down_trading_goes_on_and_nothing_is_discarded() {
 }
 
 #[test]
+fn a_piece_is_not_discarded_while_the_stores_copy_is_damaged_or_gone() {
+    let (mut world, store) = venue(1, Retention { discard_beyond_mb: Some(1), ..frequent() });
+    world.trade_ms(4_000, 2);
+    let names = world.files(executor(0), "input");
+    assert!(names[0].starts_with("input-0000000000000001"));
+    *store.reach().unwrap().get_mut(&names[0]).unwrap().last_mut().unwrap() ^= 1;
+    store.reach().unwrap().remove(&names[1]).unwrap();
+    world.trade_ms(25_000, 20);
+    assert!(!world.files(executor(0), "input").contains(&names[1]));
+    assert!(store.verified() > 2_000);
+}
+
+#[test]
 fn what_no_replica_has_comes_back_from_the_store() {
     let (mut world, _) = venue(1, frequent());
     world.trade_ms(5_000, 2);

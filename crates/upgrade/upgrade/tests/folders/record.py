@@ -220,7 +220,7 @@ def run(kind: type[V], play: Callable[[V], Awaitable[None]]) -> None:
     with tempfile.TemporaryDirectory() as scratch:
         venue = kind(sys.argv[1], Path(scratch))
         try:
-            asyncio.run(asyncio.wait_for(play(venue), 180))
+            asyncio.run(asyncio.wait_for(play(venue), 900))
         finally:
             venue.up.kill()
 

@@ -10,7 +10,7 @@ from typing import Any
 import audit
 from audit.client.keys import OPERATOR, ORACLE, Signer, new_key
 from audit.client.wire import Value, variant
-from record import ALICE, BOB, Venue, place, record, run
+from record import ALICE, BOB, Venue, place, record, run, set_up
 
 AHEAD_S, DEPTH = 60, 4_000
 
@@ -77,6 +77,34 @@ async def strand_takes(venue: Fast) -> None:
     await venue.save("rules-2-crashed")
 
 
+async def discard(venue: RulesTwo) -> None:
+    """Trades, and goes on until those blocks have been discarded and only the index lists them."""
+    await venue.start()
+    venue.up.terminate()
+    venue.up.wait()
+    await asyncio.gather(venue.listener, return_exceptions=True)
+    cluster, limits = venue.folder / "cluster.toml", "snapshot_every_ms = 2000\ndiscard_beyond_mb = 1"
+    cluster.write_text(cluster.read_text().replace("snapshot_every_ms = 20000", limits))
+    await venue.start()
+    await set_up(venue)
+    indexes = list(venue.folder.glob("data/*/index/past-2/tables"))
+    while not all(any(tables.iterdir()) for tables in indexes):
+        await asyncio.sleep(0.1)
+    assert not list(venue.folder.glob("data/*/records-00000000000000??-*"))
+    venue.given.clear()
+    span = Value(since=None, until=int(time.time() * 1000) - 10_000, after=None, newest_first=False, limit=100)
+    for query in (
+        variant("Past", variant("Fills", account=0, span=span)),
+        variant("Past", variant("Ledger", account=0, lines=variant("All"), span=span)),
+        variant("Past", variant("Withdrawals", from_number=1, span=span)),
+        variant("Market", variant("Trades", market=0, span=span)),
+        variant("Market", variant("Candles", market=0, minutes=1, since=0, until=None, limit=10)),
+    ):
+        await venue.call("Query", asker=OPERATOR, query=query)
+    await venue.save("rules-2-discarded")
+
+
 if __name__ == "__main__":
     run(Fast, strand_takes)
+    run(RulesTwo, discard)
     run(RulesTwo, lambda venue: record(venue, "rules-2-"))
