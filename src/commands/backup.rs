@@ -12,7 +12,7 @@ use tidewater_cluster::status::{fetch, metric};
 use tidewater_config::{ClusterFile, Folder, MAX_SHARDS, NodeName, Store};
 use tidewater_executor::{VerifyError, check_span};
 use tidewater_node::backup::{self, Manifest, Restored};
-use tidewater_types::{Epoch, NodeId, ReplicaId};
+use tidewater_types::{Epoch, Height, NodeId, ReplicaId};
 
 use super::table::{print, remark};
 
@@ -48,6 +48,9 @@ pub struct RestoreArgs {
     /// Go on with this many workers a replica. Give it in the operator's folder
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u8).range(1..=i64::from(MAX_SHARDS)))]
     shards: Option<u8>,
+    /// Choose an epoch above this one, the highest that the venue has been in. For a cluster file that may be old
+    #[arg(long, value_name = "EPOCH", value_parser = clap::value_parser!(u16).range(..i64::from(Epoch::LAST.0)))]
+    after_epoch: Option<u16>,
 }
 
 pub fn back_up(BackupArgs { to, dir, node, from }: BackupArgs) -> Result<ExitCode> {
@@ -149,14 +152,20 @@ fn newest_stored_epoch(cluster: &ClusterFile) -> std::io::Result<Epoch> {
     Bucket::open(url, endpoint, region, Credentials::from_env()?)?.of_venue(&cluster.genesis()).newest_epoch()
 }
 
-pub fn restore(RestoreArgs { backup, dir, archive_only, shards }: RestoreArgs) -> Result<ExitCode> {
+pub fn restore(
+    RestoreArgs { backup, dir, archive_only, shards, after_epoch }: RestoreArgs,
+) -> Result<ExitCode> {
     let cluster = ClusterFile::load(&Folder::new(dir).cluster_file())?;
+    ensure!(
+        after_epoch.is_none() || backup::plans_here(&cluster),
+        "`--after-epoch` is for the operator's folder. Copy its cluster.toml here"
+    );
     let used = newest_stored_epoch(&cluster).unwrap_or_else(|error| {
         remark(format_args!("The store cannot say which epochs are taken: {error}"));
         Epoch(0)
     });
     let Restored { epoch, height, is_cut, planned, nodes, discarded } =
-        backup::restore(&cluster, &backup, archive_only, shards, used)?;
+        backup::restore(&cluster, &backup, archive_only, shards, used.max(Epoch(after_epoch.unwrap_or(0))))?;
     print(format_args!("Epoch {epoch} begins from this backup, which reaches block {height}."))?;
     if is_cut {
         print("Its logs hold no more than that in full, so later commits are left out.")?;
@@ -173,6 +182,13 @@ pub fn restore(RestoreArgs { backup, dir, archive_only, shards }: RestoreArgs) -
         let names: Vec<String> = nodes.iter().map(NodeId::to_string).collect();
         print(format_args!("Restored {}. Start them again.", names.join(" ")))?;
     } else if planned {
+        if cluster.store.is_none() && after_epoch.is_none() {
+            remark(format_args!(
+                "If this cluster file is an old copy, and clients have seen heights from {} on, run this again with \
+                 `--after-epoch`.",
+                Height(0).in_epoch(epoch)
+            ));
+        }
         let path = cluster.folder.cluster_file();
         print(format_args!(
             "Copy {} and the backup to each host, and run `tidewater restore` there.",

@@ -152,3 +152,41 @@ fn a_part_of_a_backup_is_refused_and_one_that_cannot_be_run_costs_no_data() {
     assert!(fail(&dir, "restore useless").contains("no sound snapshot"));
     assert!(fs::read(dir.join("cluster.toml")).unwrap() == plan);
 }
+
+/// The epochs of restores that are each planned from a saved cluster file, with these words.
+fn epochs_from_a_saved_file<const N: usize>(restores: [&str; N]) -> [u64; N] {
+    let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
+    let dir = venue.dir.path().to_owned();
+    succeed(venue.folder_of(PRIMARY).path(), "backup ../../monday");
+    venue.stop(|_| true);
+    assert!(Command::new("cp").current_dir(&dir).args(["-r", "monday", "copy"]).status().unwrap().success());
+    let (saved, mut marks) = (fs::read(dir.join("cluster.toml")).unwrap(), Vec::new());
+    let host = venue.folder_of(PRIMARY);
+    restores.map(|words| {
+        fs::write(dir.join("cluster.toml"), &saved).unwrap();
+        let epoch = number_after("Epoch ", &succeed(&dir, words));
+        fs::remove_dir_all(host.path().join("data"))
+            .and(fs::remove_dir_all(host.path().join("marks")))
+            .unwrap();
+        succeed(host.path(), "restore ../../monday");
+        // Nodes link only if this is the same.
+        let mark = files_in(&host.marks(PRIMARY)).into_iter().min().unwrap();
+        assert!(!marks.contains(&mark), "{mark:?}");
+        marks.push(mark);
+        succeed(&dir, "verify monday");
+        epoch
+    })
+}
+
+#[test]
+fn a_restore_from_a_saved_cluster_file_takes_a_new_epoch() {
+    let restores = ["restore monday", "restore monday", "restore copy --after-epoch 21"];
+    assert_eq!(epochs_from_a_saved_file(restores), [10, 20, 30]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing is left that knows of the first restore")]
+fn known_issue_old_copies_of_both_the_cluster_file_and_the_backup_take_a_new_epoch() {
+    let [first, second] = epochs_from_a_saved_file(["restore monday", "restore copy"]);
+    assert!(second > first, "known issue: nothing is left that knows of the first restore");
+}

@@ -16,8 +16,11 @@ use tidewater_types::{Epoch, Height, NodeId};
 use super::nodes_here;
 use super::source::Source;
 use super::staging::Staged;
-use crate::data::Data;
+use crate::data::{Data, get_name, set_name};
 use crate::marks::Marks;
+
+/// An empty file in a backup's folder names the last epoch that it began, which a saved cluster file may not know of.
+const RESTORED_PREFIX: &str = ".restored-in-epoch-";
 
 pub struct Restored {
     pub epoch: Epoch,
@@ -84,9 +87,8 @@ pub fn restore(
 
     let named = (!planned).then(|| check_plan(cluster, &source, known)).transpose()?;
     let staged = Staged::new(cluster, &source, &nodes).with_context(failure)?;
-    let epoch = named.map_or_else(|| plan(cluster, &source, known.epoch.max(used)), Ok)?;
-    let lineage =
-        lineage_of(&Restore { epoch, backup: source.digest.to_string() }).expect("a digest is in hex");
+    let restore = named.map_or_else(|| plan(cluster, backup, &source, known.epoch.max(used)), Ok)?;
+    let (epoch, lineage) = (restore.epoch, lineage_of(&restore).expect("a digest is in hex"));
     // From here on, a node that is started too soon finds data of an ended epoch, and sets it aside.
     for &node in &nodes {
         let marks = Marks::of(&cluster.folder, node);
@@ -109,8 +111,8 @@ pub fn restore(
 }
 
 /// Where a node stands that has been given this restore. `None` if the backup's hash is malformed.
-pub(crate) fn lineage_of(Restore { epoch, backup }: &Restore) -> Option<Lineage> {
-    let backup = u32::from_str_radix(backup.get(..8)?, 16).ok()?;
+pub(crate) fn lineage_of(Restore { epoch, backup, attempt }: &Restore) -> Option<Lineage> {
+    let backup = u32::from_str_radix(backup.get(..8)?, 16).ok()? ^ attempt.unwrap_or(0);
     Some(Lineage { epoch: *epoch, backup, since: *epoch, begun: false })
 }
 
@@ -134,21 +136,25 @@ fn is_within(path: &Path, folder: &Path) -> bool {
 }
 
 /// Records a new epoch in the operator's cluster file, and in those that are to be copied to the hosts.
-fn plan(cluster: &ClusterFile, source: &Source, known: Epoch) -> Result<Epoch> {
+fn plan(cluster: &ClusterFile, backup: &Path, source: &Source, known: Epoch) -> Result<Restore> {
     let last = cluster.restore.as_ref().map(|restore| restore.epoch).unwrap_or_default();
-    let epoch = last.max(known).max(source.epoch).after_restore();
-    let restore = Some(Restore { epoch, backup: source.digest.to_string() });
-    let cluster = ClusterFile { restore, ..cluster.clone() };
+    let noted = get_name(backup, RESTORED_PREFIX)?.and_then(|epoch| epoch.parse().ok()).map_or(last, Epoch);
+    let epoch = last.max(noted).max(known).max(source.epoch).after_restore();
+    let restore = Restore { epoch, backup: source.digest.to_string(), attempt: Some(rand::random()) };
+    let cluster = ClusterFile { restore: Some(restore.clone()), ..cluster.clone() };
     cluster.save(&cluster.folder)?;
+    // A backup may be read-only.
+    let _ = set_name(backup, RESTORED_PREFIX, &epoch.to_string())
+        .and_then(|()| fs::File::open(backup)?.sync_all());
     let hosts = cluster.nodes_by_host().into_keys().map(|host| cluster.folder.host(host));
     hosts.filter(|host| host.path().exists()).try_for_each(|host| cluster.save(&host))?;
-    Ok(epoch)
+    Ok(restore)
 }
 
-fn check_plan(cluster: &ClusterFile, source: &Source, known: Lineage) -> Result<Epoch> {
+fn check_plan(cluster: &ClusterFile, source: &Source, known: Lineage) -> Result<Restore> {
     let advice = "Run `tidewater restore` in the operator's folder first, and copy its cluster.toml here";
     let path = cluster.folder.cluster_file();
-    let Some(Restore { epoch, backup }) = &cluster.restore else {
+    let Some(restore @ Restore { epoch, backup, .. }) = &cluster.restore else {
         bail!("{} names no restore. {advice}", path.display())
     };
     ensure!(
@@ -158,5 +164,5 @@ fn check_plan(cluster: &ClusterFile, source: &Source, known: Lineage) -> Result<
         known.epoch
     );
     ensure!(*backup == source.digest.to_string(), "{} names another backup. {advice}", path.display());
-    Ok(*epoch)
+    Ok(restore.clone())
 }
