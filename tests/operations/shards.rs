@@ -45,11 +45,12 @@ fn a_venue_gains_and_loses_workers_with_its_money_and_its_whole_record() {
     let (_turn, mut venue) = (one_venue_at_a_time(), Deployment::with_customer());
     let dir = venue.dir.path().to_owned();
     venue.deposit(20);
-    change_shards(&mut venue, 4, Some(NodeId::Primary(ReplicaId(5))));
+    change_shards(&mut venue, 4, None);
     // Ann is not among the first two holders, so this passes through new workers.
     succeed(&dir, "withdraw 5 --as ann --account 0");
     assert_eq!(venue.account().0, "115");
 
+    change_shards(&mut venue, 5, Some(NodeId::Primary(ReplicaId(5))));
     change_shards(&mut venue, 3, None);
     venue.stop(in_replicas(&[6]));
     fs::remove_dir_all(venue.folder_of(LAST).path().join("data")).unwrap();
@@ -59,9 +60,9 @@ fn a_venue_gains_and_loses_workers_with_its_money_and_its_whole_record() {
     assert_eq!(venue.account().0, "122");
     succeed(venue.folder_of(FIRST).path(), "backup afterwards");
     let verified = succeed(venue.folder_of(FIRST).path(), "verify afterwards");
-    assert!(verified.contains("blocks 1 to 2000"), "{verified}");
+    assert!(verified.contains("blocks 1 to 3000"), "{verified}");
     eventually("the whole history on the replica that was wiped", || {
-        verifies_up_to(venue.folder_of(LAST).path(), "data/executor-6", "2000")
+        verifies_up_to(venue.folder_of(LAST).path(), "data/executor-6", "3000")
     });
 
     venue.stop(|_| true);

@@ -29,11 +29,14 @@ pub fn succeed(dir: &Path, words: &str) -> String {
 }
 
 /// Whether the archive in `folder` verifies from the first block to one whose height begins so. One that is still being
-/// fetched has a gap.
+/// fetched has a gap. Any other failure fails the test.
 pub fn verifies_up_to(dir: &Path, folder: &str, height: &str) -> bool {
-    let output = command(dir, &format!("verify {folder}")).output().unwrap();
-    output.status.success()
-        && String::from_utf8(output.stdout).unwrap().contains(&format!("blocks 1 to {height}"))
+    let Output { status, stdout, stderr } = command(dir, &format!("verify {folder}")).output().unwrap();
+    let said = String::from_utf8([stdout, stderr].concat()).unwrap();
+    let gaps = [" is not in the archive", " is missing", "no snapshot and input lead to block"];
+    let has_gap = status.code() == Some(1) && gaps.iter().any(|gap| said.contains(gap));
+    assert!(status.success() || has_gap, "verify {folder}: {said}");
+    status.success() && said.contains(&format!("blocks 1 to {height}"))
 }
 
 /// Runs a command that must fail, and returns its complaint.
